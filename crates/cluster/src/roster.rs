@@ -77,6 +77,8 @@ impl GroupOverview {
 pub struct Outlook {
     /// The nodes that have reported lately.
     pub nodes: BTreeMap<NodeId, NodeState>,
+    /// Those that a new meta leader has yet to hear from, and may well be up.
+    pub unheard: BTreeSet<NodeId>,
     pub leaders: BTreeMap<GroupId, NodeId>,
 }
 
@@ -172,8 +174,10 @@ impl Roster {
 
     pub fn outlook(&self, topology: &Topology) -> Outlook {
         let state = |node| Some((node, self.state(node, topology.nodes.get(&node)?)));
+        let is_unheard = |node: &NodeId| !self.reports.contains_key(node) && !self.is_down(*node);
         Outlook {
             nodes: self.recent(DOWN_AFTER).filter_map(|(node, _)| state(node)).collect(),
+            unheard: topology.nodes.keys().copied().filter(is_unheard).collect(),
             leaders: self
                 .leaders()
                 .into_iter()

@@ -1,8 +1,12 @@
-//! Choosing the node that reads a region or owns a partition.
+//! Choosing the nodes that read the regions and own the partitions.
 //!
 //! Any replica would give the right result. The leader is best: it has the newest writes, and it
 //! stages without forwarding. But no election is waited for, and a node that has just failed an
 //! attempt is passed over, so that epochs go on between nodes that can still reach each other.
+//!
+//! In a small cluster each source is the reader of its own regions. In a large one the sources
+//! form squads with one reader each, so that no node hears from more than about the square root of
+//! the nodes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +15,21 @@ use tidemark_base::{GroupId, NodeId};
 use tidemark_cluster::{NodeState, Outlook};
 use tidemark_meta::Topology;
 use tokio::time::Instant;
+
+use crate::protocol::Source;
+
+/// How an epoch's rows reach the owners.
+#[derive(Clone, Copy, Debug)]
+pub struct FanIn {
+    /// A cluster of up to this many nodes has no squads.
+    pub direct_nodes: usize,
+}
+
+impl Default for FanIn {
+    fn default() -> Self {
+        Self { direct_nodes: 48 }
+    }
+}
 
 #[derive(Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
@@ -21,23 +40,61 @@ impl Suspects {
         *until = (Instant::now() + period).max(*until);
     }
 
-    /// The best of a group's live replicas, but for those already `tried`.
-    pub fn choose(
-        &self,
-        topology: &Topology,
-        outlook: &Outlook,
-        group: GroupId,
-        tried: &[NodeId],
-    ) -> Option<NodeId> {
-        let (leader, now) = (outlook.leaders.get(&group), Instant::now());
-        // Among equals, the one whose suspicion is oldest has its turn.
-        let suspicion = |node| self.0.get(node).filter(|until| **until > now);
-        let candidates = leader.into_iter().chain(topology.replicas(group));
-        let live = candidates.filter_map(|node| Some((node, *outlook.nodes.get(node)?)));
-        live.filter(|(node, _)| !tried.contains(node))
-            .min_by_key(|&(node, state)| {
-                (suspicion(node), Some(node) != leader, state != NodeState::Up)
-            })
-            .map(|(node, _)| *node)
+    /// Among equals, the one whose suspicion is oldest has its turn.
+    fn suspicion(&self, node: NodeId) -> Option<Instant> {
+        self.0.get(&node).copied().filter(|until| *until > Instant::now())
+    }
+
+    /// A group's replicas that are not known to be down, the best first.
+    pub fn rank(&self, topology: &Topology, outlook: &Outlook, group: GroupId) -> Vec<NodeId> {
+        let leader = outlook.leaders.get(&group);
+        let others = topology.replicas(group).iter().filter(|node| Some(*node) != leader);
+        let mut nodes: Vec<_> = leader.into_iter().chain(others).copied().collect();
+        nodes.retain(|node| outlook.nodes.contains_key(node) || outlook.unheard.contains(node));
+        nodes.sort_by_key(|node| {
+            let state = outlook.nodes.get(node);
+            let rank = (Some(node) != leader, state != Some(&NodeState::Up));
+            (state.is_none(), self.suspicion(*node), rank)
+        });
+        nodes
+    }
+}
+
+/// Who is to read an attempt's regions.
+pub struct Squads<'a> {
+    pub fan_in: FanIn,
+    pub topology: &'a Topology,
+    pub outlook: &'a Outlook,
+    pub suspects: &'a Suspects,
+    /// The owners and the coordinator. A reader that fails is replaced cheaply only if it is none.
+    pub busy: &'a [NodeId],
+}
+
+impl Squads<'_> {
+    /// Gives each region to the reader of its best source's squad.
+    pub fn share_out(&self, sources: Vec<Source>) -> BTreeMap<NodeId, Vec<Source>> {
+        let nodes = self.topology.nodes.len();
+        let count = if nodes <= self.fan_in.direct_nodes { u32::MAX } else { nodes.isqrt() as u32 };
+        // A node's squad depends on its id alone, so that connections and plans stay warm.
+        let mut squads = BTreeMap::<_, Vec<Source>>::new();
+        for source in sources {
+            squads.entry(source.nodes[0].0 % count).or_default().push(source);
+        }
+        let mut taken = BTreeMap::<_, u32>::new();
+        let host = |node| self.topology.nodes.get(&node).map(|record| record.host());
+        self.busy.iter().for_each(|node| _ = taken.insert(host(*node), 1));
+        let lead = |sources: Vec<Source>| {
+            let mut members: Vec<_> = sources.iter().map(|source| source.nodes[0]).collect();
+            members.sort();
+            members.dedup();
+            let reader = members.into_iter().min_by_key(|&node| {
+                let is_unwell = self.outlook.nodes.get(&node) != Some(&NodeState::Up);
+                let load = (self.busy.contains(&node), taken.get(&host(node)).copied());
+                (self.suspects.suspicion(node), is_unwell, load)
+            })?;
+            *taken.entry(host(reader)).or_default() += 2;
+            Some((reader, sources))
+        };
+        squads.into_values().filter_map(lead).collect()
     }
 }

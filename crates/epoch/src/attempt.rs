@@ -1,6 +1,6 @@
 //! One attempt, as the coordinator drives it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use tidemark_meta::{Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Repl
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
-use crate::assign::Suspects;
-use crate::protocol::{Collect, Failure, Own, Read, ReadReply, TaskId};
+use crate::assign::{FanIn, Squads, Suspects};
+use crate::protocol::{Collect, Failure, Own, Read, ReadReply, Source, TaskId};
 use crate::{Job, Reading};
 
 /// How often a running attempt checks that its nodes still report.
@@ -46,6 +46,8 @@ pub struct Summary {
 pub struct Attempt<'a> {
     cluster: &'a Cluster,
     topology: Arc<Topology>,
+    outlook: Outlook,
+    fan_in: FanIn,
     last: Arc<EpochRecord>,
     /// A new cohort is filled from every region, so none may be left out.
     needs_every_region: bool,
@@ -71,13 +73,18 @@ fn deposed<T>(_: T) -> Error {
 
 impl<'a> Attempt<'a> {
     /// Has the meta group issue an attempt, and chooses its owners.
-    pub async fn begin(cluster: &'a Cluster, suspects: &Suspects) -> Result<Self, Error> {
+    pub async fn begin(
+        cluster: &'a Cluster,
+        suspects: &Suspects,
+        fan_in: FanIn,
+    ) -> Result<Self, Error> {
         let outlook = cluster.outlook().map_err(deposed)?;
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
         let owner = |partition| {
             let group = GroupId::State(partition);
             let down = || Code::RETRY.error(format!("every replica of {group} is down"));
-            suspects.choose(&topology, &outlook, group, &[]).ok_or_else(down)
+            let best = suspects.rank(&topology, &outlook, group).first().copied();
+            best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
         let owners = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
         let begin = Command::Begin { now: cluster.wall_clock().map_err(deposed)? };
@@ -93,7 +100,7 @@ impl<'a> Attempt<'a> {
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at };
         let job = Job { open, previous, owners };
-        Ok(Self { cluster, topology, last, needs_every_region, job })
+        Ok(Self { cluster, topology, outlook, fan_in, last, needs_every_region, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -135,50 +142,66 @@ impl<'a> Attempt<'a> {
         Ok(Summary { has_backlog, is_lagging: lagging > 0 })
     }
 
-    /// Gives each region to one reader, and to the next replica whenever that one fails.
+    /// Gives each region to one reader, and to another whenever that one fails.
     async fn read(&self, suspects: &mut Suspects) -> Result<Readings, Setback> {
         let mut readings = Readings::default();
         let mut unassigned: Vec<_> = self.topology.region_ids().collect();
-        let mut tried = vec![Vec::new(); unassigned.len()];
-        let (mut running, mut next_task) = (FuturesUnordered::new(), 0..);
+        let (mut running, mut next_task, mut failed) = (FuturesUnordered::new(), 0.., Vec::new());
         // Why a replica could not read says more than that none is left.
         let mut cause = None;
         loop {
-            let mut shares = BTreeMap::<_, Vec<_>>::new();
-            let outlook = if unassigned.is_empty() { Outlook::default() } else { self.outlook()? };
+            let mut sources = Vec::new();
             for region in unassigned.drain(..) {
-                let (group, tried) = (GroupId::Region(region), &mut tried[region.index()]);
-                match suspects.choose(&self.topology, &outlook, group, tried) {
-                    Some(node) => {
-                        tried.push(node);
-                        shares.entry(node).or_default().push(region);
-                    }
-                    None => self.leave_out(region, &mut readings, cause.clone())?,
+                let mut nodes =
+                    suspects.rank(&self.topology, &self.outlook, GroupId::Region(region));
+                nodes.retain(|node| !failed.contains(node));
+                match nodes.is_empty() {
+                    true => self.leave_out(region, &mut readings, cause.clone())?,
+                    false => sources.push(Source {
+                        region,
+                        start: self.last.ends[region.index()],
+                        nodes,
+                    }),
                 }
             }
+            let shares = self.share_out(sources, suspects);
             let tasks = next_task.by_ref().take(shares.len()).map(TaskId).zip(shares).collect();
             running.extend(self.start_tasks(tasks));
             match running.next().await {
                 None => return Ok(readings),
                 Some(Progress::Collecting(outcome)) => outcome?,
-                Some(Progress::Read(task, mut regions, Ok(ReadReply { reading, lagging }))) => {
-                    regions.retain(|region| reading.pins.iter().all(|pin| pin.region != *region));
-                    unassigned = regions;
+                Some(Progress::Read(task, regions, Ok(reply))) => {
+                    let pinned: BTreeSet<_> =
+                        reply.reading.pins.iter().map(|pin| pin.region).collect();
+                    for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
+                        self.leave_out(region, &mut readings, reply.cause.clone())?;
+                    }
                     readings.tasks.push(task);
-                    readings.all.merge(reading);
-                    readings.lagging += lagging;
+                    readings.all.merge(reply.reading);
+                    readings.lagging += reply.lagging;
                 }
                 Some(Progress::Read(_, regions, Err(setback))) => {
                     let reader = setback.node.filter(|node| !self.job.owners.contains(node));
                     let Some(reader) = reader else { return Err(setback) };
                     tracing::warn!(%reader, error = %setback.failure.error, "reassigning regions");
                     suspects.add(reader, SUSPECT_FOR);
+                    failed.push(reader);
                     cause =
                         Some(setback.failure.error).filter(|error| error.code == Code::INTERNAL);
                     unassigned = regions;
                 }
             }
         }
+    }
+
+    fn share_out(
+        &self,
+        sources: Vec<Source>,
+        suspects: &Suspects,
+    ) -> BTreeMap<NodeId, Vec<Source>> {
+        let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
+        let Self { topology, outlook, fan_in, .. } = self;
+        Squads { fan_in: *fan_in, topology, outlook, suspects, busy }.share_out(sources)
     }
 
     /// Pins a region that no replica can read with an empty range, so that the others go on.
@@ -200,7 +223,7 @@ impl<'a> Attempt<'a> {
 
     fn start_tasks(
         &self,
-        tasks: Vec<(TaskId, (NodeId, Vec<RegionId>))>,
+        tasks: Vec<(TaskId, (NodeId, Vec<Source>))>,
     ) -> Vec<BoxFuture<'_, Progress>> {
         let readers: Vec<_> = tasks.iter().map(|(task, (node, _))| (*task, *node)).collect();
         let owners = if tasks.is_empty() { Vec::new() } else { self.owner_nodes() };
@@ -208,9 +231,9 @@ impl<'a> Attempt<'a> {
             let collect = Collect { attempt: self.job.attempt(), tasks: readers.clone() };
             self.call(owner, collect).map(Progress::Collecting).boxed()
         });
-        let reads = tasks.into_iter().map(|(task, (node, regions))| {
-            let starts = regions.iter().map(|id| (*id, self.last.ends[id.index()])).collect();
-            let reply = self.delegate(node, Read { job: self.job.clone(), task, starts });
+        let reads = tasks.into_iter().map(|(task, (node, sources))| {
+            let regions = sources.iter().map(|source| source.region).collect();
+            let reply = self.delegate(node, Read { job: self.job.clone(), task, sources });
             reply.map(move |reply| Progress::Read(task, regions, reply)).boxed()
         });
         collects.chain(reads).collect()
@@ -259,10 +282,6 @@ impl<'a> Attempt<'a> {
                 Err(refusal) => return deposed(refusal).into(),
             }
         }
-    }
-
-    fn outlook(&self) -> Result<Outlook, Error> {
-        self.cluster.outlook().map_err(deposed)
     }
 }
 

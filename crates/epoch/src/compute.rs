@@ -45,6 +45,11 @@ pub struct Parcel {
     pub bytes: Bytes,
 }
 
+impl Parcel {
+    /// Stands for the partition of a parcel that [`Compute::combine`] has yet to take.
+    pub const UNCOMBINED: PartitionId = PartitionId(u32::MAX - 1);
+}
+
 /// What a reader found in its regions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {
@@ -71,12 +76,16 @@ impl Reading {
 #[async_trait]
 pub trait Compute: Send + Sync + 'static {
     /// Pins each region from its start to a position that the local replica has applied, and
-    /// turns those ranges into parcels. The replicas have applied the starts.
+    /// turns those ranges into parcels. The replicas have applied the starts. Ranges that are too
+    /// small to be worth combining here go into parcels for [`Parcel::UNCOMBINED`].
     async fn read(
         &self,
         job: &Job,
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)>;
+
+    /// Combines what several nodes left uncombined. The reading has no pins.
+    async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)>;
 
     /// Opens a partition at its last committed version, which the local replica has applied.
     async fn begin(

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! coordinator ── Begin ──► meta group
-//!     │ Collect, Read     readers pin their regions, and send parcels to the owners
+//!     │ Collect, Read     readers gather and combine their regions, and send parcels to the owners
 //!     │ Own               owners run the stages in lockstep, and stage their changes
 //!     └──────── Commit ──► meta group, which checks the commit rule
 //! ```
@@ -18,6 +18,7 @@ mod assign;
 mod attempt;
 mod compute;
 mod coordinator;
+mod gather;
 mod owner;
 mod participant;
 mod protocol;
@@ -26,12 +27,13 @@ mod transfer;
 
 use std::sync::Arc;
 
+pub use assign::FanIn;
 pub use compute::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 
 /// Serves this node's part of every epoch, and coordinates them while it leads the meta group.
-pub fn start(cluster: Arc<Cluster>, exchange: Exchange, compute: Arc<dyn Compute>) {
+pub fn start(cluster: Arc<Cluster>, exchange: Exchange, compute: Arc<dyn Compute>, fan_in: FanIn) {
     participant::Participant::start(cluster.clone(), exchange, compute);
-    tokio::spawn(coordinator::run(cluster));
+    tokio::spawn(coordinator::run(cluster, fan_in));
 }

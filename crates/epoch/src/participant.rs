@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tidemark_base::{Attempt, Code, Result};
 use tidemark_cluster::Cluster;
@@ -11,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::Compute;
-use crate::protocol::{Collect, Failure, IsCollecting, Own, Ping, Read, TaskId};
+use crate::protocol::{Collect, Failure, Fetch, IsCollecting, Own, Ping, Read, TaskId};
 use crate::transfer::{Edge, Received};
 
 /// Takes in one reader's parcels, and stops when it is dropped.
@@ -30,7 +31,7 @@ impl Participant {
         let (net, mut known) = (cluster.net().clone(), cluster.known());
         let (newest, collectors) = Default::default();
         let participant = Arc::new(Self { cluster, exchange, compute, newest, collectors });
-        let [a, b, c, d] = std::array::from_fn(|_| participant.clone());
+        let [a, b, c, d, e] = std::array::from_fn(|_| participant.clone());
         net.serve(|_, _: Ping| async { Ok(()) });
         net.serve(move |_, collect: Collect| std::future::ready(a.collect(collect)));
         net.serve(move |_, IsCollecting(attempt, task)| {
@@ -39,6 +40,12 @@ impl Participant {
         net.serve(move |_, read: Read| {
             let this = b.clone();
             async move { Ok(this.unless_superseded(read.job.attempt(), this.read(read)).await) }
+        });
+        net.serve(move |reader, fetch: Fetch| {
+            let (this, attempt) = (e.clone(), fetch.job.attempt());
+            async move {
+                Ok(this.unless_superseded(attempt, this.supply(reader, fetch).err_into()).await)
+            }
         });
         net.serve(move |_, own: Own| {
             let this = c.clone();

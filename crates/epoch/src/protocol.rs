@@ -1,4 +1,4 @@
-//! The coordinator's calls to the nodes.
+//! The coordinator's calls to the nodes, and theirs to each other.
 
 use std::time::Duration;
 
@@ -32,15 +32,36 @@ pub struct Collect {
 pub struct Read {
     pub job: Job,
     pub task: TaskId,
+    pub sources: Vec<Source>,
+}
+
+/// Where a region's range begins, and who can read it, the best first.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Source {
+    pub region: RegionId,
+    pub start: Position,
+    /// Never empty.
+    pub nodes: Vec<NodeId>,
+}
+
+/// Asks a source to read its replicas for a reader. Answered once the reader has the parcels.
+#[derive(Serialize, Deserialize)]
+pub struct Fetch {
+    pub job: Job,
+    pub task: TaskId,
+    /// Tells apart the task's requests to one source.
+    pub round: u16,
     pub starts: Vec<(RegionId, Position)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ReadReply {
-    /// It has no pin for a region that this node cannot read.
+    /// It has no pin for a region that could not be read.
     pub reading: Reading,
     /// How many of the regions were read with no majority in touch.
     pub lagging: u32,
+    /// A bug that a source met.
+    pub cause: Option<Error>,
 }
 
 /// Tells an owner to compute and stage its partitions from exactly these tasks' parcels.
@@ -64,6 +85,7 @@ requests! {
     Own => Result<Vec<OwnerReport>, Failure>, 402, Control;
     Ping => (), 403, Control;
     IsCollecting => bool, 404, Control;
+    Fetch => Result<ReadReply, Failure>, 405, Control;
 }
 
 /// Why a node could not do its part.

@@ -1,37 +1,31 @@
-//! A reader's part: pin, read, and send parcels to the owners.
+//! A reader's part: gather its regions, combine them, and send parcels to the owners.
 
-use std::time::Duration;
+use tidemark_base::codec;
 
-use futures::future::join_all;
-use tidemark_base::{GroupId, Position, RegionId, codec};
-
+use crate::Parcel;
 use crate::participant::Participant;
 use crate::protocol::{Failure, IsCollecting, Read, ReadReply, while_reachable};
 use crate::transfer::{self, Edge};
 
-/// A replica that does not reach its start this soon leaves the region to another.
-const CATCH_UP_WITHIN: Duration = Duration::from_millis(100);
-
 impl Participant {
-    pub async fn read(&self, Read { job, task, starts }: Read) -> Result<ReadReply, Failure> {
-        let readable = |(region, start): (RegionId, Position)| async move {
-            let reached = self.cluster.reach(GroupId::Region(region), start, CATCH_UP_WITHIN).await;
-            reached.ok().map(|()| (region, start))
-        };
-        let starts: Vec<_> =
-            join_all(starts.into_iter().map(readable)).await.into_iter().flatten().collect();
-        let lagging = starts.iter().filter(|(region, _)| !self.is_in_touch(*region)).count() as u32;
-        let (reading, parcels) = self.compute.read(&job, starts).await?;
-        let trailer = codec::to_vec(&reading.pins).into();
+    pub async fn read(&self, Read { job, task, sources }: Read) -> Result<ReadReply, Failure> {
+        let started = tokio::time::Instant::now();
+        let (mut reply, mut parcels) = self.gather(&job, task, sources).await?;
+        let gathered = started.elapsed();
+        let ranges = parcels.extract_if(.., |parcel| parcel.partition == Parcel::UNCOMBINED);
+        let ranges: Vec<_> = ranges.map(|parcel| parcel.bytes).collect();
+        if !ranges.is_empty() {
+            let (reading, combined) = self.compute.combine(&job, ranges).await?;
+            reply.reading.merge(reading);
+            parcels.extend(combined);
+        }
+        let (combined, bytes) =
+            (started.elapsed(), parcels.iter().map(|parcel| parcel.bytes.len()).sum::<usize>());
+        let trailer = codec::to_vec(&reply.reading.pins).into();
         let sending = transfer::send(&self.exchange, &job, Edge::Task(task), parcels, trailer);
         let task = Some(IsCollecting(job.attempt(), task));
         while_reachable(self.cluster.net(), &job.owner_nodes(), task, sending).await?;
-        Ok(ReadReply { reading, lagging })
-    }
-
-    fn is_in_touch(&self, region: RegionId) -> bool {
-        self.cluster.host().status(GroupId::Region(region)).is_some_and(|status| {
-            status.leads || status.leader.is_some_and(|leader| leader != self.cluster.id())
-        })
+        tracing::debug!(attempt = %job.attempt(), bytes, ?gathered, ?combined, total = ?started.elapsed(), "read");
+        Ok(reply)
     }
 }

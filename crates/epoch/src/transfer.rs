@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_base::{Attempt, Code, Error, NodeId, PartitionId, Result};
-use tidemark_exchange::{Event, Exchange, ExchangeId, Flow, Input, Pool};
+use tidemark_exchange::{Event, Exchange, ExchangeId, Flow, Input, Output, Pool};
 
 use crate::protocol::TaskId;
 use crate::{Job, Parcel};
@@ -18,16 +18,19 @@ const CONTINUED: PartitionId = PartitionId(u32::MAX);
 /// What an edge of an attempt carries.
 #[derive(Clone, Copy)]
 pub enum Edge {
+    /// A source's answer to this round of a task's requests.
+    Source(TaskId, u16),
     Task(TaskId),
     /// The output of this stage.
     Stage(usize),
 }
 
 impl Edge {
-    fn id(self, attempt: Attempt) -> ExchangeId {
+    pub fn id(self, attempt: Attempt) -> ExchangeId {
         let edge = match self {
-            Self::Task(task) => task.0 * 2,
-            Self::Stage(stage) => stage as u32 * 2 + 1,
+            Self::Source(task, round) => (task.0 << 16 | u32::from(round)) * 4,
+            Self::Task(task) => task.0 * 4 + 1,
+            Self::Stage(stage) => stage as u32 * 4 + 2,
         };
         ExchangeId { job: attempt.0, edge }
     }
@@ -52,18 +55,24 @@ pub async fn send(
         by_node.entry(*owner.ok_or_else(stray)?).or_default().push(parcel);
     }
     let to_node = |(node, parcels): (NodeId, Vec<Parcel>)| {
-        let mut output = exchange.output(Pool::Epoch, edge.id(job.attempt()), node);
-        let trailer = trailer.clone();
-        async move {
-            for block in parcels.into_iter().flat_map(blocks) {
-                if output.send(block, 0).await? == Flow::Closed {
-                    return Err(Code::RETRY.error(format!("node {node} has left the attempt")));
-                }
-            }
-            output.finish(trailer).await
-        }
+        let output = exchange.output(Pool::Epoch, edge.id(job.attempt()), node);
+        send_to(output, node, parcels, trailer.clone())
     };
     try_join_all(by_node.into_iter().map(to_node)).await.map(drop)
+}
+
+pub async fn send_to(
+    mut output: Output,
+    node: NodeId,
+    parcels: Vec<Parcel>,
+    trailer: Bytes,
+) -> Result<()> {
+    for block in parcels.into_iter().flat_map(blocks) {
+        if output.send(block, 0).await? == Flow::Closed {
+            return Err(Code::RETRY.error(format!("node {node} has left the attempt")));
+        }
+    }
+    output.finish(trailer).await
 }
 
 fn blocks(Parcel { partition, mut bytes }: Parcel) -> impl Iterator<Item = Bytes> {
@@ -115,6 +124,13 @@ impl Received {
             }
         }
         Ok(received)
+    }
+
+    pub fn into_parcels(self) -> Vec<Parcel> {
+        let each = |(partition, parcels): (_, Vec<_>)| {
+            parcels.into_iter().map(move |bytes| Parcel { partition, bytes })
+        };
+        self.parcels.into_iter().flat_map(each).collect()
     }
 
     pub fn merge(&mut self, more: Self) {

@@ -86,6 +86,10 @@ impl Compute for Dataflow {
         self.read_regions(job, starts).await
     }
 
+    async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)> {
+        self.combine_ranges(job, ranges).await
+    }
+
     async fn begin(
         &self,
         job: &Job,

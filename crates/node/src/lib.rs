@@ -149,7 +149,12 @@ impl Node {
         let dataflow =
             Dataflow::new(cluster.clone(), replicas.clone(), self.plans.clone(), budgets);
         let dataflow = Arc::new(dataflow);
-        tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone());
+        tidemark_epoch::start(
+            cluster.clone(),
+            self.exchange.clone(),
+            dataflow.clone(),
+            Default::default(),
+        );
         repair::start(cluster.clone(), replicas.clone());
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow));
         self.phase.send_replace(Phase::Open);

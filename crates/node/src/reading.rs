@@ -6,15 +6,16 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{cast, min};
 use arrow::datatypes::TimestampMicrosecondType;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_base::{
-    Error, GroupId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt,
+    Error, GroupId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
 };
 use tidemark_catalog::{ColumnType, Op, Relation};
 use tidemark_dataflow::{Expiry, Reader};
 use tidemark_epoch::{Job, Parcel, Reading, compute_off_thread};
 use tidemark_meta::Intake;
-use tidemark_storage::{Filter, Part, Piece, SavedWrite};
+use tidemark_storage::{Filter, Part, Piece, Range, Region, SavedWrite};
 
 use crate::compute::{Dataflow, Planned, into_parcels};
 use crate::replicas::Replicas;
@@ -25,6 +26,17 @@ const ROWS_PER_THREAD: u64 = 50_000;
 const BATCH_ROWS: u32 = 8192;
 /// Wide rows make a batch at this size instead.
 const BATCH_BYTES: usize = 4 << 20;
+/// A node leaves its rows to its reader while they decode to at most this much.
+const UNCOMBINED_BYTES: usize = 2 << 20;
+
+struct Pinned {
+    id: RegionId,
+    region: Arc<Region>,
+    start: Position,
+    range: Range,
+    /// The region holds more than the range.
+    is_cut: bool,
+}
 
 /// One region's rows for an epoch.
 struct Share {
@@ -53,15 +65,11 @@ impl Dataflow {
             true => None,
             false => Some(self.cluster.held(job.previous.epoch).await?),
         };
-        let max_bytes = self.budgets.read_bytes / starts.len().max(1);
         let (mut reading, mut shares) = (Reading::default(), Vec::new());
-        for (id, start) in starts {
-            let region = self.replicas.region(id)?;
-            let applied = region.stats().applied;
-            let range = region.pin(start, max_bytes)?;
+        for Pinned { id, region, start, range, is_cut } in self.pin(starts)? {
             reading.pins.push(Pin { region: id, start, end: range.end });
             reading.settled.extend(range.settled.map(|position| WriteAt { region: id, position }));
-            reading.has_backlog |= range.end < applied;
+            reading.has_backlog |= is_cut;
             let mut history = Vec::new();
             for (previous, table) in
                 previous.iter().flat_map(|p| backfill.iter().map(move |t| (p, t)))
@@ -72,6 +80,49 @@ impl Dataflow {
             }
             shares.push(Share { region: id, writes: range.writes, history });
         }
+        if let Some(parcels) = uncombined(&mut shares) {
+            return Ok((reading, parcels));
+        }
+        self.feed(job, planned, shares, reading).await
+    }
+
+    /// Half of the cap on an epoch's width is shared by all, and half by those that need more.
+    fn pin(&self, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
+        let pin = |id, start, max_bytes| {
+            let region = self.replicas.region(id)?;
+            let (applied, range) = (region.stats().applied, region.pin(start, max_bytes)?);
+            Ok(Pinned { id, region, start, is_cut: range.end < applied, range })
+        };
+        let share = |regions: usize| self.budgets.read_bytes / 2 / regions.max(1);
+        let least = share(starts.len());
+        let first = starts.into_iter().map(|(id, start)| pin(id, start, least));
+        let first = first.collect::<Result<Vec<_>>>()?;
+        let most = least + share(first.iter().filter(|pinned| pinned.is_cut).count());
+        let widen = |it: Pinned| if it.is_cut { pin(it.id, it.start, most) } else { Ok(it) };
+        first.into_iter().map(widen).collect()
+    }
+
+    pub async fn combine_ranges(
+        &self,
+        job: &Job,
+        ranges: Vec<Bytes>,
+    ) -> Result<(Reading, Vec<Parcel>)> {
+        let mut shares = Vec::new();
+        for bytes in ranges {
+            let ranges: Vec<(RegionId, Vec<SavedWrite>)> = codec::from_slice(&bytes)?;
+            let share = |(region, writes)| Share { region, writes, history: Vec::new() };
+            shares.extend(ranges.into_iter().map(share));
+        }
+        self.feed(job, self.plan(job).await?, shares, Reading::default()).await
+    }
+
+    async fn feed(
+        &self,
+        job: &Job,
+        planned: Planned,
+        shares: Vec<Share>,
+        mut reading: Reading,
+    ) -> Result<(Reading, Vec<Parcel>)> {
         let now = job.open.pinned_at;
         let threads = divide(shares, self.budgets.threads).into_iter().map(|shares| {
             let (replicas, planned) = (self.replicas.clone(), planned.clone());
@@ -84,6 +135,21 @@ impl Dataflow {
         }
         Ok((reading, parcels))
     }
+}
+
+/// Passes a few rows on as they were logged. Combining has a fixed cost, and gains more from many.
+fn uncombined(shares: &mut [Share]) -> Option<Vec<Parcel>> {
+    let parts = shares.iter().flat_map(|share| &share.writes).flat_map(|write| &write.parts);
+    if parts.map(Part::plain_bytes).sum::<usize>() > UNCOMBINED_BYTES
+        || shares.iter().any(|share| !share.history.is_empty())
+    {
+        return None;
+    }
+    let written = shares.iter_mut().filter(|share| !share.writes.is_empty());
+    let ranges: Vec<_> =
+        written.map(|share| (share.region, std::mem::take(&mut share.writes))).collect();
+    let parcel = || Parcel { partition: Parcel::UNCOMBINED, bytes: codec::to_vec(&ranges).into() };
+    Some((!ranges.is_empty()).then(parcel).into_iter().collect())
 }
 
 /// Deals the regions out to threads, the largest first and each to the least loaded.

@@ -178,10 +178,21 @@ impl Compute for Database {
                 reading.pins.push(Pin { region, start, end });
                 reading.has_backlog |= end < applied;
                 let writes = contents.writes(start, end).into_iter();
-                parcels.extend(writes.map(|write| parcel(write, 0, job.owners.len() as u32)));
+                parcels.extend(writes.map(|write| {
+                    match parcel(write, 0, job.owners.len() as u32) {
+                        parcel if write % 3 == 0 => parcel,
+                        parcel => Parcel { partition: Parcel::UNCOMBINED, ..parcel },
+                    }
+                }));
             })?;
         }
         Ok((reading, parcels))
+    }
+
+    async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)> {
+        let route =
+            |bytes: &Bytes| Ok(parcel(codec::from_slice(bytes)?, 0, job.owners.len() as u32));
+        Ok((Reading::default(), ranges.iter().map(route).collect::<Result<_>>()?))
     }
 
     async fn begin(
