@@ -14,6 +14,8 @@ use tidemark_base::{
     Result, Timestamp, WriteAt, codec, stable_hash,
 };
 
+use crate::Strays;
+
 /// Epochs are listed for this long, or for the history if that is longer.
 pub(crate) const LISTED_FOR: Duration = Duration::from_secs(11 * 60);
 
@@ -38,6 +40,7 @@ pub struct EpochRecord {
     /// Writes that this or an earlier epoch rejected, and that their regions have not yet settled.
     pub rejected: BTreeSet<WriteAt>,
     pub view_errors: BTreeMap<RelationId, Error>,
+    pub strays: Strays,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -94,17 +97,20 @@ pub struct Rebase {
 }
 
 /// What was written to a table.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Intake {
     pub rows: u64,
     /// The least value of its time column, if it has a retention.
     pub oldest: Option<Timestamp>,
+    /// The regions that took rows whose home is elsewhere.
+    pub strays: BTreeSet<RegionId>,
 }
 
 impl Intake {
     pub fn add(&mut self, more: Self) {
         self.rows += more.rows;
         self.oldest = self.oldest.into_iter().chain(more.oldest).min();
+        self.strays.extend(more.strays);
     }
 }
 
@@ -127,7 +133,7 @@ pub struct ViewChange {
 }
 
 /// Running totals for a table or view.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RelationStats {
     pub intake: Intake,
     pub view_rows: i64,
@@ -257,7 +263,12 @@ impl Epochs {
             Some(position) => Staged { version: open.attempt, position },
             None => *last,
         });
+        let mut strays = last.strays.clone();
+        for (table, intake) in &commit.intake {
+            intake.strays.iter().for_each(|region| strays.add(*table, *region));
+        }
         EpochRecord {
+            strays,
             epoch: open.epoch,
             attempt: open.attempt,
             attempts: u32::try_from(open.attempt.0 - last.attempt.0).unwrap_or(u32::MAX),
@@ -286,11 +297,19 @@ impl Epochs {
         for at in &rebase.ends {
             let end = &mut record.ends[at.region.index()];
             *end = at.position.max(*end);
+            record.strays.add_unread(at.region);
         }
         for (partition, staged) in &rebase.staged {
             record.staged[partition.index()] = *staged;
         }
         (self.records, self.open) = ([Arc::new(record)].into(), None);
+    }
+
+    /// Takes dropped tables out of the record that has just been made.
+    pub(crate) fn retain_tables(&mut self, exists: impl Fn(RelationId) -> bool) {
+        if let Some(record) = self.records.back_mut() {
+            Arc::make_mut(record).strays.retain(exists);
+        }
     }
 
     /// Forgets the records that have not been current for `period`.

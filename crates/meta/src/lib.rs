@@ -8,6 +8,7 @@ mod machine;
 pub mod placement;
 mod settings;
 mod state;
+mod strays;
 mod topology;
 
 pub use epochs::{
@@ -17,4 +18,5 @@ pub use epochs::{
 pub use machine::MetaMachine;
 pub use settings::{Setting, Settings};
 pub use state::{Command, MetaState, Reply};
+pub use strays::Strays;
 pub use topology::{NodeRecord, Topology};

@@ -10,7 +10,8 @@ use tidemark_catalog::{Catalog, Change};
 
 use crate::epochs::LISTED_FOR;
 use crate::{
-    Commit, Epochs, NodeRecord, OpenAttempt, Rebase, RelationStats, Setting, Settings, Topology,
+    Commit, Epochs, Intake, NodeRecord, OpenAttempt, Rebase, RelationStats, Setting, Settings,
+    Topology,
 };
 
 /// A cohort is filled again, to take in a new view, while its sources have at most this many rows.
@@ -197,7 +198,7 @@ impl MetaState {
         let now = self.epochs.current().pinned_at;
         let mut rows = 0;
         for id in sources {
-            let stats = self.stats.get(id).copied().unwrap_or_default();
+            let stats = self.stats.get(id).cloned().unwrap_or_default();
             let source = &self.catalog().relations[id];
             let has_expired = |retention| {
                 source.is_view()
@@ -239,7 +240,8 @@ impl MetaState {
             self.stats.entry(*view).or_default().view_rows = 0;
         }
         for (table, intake) in &commit.intake {
-            self.stats.entry(*table).or_default().intake.add(*intake);
+            let totals = Intake { strays: Default::default(), ..*intake };
+            self.stats.entry(*table).or_default().intake.add(totals);
         }
         for change in commit.owners.iter().flat_map(|owner| &owner.views) {
             let stats = self.stats.entry(change.id).or_default();
@@ -247,6 +249,7 @@ impl MetaState {
             stats.cpu += change.cpu;
         }
         self.stats.retain(|id, _| after.get(*id).is_ok());
+        self.epochs.retain_tables(|id| !after.was_dropped(id));
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));
         self.catalogs = self.catalogs.split_off(&self.epochs.listed()[0].catalog);
         Ok(())

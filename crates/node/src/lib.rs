@@ -32,7 +32,7 @@ use tokio::time::timeout;
 
 pub use definitions::ViewOptions;
 pub use memory::resident_bytes;
-pub use reads::Snapshot;
+pub use reads::{Placement, Snapshot};
 pub use recovery::{Recovery, recover};
 pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;

@@ -11,11 +11,11 @@ use futures::future::try_join_all;
 use tidemark_base::{
     Error, GroupId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
 };
-use tidemark_catalog::{ColumnType, Op, Relation};
+use tidemark_catalog::{ColumnType, Kind, Op, Relation};
 use tidemark_dataflow::{Expiry, Reader};
 use tidemark_epoch::{Job, Parcel, Reading, compute_off_thread};
 use tidemark_meta::Intake;
-use tidemark_storage::{Filter, Part, Piece, Range, Region, SavedWrite};
+use tidemark_storage::{Filter, Part, Piece, Range, Region, SavedWrite, all_at_home};
 
 use crate::compute::{Dataflow, Planned, into_parcels};
 use crate::replicas::Replicas;
@@ -123,10 +123,10 @@ impl Dataflow {
         shares: Vec<Share>,
         mut reading: Reading,
     ) -> Result<(Reading, Vec<Parcel>)> {
-        let now = job.open.pinned_at;
+        let (now, regions) = (job.open.pinned_at, self.cluster.topology().regions);
         let threads = divide(shares, self.budgets.threads).into_iter().map(|shares| {
             let (replicas, planned) = (self.replicas.clone(), planned.clone());
-            compute_off_thread(move || Feed::new(planned).run(&replicas, shares, now))
+            compute_off_thread(move || Feed::new(planned, regions).run(&replicas, shares, now))
         });
         let mut parcels = Vec::new();
         for (intake, more) in try_join_all(threads).await? {
@@ -174,6 +174,7 @@ struct Feed {
     planned: Planned,
     reader: Reader,
     intake: BTreeMap<RelationId, Intake>,
+    regions: u32,
 }
 
 /// Plain appends to one stream that wait to be decoded together.
@@ -185,8 +186,9 @@ struct Appends<'a> {
 }
 
 impl Feed {
-    fn new(planned: Planned) -> Self {
-        Self { reader: Reader::new(planned.step.clone()), planned, intake: BTreeMap::new() }
+    fn new(planned: Planned, regions: u32) -> Self {
+        let reader = Reader::new(planned.step.clone());
+        Self { reader, planned, intake: BTreeMap::new(), regions }
     }
 
     fn run(
@@ -264,8 +266,15 @@ impl Feed {
         op: Op,
         rows: &RecordBatch,
     ) -> Result<()> {
-        let intake = Intake { rows: rows.num_rows() as u64, oldest: oldest(table, rows)? };
-        self.intake.entry(table.id).or_default().add(intake);
+        let intake = self.intake.entry(table.id).or_default();
+        let (count, oldest) = (rows.num_rows() as u64, oldest(table, rows)?);
+        intake.add(Intake { rows: count, oldest, ..Intake::default() });
+        if let (Kind::Stream { shard_by: Some(key) }, Op::Insert) = (&table.kind, op)
+            && !intake.strays.contains(&at.region)
+            && !all_at_home(rows.column(*key), at.region, self.regions)?
+        {
+            intake.strays.insert(at.region);
+        }
         self.reader.push(at, guarded, table.id, op, rows)
     }
 }

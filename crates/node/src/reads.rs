@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{
-    Code, Epoch, Error, GroupId, PartitionId, Position, RegionId, RelationId, Result, Timestamp,
-    WriteAt,
+    Code, Epoch, Error, GroupId, NodeId, PartitionId, Position, RegionId, RelationId, Result,
+    Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Relation};
-use tidemark_cluster::{Committed, Need};
+use tidemark_cluster::{Committed, Need, News};
 use tidemark_dataflow::Plan;
+use tidemark_meta::Topology;
 use tidemark_state::StateRead;
 use tidemark_storage::Piece;
 
@@ -43,13 +44,43 @@ impl Snapshot {
         self.committed.record.covers(write)
     }
 
+    /// The regions that may hold rows of a stream away from their home, ascending.
+    pub fn strays(&self, table: RelationId) -> impl Iterator<Item = RegionId> {
+        self.committed.record.strays.regions(table)
+    }
+
     /// About how many rows a relation has; for a keyed table, an upper bound.
     pub fn estimated_rows(&self, relation: RelationId) -> u64 {
         self.committed.rows.get(&relation).copied().unwrap_or(0)
     }
 }
 
+/// Where the regions' replicas should be, as this node had heard at one moment.
+pub struct Placement {
+    topology: Arc<Topology>,
+    news: Arc<News>,
+}
+
+impl Placement {
+    pub fn replicas(&self, region: RegionId) -> &[NodeId] {
+        self.topology.replicas(GroupId::Region(region))
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.news.down.contains(&node)
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.topology.nodes.len()
+    }
+}
+
 impl Node {
+    pub fn placement(&self) -> Result<Placement> {
+        let cluster = self.cluster()?;
+        Ok(Placement { topology: cluster.topology(), news: cluster.news() })
+    }
+
     fn known(&self) -> Option<Arc<Committed>> {
         self.cluster().ok()?.newest_known()
     }

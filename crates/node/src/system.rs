@@ -222,7 +222,7 @@ async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
     let rows: Vec<_> = views
         .map(|view| {
             let error = current.record.view_errors.get(&view.id);
-            (view, error, stats.get(&view.id).copied().unwrap_or_default())
+            (view, error, stats.get(&view.id).cloned().unwrap_or_default())
         })
         .collect();
     Ok(vec![

@@ -20,6 +20,7 @@ mod dedup;
 mod entry;
 mod file;
 mod filter;
+mod home;
 mod policy;
 mod region;
 mod rows;
@@ -34,6 +35,7 @@ pub use entry::{
     Header, MAX_NAME_BYTES, Outcome, Token, drop_tables_entry, producer_of, settle_entry,
 };
 pub use filter::{Condition, Filter, Test, Value};
+pub use home::{all_at_home, homes};
 pub use region::{Region, Stats};
 pub use rows::{MAX_ROW_BYTES, Part};
 pub use scan::{Batches, Piece};
