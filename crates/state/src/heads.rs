@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tidemark_base::Result;
 
 use crate::layer::Layer;
+use crate::order::{compare, same};
 use crate::run::Cursor;
 
 pub struct Heads {
@@ -37,20 +38,31 @@ impl Heads {
         &mut self.cursors[self.least[0]]
     }
 
-    pub fn seek(&mut self, key: &[u8]) -> Result<()> {
-        self.cursors.iter_mut().try_for_each(|cursor| cursor.seek(key))?;
+    pub fn rewind(&mut self) {
+        self.cursors.iter_mut().for_each(Cursor::rewind);
         self.rank();
+    }
+
+    /// Moves forwards, if need be, to the first key at or after `key`.
+    #[inline]
+    pub fn catch_up(&mut self, key: &[u8]) -> Result<()> {
+        if self.key().is_some_and(|least| compare(least, key).is_lt()) {
+            self.cursors.iter_mut().try_for_each(|cursor| cursor.catch_up(key).map(drop))?;
+            self.rank();
+        }
         Ok(())
     }
 
+    #[inline]
     pub fn advance(&mut self) -> Result<()> {
         for &cursor in &self.least {
             self.cursors[cursor].advance()?;
         }
         let key_of = |cursor: &usize| self.cursors[*cursor].key();
         let is_rank_unchanged = self.key().is_some_and(|key| {
-            self.least[1..].iter().all(|other| key_of(other) == Some(key))
-                && self.runner_up.as_ref().and_then(key_of).is_none_or(|next| key < next)
+            let next = self.runner_up.as_ref().and_then(key_of);
+            self.least[1..].iter().all(|other| key_of(other).is_some_and(|at| same(at, key)))
+                && next.is_none_or(|next| compare(key, next).is_lt())
         });
         if !is_rank_unchanged {
             self.rank();
@@ -78,14 +90,16 @@ impl Heads {
         let (mut least, mut runner_up) = (None::<(&[u8], usize)>, None::<(&[u8], usize)>);
         for (index, cursor) in self.cursors.iter().enumerate() {
             let Some(key) = cursor.key() else { continue };
-            match least.map_or(Ordering::Less, |(least, _)| key.cmp(least)) {
+            match least.map_or(Ordering::Less, |(least, _)| compare(key, least)) {
                 Ordering::Less => {
                     runner_up = least.replace((key, index));
                     self.least.clear();
                     self.least.push(index);
                 }
                 Ordering::Equal => self.least.push(index),
-                Ordering::Greater if runner_up.is_none_or(|(next, _)| key < next) => {
+                Ordering::Greater
+                    if runner_up.is_none_or(|(next, _)| compare(key, next).is_lt()) =>
+                {
                     runner_up = Some((key, index))
                 }
                 Ordering::Greater => {}

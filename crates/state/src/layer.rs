@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Budget, Reservation, Result, codec};
 
 use crate::files::{DataFile, Extent, Files};
-use crate::run::{Index, Run, Source};
+use crate::run::{Index, Run, Section, Source};
 
 /// The most that is read at once when a layer moves between files.
 const COPY_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
@@ -135,14 +135,25 @@ impl Layer {
             .resize(size_of::<Self>() + size_of::<Index>() + self.index.heap_bytes() + held_bytes);
     }
 
-    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
+    pub fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
+        self.read_checking(offset, bytes, |_| Ok(()))
+    }
+
+    /// Only what comes from the disk is checked. Memory was, when it arrived.
+    fn read_checking(
+        &self,
+        offset: u64,
+        bytes: usize,
+        check: impl FnOnce(&[u8]) -> Result<()>,
+    ) -> Result<Bytes> {
         let extent = match &*self.place.read() {
             Place { memory: Some(memory), .. } => {
                 return Ok(memory.slice(offset as usize..offset as usize + bytes));
             }
             Place { disk, .. } => disk.clone().expect("a layer has a place"),
         };
-        extent.read(offset, bytes)
+        let stored = extent.read(offset, bytes)?;
+        check(&stored).map(|()| stored)
     }
 }
 
@@ -151,7 +162,7 @@ impl Source for Arc<Layer> {
         &self.index
     }
 
-    fn read(&self, offset: u64, bytes: usize) -> Result<Bytes> {
-        self.read_bytes(offset, bytes)
+    fn read(&self, offset: u64, section: Section) -> Result<Bytes> {
+        self.read_checking(offset, section.stored_bytes as usize, |stored| section.check(stored))
     }
 }

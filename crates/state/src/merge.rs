@@ -14,6 +14,7 @@ use crate::RunBuilder;
 use crate::files::{DataFile, Extent, Files};
 use crate::heads::Heads;
 use crate::layer::{Layer, Origin};
+use crate::order::same;
 use crate::run::{BLOCK_BYTES, Cursor, Source};
 
 /// A result that grows past this goes to a file of its own as it is made.
@@ -53,7 +54,7 @@ impl Merge {
             drops_deletes: inputs.start == 0,
             inputs: stack[inputs].to_vec(),
             filters: Vec::new(),
-            builder: RunBuilder::new(),
+            builder: RunBuilder::with_filters(),
             file: None,
         }
     }
@@ -73,10 +74,9 @@ impl Merge {
                 None => self.pass_entry()?,
             };
             *quota_bytes = quota_bytes.saturating_sub(work_bytes);
-            let encoded = self.builder.encoded_mut();
-            if encoded.len() > MAX_BUFFERED_BYTES {
-                files.append(&mut self.file, encoded)?;
-                encoded.clear();
+            if self.builder.closed().len() > MAX_BUFFERED_BYTES {
+                files.append(&mut self.file, self.builder.closed())?;
+                self.builder.drain();
             }
         }
         Ok(true)
@@ -89,7 +89,7 @@ impl Merge {
             return Ok(None);
         }
         if self.file.is_none() {
-            return Ok(Some(Layer::in_memory(&builder.finish(), Origin::Merge, budget)));
+            return Ok(Some(Layer::in_memory(&builder.finish().trimmed(), Origin::Merge, budget)));
         }
         let Extent { file, offset, bytes } =
             files.append(&mut self.file, &builder.finish_rest())?;
@@ -102,8 +102,11 @@ impl Merge {
         let Some((layer, number)) = self.heads.lone_block() else { return Ok(None) };
         let index = layer.index();
         let block = &index.blocks[number];
-        // Small blocks are rewritten, so that they fill up.
-        if block.raw_bytes() < BLOCK_BYTES / 2 || (self.drops_deletes && block.shape.deletes > 0) {
+        // Small blocks are rewritten so that they fill up, and those from the log to get filters.
+        if block.raw_bytes() < BLOCK_BYTES / 2
+            || !block.shape.has_filter
+            || (self.drops_deletes && block.shape.deletes > 0)
+        {
             return Ok(None);
         }
         for shadow in &mut self.shadows {
@@ -114,7 +117,7 @@ impl Merge {
                 return Ok(None);
             }
         }
-        let stored = layer.read(block.offset, block.stored_bytes())?;
+        let stored = layer.read_bytes(block.offset, block.stored_bytes())?;
         block.shape.check(&stored)?;
         let known = self.filters.iter().position(|(other, _)| Arc::ptr_eq(other, layer));
         if known.is_none() {
@@ -143,7 +146,7 @@ impl Merge {
     fn is_shadowed(&mut self) -> Result<bool> {
         let key = self.heads.key().expect("there is an entry");
         for shadow in &mut self.shadows {
-            if shadow.catch_up(key)? == Some(key) {
+            if shadow.catch_up(key)?.is_some_and(|found| same(found, key)) {
                 return Ok(true);
             }
         }

@@ -2,10 +2,12 @@
 
 use tidemark_base::{ArrangementId, Result};
 
+use crate::order::compare;
+
 /// One version of one partition. It never changes. Reads may block on the disk.
 pub trait StateRead: Send + Sync {
-    /// Looks up ascending `keys`, and calls `found` in order with the index and value of each one
-    /// that is present.
+    /// Looks up ascending `keys`, and calls `found` with the index and value of each one that is
+    /// present, in no particular order.
     fn get_many(
         &self,
         arrangement: ArrangementId,
@@ -56,7 +58,8 @@ impl KeyRange {
     }
 
     /// Whether `key` is before the range's end.
+    #[inline]
     pub fn reaches(&self, key: &[u8]) -> bool {
-        self.end.as_deref().is_none_or(|end| key < end)
+        self.end.as_deref().is_none_or(|end| compare(key, end).is_lt())
     }
 }

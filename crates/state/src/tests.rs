@@ -57,13 +57,16 @@ fn observe(state: &dyn StateRead, seed: u64) -> tidemark_base::Result<Vec<Sighti
     for id in (0..ARRANGEMENTS).map(ArrangementId) {
         let keys: Vec<_> = (0..KEYS).filter(|_| random.u8(..4) == 0).map(key).collect();
         let keys: Vec<_> = keys.iter().map(Vec::as_slice).collect();
+        let first = seen.len();
         state.get_many(id, &keys, &mut |index, value| {
             seen.push((index, Vec::new(), value.to_vec()))
         })?;
+        seen[first..].sort();
         let start = random.u16(..KEYS);
         let between = KeyRange { start: key(start), end: Some(key(start + random.u16(..200))) };
-        let ranges =
-            [KeyRange::all(), KeyRange::prefix(&[random.u8(..8)]), between.clone(), between];
+        let mut ranges = vec![KeyRange::all(), KeyRange::prefix(&[random.u8(..8)])];
+        ranges.extend([between.clone(), between]);
+        ranges.extend((start..KEYS).step_by(7).take(9).map(|at| KeyRange::prefix(&key(at))));
         state.scan(id, &ranges, &mut |index, key, value| {
             seen.push((index, key.to_vec(), value.to_vec()));
             match random.u8(..) {
@@ -358,11 +361,9 @@ fn a_sliding_window_keeps_its_memory_disk_and_log_bounded() {
         let attempt = u64::from(attempt);
         apply_all(&store, &mut log, &changes.entries(Attempt(attempt), Attempt(attempt - 1)));
         store.maintain(Attempt(attempt.saturating_sub(20))).unwrap();
-        assert!(
-            !budget.is_exceeded()
-                && store.stats().disk_bytes < 400_000
-                && store.stats().layers < 25
-        );
+        let stats = store.stats();
+        assert!(!budget.is_exceeded(), "{} bytes", budget.used_bytes());
+        assert!(stats.disk_bytes < 400_000 && stats.layers < 25, "{stats:?}");
         assert!(log.len() - store.durable_position().index() < 200);
     }
 }
@@ -402,8 +403,8 @@ fn mutated_entries_and_runs_never_panic() {
     let (dir, mut random) = (TempDir::new().unwrap(), Rng::with_seed(1));
     let (mut refused, mut staged) = (0, 0);
     for _ in 0..5000 {
-        let good =
-            one_run(0..random.u16(1..30), Some(b"tide tide tide")).entries(Attempt(1), Attempt(0));
+        let good = one_run(0..random.u16(1..14), Some(&b"tide".repeat(random.usize(..12))))
+            .entries(Attempt(1), Attempt(0));
         let mut entry = codec::unseal(&good[0]).unwrap().to_vec();
         let index_end = entry.len() - 4;
         let index_start = index_end - u32::from_le_bytes(*entry.last_chunk().unwrap()) as usize;

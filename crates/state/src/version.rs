@@ -1,5 +1,6 @@
 //! One version of a partition: a stack of layers for each arrangement.
 
+use std::cmp::Ordering::Greater;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use tidemark_base::{ArrangementId, Result, Set};
 
 use crate::heads::Heads;
 use crate::layer::Layer;
+use crate::order::compare;
 use crate::run::{Cursor, Source, filter};
 use crate::{KeyRange, Next, StateRead, Visit};
 
@@ -63,17 +65,21 @@ impl StateRead for Version {
         keys: &[&[u8]],
         found: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
-        let mut probes: Vec<_> = self.stack(arrangement).iter().rev().map(Probe::new).collect();
-        for (index, key) in keys.iter().enumerate() {
-            let hash = filter::hash(key);
-            for probe in &mut probes {
-                if probe.finds(key, hash)? {
-                    if let (_, Some(value)) = probe.cursor.entry()? {
-                        found(index, value);
-                    }
-                    break;
+        let mut missing: Vec<usize> = (0..keys.len()).collect();
+        for layer in self.stack(arrangement).iter().rev() {
+            if missing.is_empty() {
+                break;
+            }
+            let (mut probe, mut kept) = (Probe::new(layer), 0);
+            for at in 0..missing.len() {
+                let index = missing[at];
+                if !probe.finds(keys[index])? {
+                    (missing[kept], kept) = (index, kept + 1);
+                } else if let (_, Some(value)) = probe.cursor.entry()? {
+                    found(index, value);
                 }
             }
+            missing.truncate(kept);
         }
         Ok(())
     }
@@ -86,7 +92,13 @@ impl StateRead for Version {
     ) -> Result<()> {
         let mut heads = Heads::new(self.stack(arrangement));
         for (index, range) in ranges.iter().enumerate() {
-            heads.seek(&range.start)?;
+            let has_passed = |last: &KeyRange| {
+                last.reaches(&range.start) || compare(&range.start, &last.start).is_lt()
+            };
+            if ranges[..index].last().is_some_and(has_passed) {
+                heads.rewind();
+            }
+            heads.catch_up(&range.start)?;
             while heads.key().is_some_and(|key| range.reaches(key)) {
                 let (key, value) = heads.winner().entry()?;
                 match value.map_or(Next::Continue, |value| visit(index, key, value)) {
@@ -100,32 +112,38 @@ impl StateRead for Version {
     }
 }
 
-/// Looks for single keys in one layer. Only one that passes the filter costs a block.
+/// Looks for ascending keys in one layer. Only one that passes the filter costs a block.
 struct Probe {
     cursor: Cursor<Arc<Layer>>,
     filters: Option<Bytes>,
-    block: usize,
 }
 
 impl Probe {
     fn new(layer: &Arc<Layer>) -> Self {
-        Self { cursor: Cursor::new(layer.clone()), filters: layer.filters_in_memory(), block: 0 }
+        Self { cursor: Cursor::new(layer.clone()), filters: layer.filters_in_memory() }
     }
 
     /// Whether the layer has an entry for `key`. If so, the cursor is at it.
-    fn finds(&mut self, key: &[u8], hash: u64) -> Result<bool> {
-        let index = self.cursor.source().index();
-        self.block = index.find(key, self.block);
-        let Some(block) = index.blocks.get(self.block) else { return Ok(false) };
-        if self
-            .filters
-            .as_ref()
-            .is_some_and(|filters| !filter::may_contain(&filters[block.filter()], hash))
-        {
-            return Ok(false);
+    #[inline]
+    fn finds(&mut self, key: &[u8]) -> Result<bool> {
+        let order = |cursor: &Cursor<_>| cursor.key().map_or(Greater, |at| compare(at, key));
+        let mut place = order(&self.cursor);
+        if place.is_lt() {
+            self.cursor.nudge()?;
+            place = order(&self.cursor);
         }
-        self.cursor.seek(key)?;
-        Ok(self.cursor.key() == Some(key))
+        if place.is_lt() && self.may_have(key) {
+            self.cursor.leap(key)?;
+            place = order(&self.cursor);
+        }
+        Ok(place.is_eq())
+    }
+
+    fn may_have(&mut self, key: &[u8]) -> bool {
+        let block = self.cursor.skip_blocks_before(key);
+        let Some(block) = self.cursor.source().index().blocks.get(block) else { return false };
+        let filters = self.filters.as_ref().filter(|_| block.shape.has_filter);
+        filters.is_none_or(|all| filter::may_contain(&all[block.filter()], filter::hash(key)))
     }
 }
 

@@ -1,26 +1,25 @@
-//! Encodes a run.
-//!
-//! Before compression, a keys section is two variable-length numbers an entry (the key's length,
-//! and the value's length plus one, or zero for a delete) followed by the keys, end to end. A
-//! values section is the values, end to end.
+//! Encodes a run. Values are written straight into it, and each block's keys follow them.
 
 use std::sync::Arc;
 
 use tidemark_base::{Result, codec};
 
 use super::index::{Index, Shape};
+use super::keys::KeyWriter;
 use super::section::Packer;
 use super::{Run, filter, malformed};
 
 /// The size at which a block is closed, before compression.
-pub const BLOCK_BYTES: usize = if cfg!(test) { 96 } else { 16 << 10 };
+pub const BLOCK_BYTES: usize = if cfg!(test) { 128 } else { 16 << 10 };
 
 /// Takes puts and deletes in strictly ascending key order, and panics on any other.
 #[derive(Default)]
 pub struct RunBuilder {
+    /// The closed blocks, then the open one's values.
     encoded: Vec<u8>,
     filters: Vec<u8>,
     index: Index,
+    keys: KeyWriter,
     open: OpenBlock,
     key_packer: Packer,
     value_packer: Packer,
@@ -28,18 +27,27 @@ pub struct RunBuilder {
 
 #[derive(Default)]
 struct OpenBlock {
-    lengths: Vec<u8>,
-    keys: Vec<u8>,
-    values: Vec<u8>,
-    hashes: Vec<u64>,
+    value_bytes: usize,
     deletes: u32,
-    first_key_end: usize,
-    last_key_start: usize,
+    first_key: Vec<u8>,
+    /// Absent if blocks get no filters.
+    hashes: Option<Vec<u64>>,
 }
 
 impl RunBuilder {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// With room for a run of about this size.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    /// For a run that may live long enough to go to disk, where a filter saves a read.
+    pub(crate) fn with_filters() -> Self {
+        let open = OpenBlock { hashes: Some(Vec::new()), ..OpenBlock::default() };
+        Self { open, ..Self::default() }
     }
 
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
@@ -51,36 +59,49 @@ impl RunBuilder {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.last_key().is_none()
+        self.keys.entries == 0 && self.index.blocks.is_empty()
     }
 
     pub fn finish(mut self) -> Run {
         self.close();
-        self.encoded.shrink_to_fit();
         Run { encoded: self.encoded.into(), index: Arc::new(self.index) }
     }
 
     /// Adds a put, or a delete for `None`.
+    #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
         self.try_push(key, value).expect("a run's keys must ascend");
     }
 
+    /// Puts the value that `write` appends.
+    #[inline]
+    pub fn put_with(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.encoded.len();
+        write(&mut self.encoded);
+        self.push_key(key, Some(self.encoded.len() - start)).expect("a run's keys must ascend");
+    }
+
+    #[inline]
     pub(crate) fn try_push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        if self.last_key().is_some_and(|last| last >= key) {
+        self.encoded.extend_from_slice(value.unwrap_or_default());
+        self.push_key(key, value.map(<[u8]>::len))
+    }
+
+    #[inline]
+    fn push_key(&mut self, key: &[u8], value_bytes: Option<usize>) -> Result<()> {
+        let (is_first, open) = (self.is_empty(), &mut self.open);
+        if self.keys.entries == 0 {
+            key.clone_into(&mut open.first_key);
+        }
+        if !self.keys.push(key, open.value_bytes, value_bytes) && !is_first {
             return Err(malformed("a run's keys are out of order"));
         }
-        let open = &mut self.open;
-        if open.hashes.is_empty() {
-            open.first_key_end = key.len();
+        if let Some(hashes) = &mut open.hashes {
+            hashes.push(filter::hash(key));
         }
-        open.last_key_start = open.keys.len();
-        open.keys.extend_from_slice(key);
-        open.values.extend_from_slice(value.unwrap_or_default());
-        open.hashes.push(filter::hash(key));
-        open.deletes += u32::from(value.is_none());
-        push_number(&mut open.lengths, key.len());
-        push_number(&mut open.lengths, value.map_or(0, |value| value.len() + 1));
-        if open.lengths.len() + open.keys.len() + open.values.len() >= BLOCK_BYTES {
+        open.value_bytes += value_bytes.unwrap_or(0);
+        open.deletes += u32::from(value_bytes.is_none());
+        if open.value_bytes + self.keys.size_bytes() >= BLOCK_BYTES {
             self.close_block();
         }
         Ok(())
@@ -93,11 +114,17 @@ impl RunBuilder {
         self.encoded.extend_from_slice(stored);
         self.filters.extend_from_slice(filter);
         self.index.push(block.shape, from.first_key(block), from.last_key(block));
+        self.keys.last.set(from.last_key(block));
     }
 
-    /// The encoded bytes so far. A caller that writes the run to a file may drain them.
-    pub(crate) fn encoded_mut(&mut self) -> &mut Vec<u8> {
-        &mut self.encoded
+    /// The closed blocks that have not been drained.
+    pub(crate) fn closed(&self) -> &[u8] {
+        &self.encoded[..self.encoded.len() - self.open.value_bytes]
+    }
+
+    /// Forgets the closed blocks, which the caller has written to a file.
+    pub(crate) fn drain(&mut self) {
+        self.encoded.drain(..self.closed().len());
     }
 
     /// Ends the run, and returns the bytes that have not been drained.
@@ -112,53 +139,26 @@ impl RunBuilder {
         self.index.write(&mut self.encoded);
     }
 
-    fn last_key(&self) -> Option<&[u8]> {
-        match self.open.hashes.is_empty() {
-            true => self.index.blocks.last().map(|block| self.index.last_key(block)),
-            false => Some(&self.open.keys[self.open.last_key_start..]),
-        }
-    }
-
     fn close_block(&mut self) {
-        let open = &mut self.open;
-        if open.hashes.is_empty() {
+        let (open, entries) = (&mut self.open, self.keys.entries);
+        if entries == 0 {
             return;
         }
-        open.lengths.extend_from_slice(&open.keys);
+        let start = self.encoded.len() - std::mem::take(&mut open.value_bytes);
+        let values = self.value_packer.pack(&mut self.encoded, start, entries);
+        let start = self.encoded.len();
+        self.keys.finish(&mut self.encoded);
         let shape = Shape {
-            keys: self.key_packer.pack(&open.lengths, &mut self.encoded),
-            values: self.value_packer.pack(&open.values, &mut self.encoded),
-            entries: open.hashes.len() as u32,
+            values,
+            keys: self.key_packer.pack(&mut self.encoded, start, entries),
+            entries: entries as u32,
             deletes: std::mem::take(&mut open.deletes),
+            has_filter: open.hashes.is_some(),
         };
-        self.index.push(shape, &open.keys[..open.first_key_end], &open.keys[open.last_key_start..]);
-        filter::append(&mut self.filters, &open.hashes);
-        open.lengths.clear();
-        open.keys.clear();
-        open.values.clear();
-        open.hashes.clear();
-    }
-}
-
-fn push_number(out: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
-}
-
-/// Reads what `push_number` wrote at `*at`, and moves past it.
-#[inline]
-pub fn read_number(bytes: &[u8], at: &mut usize) -> Option<u32> {
-    let mut number = 0;
-    for shift in [0, 7, 14, 21, 28] {
-        let byte = *bytes.get(*at)?;
-        *at += 1;
-        number |= u32::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
+        self.index.push(shape, &open.first_key, self.keys.last.get());
+        if let Some(hashes) = &mut open.hashes {
+            filter::append(&mut self.filters, hashes);
+            hashes.clear();
         }
     }
-    None
 }

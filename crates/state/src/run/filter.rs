@@ -1,4 +1,4 @@
-//! A Bloom filter for each block. A key's bits share one word, so a probe is one load.
+//! A Bloom filter for each merged block. A key's bits share one word, so a probe is one load.
 
 const BITS_PER_KEY: usize = 12;
 const WORD_BYTES: usize = 8;

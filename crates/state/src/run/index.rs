@@ -8,6 +8,7 @@ use tidemark_base::{Result, codec};
 
 use super::section::Section;
 use super::{filter, malformed};
+use crate::order::compare;
 
 const LENGTH_BYTES: u64 = 4;
 /// What sealing adds to the filters.
@@ -20,12 +21,13 @@ pub struct Shape {
     pub values: Section,
     pub entries: u32,
     pub deletes: u32,
+    pub has_filter: bool,
 }
 
 impl Shape {
     /// Checks a whole block, as it is stored.
     pub fn check(&self, stored: &[u8]) -> Result<()> {
-        let (keys, values) = stored.split_at(self.keys.stored_bytes as usize);
+        let (values, keys) = stored.split_at(self.values.stored_bytes as usize);
         self.keys.check(keys).and(self.values.check(values))
     }
 }
@@ -50,7 +52,8 @@ impl Block {
 
     /// Its place among the run's filters.
     pub fn filter(&self) -> Range<usize> {
-        self.filter_offset..self.filter_offset + filter::size_bytes(self.shape.entries as usize)
+        let keys = if self.shape.has_filter { self.shape.entries as usize } else { 0 };
+        self.filter_offset..self.filter_offset + filter::size_bytes(keys)
     }
 }
 
@@ -87,16 +90,14 @@ impl Index {
         &self.bounds[block.bounds[1]..block.bounds[2]]
     }
 
-    /// The first block that reaches `key`. It is quickest if that is the block `near`.
-    pub fn find(&self, key: &[u8], near: usize) -> usize {
-        let is_before = |block: &Block| self.last_key(block) < key;
-        let (before, after) = self.blocks.split_at(near.min(self.blocks.len()));
-        if after.first().is_some_and(is_before) {
-            before.len() + after.partition_point(is_before)
-        } else if before.last().is_none_or(is_before) {
-            before.len()
-        } else {
-            before.partition_point(is_before)
+    /// The first block, from the block `from` on, that reaches `key`.
+    #[inline]
+    pub fn find(&self, key: &[u8], from: usize) -> usize {
+        let is_before = |block: &Block| compare(self.last_key(block), key).is_lt();
+        match self.blocks.get(from..).unwrap_or_default() {
+            [first, ..] if !is_before(first) => from,
+            [_, second, ..] if !is_before(second) => from + 1,
+            rest => from + rest.partition_point(is_before),
         }
     }
 

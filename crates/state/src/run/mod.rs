@@ -2,15 +2,17 @@
 //!
 //! ```text
 //! run   = block* | filters (sealed) | index (sealed) | index length (4)
-//! block = keys section | values section
+//! block = values section | keys section
 //! ```
-//! Each section is compressed and checksummed by itself, so finding out that an entry is shadowed
-//! never touches its value. Blocks and their filters stand alone, so a merge can copy them whole.
+//! Each section is checksummed by itself, so finding out that an entry is shadowed never touches its
+//! value. Most are not compressed, and in memory they are read in place. Blocks and their filters
+//! stand alone, so a merge can copy them whole.
 
 mod builder;
 mod cursor;
 pub(crate) mod filter;
 mod index;
+mod keys;
 mod section;
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ pub(crate) use builder::BLOCK_BYTES;
 pub use builder::RunBuilder;
 pub(crate) use cursor::{Cursor, Source};
 pub(crate) use index::Index;
+pub(crate) use section::Section;
 
 /// Puts and deletes with distinct keys, in key order. Cheap to clone.
 #[derive(Clone)]
@@ -31,7 +34,7 @@ pub struct Run {
 }
 
 impl Run {
-    /// Reads the index. Blocks are checked when they are read.
+    /// Reads the index of a run that has come under a checksum.
     pub(crate) fn decode(encoded: Bytes) -> Result<Self> {
         let read = |offset, bytes| Ok(encoded.slice(offset as usize..offset as usize + bytes));
         let index = Arc::new(Index::read(encoded.len() as u64, read)?);
@@ -49,6 +52,11 @@ impl Run {
 
     pub fn encoded_bytes(&self) -> usize {
         self.encoded.len()
+    }
+
+    /// The same run, without the room that its builder had to spare.
+    pub(crate) fn trimmed(self) -> Self {
+        Self { encoded: Bytes::copy_from_slice(&self.encoded), ..self }
     }
 
     pub(crate) fn encoded(&self) -> &Bytes {
@@ -72,8 +80,8 @@ impl Source for Run {
         &self.index
     }
 
-    fn read(&self, offset: u64, bytes: usize) -> Result<Bytes> {
-        Ok(self.encoded.slice(offset as usize..offset as usize + bytes))
+    fn read(&self, offset: u64, section: Section) -> Result<Bytes> {
+        Ok(self.encoded.slice(offset as usize..offset as usize + section.stored_bytes as usize))
     }
 }
 

@@ -11,10 +11,13 @@ use super::malformed;
 const MAX_EXPANSION: u64 = 255;
 /// Gives up a little of LZ4's ratio for a good deal of its time.
 const ACCELERATION: i32 = 4;
-/// Compression pays if it saves one byte in this many.
-const MIN_SAVING_DIVISOR: usize = 5;
+/// Compression pays if it leaves no more than one byte in this many. Every reader has to undo it,
+/// even to find one entry.
+const MIN_RATIO: usize = 2;
 /// After a section where it does not, this many are stored without trying.
-const SKIPS_AFTER_FAILURE: u8 = 7;
+const SKIPS_AFTER_FAILURE: u8 = 63;
+/// Entries shorter than this have too little to give up.
+const MIN_ENTRY_BYTES: usize = 32;
 
 /// A section is compressed exactly when its two sizes differ.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,17 +40,16 @@ impl Section {
         }
     }
 
-    /// Checks `stored`, and replaces the contents of `raw` with what it stands for.
-    pub fn unpack(&self, stored: &Bytes, raw: &mut Vec<u8>) -> Result<()> {
-        self.check(stored)?;
-        raw.resize(self.raw_bytes as usize, 0);
+    /// What `stored` stands for.
+    pub fn unpack(&self, stored: Bytes) -> Result<Bytes> {
         if self.raw_bytes == self.stored_bytes {
-            raw.copy_from_slice(stored);
-        } else if decompress_to_buffer(stored, Some(raw.len() as i32), raw).ok() != Some(raw.len())
-        {
-            return Err(malformed("a block does not decompress"));
+            return Ok(stored);
         }
-        Ok(())
+        let mut raw = vec![0; self.raw_bytes as usize];
+        match decompress_to_buffer(&stored, Some(raw.len() as i32), &mut raw) {
+            Ok(bytes) if bytes == raw.len() => Ok(raw.into()),
+            _ => Err(malformed("a block does not decompress")),
+        }
     }
 }
 
@@ -58,13 +60,19 @@ pub struct Packer {
 }
 
 impl Packer {
-    pub fn pack(&mut self, raw: &[u8], out: &mut Vec<u8>) -> Section {
-        let stored = self.compress(raw).unwrap_or(raw);
-        out.extend_from_slice(stored);
+    /// Makes a section of `encoded[start..]`, in place.
+    pub fn pack(&mut self, encoded: &mut Vec<u8>, start: usize, entries: usize) -> Section {
+        let raw_bytes = encoded.len() - start;
+        if raw_bytes >= entries * MIN_ENTRY_BYTES
+            && let Some(compressed) = self.compress(&encoded[start..])
+        {
+            encoded.truncate(start);
+            encoded.extend_from_slice(compressed);
+        }
         Section {
-            stored_bytes: stored.len() as u32,
-            raw_bytes: u32::try_from(raw.len()).expect("an entry is smaller than 4 GiB"),
-            checksum: crc32fast::hash(stored),
+            stored_bytes: (encoded.len() - start) as u32,
+            raw_bytes: u32::try_from(raw_bytes).expect("an entry is smaller than 4 GiB"),
+            checksum: crc32fast::hash(&encoded[start..]),
         }
     }
 
@@ -82,7 +90,7 @@ impl Packer {
             &mut self.scratch,
         )
         .ok()?;
-        if bytes >= raw.len() - raw.len() / MIN_SAVING_DIVISOR {
+        if bytes > raw.len() / MIN_RATIO {
             self.skips = SKIPS_AFTER_FAILURE;
             return None;
         }

@@ -1,0 +1,92 @@
+//! The order of keys. They are so short that a call to `memcmp` costs more than comparing them.
+
+use std::cmp::Ordering;
+
+#[inline(always)]
+fn word<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the caller checked the length")
+}
+
+/// Compares as slices do. The last word overlaps the one before it, so no byte is taken alone.
+#[inline(always)]
+pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    let shared = a.len().min(b.len());
+    let (a_head, b_head) = (&a[..shared], &b[..shared]);
+    let ends = if shared >= 8 {
+        let at = |at| [a_head, b_head].map(|key| u64::from_be_bytes(word(key, at)));
+        let mut start = 0;
+        while start + 8 < shared {
+            let [a, b] = at(start);
+            if a != b {
+                return a.cmp(&b);
+            }
+            start += 8;
+        }
+        at(shared - 8)
+    } else if shared >= 4 {
+        let half = |key, at| u64::from(u32::from_be_bytes(word(key, at)));
+        [a_head, b_head].map(|key| half(key, 0) << 32 | half(key, shared - 4))
+    } else {
+        [a_head, b_head].map(|key| key.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)))
+    };
+    ends[0].cmp(&ends[1]).then(a.len().cmp(&b.len()))
+}
+
+#[inline(always)]
+pub fn same(a: &[u8], b: &[u8]) -> bool {
+    a.len() == b.len() && compare(a, b).is_eq()
+}
+
+/// How many bytes two keys share at the front.
+#[inline]
+pub(crate) fn shared_front(a: &[u8], b: &[u8]) -> usize {
+    let (shared, mut at) = (a.len().min(b.len()), 0);
+    while at + 8 <= shared {
+        let differs = u64::from_le_bytes(word(a, at)) ^ u64::from_le_bytes(word(b, at));
+        if differs != 0 {
+            return at + differs.trailing_zeros() as usize / 8;
+        }
+        at += 8;
+    }
+    at + a[at..].iter().zip(&b[at..]).take_while(|(a, b)| a == b).count()
+}
+
+/// How many bytes two keys of one length share at the back.
+#[inline]
+pub(crate) fn shared_back(a: &[u8], b: &[u8]) -> usize {
+    let mut end = a.len();
+    while end >= 8 {
+        let differs = u64::from_le_bytes(word(a, end - 8)) ^ u64::from_le_bytes(word(b, end - 8));
+        if differs != 0 {
+            return a.len() - end + differs.leading_zeros() as usize / 8;
+        }
+        end -= 8;
+    }
+    a.len() - end + a[..end].iter().zip(&b[..end]).rev().take_while(|(a, b)| a == b).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn keys_compare_as_slices_do(
+            a in prop::collection::vec(0u8..3, 0..30),
+            (at, byte, length) in (0..30usize, 0u8..3, prop::option::of(0..30usize)),
+        ) {
+            let mut b = a.clone();
+            b.resize(length.unwrap_or(a.len()), 0);
+            b.get_mut(at).into_iter().for_each(|old| *old = byte);
+            prop_assert_eq!(compare(&a, &b), a.cmp(&b));
+            let is_shared = |(a, b): &(&u8, &u8)| a == b;
+            prop_assert_eq!(shared_front(&a, &b), a.iter().zip(&b).take_while(is_shared).count());
+            if a.len() == b.len() {
+                let back = a.iter().zip(&b).rev().take_while(is_shared).count();
+                prop_assert_eq!(shared_back(&a, &b), back);
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! A block's keys, in a form that is small and yet is searched without being unpacked.
+//!
+//! ```text
+//! keys    = entry* | restart*
+//! entry   = patch header | the value's length plus one, or zero for a delete | patch bytes
+//! restart = where an entry starts (4) | where its value starts (4)
+//! ```
+//! Each key is a *patch* to the one before it: the bytes from the first that differs to the last.
+//! Neighbours mostly differ in an id and agree in the time after it, so that is a byte or two. A
+//! header is `start << 3 | length`, or zero followed by the start, the length and the size of the
+//! whole key. Every sixteenth entry is a *restart*, whose patch is all of its key.
+
+use bytes::Bytes;
+
+use crate::order::{compare, shared_back, shared_front};
+
+const RESTART_ENTRIES: usize = if cfg!(test) { 3 } else { 16 };
+const RESTART_BYTES: usize = 8;
+/// A short patch is applied as one word, which may reach this far past the key.
+const WORD_BYTES: usize = 8;
+
+/// One key, with room to patch it a word at a time.
+#[derive(Default)]
+pub struct Key {
+    padded: Vec<u8>,
+    len: usize,
+}
+
+impl Key {
+    #[inline(always)]
+    pub fn get(&self) -> &[u8] {
+        &self.padded[..self.len]
+    }
+
+    #[inline]
+    pub fn set(&mut self, key: &[u8]) {
+        self.resize(key.len());
+        self.padded[..key.len()].copy_from_slice(key);
+    }
+
+    #[inline]
+    fn resize(&mut self, len: usize) {
+        if self.padded.len() < len + WORD_BYTES {
+            self.padded.resize(len + WORD_BYTES, 0);
+        }
+        self.len = len;
+    }
+
+    /// Replaces `len` bytes at `start` with the first of `word`.
+    #[inline(always)]
+    fn patch(&mut self, start: usize, len: usize, word: [u8; WORD_BYTES]) -> Option<()> {
+        let old = self.padded.get_mut(start..)?.first_chunk_mut()?;
+        let kept = u64::MAX << (8 * len);
+        *old = (u64::from_le_bytes(*old) & kept | u64::from_le_bytes(word) & !kept).to_le_bytes();
+        Some(())
+    }
+}
+
+/// Encodes the keys of one block after another.
+#[derive(Default)]
+pub struct KeyWriter {
+    bytes: Vec<u8>,
+    restarts: Vec<u8>,
+    pub entries: usize,
+    /// It outlasts its block.
+    pub last: Key,
+}
+
+impl KeyWriter {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() + self.restarts.len()
+    }
+
+    /// Adds a key whose value is at `value_start`. Returns whether it is after the last.
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value_start: usize, value_bytes: Option<usize>) -> bool {
+        let last = self.last.get();
+        let mut start = shared_front(last, key);
+        let ascends = last.get(start) < key.get(start);
+        let mut end = key.len();
+        let is_restart = self.entries.is_multiple_of(RESTART_ENTRIES);
+        let is_alike = !is_restart && last.len() == key.len();
+        if is_restart {
+            start = 0;
+            self.restarts.extend_from_slice(&(self.bytes.len() as u32).to_le_bytes());
+            self.restarts.extend_from_slice(&(value_start as u32).to_le_bytes());
+        } else if is_alike {
+            end = start.max(end - shared_back(last, key));
+        }
+        let (patch, tag) = (&key[start..end], value_bytes.map_or(0, |bytes| bytes + 1));
+        self.entries += 1;
+        if is_alike && start < 32 && (1..WORD_BYTES).contains(&patch.len()) {
+            let word = patch.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+            self.bytes.push((start << 3 | patch.len()) as u8);
+            push_number(&mut self.bytes, tag);
+            self.bytes.extend_from_slice(&word.to_le_bytes());
+            self.bytes.truncate(self.bytes.len() - WORD_BYTES + patch.len());
+            self.last.patch(start, patch.len(), word.to_le_bytes());
+        } else {
+            self.bytes.push(0);
+            for number in [start, patch.len(), key.len(), tag] {
+                push_number(&mut self.bytes, number);
+            }
+            self.bytes.extend_from_slice(patch);
+            self.last.set(key);
+        }
+        ascends
+    }
+
+    /// Appends the block's keys to `out`, and starts the next block.
+    pub fn finish(&mut self, out: &mut Vec<u8>) {
+        out.append(&mut self.bytes);
+        out.append(&mut self.restarts);
+        self.entries = 0;
+    }
+}
+
+/// A position among one block's keys. Its methods give `None` if they are malformed.
+pub struct KeyReader {
+    bytes: Bytes,
+    restarts_start: usize,
+    entries: usize,
+    /// How many entries have been read. The last of them is the current one.
+    read: usize,
+    next_start: usize,
+    value_start: usize,
+    /// The value's length plus one, or zero for a delete.
+    value_tag: usize,
+}
+
+impl KeyReader {
+    /// Starts at the first entry.
+    pub fn new(bytes: Bytes, entries: usize, key: &mut Key) -> Option<Self> {
+        let restarts_start =
+            bytes.len().checked_sub(entries.div_ceil(RESTART_ENTRIES) * RESTART_BYTES)?;
+        let (read, next_start, value_start, value_tag) = Default::default();
+        let mut reader =
+            Self { bytes, restarts_start, entries, read, next_start, value_start, value_tag };
+        reader.step(key)?;
+        Some(reader)
+    }
+
+    #[inline]
+    pub fn is_at_first(&self) -> bool {
+        self.read == 1
+    }
+
+    #[inline]
+    pub fn is_at_last(&self) -> bool {
+        self.read >= self.entries
+    }
+
+    /// Where the current value is among the block's, unless this is a delete.
+    #[inline]
+    pub fn value(&self) -> Option<std::ops::Range<usize>> {
+        Some(self.value_start..self.value_start + self.value_tag.checked_sub(1)?)
+    }
+
+    /// Moves to the next entry, which must be in this block.
+    #[inline(always)]
+    pub fn step(&mut self, key: &mut Key) -> Option<()> {
+        self.value_start += self.value_tag.saturating_sub(1);
+        self.read += 1;
+        let (bytes, mut at) = (&self.bytes[..], self.next_start + 1);
+        let header = usize::from(*bytes.get(self.next_start)?);
+        if header == 0 {
+            return self.step_long(key);
+        }
+        self.value_tag = read_number(bytes, &mut at)?;
+        self.next_start = at + (header & 7);
+        // The restarts follow the entries, so there is always a whole word to read.
+        key.patch(header >> 3, header & 7, *bytes.get(at..)?.first_chunk()?)
+    }
+
+    fn step_long(&mut self, key: &mut Key) -> Option<()> {
+        let mut at = self.next_start;
+        let (start, patch, len, tag) = self.long_entry(&mut at)?;
+        let end = start + patch.len();
+        if start > key.len || (len != end && len != key.len) {
+            return None;
+        }
+        key.resize(len);
+        key.padded.get_mut(start..end)?.copy_from_slice(patch);
+        (self.next_start, self.value_tag) = (at, tag);
+        Some(())
+    }
+
+    /// A long entry's start, patch, key length and value tag.
+    #[inline]
+    fn long_entry(&self, at: &mut usize) -> Option<(usize, &[u8], usize, usize)> {
+        *at += 1;
+        let mut number = || read_number(&self.bytes, at);
+        let (start, patch_bytes, len, tag) = (number()?, number()?, number()?, number()?);
+        *at += patch_bytes;
+        Some((start, self.bytes.get(*at - patch_bytes..*at)?, len, tag))
+    }
+
+    /// Where a restart's entry and value start.
+    #[inline]
+    fn restart(&self, number: usize) -> Option<[usize; 2]> {
+        let both = self.bytes.get(self.restarts_start + number * RESTART_BYTES..)?.first_chunk()?;
+        let both = u64::from_le_bytes(*both);
+        Some([both as u32 as usize, (both >> 32) as usize])
+    }
+
+    /// Moves forwards to the first entry at or after `target`, or else to the last.
+    pub fn catch_up(&mut self, key: &mut Key, target: &[u8]) -> Option<()> {
+        // Gallops to the last restart that is not after the target.
+        let current = (self.read - 1) / RESTART_ENTRIES;
+        let (mut low, mut high, mut stride) = (current, self.entries.div_ceil(RESTART_ENTRIES), 1);
+        while low + 1 < high {
+            let probe = (low + stride).min(low.midpoint(high));
+            let (_, whole, ..) = self.long_entry(&mut self.restart(probe)?[0])?;
+            match compare(whole, target).is_le() {
+                true => (low, stride) = (probe, (4 * stride).min(high)),
+                false => high = probe,
+            }
+        }
+        if low > current {
+            [self.next_start, self.value_start] = self.restart(low)?;
+            (self.read, self.value_tag) = (low * RESTART_ENTRIES, 0);
+            self.step(key)?;
+        }
+        while !self.is_at_last() && compare(key.get(), target).is_lt() {
+            self.step(key)?;
+        }
+        Some(())
+    }
+}
+
+#[inline]
+fn push_number(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+/// Reads what `push_number` wrote at `*at`, and moves past it.
+#[inline(always)]
+fn read_number(bytes: &[u8], at: &mut usize) -> Option<usize> {
+    let mut number = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *bytes.get(*at)?;
+        *at += 1;
+        number |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
