@@ -1,16 +1,13 @@
 //! A partition's state during an epoch: the committed version, under this epoch's edits.
-//!
-//! The last epoch's edits serve as the cache. They are already sorted and unpacked, and the keys
-//! that changed a second ago are the ones most likely to change again.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Result};
-use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit};
+use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare, same};
 
-use crate::byte_rows::{ByteRows, compare, same};
+use crate::byte_rows::ByteRows;
 
 const CHUNK_ENTRIES: usize = 4096;
 const CHUNK_BYTES: usize = 4 << 20;
@@ -120,49 +117,29 @@ impl Edits {
 /// All of a partition's arrangements.
 pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
-    cached: BTreeMap<ArrangementId, Edits>,
     edits: BTreeMap<ArrangementId, Edits>,
 }
 
-/// Edits that are known to be in the committed state.
-#[derive(Default)]
-pub(crate) struct Cache(BTreeMap<ArrangementId, Edits>);
-
-impl Cache {
-    /// Keeps as many arrangements, the smallest first, as `admit` finds room for.
-    pub(crate) fn trim(&mut self, mut admit: impl FnMut(usize) -> bool) {
-        let mut sizes: Vec<_> =
-            self.0.iter().map(|(id, edits)| (edits.size_bytes(), *id)).collect();
-        sizes.sort_unstable();
-        for (_, id) in sizes.into_iter().skip_while(|(bytes, _)| admit(*bytes)) {
-            self.0.remove(&id);
-        }
-    }
-}
-
 impl Overlay {
-    pub(crate) fn new(state: Arc<dyn StateRead>, cache: Cache) -> Self {
-        Self { state, cached: cache.0, edits: BTreeMap::new() }
+    pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
+        Self { state, edits: BTreeMap::new() }
     }
 
     pub(crate) fn arrangement(&mut self, id: ArrangementId) -> Arrangement<'_> {
-        let edits = self.edits.entry(id).or_default();
-        Arrangement { id, state: &*self.state, cached: self.cached.get(&id), edits }
+        Arrangement { id, state: &*self.state, edits: self.edits.entry(id).or_default() }
     }
 
-    pub(crate) fn finish(mut self) -> (BTreeMap<ArrangementId, Run>, Cache) {
-        self.edits.retain(|_, edits| !edits.is_empty());
-        let run = |edits: &Edits| {
-            let mut run = RunBuilder::new();
-            for (index, key) in edits.keys.iter().enumerate() {
-                match edits.value(index) {
-                    Some(value) => run.put(key, value),
-                    None => run.delete(key),
-                }
-            }
-            run.finish()
+    pub(crate) fn finish(self) -> BTreeMap<ArrangementId, Run> {
+        let run = |(id, edits): (ArrangementId, Edits)| {
+            let mut run = RunBuilder::with_capacity(edits.size_bytes());
+            edits
+                .keys
+                .iter()
+                .enumerate()
+                .for_each(|(index, key)| run.push(key, edits.value(index)));
+            (id, run.finish())
         };
-        (self.edits.iter().map(|(id, edits)| (*id, run(edits))).collect(), Cache(self.edits))
+        self.edits.into_iter().filter(|(_, edits)| !edits.is_empty()).map(run).collect()
     }
 }
 
@@ -170,7 +147,6 @@ impl Overlay {
 pub struct Arrangement<'a> {
     id: ArrangementId,
     state: &'a dyn StateRead,
-    cached: Option<&'a Edits>,
     edits: &'a mut Edits,
 }
 
@@ -188,22 +164,18 @@ impl Arrangement<'_> {
     /// Looks up ascending `keys`, and calls `found` with the index and value of each one that is
     /// present, in no particular order.
     pub fn get_many(&self, keys: &[&[u8]], mut found: impl FnMut(usize, &[u8])) -> Result<()> {
-        let mut missing: Vec<usize> = (0..keys.len()).collect();
-        for layer in [Some(&*self.edits), self.cached].into_iter().flatten() {
-            let mut at = 0;
-            missing.retain(|&index| {
-                let (place, is_here) = layer.seek(at, keys[index]);
-                let is_repeated =
-                    || keys.get(index + 1).is_some_and(|next| same(next, keys[index]));
-                at = place + usize::from(is_here && !is_repeated());
-                if is_here && let Some(value) = layer.value(place) {
-                    found(index, value);
-                }
-                !is_here
-            });
+        if self.edits.is_empty() {
+            return self.state.get_many(self.id, keys, &mut found);
         }
-        if missing.is_empty() {
-            return Ok(());
+        let (mut missing, mut at) = (Vec::new(), 0);
+        for (index, key) in keys.iter().enumerate() {
+            let is_edited;
+            (at, is_edited) = self.edits.seek(at, key);
+            if !is_edited {
+                missing.push(index);
+            } else if let Some(value) = self.edits.value(at) {
+                found(index, value);
+            }
         }
         let keys: Vec<&[u8]> = missing.iter().map(|&index| keys[index]).collect();
         self.state.get_many(self.id, &keys, &mut |index, value| found(missing[index], value))
@@ -340,12 +312,12 @@ mod tests {
             mut keys in prop::collection::vec(key(), 0..8),
             limit in 1usize..6,
         ) {
-            let (mut state, mut cache) = (MemoryState::default(), Cache::default());
+            let mut state = MemoryState::default();
             let mut model = BTreeMap::new();
             keys.sort();
             let ranges: Vec<KeyRange> = keys.iter().map(|key| KeyRange::prefix(key)).collect();
             for writes in epochs {
-                let mut overlay = Overlay::new(Arc::new(state.clone()), cache);
+                let mut overlay = Overlay::new(Arc::new(state.clone()));
                 let mut arrangement = overlay.arrangement(ArrangementId(1));
                 for write in writes {
                     let mut edits = Edits::default();
@@ -369,9 +341,7 @@ mod tests {
                     let expected = live.filter(|(key, _)| key.starts_with(prefix)).take(limit);
                     prop_assert_eq!(&seen[index], &expected.collect::<Vec<_>>());
                 }
-                let runs;
-                (runs, cache) = overlay.finish();
-                state.apply(&Changes { runs, dropped: Vec::new() });
+                state.apply(&Changes { runs: overlay.finish(), dropped: Vec::new() });
             }
         }
     }

@@ -1,25 +1,6 @@
 //! Byte strings in one allocation.
 
-use std::cmp::Ordering;
-
-/// Compares keys a word at a time. They are so short that a call to `memcmp` costs more than this.
-#[inline]
-pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    let shared = a.len().min(b.len());
-    let ((a_words, a_tail), (b_words, b_tail)) = (a[..shared].as_chunks(), b[..shared].as_chunks());
-    if let Some((a, b)) = a_words.iter().zip(b_words).find(|(a, b)| a != b) {
-        return u64::from_be_bytes(*a).cmp(&u64::from_be_bytes(*b));
-    }
-    match a_tail.iter().zip(b_tail).find(|(a, b)| a != b) {
-        Some((a, b)) => a.cmp(b),
-        None => a.len().cmp(&b.len()),
-    }
-}
-
-#[inline]
-pub fn same(a: &[u8], b: &[u8]) -> bool {
-    a.len() == b.len() && compare(a, b).is_eq()
-}
+pub use tidemark_state::{compare, same};
 
 /// A list of byte strings.
 #[derive(Clone, Debug, Default)]

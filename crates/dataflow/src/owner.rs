@@ -9,13 +9,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidemark_base::{
-    Budget, Epoch, Error, PartitionId, RelationId, Reservation, Result, WriteAt, codec as stored,
-};
+use tidemark_base::{Error, PartitionId, RelationId, Result, WriteAt, codec as stored};
 use tidemark_state::{Changes, StateRead};
 
 use crate::aggregate::{Gathered, Groups, rollup};
-use crate::arrangement::{Cache, Overlay};
+use crate::arrangement::Overlay;
 use crate::mail::{Address, Inbox, Outbox, Parcel};
 use crate::plan::errors_of;
 use crate::task::{BATCH_ROWS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
@@ -41,28 +39,23 @@ pub struct ViewReport {
     pub cpu: Duration,
 }
 
-/// Runs one partition's epochs. It caches what it wrote, so it must be dropped if an attempt that
-/// it finished does not commit.
+/// Runs one partition's epochs. It keeps nothing between them, so any replica can take over.
 pub struct Owner {
     partition: PartitionId,
-    /// What the last epoch wrote, and the memory that holds it.
-    cache: Option<(Epoch, Cache)>,
-    cache_memory: Reservation,
     run: Option<Run>,
 }
 
 impl Owner {
-    pub fn new(partition: PartitionId, budget: Budget) -> Self {
-        Self { partition, cache: None, cache_memory: budget.charge(0), run: None }
+    pub fn new(partition: PartitionId) -> Self {
+        Self { partition, run: None }
     }
 
     /// Starts an epoch over the partition's last committed state.
     pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>) {
-        let cache = self.cache.take().filter(|(epoch, _)| epoch.next() == step.epoch);
         let tasks = step.plan.tasks.len();
         self.run = Some(Run {
             partition: self.partition,
-            overlay: Overlay::new(state, cache.map(|cache| cache.1).unwrap_or_default()),
+            overlay: Overlay::new(state),
             inbox: Inbox::default(),
             outbox: Outbox::new(step.partitions),
             flows: std::iter::repeat_with(|| None).take(tasks).collect(),
@@ -100,10 +93,7 @@ impl Owner {
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         let (views, errors) = (run.reports(), run.view_errors()?);
-        let (runs, mut cache) = run.overlay.finish();
-        self.cache_memory.resize(0);
-        cache.trim(|bytes| self.cache_memory.try_grow(bytes).is_ok());
-        self.cache = Some((run.step.epoch, cache));
+        let runs = run.overlay.finish();
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
             changes: Changes { runs, dropped: run.step.dropped() },

@@ -17,7 +17,7 @@ use crate::attempt::{Attempt, SUSPECT_FOR, Setback, Summary};
 use crate::protocol::Ping;
 
 const POLL: Duration = Duration::from_millis(20);
-/// A new coordinator waits this long to hear who leads the state groups, whose caches are warm.
+/// A new coordinator waits this long to hear who leads the state groups, and so should own them.
 const FIRST_REPORTS_WITHIN: Duration = Duration::from_millis(500);
 /// An epoch that took no longer than this may be followed at once.
 const CHEAP: Duration = Duration::from_millis(25);

@@ -1,11 +1,9 @@
 //! The dataflow as the computation of an epoch.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tidemark_base::{Attempt, Code, GroupId, PartitionId, Position, RegionId, Result};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::Cluster;
@@ -17,15 +15,11 @@ use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
 
-/// Each partition's owner, with the attempt whose result its cache reflects.
-type Caches = Mutex<BTreeMap<PartitionId, (Attempt, Owner)>>;
-
 pub(crate) struct Dataflow {
     pub cluster: Arc<Cluster>,
     pub replicas: Arc<Replicas>,
     plans: Arc<Plans>,
     pub budgets: Budgets,
-    caches: Arc<Caches>,
     last_step: tokio::sync::Mutex<Option<(Attempt, Planned)>>,
 }
 
@@ -42,15 +36,7 @@ impl Dataflow {
         plans: Arc<Plans>,
         budgets: Budgets,
     ) -> Self {
-        let (caches, last_step) = Default::default();
-        Self { cluster, replicas, plans, budgets, caches, last_step }
-    }
-
-    /// Frees the caches of partitions that another node has taken over.
-    pub fn drop_caches_before(&self, committed: Attempt) {
-        let stale: Vec<_> =
-            self.caches.lock().extract_if(.., |_, (attempt, _)| *attempt < committed).collect();
-        drop(stale);
+        Self { cluster, replicas, plans, budgets, last_step: Default::default() }
     }
 
     pub async fn plan(&self, job: &Job) -> Result<Planned> {
@@ -98,17 +84,11 @@ impl Compute for Dataflow {
     ) -> Result<Box<dyn Fragment>> {
         let Planned { step, .. } = self.plan(job).await?;
         let state = self.replicas.store(partition)?.at(base.version)?;
-        // A cache is valid only if the attempt that last changed it is the one that committed.
-        let cached = self.caches.lock().remove(&partition);
-        let mut owner = match cached {
-            Some((attempt, owner)) if attempt == job.previous.attempt => owner,
-            _ => Owner::new(partition, self.budgets.caches.clone()),
-        };
+        let mut owner = Owner::new(partition);
         let stages = step.stages();
         owner.begin(step, state);
-        let (replicas, caches, attempt) =
-            (self.replicas.clone(), self.caches.clone(), job.attempt());
-        Ok(Box::new(Partition { id: partition, attempt, base, stages, owner, replicas, caches }))
+        let (replicas, attempt) = (self.replicas.clone(), job.attempt());
+        Ok(Box::new(Partition { id: partition, attempt, base, stages, owner, replicas }))
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
@@ -126,7 +106,6 @@ struct Partition {
     stages: usize,
     owner: Owner,
     replicas: Arc<Replicas>,
-    caches: Arc<Caches>,
 }
 
 impl Fragment for Partition {
@@ -142,7 +121,6 @@ impl Fragment for Partition {
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
         let Outcome { changes, rejected, views, errors } = outcome?;
-        self.caches.lock().insert(self.id, (self.attempt, self.owner));
         let entries = match changes.is_empty() {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),

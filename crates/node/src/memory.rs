@@ -19,8 +19,6 @@ pub(crate) struct Budgets {
     pub tails: Budget,
     /// Recent versions of view state.
     pub state: Budget,
-    /// What owners keep between epochs.
-    pub caches: Budget,
     pub queries: Budget,
     pub writes: Budget,
     pub uploads: Budget,
@@ -38,8 +36,7 @@ impl Budgets {
         let share = |name, percent| Budget::new(name, shared_bytes / 100 * percent);
         Self {
             tails: share("unflushed writes", 15),
-            state: share("view state", 12),
-            caches: share("view caches", 16),
+            state: share("view state", 28),
             queries: share("queries", 20),
             writes: share("clients' writes", 6),
             uploads: share("forwarded writes", 6),

@@ -35,7 +35,6 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
             continue;
         }
         maintained = Instant::now();
-        dataflow.drop_caches_before(current.record.attempt);
         for (group, replica) in replicas.all() {
             if !busy.lock().insert(group) {
                 continue;

@@ -45,8 +45,6 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(partitions: u32, seed: u64) -> Self {
-        // Every other seed has no room for a cache.
-        let budget = Budget::new("tests", (seed as usize % 2) << 30);
         Self {
             catalog: Catalog::default(),
             graphs: Vec::new(),
@@ -57,7 +55,7 @@ impl Cluster {
             tables: BTreeMap::new(),
             random: fastrand::Rng::with_seed(seed),
             plan: Arc::default(),
-            owners: (0..partitions).map(|id| Owner::new(PartitionId(id), budget.clone())).collect(),
+            owners: (0..partitions).map(|id| Owner::new(PartitionId(id))).collect(),
             is_plan_stale: false,
         }
     }

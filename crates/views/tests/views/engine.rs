@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use tidemark_base::{
-    Budget, CohortId, Epoch, Error, PartitionId, Position, RegionId, RelationId, Result, Timestamp,
-    WriteAt,
+    CohortId, Epoch, Error, PartitionId, Position, RegionId, RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Change, Op, Relation};
 use tidemark_dataflow::{Outcome, Owner, Parcel, Plan, Reader, Step};
@@ -21,7 +20,7 @@ pub struct Engine {
     pub now: Timestamp,
     /// Whether a new view joins the newest cohort.
     pub shares_cohort: bool,
-    /// Whether parcels are shuffled and owners lose their caches now and then.
+    /// Whether parcels are shuffled.
     pub is_unruly: bool,
     /// The views that the last epoch left in error.
     pub errors: BTreeMap<RelationId, Error>,
@@ -50,10 +49,6 @@ pub struct Costs {
     pub views: BTreeMap<RelationId, Duration>,
 }
 
-fn owner(partition: usize) -> Owner {
-    Owner::new(PartitionId(partition as u32), Budget::new("owner", 1 << 30))
-}
-
 impl Engine {
     pub fn new(seed: u64, readers: usize, partitions: usize, now: Timestamp) -> Self {
         Self {
@@ -70,7 +65,9 @@ impl Engine {
             readers,
             newest_cohort: CohortId(0),
             plan: Arc::default(),
-            partitions: (0..partitions).map(|p| (owner(p), Arc::default())).collect(),
+            partitions: (0..partitions as u32)
+                .map(|p| (Owner::new(PartitionId(p)), Arc::default()))
+                .collect(),
             writes: Vec::new(),
             history: Some(Vec::new()),
         }
@@ -110,11 +107,8 @@ impl Engine {
         let step = Step::new(plan, previous, self.epoch, self.now, then, partitions);
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
-        for (partition, (kept, state)) in self.partitions.iter_mut().enumerate() {
-            if self.is_unruly && self.random.u8(..4) == 0 {
-                *kept = owner(partition);
-            }
-            kept.begin(Arc::clone(&step), Arc::clone(state) as Arc<dyn StateRead>);
+        for (owner, state) in &mut self.partitions {
+            owner.begin(Arc::clone(&step), Arc::clone(state) as Arc<dyn StateRead>);
         }
         for stage in 0..step.stages() {
             parcels = self.run_stage(stage, parcels);
