@@ -8,12 +8,14 @@ pub mod error;
 pub mod fs;
 pub mod ids;
 pub mod machine;
+pub mod rows;
 pub mod shelf;
 
 pub use budget::{Budget, Reservation};
 pub use env::Timestamp;
 pub use error::{Code, Error, Result};
 pub use ids::*;
+pub use rows::{Ordinals, RowSet};
 pub use shelf::Shelf;
 
 /// A hash map whose iteration order depends only on its contents' history, so that seeds replay.

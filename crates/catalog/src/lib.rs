@@ -151,4 +151,6 @@ pub enum Op {
     Delete {
         read_at: Epoch,
     },
+    /// Not rows, but what the epoch needs to know of a write that changes a stream's stored rows.
+    Note,
 }

@@ -39,6 +39,8 @@ pub struct EpochRecord {
     pub staged: Vec<Staged>,
     /// Writes that this or an earlier epoch rejected, and that their regions have not yet settled.
     pub rejected: BTreeSet<WriteAt>,
+    /// Intents that an accepted write named, with its epoch, until their regions have logged that.
+    pub enacted: BTreeMap<WriteAt, Epoch>,
     pub view_errors: BTreeMap<RelationId, Error>,
     pub strays: Strays,
 }
@@ -53,6 +55,12 @@ pub struct Staged {
 impl EpochRecord {
     pub fn covers(&self, write: WriteAt) -> bool {
         self.ends.get(write.region.index()).is_some_and(|end| write.position <= *end)
+    }
+
+    pub fn enacted_in(&self, region: RegionId) -> Vec<(Position, Epoch)> {
+        let own = self.enacted.range(WriteAt { region, position: Position(0) }..);
+        let own = own.take_while(|(at, _)| at.region == region);
+        own.map(|(at, epoch)| (at.position, *epoch)).collect()
     }
 
     pub fn rejected_in(&self, region: RegionId) -> Vec<Position> {
@@ -121,6 +129,10 @@ pub struct OwnerReport {
     /// Where its changes end in its log, if it had any.
     pub staged_at: Option<Position>,
     pub rejected: Vec<WriteAt>,
+    /// The intents of the accepted writes.
+    pub enacted: Vec<WriteAt>,
+    /// The intents whose regions logged, inside the pins, that they are enacted.
+    pub decided: Vec<WriteAt>,
     pub views: Vec<ViewChange>,
     pub errors: Vec<(RelationId, Error)>,
 }

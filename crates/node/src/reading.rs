@@ -75,7 +75,7 @@ impl Dataflow {
                 previous.iter().flat_map(|p| backfill.iter().map(move |t| (p, t)))
             {
                 let table = planned.catalog.get(*table)?;
-                let pieces = region.scan(table, start, &previous.record.rejected_in(id))?;
+                let pieces = region.scan(table, &crate::reads::cut(&previous.record, id))?;
                 history.extend(pieces.into_iter().map(|piece| (table.clone(), piece)));
             }
             shares.push(Share { region: id, writes: range.writes, history });

@@ -10,9 +10,10 @@ use tidemark_base::{
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::{Committed, Need, News};
 use tidemark_dataflow::Plan;
+use tidemark_meta::EpochRecord;
 use tidemark_meta::Topology;
 use tidemark_state::StateRead;
-use tidemark_storage::Piece;
+use tidemark_storage::{Cut, Piece};
 
 use crate::Node;
 
@@ -73,6 +74,13 @@ impl Placement {
     pub fn nodes(&self) -> usize {
         self.topology.nodes.len()
     }
+}
+
+/// A region as an epoch has it.
+pub(crate) fn cut(record: &EpochRecord, region: RegionId) -> Cut {
+    let enacted = record.enacted_in(region).into_iter().map(|(position, _)| position).collect();
+    let (end, rejected) = (record.ends[region.index()], record.rejected_in(region));
+    Cut { epoch: record.epoch, end, rejected, enacted }
 }
 
 impl Node {
@@ -138,10 +146,12 @@ impl Node {
         table: &Relation,
     ) -> Result<Vec<Piece>> {
         let record = &snapshot.committed.record;
-        let end =
-            *record.ends.get(region.index()).ok_or_else(|| Error::internal("no such region"))?;
-        self.reach(GroupId::Region(region), end).await?;
-        self.replicas.region(region)?.scan(table, end, &record.rejected_in(region))
+        if region.index() >= record.ends.len() {
+            return Err(Error::internal("no such region"));
+        }
+        let cut = cut(record, region);
+        self.reach(GroupId::Region(region), cut.reach()).await?;
+        self.replicas.region(region)?.scan(table, &cut)
     }
 
     /// The local replica of a partition of view state. `RETRY` if it is absent or stays behind.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_base::{Attempt, Result, Timestamp, env};
 use tidemark_cluster::{Cluster, Committed, News};
 use tidemark_meta::EpochRecord;
-use tidemark_storage::settle_entry;
+use tidemark_storage::{Decision, decide_entry, settle_entry};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -84,10 +84,17 @@ fn settle(cluster: &Arc<Cluster>, replicas: &Replicas, record: &EpochRecord) {
     for (group, replica) in replicas.all() {
         let Machine::Region(id, region) = replica.machine else { continue };
         let end = record.ends[id.index()];
-        if region.needs_settling(end) && cluster.host().status(group).is_some_and(|s| s.leads) {
-            let (host, entry) =
-                (cluster.host().clone(), settle_entry(end, &record.rejected_in(id)));
-            tokio::spawn(async move { host.propose(group, vec![entry]).await });
+        let mut entries = Vec::new();
+        if region.needs_settling(end) {
+            entries.push(settle_entry(end, &record.rejected_in(id)));
+        }
+        let (enacted, pinned_at) = (record.enacted_in(id), record.pinned_at);
+        if !enacted.is_empty() || region.has_overdue_intents(pinned_at) {
+            entries.push(decide_entry(Decision { enacted, pinned_at }));
+        }
+        if !entries.is_empty() && cluster.host().status(group).is_some_and(|s| s.leads) {
+            let host = cluster.host().clone();
+            tokio::spawn(async move { host.propose(group, entries).await });
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct Segments {
     pub tables: BTreeMap<RelationId, Vec<Arc<Segment>>>,
     /// The dropped tables that have lost rows here, and so cannot be scanned.
     pub purged: BTreeSet<RelationId>,
+    /// For each table that retention has taken rows from, the greatest time among them.
+    pub expired_through: BTreeMap<RelationId, i64>,
 }
 
 impl Segments {
@@ -47,6 +49,7 @@ struct Manifest {
     tail: String,
     segments: Vec<(String, Info)>,
     purged: BTreeSet<RelationId>,
+    expired_through: BTreeMap<RelationId, i64>,
 }
 
 /// The files of one checkpoint, which stay on disk while it lives.
@@ -112,7 +115,8 @@ impl Saved {
             let message = format!("region {region} has the files of region {}", manifest.region);
             return Err(Code::CORRUPTED.error(message));
         }
-        let mut segments = Segments { purged: manifest.purged, ..Segments::default() };
+        let (purged, expired_through) = (manifest.purged, manifest.expired_through);
+        let mut segments = Segments { purged, expired_through, ..Segments::default() };
         for (name, info) in manifest.segments {
             segments.push(Segment::new(info, file(&name, segment::EXTENSION)?));
         }
@@ -170,6 +174,7 @@ impl Saved {
             tail: self.tail.name(),
             segments: self.segments.iter().map(|s| (s.file.name(), s.info.clone())).collect(),
             purged: self.segments.purged.clone(),
+            expired_through: self.segments.expired_through.clone(),
         })
     }
 }

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Position, RelationId, Result, Timestamp, codec};
 
+use crate::intents::{Decision, Intent};
+
 /// The longest name of a write.
 pub const MAX_NAME_BYTES: usize = 512;
 
@@ -20,6 +22,8 @@ pub(crate) enum Entry {
     Write { header: Header, chunks: u32 },
     Settle { through: Position, rejected: Vec<Position> },
     DropTables(Vec<RelationId>),
+    Intend(Intent),
+    Decide(Decision),
 }
 
 impl Entry {
@@ -82,6 +86,17 @@ impl Outcome {
 /// Gives the verdict on every guarded write up to `through` that has none yet.
 pub fn settle_entry(through: Position, rejected: &[Position]) -> Bytes {
     Entry::Settle { through, rejected: rejected.to_vec() }.seal(&[])
+}
+
+/// Logs an intent, which is known by this entry's position.
+pub fn intend_entry(intent: Intent) -> Bytes {
+    Entry::Intend(intent).seal(&[])
+}
+
+/// Enacts and abandons intents. A pin gives it as a write that is not guarded, whose note lists
+/// the positions of those that it enacts.
+pub fn decide_entry(decision: Decision) -> Bytes {
+    Entry::Decide(decision).seal(&[])
 }
 
 /// Refuses later writes to these tables, and lets their rows be deleted.

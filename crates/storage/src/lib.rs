@@ -21,7 +21,9 @@ mod entry;
 mod file;
 mod filter;
 mod home;
+mod intents;
 mod policy;
+mod purge;
 mod region;
 mod rows;
 mod scan;
@@ -32,10 +34,12 @@ mod write;
 
 pub use dedup::TOKEN_RETENTION;
 pub use entry::{
-    Header, MAX_NAME_BYTES, Outcome, Token, drop_tables_entry, producer_of, settle_entry,
+    Header, MAX_NAME_BYTES, Outcome, Token, decide_entry, drop_tables_entry, intend_entry,
+    producer_of, settle_entry,
 };
 pub use filter::{Condition, Filter, Test, Value};
 pub use home::{all_at_home, homes};
+pub use intents::{Cut, Decision, Intent};
 pub use region::{Region, Stats};
 pub use rows::{MAX_ROW_BYTES, Part};
 pub use scan::{Batches, Piece};

@@ -11,12 +11,16 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, StateMachine};
-use tidemark_base::{Budget, Code, Position, RegionId, Reservation, Result, codec, env};
-use tidemark_catalog::Relation;
+use tidemark_base::{
+    Budget, Code, Position, RegionId, RelationId, Reservation, Result, Timestamp, codec, env,
+};
+use tidemark_catalog::{Op, Relation};
 
 use crate::checkpoint::{Saved, Segments};
+use crate::intents::Cut;
 use crate::policy::Schedule;
 use crate::scan::Piece;
+use crate::segment::WriteSpan;
 use crate::tail::{Range, Tail};
 
 /// One replica of a region.
@@ -85,27 +89,40 @@ impl Region {
         self.contents.lock().tail.first_unsettled().is_some_and(|first| first <= pinned)
     }
 
-    /// The rows of a stream's writes up to `end`, without those at the `rejected` positions, which
-    /// need only list the writes whose settle entry may come after `end`.
-    /// Fails with `40001` if this replica has not applied `end`.
-    pub fn scan(
-        &self,
-        table: &Relation,
-        end: Position,
-        rejected: &[Position],
-    ) -> Result<Vec<Piece>> {
-        let mut parts = Vec::new();
-        let segments = {
+    /// Whether an intent is still open although an epoch has been pinned after its deadline.
+    pub fn has_overdue_intents(&self, pinned_at: Timestamp) -> bool {
+        self.contents.lock().tail.intents.has_overdue(pinned_at)
+    }
+
+    /// The greatest time, in its column's units, of the rows that retention has deleted here.
+    pub fn expired_through(&self, table: RelationId) -> Option<i64> {
+        self.contents.lock().segments.expired_through.get(&table).copied()
+    }
+
+    /// A stream's rows at a cut. Fails with `40001` if this replica has not reached it.
+    pub fn scan(&self, table: &Relation, cut: &Cut) -> Result<Vec<Piece>> {
+        let (mut parts, end) = (Vec::new(), cut.end);
+        let (segments, deleted) = {
             let contents = self.contents.lock();
-            contents.tail.check_applied(end)?;
+            contents.tail.check_applied(cut.reach())?;
+            if cut.epoch < contents.tail.intents.oldest_whole {
+                let message = format!("epoch {} is older than epoch_history", cut.epoch);
+                return Err(Code::EPOCH_TOO_OLD.error(message));
+            }
             let writes = contents.tail.writes_through(end);
             for write in
-                writes.filter(|write| !(write.guarded && rejected.contains(&write.position)))
+                writes.filter(|write| !(write.guarded && cut.rejected.contains(&write.position)))
             {
-                let own = write.parts.iter().filter(|part| part.table == table.id);
-                parts.extend(own.map(|part| (write.position, part.clone())));
+                let mut first_ordinal = 0;
+                for part in write.parts.iter().filter(|p| (p.table, p.op) == (table.id, Op::Insert))
+                {
+                    let span =
+                        WriteSpan { position: write.position, first_ordinal, rows: part.rows };
+                    parts.push((span, part.clone()));
+                    first_ordinal += part.rows;
+                }
             }
-            contents.segments.clone()
+            (contents.segments.clone(), contents.tail.intents.deleted(table.id, cut))
         };
         if segments.purged.contains(&table.id) {
             let message = format!("relation \"{}\" was dropped", table.name);
@@ -114,7 +131,8 @@ impl Region {
         let own = segments.tables.get(&table.id).into_iter().flatten();
         let visible = own.filter(|segment| segment.info.first <= end);
         let flushed = visible.map(|segment| Piece::of_segment(self.id, segment, end));
-        Ok(flushed.chain(Piece::of_tail(self.id, &parts)).collect())
+        let pieces = flushed.chain(Piece::of_tail(self.id, &parts));
+        Ok(pieces.map(|piece| piece.with_deleted(deleted.clone())).collect())
     }
 
     /// Whether the tails of the regions that share the budget are past it, so that the node

@@ -6,13 +6,16 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use tidemark_base::{Error, Position, RegionId, Result};
+use tidemark_base::{Error, Position, RegionId, Result, RowSet, WriteAt};
 use tidemark_catalog::{ColumnType, Relation};
 
 use crate::filter::{Bounds, Condition, Filter, Probe};
+use crate::intents::Deleted;
 use crate::rows::{Part, batch_of, decode_column};
-use crate::segment::Segment;
+use crate::segment::{Segment, WriteSpan};
 
 /// The usual size of the batches that a piece gives.
 pub(crate) const BATCH_ROWS: usize = 8192;
@@ -32,28 +35,41 @@ pub struct Piece {
     last: Position,
     rows: usize,
     contents: Contents,
+    deleted: Deleted,
 }
 
 #[derive(Clone, Debug)]
 enum Contents {
     Segment(Arc<Segment>),
-    Tail(Arc<[(Position, Part)]>),
+    Tail(Arc<[(WriteSpan, Part)]>),
 }
 
 impl Piece {
     pub(crate) fn of_segment(region: RegionId, segment: &Arc<Segment>, end: Position) -> Self {
         let (first, last) = (segment.info.first, segment.info.last.min(end));
         let contents = Contents::Segment(segment.clone());
-        Self { region, first, last, rows: segment.info.rows, contents }
+        Self { region, first, last, rows: segment.info.rows, contents, deleted: Deleted::default() }
     }
 
-    pub(crate) fn of_tail(region: RegionId, mut parts: &[(Position, Part)]) -> Vec<Self> {
+    pub(crate) fn of_tail(region: RegionId, mut parts: &[(WriteSpan, Part)]) -> Vec<Self> {
         let mut pieces = Vec::new();
         while let Some((taken, rows)) = take_front(&mut parts, TAIL_PIECE_ROWS, usize::MAX) {
-            let (first, last) = (taken[0].0, taken[taken.len() - 1].0);
-            pieces.push(Self { region, first, last, rows, contents: Contents::Tail(taken.into()) });
+            let (first, last) = (taken[0].0.position, taken[taken.len() - 1].0.position);
+            let contents = Contents::Tail(taken.into());
+            pieces.push(Self { region, first, last, rows, contents, deleted: Deleted::default() });
         }
         pieces
+    }
+
+    pub(crate) fn with_deleted(self, deleted: Deleted) -> Self {
+        Self { deleted, ..self }
+    }
+
+    /// The piece as it will be once these rows are deleted too.
+    #[must_use]
+    pub fn without(mut self, rows: Arc<RowSet>) -> Self {
+        self.deleted.add(rows);
+        self
     }
 
     /// At most how many rows the piece has.
@@ -80,17 +96,21 @@ impl Piece {
     }
 
     /// Reads the columns of `projection`, in its order, blocking as it goes. With n visible
-    /// columns, n is `_region` (int) and n + 1 is `_position` (bigint). An empty projection gives
-    /// batches with only a row count.
+    /// columns, n is `_region` (int), n + 1 is `_position` (bigint) and n + 2 is `_ordinal` (int).
+    /// An empty projection gives batches with only a row count.
     pub fn read(&self, table: &Relation, projection: &[usize], filter: &Filter) -> Batches {
         if !self.may_match(table, filter) {
             return Box::new(std::iter::empty());
         }
-        let batches =
-            Output::new(self.region, table, projection).and_then(|output| match &self.contents {
+        let at = |position| WriteAt { region: self.region, position };
+        let has_deleted = self.deleted.between(at(self.first), at(self.last)).next().is_some();
+        let deleted = has_deleted.then(|| self.deleted.clone());
+        let batches = Output::new(self.region, table, projection, deleted).and_then(|output| {
+            match &self.contents {
                 Contents::Segment(segment) => segment.scan(table, self.last, output, filter),
                 Contents::Tail(parts) => Ok(Box::new(TailScan::new(parts, table, output, filter))),
-            });
+            }
+        });
         let batches = batches.unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
         let mut has_failed = false;
         Box::new(
@@ -101,10 +121,10 @@ impl Piece {
 
 /// Takes parts, at least one, until they reach either size. Also returns their number of rows.
 fn take_front<'a>(
-    parts: &mut &'a [(Position, Part)],
+    parts: &mut &'a [(WriteSpan, Part)],
     max_rows: usize,
     max_bytes: usize,
-) -> Option<(&'a [(Position, Part)], usize)> {
+) -> Option<(&'a [(WriteSpan, Part)], usize)> {
     let (mut count, mut rows, mut bytes) = (0, 0, 0);
     while let Some((_, part)) = parts.get(count).filter(|_| rows < max_rows && bytes < max_bytes) {
         (count, rows, bytes) = (count + 1, rows + part.rows as usize, bytes + part.plain_bytes());
@@ -119,20 +139,28 @@ pub(crate) struct Output {
     width: usize,
     projection: Vec<usize>,
     schema: SchemaRef,
+    /// Absent if none of the piece's rows is.
+    deleted: Option<Deleted>,
 }
 
 impl Output {
-    fn new(region: RegionId, table: &Relation, projection: &[usize]) -> Result<Self> {
+    fn new(
+        region: RegionId,
+        table: &Relation,
+        projection: &[usize],
+        deleted: Option<Deleted>,
+    ) -> Result<Self> {
         let width = table.columns.len();
         let field = |&index: &usize| match index.checked_sub(width) {
             None => Ok(table.columns[index].field()),
             Some(0) => Ok(Field::new("_region", DataType::Int32, false)),
             Some(1) => Ok(Field::new("_position", DataType::Int64, false)),
+            Some(2) => Ok(Field::new("_ordinal", DataType::Int32, false)),
             Some(_) => Err(Error::internal(format_args!("{} has no column {index}", table.name))),
         };
         let fields = projection.iter().map(field).collect::<Result<Vec<_>>>()?;
         let schema = Arc::new(Schema::new(fields));
-        Ok(Self { region, width, projection: projection.to_vec(), schema })
+        Ok(Self { region, width, projection: projection.to_vec(), schema, deleted })
     }
 
     /// The visible columns that are needed, ascending and once each.
@@ -140,8 +168,14 @@ impl Output {
         (0..self.width).filter(|index| self.projection.contains(index)).collect()
     }
 
-    pub fn has_position(&self) -> bool {
-        self.projection.contains(&(self.width + 1))
+    /// Whether it matters which write each row is from.
+    pub fn needs_identities(&self) -> bool {
+        self.deleted.is_some() || self.projection.iter().any(|&index| index > self.width)
+    }
+
+    /// Whether each row of these spans is left. Absent if they all are.
+    pub fn survivors(&self, spans: &[WriteSpan]) -> Option<BooleanBuffer> {
+        self.deleted.as_ref()?.survivors(self.region, spans)
     }
 
     pub fn batch(
@@ -149,11 +183,13 @@ impl Output {
         rows: usize,
         column: impl Fn(usize) -> Result<ArrayRef>,
         positions: impl Fn() -> Int64Array,
+        ordinals: impl Fn() -> Int32Array,
     ) -> Result<RecordBatch> {
         let array = |&index: &usize| match index.checked_sub(self.width) {
             None => column(index),
             Some(0) => Ok(Arc::new(Int32Array::from_value(self.region.0 as i32, rows)) as ArrayRef),
-            Some(_) => Ok(Arc::new(positions()) as ArrayRef),
+            Some(1) => Ok(Arc::new(positions()) as ArrayRef),
+            Some(_) => Ok(Arc::new(ordinals()) as ArrayRef),
         };
         batch_of(
             self.schema.clone(),
@@ -165,7 +201,7 @@ impl Output {
 
 /// Decodes the filter's columns first, and the others only for batches that may match.
 struct TailScan {
-    parts: Arc<[(Position, Part)]>,
+    parts: Arc<[(WriteSpan, Part)]>,
     next: usize,
     types: Vec<ColumnType>,
     probes: Vec<(usize, Probe)>,
@@ -174,7 +210,7 @@ struct TailScan {
 
 impl TailScan {
     fn new(
-        parts: &Arc<[(Position, Part)]>,
+        parts: &Arc<[(WriteSpan, Part)]>,
         table: &Relation,
         output: Output,
         filter: &Filter,
@@ -187,7 +223,7 @@ impl TailScan {
         Self { parts: parts.clone(), next: 0, types, probes, output }
     }
 
-    fn decode(&self, parts: &[(Position, Part)], rows: usize) -> Result<Option<RecordBatch>> {
+    fn decode(&self, parts: &[(WriteSpan, Part)], rows: usize) -> Result<Option<RecordBatch>> {
         let decode = |index| decode_column(parts.iter().map(|p| &p.1), index, self.types[index]);
         let mut probed = Vec::new();
         for (index, probe) in &self.probes {
@@ -201,10 +237,15 @@ impl TailScan {
             Some((_, array)) => Ok(array.clone()),
             None => decode(index),
         };
+        let spans: Vec<_> = parts.iter().map(|(span, _)| *span).collect();
         let repeat =
-            |(at, part): &(Position, Part)| std::iter::repeat_n(at.0 as i64, part.rows as usize);
-        let positions = || Int64Array::from_iter_values(parts.iter().flat_map(repeat));
-        self.output.batch(rows, column, positions).map(Some)
+            |span: &WriteSpan| std::iter::repeat_n(span.position.0 as i64, span.rows as usize);
+        let count = |span: &WriteSpan| (span.first_ordinal as i32..).take(span.rows as usize);
+        let positions = || Int64Array::from_iter_values(spans.iter().flat_map(repeat));
+        let ordinals = || Int32Array::from_iter_values(spans.iter().flat_map(count));
+        let batch = self.output.batch(rows, column, positions, ordinals)?;
+        let Some(survivors) = self.output.survivors(&spans) else { return Ok(Some(batch)) };
+        filter_record_batch(&batch, &survivors.into()).map(Some).map_err(Error::internal)
     }
 }
 

@@ -18,6 +18,7 @@ use tidemark_catalog::Op;
 
 use crate::dedup::Dedup;
 use crate::entry::{Entry, Header, Outcome, Token};
+use crate::intents::{Decision, Intents};
 use crate::rows::Part;
 
 /// About what ordinary rows take in an epoch, for each byte that they take here.
@@ -77,6 +78,7 @@ pub(crate) struct Tail {
     /// The guarded writes that wait for a verdict, with the name that each holds meanwhile.
     unsettled: BTreeMap<Position, Option<(String, Duration)>>,
     pub dropped: BTreeSet<RelationId>,
+    pub intents: Intents,
     dedup: Dedup,
     run: Option<Run>,
 }
@@ -142,6 +144,8 @@ impl Tail {
             }
             Ok((Entry::Settle { through, rejected }, _)) => self.settle(through, &rejected),
             Ok((Entry::DropTables(tables), _)) => self.dropped.extend(tables),
+            Ok((Entry::Intend(intent), _)) => self.intents.open(position, intent),
+            Ok((Entry::Decide(decision), _)) => self.decide(&decision),
             Err(error) => return Outcome::encode(&Err(error)),
         }
         Bytes::new()
@@ -199,6 +203,14 @@ impl Tail {
             }
         }
         self.settles.push_back((self.applied, through));
+    }
+
+    fn decide(&mut self, decision: &Decision) {
+        self.intents.decide(decision);
+        let enacted: Vec<_> = decision.enacted.iter().map(|(position, _)| position).collect();
+        let parts = vec![Part::of_note(codec::to_vec(&enacted).into())];
+        self.size.add(Size::of(&parts));
+        self.writes.push_back(SavedWrite { position: self.applied, guarded: false, parts });
     }
 
     pub fn pin(&self, start: Position, max_bytes: usize) -> Result<Range> {

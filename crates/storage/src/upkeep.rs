@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use tidemark_base::{Position, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, ColumnType, Relation};
+use tidemark_catalog::{Catalog, ColumnType, Op, Relation};
 
 use crate::checkpoint::Segments;
 use crate::filter::{Bounds, Value};
@@ -53,19 +53,35 @@ impl Region {
         let mut disk = self.disk.lock();
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
+        let purged = self.purge_all(&tables, oldest);
 
         let is_dirty = self.is_dirty(&disk);
         let contents = self.contents.lock();
         let flushable = contents.tail.size_through(contents.tail.flushable(pinned));
         drop(contents);
         if disk.schedule.is_due(flushable, is_dirty, &self.budget, Instant::now()) {
-            return self.flush_and_save(&mut disk, pinned, &tables);
+            return self.flush_and_save(&mut disk, pinned, &tables).and(purged);
         }
         let merged = self.merge(&tables);
         if self.has_new_segments(&disk) {
             self.save(&mut disk)?;
         }
-        merged
+        merged.and(purged)
+    }
+
+    fn purge_all(&self, tables: &Tables, oldest: Timestamp) -> Result<()> {
+        let ids: Vec<_> = self.contents.lock().tail.intents.tombstones.keys().copied().collect();
+        for id in ids {
+            match tables.fate(id) {
+                Fate::Live(table) => self.purge(table, oldest)?,
+                // A scan of it must fail, or it would show the rows that are still in the tail.
+                Fate::Dropped if self.segments().purged.contains(&id) => {
+                    self.contents.lock().tail.intents.tombstones.remove(&id);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Flushes what is pinned and settled and saves a checkpoint, whether or not that is due.
@@ -77,7 +93,7 @@ impl Region {
         Tables { catalog, dropped: self.contents.lock().tail.dropped.clone() }
     }
 
-    fn workspace(&self, rows: usize, plain_bytes: usize) -> Workspace {
+    pub(crate) fn workspace(&self, rows: usize, plain_bytes: usize) -> Workspace {
         Workspace::take(rows, plain_bytes, self.budget.limit_bytes() / 2)
     }
 
@@ -140,7 +156,7 @@ impl Region {
         let mut ordinals = BTreeMap::new();
         for SavedWrite { position, parts, .. } in writes {
             ordinals.clear();
-            for part in parts {
+            for part in parts.iter().filter(|part| part.op == Op::Insert) {
                 let ordinal = ordinals.entry(part.table).or_insert(0);
                 let span =
                     WriteSpan { position: *position, first_ordinal: *ordinal, rows: part.rows };
@@ -195,6 +211,12 @@ impl Region {
         let mut segments = Segments::clone(&before);
         let ids = segments.tables.keys().copied();
         segments.purged.extend(ids.filter(|&id| matches!(tables.fate(id), Fate::Dropped)));
+        for segment in before.iter().filter(|segment| is_dead(segment)) {
+            if let Fate::Live(table) = tables.fate(segment.info.table) {
+                let newest = segments.expired_through.entry(table.id).or_insert(i64::MIN);
+                *newest = newest_time(segment, table).unwrap_or(i64::MAX).max(*newest);
+            }
+        }
         segments.tables.retain(|_, own| {
             own.retain(|segment| !is_dead(segment));
             !own.is_empty()
@@ -203,11 +225,19 @@ impl Region {
     }
 }
 
+/// The greatest value of the time column, in its own units.
+fn newest_time(segment: &Segment, table: &Relation) -> Option<i64> {
+    match segment.info.columns.get(table.time_column?)?.bounds {
+        Bounds::Between(_, Value::Int(newest)) => Some(newest),
+        _ => None,
+    }
+}
+
 /// Whether every row is past the table's retention. A row without a time never is.
 fn has_expired(segment: &Segment, table: &Relation, oldest: Timestamp) -> bool {
     let Some((index, retention)) = table.time_column.zip(table.retention) else { return false };
     let column = &segment.info.columns[index];
-    let Bounds::Between(_, Value::Int(latest)) = column.bounds else { return false };
+    let Some(latest) = newest_time(segment, table) else { return false };
     let latest = match table.columns[index].data_type {
         ColumnType::Timestamp | ColumnType::TimestampTz => latest,
         ColumnType::Date => (latest + 1).saturating_mul(MICROS_PER_DAY),

@@ -7,7 +7,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Op, Relation};
 
 use crate::entry::{Entry, Header};
-use crate::rows::{encode_parts, working_bytes};
+use crate::rows::{Part, encode_parts, working_bytes};
 
 /// The most that one write may hold, once encoded. More is refused with `54000`.
 pub const MAX_WRITE_BYTES: usize = 256 << 20;
@@ -108,9 +108,6 @@ fn check(table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
         let message = format!("cannot change materialized view \"{}\"", table.name);
         return Err(Code::WRONG_OBJECT_TYPE.error(message));
     }
-    if table.is_stream() && op != Op::Insert {
-        return Err(Error::unsupported("UPDATE or DELETE on a table without a primary key"));
-    }
     if rows.num_columns() != table.columns.len() {
         return Err(Error::internal(format_args!("the rows do not fit \"{}\"", table.name)));
     }
@@ -165,6 +162,14 @@ impl Write {
 
     pub fn touches_keyed(&self) -> bool {
         self.summary.touches_keyed
+    }
+
+    /// The same write with a note for its epoch, which makes it guarded.
+    pub fn with_note(&self, note: Bytes) -> Result<Self> {
+        let mut parts = self.parts.to_vec();
+        Part::of_note(note).encode(&mut parts);
+        check_size(parts.len(), self.summary.rows)?;
+        Ok(Self { parts: parts.into(), summary: Summary { is_guarded: true, ..self.summary } })
     }
 
     /// The log entries that save this write. They must be proposed contiguously.

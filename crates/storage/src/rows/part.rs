@@ -121,6 +121,32 @@ impl Part {
         Ok(Some(Self { table, op, rows, plain_bytes, width, columns }))
     }
 
+    /// A part that carries these bytes in place of columns. It counts as one row.
+    pub(crate) fn of_note(note: Bytes) -> Self {
+        Self {
+            table: RelationId(0),
+            op: Op::Note,
+            rows: 1,
+            plain_bytes: 0,
+            width: 0,
+            columns: note,
+        }
+    }
+
+    pub fn note(&self) -> Option<&[u8]> {
+        (self.op == Op::Note).then_some(&self.columns)
+    }
+
+    /// Appends the bytes that [`Self::take`] makes this part from.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        let Self { table, op, rows, plain_bytes, width, .. } = *self;
+        let start = out.len();
+        out.extend([0; 4]);
+        super::append(&Head { table, op, rows, plain_bytes, width }, out);
+        out.extend_from_slice(&self.columns);
+        patch_length(out, start, start + 4);
+    }
+
     pub fn encoded_bytes(&self) -> usize {
         self.columns.len()
     }

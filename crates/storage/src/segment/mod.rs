@@ -13,6 +13,7 @@
 mod checked;
 mod keys;
 mod layout;
+mod numbering;
 mod pages;
 mod read;
 mod sort;

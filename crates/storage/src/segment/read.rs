@@ -4,8 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -13,11 +12,12 @@ use parquet::arrow::arrow_reader::{
     RowSelectionPolicy,
 };
 use parquet::file::metadata::PageIndexPolicy;
-use tidemark_base::{Error, Position, Result};
+use tidemark_base::{Position, Result};
 use tidemark_catalog::{Kind, Relation};
 
 use super::checked::{Opened, Pages};
 use super::keys::KeyFilter;
+use super::numbering::Numbering;
 use super::{Segment, WriteSpan, ZONE_ROWS, layout};
 use crate::filter::{Bounds, Condition, Filter, Test};
 use crate::rows::fixed::Fixed;
@@ -46,8 +46,8 @@ impl Segment {
         }
         let mut columns = output.visible_columns();
         let mut numbering = None;
-        if end < self.info.last || output.has_position() {
-            numbering = Some(Numbering::new(&opened.decode::<Vec<_>>(self.info.writes)?, end));
+        if end < self.info.last || output.needs_identities() {
+            numbering = Some(Numbering::new(opened.decode(self.info.writes)?, end, &output));
             columns.push(table.columns.len());
         }
         let reader = Reader::new(self, opened, table, &columns, ranges)?;
@@ -55,11 +55,12 @@ impl Segment {
             let (arrays, rows) = batch?;
             let find = |index| Ok(arrays[columns.partition_point(|&c| c < index)].clone());
             let Some((numbering, numbers)) = numbering.as_ref().zip(arrays.last()) else {
-                return output.batch(rows, find, || unreachable!("positions need a numbering"));
+                return output.batch(rows, find, || unreachable!(), || unreachable!());
             };
             let numbers = numbers.as_primitive();
-            numbering
-                .keep_visible(output.batch(rows, find, || numbering.positions(numbers))?, numbers)
+            let (positions, ordinals) =
+                (|| numbering.positions(numbers), || numbering.ordinals(numbers));
+            numbering.keep_visible(output.batch(rows, find, positions, ordinals)?, numbers)
         })))
     }
 
@@ -74,7 +75,7 @@ impl Segment {
         reader.map(|batch| batch.map(|(mut arrays, _)| arrays.remove(0))).collect()
     }
 
-    pub(super) fn read_writes(self: &Arc<Self>) -> Result<Vec<WriteSpan>> {
+    pub fn read_writes(self: &Arc<Self>) -> Result<Vec<WriteSpan>> {
         Opened::new(self)?.decode(self.info.writes)
     }
 
@@ -160,39 +161,5 @@ impl Iterator for Reader {
             Ok((arrays.collect::<Result<_, _>>()?, batch.num_rows()))
         });
         Some(batch.map_err(|error| self.pages.explain(error)))
-    }
-}
-
-/// Turns row numbers into positions.
-struct Numbering {
-    /// For each write, the number after its last row, and its position.
-    ends: Vec<(i32, Position)>,
-    /// The rows with lower numbers are in the scan.
-    visible: i32,
-}
-
-impl Numbering {
-    fn new(writes: &[WriteSpan], end: Position) -> Self {
-        let mut numbering = Self { ends: Vec::with_capacity(writes.len()), visible: 0 };
-        let mut next = 0;
-        for span in writes {
-            next += span.rows as i32;
-            numbering.ends.push((next, span.position));
-            if span.position <= end {
-                numbering.visible = next;
-            }
-        }
-        numbering
-    }
-
-    fn positions(&self, numbers: &Int32Array) -> Int64Array {
-        numbers.unary(|number| {
-            self.ends[self.ends.partition_point(|&(end, _)| end <= number)].1.0 as i64
-        })
-    }
-
-    fn keep_visible(&self, batch: RecordBatch, numbers: &Int32Array) -> Result<RecordBatch> {
-        let visible = BooleanArray::from_unary(numbers, |number| number < self.visible);
-        filter_record_batch(&batch, &visible).map_err(Error::internal)
     }
 }

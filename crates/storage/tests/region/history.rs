@@ -68,7 +68,8 @@ fn run(seed: u64) {
                 replica.region.restore(send(&other.region, &scratch)).unwrap();
             }
             _ => {
-                let pieces = replica.region.scan(&table, somewhere, &model.rejected).unwrap();
+                let cut = Cut { rejected: model.rejected.clone(), ..Cut::through(somewhere) };
+                let pieces = replica.region.scan(&table, &cut).unwrap();
                 assert_eq!(rows_of(&pieces, &table), model.at(somewhere), "seed {seed}");
                 open_scans.push((somewhere, pieces));
             }
@@ -95,7 +96,7 @@ fn scans_that_race_flushes_and_merges_see_each_row_once() {
         scope.spawn(|| {
             while !is_done.load(SeqCst) {
                 let end = region.stats().applied;
-                let rows = rows_of(&region.scan(&table, end, &[]).unwrap(), &table);
+                let rows = rows_of(&region.scan(&table, &Cut::through(end)).unwrap(), &table);
                 assert!(rows.into_iter().eq((0..end.0 as i64 * 10).map(|id| (id, id / 10 + 1))));
             }
         });

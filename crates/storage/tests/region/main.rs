@@ -1,6 +1,7 @@
 //! A region as the node sees it: entries in, ranges and scans out, with real files.
 
 mod damage;
+mod deletes;
 mod encoding;
 mod history;
 mod pruning;
@@ -16,7 +17,7 @@ use tempfile::TempDir;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{Budget, Epoch, Position, RegionId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Kind, Op, Relation, UTC};
-use tidemark_storage::{Filter, Header, Outcome, Region, Token, Write, WriteBuilder};
+use tidemark_storage::{Cut, Filter, Header, Outcome, Region, Token, Write, WriteBuilder};
 
 const REGION: RegionId = RegionId(3);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -132,7 +133,7 @@ impl Replica {
         projection: &[usize],
         filter: &Filter,
     ) -> Result<Vec<RecordBatch>> {
-        let pieces = self.region.scan(table, self.applied(), &[])?;
+        let pieces = self.region.scan(table, &Cut::through(self.applied()))?;
         pieces.iter().flat_map(|piece| piece.read(table, projection, filter)).collect()
     }
 

@@ -91,7 +91,7 @@ fn a_dropped_table_refuses_writes_and_its_files_go_with_the_last_scan() {
     let table = replica.table();
     replica.save(numbered(0..10), None);
     replica.flush();
-    let pieces = replica.region.scan(&table, Position(1), &[]).unwrap();
+    let pieces = replica.region.scan(&table, &Cut::through(Position(1))).unwrap();
     replica.apply(drop_tables_entry(&[table.id]));
     assert_eq!(replica.save(numbered(0..1), None), Outcome::TableDropped);
     replica.region.maintain(Position(3), &replica.catalog, Timestamp(0)).unwrap();
@@ -101,7 +101,7 @@ fn a_dropped_table_refuses_writes_and_its_files_go_with_the_last_scan() {
     drop(pieces);
     assert!(replica.files("parquet").is_empty());
     replica.restart();
-    let scan = replica.region.scan(&table, Position(1), &[]);
+    let scan = replica.region.scan(&table, &Cut::through(Position(1)));
     assert_eq!(scan.unwrap_err().code, Code::UNDEFINED_TABLE);
 }
 
