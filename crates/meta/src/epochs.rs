@@ -279,7 +279,13 @@ impl Epochs {
         for (table, intake) in &commit.intake {
             intake.strays.iter().for_each(|region| strays.add(*table, *region));
         }
+        let mut enacted = last.enacted.clone();
+        for owner in owners() {
+            enacted.extend(owner.enacted.iter().map(|at| (*at, open.epoch)));
+            owner.decided.iter().for_each(|at| _ = enacted.remove(at));
+        }
         EpochRecord {
+            enacted,
             strays,
             epoch: open.epoch,
             attempt: open.attempt,

@@ -42,7 +42,7 @@ impl WriteBuilder {
     /// Encodes rows that have exactly the table's columns and Arrow types. A NULL in a column that
     /// forbids it gives `23502`. After an error the builder is as it was before the call.
     pub fn push(&mut self, table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
-        check(table, op, rows)?;
+        check(table, rows)?;
         if rows.num_rows() == 0 {
             return Ok(());
         }
@@ -103,7 +103,7 @@ fn check_keyed_size(bytes: usize) -> Result<()> {
 }
 
 /// Refuses whatever a flush could not store, because by then the write is acknowledged.
-fn check(table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
+fn check(table: &Relation, rows: &RecordBatch) -> Result<()> {
     if table.is_view() {
         let message = format!("cannot change materialized view \"{}\"", table.name);
         return Err(Code::WRONG_OBJECT_TYPE.error(message));
