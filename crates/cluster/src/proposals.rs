@@ -12,7 +12,7 @@ use tidemark_base::{
     Budget, Code, GroupId, NodeId, Position, RegionId, Reservation, Result, WriteAt, codec, env,
 };
 use tidemark_meta::{Command, Reply};
-use tidemark_replication::{Applied, Refusal};
+use tidemark_replication::{Applied, Pace, Refusal};
 use tokio::time::Instant;
 
 use crate::routing::{PATIENCE, Unanswered};
@@ -31,6 +31,7 @@ const ALWAYS_ADMITTED_BYTES: usize = 64;
 struct Propose {
     group: GroupId,
     entries: Entries,
+    pace: Pace,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +51,7 @@ struct Upload {
 struct ReadIndexes(Vec<RegionId>);
 
 requests! {
-    Propose => Result<Applied, Refusal>, 310, Control;
+    Propose => Result<Applied, Refusal>, 310, Raft;
     Upload => Result<(), Refusal>, 311, Bulk;
     ReadIndexes => Vec<Result<Position, Refusal>>, 312, Control;
 }
@@ -101,8 +102,19 @@ fn total_bytes(entries: &[Bytes]) -> usize {
 impl Cluster {
     /// Appends entries, contiguously, to a group's log. They may be appended more than once.
     pub async fn propose(&self, group: GroupId, entries: &[Bytes]) -> Result<Applied, Unanswered> {
+        self.propose_at(Pace::Prompt, group, entries).await
+    }
+
+    /// A patient proposal shares its packets and syncs with others, and takes a little longer.
+    pub async fn propose_at(
+        &self,
+        pace: Pace,
+        group: GroupId,
+        entries: &[Bytes],
+    ) -> Result<Applied, Unanswered> {
         let extra = Duration::from_secs((total_bytes(entries) / SLOWEST_BYTES_PER_S) as u64);
-        self.on_leader(group, PATIENCE + extra, |node| self.propose_on(node, group, entries)).await
+        self.on_leader(group, PATIENCE + extra, |node| self.propose_on(node, group, entries, pace))
+            .await
     }
 
     async fn propose_on(
@@ -110,13 +122,14 @@ impl Cluster {
         node: NodeId,
         group: GroupId,
         entries: &[Bytes],
+        pace: Pace,
     ) -> Result<Result<Applied, Refusal>> {
         if node == self.id() {
-            return Ok(self.propose_here(group, entries.to_vec()).await);
+            return Ok(self.propose_here(group, entries.to_vec(), pace).await);
         }
         if total_bytes(entries) <= INLINE_BYTES {
             let entries = Entries::Inline(entries.to_vec());
-            return self.net.call(node, Propose { group, entries }).await;
+            return self.net.call_at(pace, node, Propose { group, entries, pace }).await;
         }
         let upload = env::random();
         for entry in entries.iter().cloned() {
@@ -125,10 +138,15 @@ impl Cluster {
             }
         }
         let entries = Entries::Uploaded { upload, count: entries.len() };
-        self.net.call(node, Propose { group, entries }).await
+        self.net.call(node, Propose { group, entries, pace }).await
     }
 
-    async fn propose_here(&self, group: GroupId, entries: Vec<Bytes>) -> Result<Applied, Refusal> {
+    async fn propose_here(
+        &self,
+        group: GroupId,
+        entries: Vec<Bytes>,
+        pace: Pace,
+    ) -> Result<Applied, Refusal> {
         let bytes = total_bytes(&entries);
         if bytes > ALWAYS_ADMITTED_BYTES
             && let Err(error) = self.replicas.tenant.admit(group)
@@ -136,7 +154,7 @@ impl Cluster {
             self.term_of(group)?;
             return Err(Refusal::Busy(error));
         }
-        let applied = self.host.propose(group, entries).await?;
+        let applied = self.host.propose_at(pace, group, entries).await?;
         if matches!(group, GroupId::Region(_)) {
             *self.taken_bytes.lock().entry(group).or_default() += bytes as u64;
         }
@@ -207,7 +225,7 @@ impl Cluster {
 
     pub(crate) fn serve_proposals(self: &Arc<Self>) {
         let [a, b, c] = std::array::from_fn(|_| self.clone());
-        self.net.serve(move |_, Propose { group, entries }| {
+        self.net.serve(move |_, Propose { group, entries, pace }| {
             let cluster = a.clone();
             async move {
                 let (entries, _memory) = match entries {
@@ -220,7 +238,7 @@ impl Cluster {
                         }
                     }
                 };
-                Ok(cluster.propose_here(group, entries).await)
+                Ok(cluster.propose_here(group, entries, pace).await)
             }
         });
         self.net.serve(move |_, Upload { group, upload, entry }| {

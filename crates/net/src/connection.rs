@@ -2,8 +2,9 @@
 //!
 //! The dialer judges silence, and only while it expects something. It counts ticks of its own
 //! timer and not elapsed time, so a pause of this process costs one tick however long it is. Any
-//! byte counts as a sign of life, and the listener volunteers pongs while bytes keep arriving, so
-//! a large frame in either direction is not silence. An idle connection sends nothing.
+//! byte counts as a sign of life, and the listener volunteers a pong when bytes keep arriving and it
+//! has had nothing else to say, so a large frame in either direction is not silence. A call that is
+//! answered soon costs no pong, and an idle connection sends nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,16 +16,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::frame::{self, Frame, Kind};
-use crate::link::{Expecting, Link, Queue};
+use crate::handshake::{self, Hello};
+use crate::link::{Expecting, Link};
 use crate::router::{self, Router, Target};
 use crate::transport::{Listener, Stream};
-use crate::{MAX_PAYLOAD_BYTES, Service, handshake};
+use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service};
 
 const TICK: Duration = Duration::from_millis(250);
 /// A peer that is silent for this many ticks fails its calls.
 const SILENT_TICKS_FOR_CALLS: u32 = 7;
 /// With only messages at stake there is less hurry, and closing loses them.
 const SILENT_TICKS_FOR_MESSAGES: u32 = 12;
+/// The listener volunteers a pong once it has answered nothing for this long.
+const PONG_AFTER: Duration = Duration::from_millis(500);
 /// The dialer closes a connection that it has not used for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// The listener gives a silent dialer up for dead after this many times `IDLE_LIMIT`.
@@ -41,16 +45,17 @@ pub struct Outgoing {
     pub router: Arc<Router>,
     pub link: Arc<Link>,
     pub to: Target,
+    pub lane: Lane,
 }
 
 impl Outgoing {
     /// Runs the link over a connection to `address`, or within this node for `None`.
-    pub async fn run(self, address: Option<String>, queue: Queue, not_before: Option<Instant>) {
+    pub async fn run(self, address: Option<String>, not_before: Option<Instant>) {
         let work = async {
-            let Some(address) = address else { return self.loop_back(queue).await };
+            let Some(address) = address else { return self.loop_back().await };
             tokio::select! {
                 biased;
-                ended = self.converse(&address, queue, not_before) => ended,
+                ended = self.converse(&address, not_before) => ended,
                 error = self.watch() => Err(error),
             }
         };
@@ -63,32 +68,30 @@ impl Outgoing {
         self.link.close(code.error(format!("cannot reach {}: {error}", self.to)));
     }
 
-    async fn loop_back(&self, mut queue: Queue) -> Result<()> {
+    async fn loop_back(&self) -> Result<()> {
         let from = self.router.identity().map_or(NodeId(0), |(_, node)| node);
         let server = Server::new(self.router.clone(), self.link.clone(), from);
-        while let Some(queued) = queue.recv().await {
-            match queued.frame.kind {
-                Kind::Message | Kind::Call => server.handle(queued.frame)?,
-                _ => self.handle(queued.frame)?,
+        loop {
+            for queued in self.link.queue.take().await {
+                match queued.frame.kind {
+                    Kind::Message | Kind::Call => server.handle(queued.frame)?,
+                    _ => self.handle(queued.frame)?,
+                }
+                tokio::task::consume_budget().await;
             }
         }
-        Ok(())
     }
 
-    async fn converse(
-        &self,
-        address: &str,
-        queue: Queue,
-        not_before: Option<Instant>,
-    ) -> Result<()> {
+    async fn converse(&self, address: &str, not_before: Option<Instant>) -> Result<()> {
         if let Some(not_before) = not_before {
             sleep_until(not_before).await;
         }
         let dialed = self.router.dialer.dial(&self.router.address, address).await;
         let mut stream = dialed.map_err(frame::broken)?;
         let wanted = if let Target::Node(node) = self.to { Some(node) } else { None };
-        handshake::dial(&self.router, &mut stream, wanted, || self.link.progressed()).await?;
-        pump(stream, queue, || self.link.heard(), |frame| self.handle(frame)).await
+        handshake::dial(&self.router, &mut stream, wanted, self.lane, || self.link.progressed())
+            .await?;
+        pump(stream, &self.link, || _ = self.link.heard(), |frame| self.handle(frame)).await
     }
 
     fn handle(&self, frame: Frame) -> Result<()> {
@@ -97,6 +100,7 @@ impl Outgoing {
             Kind::Reply => self.link.answer(call, Ok(frame.into_payload())),
             Kind::Failure => self.link.answer(call, Err(codec::from_slice(&frame.into_payload())?)),
             Kind::Pong => {}
+            Kind::Message if let Target::Node(from) = self.to => self.router.deliver(from, frame),
             _ => return Err(frame::violation("the listener sent a frame that only a dialer may")),
         }
         Ok(())
@@ -115,7 +119,8 @@ impl Outgoing {
                     self.router.retire(&self.link);
                 }
             }
-            sleep(TICK).await;
+            let into_tick = self.router.started.elapsed().as_nanos() % TICK.as_nanos();
+            sleep(TICK - Duration::from_nanos(into_tick as u64)).await;
             let limit = match self.link.expecting() {
                 Expecting::Nothing => continue,
                 Expecting::SignOfLife => SILENT_TICKS_FOR_MESSAGES,
@@ -123,7 +128,7 @@ impl Outgoing {
             };
             match self.link.tick() {
                 ticks if ticks >= limit => return Code::CONNECTION_FAILURE.error("it is silent"),
-                1 => {}
+                ticks if ticks < limit / 2 => {}
                 _ => drop(self.link.try_send(Frame::bare(Kind::Ping, Vec::new()))),
             }
         }
@@ -141,7 +146,7 @@ pub async fn listen(owner: router::Owner, mut listener: Listener) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     while let Some(accepted) = router.stopped.run_until_cancelled(listener.accept()).await {
         match (accepted, handshakes.clone().try_acquire_owned()) {
-            (Ok(stream), Ok(turn)) => drop(tokio::spawn(incoming(router.clone(), stream, turn))),
+            (Ok(stream), Ok(turn)) => drop(tokio::spawn(greet(router.clone(), stream, turn))),
             (Ok(_), Err(_)) => {
                 tracing::warn!("too many handshakes at once: a connection is refused")
             }
@@ -153,23 +158,36 @@ pub async fn listen(owner: router::Owner, mut listener: Listener) {
     }
 }
 
-async fn incoming(router: Arc<Router>, mut stream: Stream, turn: OwnedSemaphorePermit) {
-    let (link, queue) = Link::new();
+/// Takes a dialer through the handshake, and hands its connection to its lane's runtime.
+async fn greet(router: Arc<Router>, mut stream: Stream, _turn: OwnedSemaphorePermit) {
+    let hello = timeout(HANDSHAKE_LIMIT, handshake::accept(&router, &mut stream));
+    let Some(hello) = router.stopped.run_until_cancelled(hello).await else { return };
+    match hello.unwrap_or_else(|_| Err(frame::violation("the handshake took too long"))) {
+        Ok(hello) => drop(router.runtime(hello.lane).spawn(incoming(router, stream, hello))),
+        Err(error) => report(&error),
+    }
+}
+
+fn report(error: &Error) {
+    if error.code != Code::CONNECTION_FAILURE {
+        tracing::warn!(%error, "a peer's connection is closed");
+    }
+}
+
+async fn incoming(router: Arc<Router>, stream: Stream, hello: Hello) {
+    let link = Link::new();
     let work = async {
-        let hello = timeout(HANDSHAKE_LIMIT, handshake::accept(&router, &mut stream)).await;
-        let hello = hello.map_err(|_| frame::violation("the handshake took too long"))??;
-        drop(turn);
+        let stream = stream.move_here().map_err(frame::broken)?;
         if let Some((cluster, node)) = hello.identity {
             router.learn_peer(cluster, node, &hello.address);
+            if hello.lane == Lane::Raft {
+                router.share(node, &link);
+            }
         }
         let from = hello.identity.map_or(NodeId(0), |(_, node)| node);
         let server = Server::new(router.clone(), link.clone(), from);
-        let mut next_pong = Instant::now();
         let on_bytes = || {
-            link.heard();
-            let now = Instant::now();
-            if now >= next_pong {
-                next_pong = now + TICK;
+            if link.heard() >= PONG_AFTER {
                 server.pong();
             }
         };
@@ -182,14 +200,12 @@ async fn incoming(router: Arc<Router>, mut stream: Stream, turn: OwnedSemaphoreP
         };
         tokio::select! {
             biased;
-            ended = pump(stream, queue, on_bytes, on_frame) => ended,
+            ended = pump(stream, &link, on_bytes, on_frame) => ended,
             () = abandoned => Ok(()),
         }
     };
-    if let Some(Err(error)) = until_closed(&router, &link, work).await
-        && error.code != Code::CONNECTION_FAILURE
-    {
-        tracing::warn!(%error, "a peer's connection is closed");
+    if let Some(Err(error)) = until_closed(&router, &link, work).await {
+        report(&error);
     }
     link.close(router::stopped());
 }
@@ -205,12 +221,13 @@ async fn until_closed<T>(router: &Router, link: &Link, work: impl Future<Output 
 
 /// Moves frames both ways until the connection fails.
 async fn pump(
-    stream: Stream,
-    queue: Queue,
+    mut stream: Stream,
+    link: &Link,
     mut on_bytes: impl FnMut(),
     mut on_frame: impl FnMut(Frame) -> Result<()>,
 ) -> Result<()> {
-    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, stream.reader);
+    let (reader, writer) = stream.halves();
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
     let read = async {
         loop {
             let frame = frame::read(&mut reader, MAX_PAYLOAD_BYTES, &mut on_bytes).await;
@@ -220,17 +237,18 @@ async fn pump(
         }
     };
     // Unlike a biased `select!`, this takes turns, so a flood one way cannot starve the other.
-    tokio::try_join!(write_queue(stream.writer, queue), read).map(|((), ())| ())
+    tokio::try_join!(write_queue(writer, link), read).map(|((), ())| ())
 }
 
-async fn write_queue(mut writer: impl AsyncWrite + Unpin, mut queue: Queue) -> Result<()> {
-    let mut batch = Vec::new();
-    while queue.recv_many(&mut batch, MAX_FRAMES_PER_WRITE).await > 0 {
-        let frames: Vec<_> = batch.iter().map(|queued| &queued.frame).collect();
-        frame::write(&mut writer, &frames).await?;
-        batch.clear();
+async fn write_queue(mut writer: impl AsyncWrite + Unpin, link: &Link) -> Result<()> {
+    loop {
+        let mut due = link.queue.take().await.into_iter();
+        while due.len() > 0 {
+            let batch: Vec<_> = due.by_ref().take(MAX_FRAMES_PER_WRITE).collect();
+            let frames: Vec<_> = batch.iter().map(|queued| &queued.frame).collect();
+            frame::write(&mut writer, &frames).await?;
+        }
     }
-    Ok(())
 }
 
 /// Hands one peer's messages and calls to their handlers.
@@ -252,11 +270,7 @@ impl Server {
 
     fn handle(&self, frame: Frame) -> Result<()> {
         match frame.kind {
-            Kind::Message => {
-                if let Some(handler) = self.router.message_handler(frame.service) {
-                    handler(self.from, frame.into_payload());
-                }
-            }
+            Kind::Message => self.router.deliver(self.from, frame),
             Kind::Call => self.start_call(frame.service, frame.call, frame.into_payload())?,
             Kind::Ping => self.pong(),
             _ => return Err(frame::violation("the dialer sent a frame that only a listener may")),
@@ -291,8 +305,8 @@ struct Answer {
 
 impl Answer {
     async fn send(&mut self, reply: Result<Bytes>) {
-        if let Err(too_large) = self.link.send(self.frame(reply)).await {
-            self.link.send(self.frame(Err(too_large))).await.ok();
+        if let Err(too_large) = self.link.send(self.frame(reply), Pace::Prompt).await {
+            self.link.send(self.frame(Err(too_large)), Pace::Prompt).await.ok();
         }
         self.is_sent = true;
     }

@@ -1,7 +1,7 @@
 //! The start of a connection, in which each end proves that it knows the cluster's secret.
 //!
 //! ```text
-//! dialer   -> Hello { nonce, who it is, whom it wants }
+//! dialer   -> Hello { nonce, who it is, whom it wants, the lane }
 //! listener -> its own nonce
 //! dialer   -> HMAC(secret, "dialer", hello, nonce)
 //! listener -> HMAC(secret, "listener", hello, nonce), or why it refuses
@@ -14,6 +14,7 @@ use ring::hmac;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_base::{ClusterId, Code, Error, NodeId, Result, codec};
 
+use crate::Lane;
 use crate::frame::{self, Frame, Kind};
 use crate::router::Router;
 use crate::transport::Stream;
@@ -29,16 +30,18 @@ pub struct Hello {
     pub identity: Option<(ClusterId, NodeId)>,
     pub address: String,
     wanted: Option<NodeId>,
+    pub lane: Lane,
 }
 
 pub async fn dial(
     router: &Router,
     stream: &mut Stream,
     wanted: Option<NodeId>,
+    lane: Lane,
     mut on_answer: impl FnMut(),
 ) -> Result<()> {
     let (identity, address) = (router.identity(), router.address.clone());
-    let hello = Hello { nonce: nonce()?, identity, address, wanted };
+    let hello = Hello { nonce: nonce()?, identity, address, wanted, lane };
     send(stream, &hello).await?;
     let challenge: Nonce = receive(stream).await?;
     on_answer();
@@ -102,11 +105,11 @@ fn nonce() -> Result<Nonce> {
 
 async fn send(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
     let frame = Frame::bare(Kind::Handshake, vec![codec::to_vec(value).into()]);
-    frame::write(&mut stream.writer, &[&frame]).await
+    frame::write(&mut stream.halves().1, &[&frame]).await
 }
 
 async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
-    match frame::read(&mut stream.reader, MAX_HANDSHAKE_BYTES, || ()).await? {
+    match frame::read(&mut stream.halves().0, MAX_HANDSHAKE_BYTES, || ()).await? {
         frame if frame.kind == Kind::Handshake => codec::from_slice(&frame.into_payload()),
         _ => Err(frame::violation("a frame came before the handshake ended")),
     }

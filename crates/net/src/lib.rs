@@ -1,9 +1,11 @@
 //! Connections, framing and peer identity. This crate does not know what messages mean.
 //!
 //! A node dials one connection for each peer and [`Lane`] when it first has something to send.
-//! Messages and calls travel from the dialer; replies and pongs travel back.
+//! Messages and calls travel from the dialer; replies and pongs travel back. The one exception is
+//! the Raft lane, where two nodes' messages share a connection, so that each carries TCP's
+//! acknowledgement of the last and none costs a packet of its own.
 //!
-//! - A message is delivered at most once and in its lane's order over TCP, or is lost. The
+//! - A message is delivered at most once and in its connection's order over TCP, or is lost. The
 //!   simulated network also repeats and reorders messages, so protocols may rely on neither.
 //! - A call's handler runs at most once, and runs to its end even if the caller goes away. The
 //!   call fails with `08006` when its connection breaks or the peer falls silent.
@@ -11,6 +13,7 @@
 
 mod connection;
 mod frame;
+mod gather;
 mod handshake;
 mod link;
 mod router;
@@ -21,10 +24,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_base::{ClusterId, NodeId, Result, codec};
+use tokio::runtime::Handle;
 
 use frame::{Frame, Kind};
+pub use gather::{Gather, Pace};
 use router::{Router, Target};
 use transport::{Dialer, Listener};
 
@@ -36,7 +41,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 pub struct Service(pub u16);
 
 /// Each lane has its own connection to a peer, so that none waits behind another's bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     Raft,
     Control,
@@ -80,6 +85,17 @@ impl Net {
         &self.0.0
     }
 
+    /// Gives the Raft lane a runtime of its own, which also runs the handlers of its calls. If that
+    /// has one thread and hosts the lane's users too, a message wakes no second thread.
+    pub fn set_raft_runtime(&self, runtime: Handle) {
+        _ = self.router().raft_runtime.set(runtime);
+    }
+
+    /// The runtime that runs a lane's connections.
+    pub fn runtime(&self, lane: Lane) -> Handle {
+        self.router().runtime(lane)
+    }
+
     pub fn address(&self) -> &str {
         &self.router().address
     }
@@ -102,7 +118,7 @@ impl Net {
     /// Returns false if it certainly is: the peer is unknown or its queue is full.
     pub fn send(&self, to: NodeId, lane: Lane, service: Service, payload: Vec<Bytes>) -> bool {
         let frame = Frame { kind: Kind::Message, service, call: 0, payload };
-        self.router().link(Target::Node(to), lane).is_ok_and(|link| link.try_send(frame))
+        self.router().link_for_message(to, lane).is_ok_and(|link| link.try_send(frame))
     }
 
     /// Sets the handler of a service's messages. It runs on the connection's task, so it must be
@@ -116,18 +132,33 @@ impl Net {
     }
 
     pub async fn call<R: Request>(&self, to: NodeId, request: R) -> Result<R::Reply> {
-        self.call_target(Target::Node(to), request).await
+        self.call_at(Pace::Prompt, to, request).await
+    }
+
+    /// A patient call may wait a little for other frames on a busy connection.
+    pub async fn call_at<R: Request>(
+        &self,
+        pace: Pace,
+        to: NodeId,
+        request: R,
+    ) -> Result<R::Reply> {
+        self.call_target(Target::Node(to), request, pace).await
     }
 
     /// Calls whoever listens at `address`. Neither side needs an identity.
     pub async fn call_address<R: Request>(&self, address: &str, request: R) -> Result<R::Reply> {
-        self.call_target(Target::Address(address.to_owned()), request).await
+        self.call_target(Target::Address(address.to_owned()), request, Pace::Prompt).await
     }
 
-    async fn call_target<R: Request>(&self, to: Target, request: R) -> Result<R::Reply> {
+    async fn call_target<R: Request>(
+        &self,
+        to: Target,
+        request: R,
+        pace: Pace,
+    ) -> Result<R::Reply> {
         let payload = codec::to_vec(&request).into();
         drop(request);
-        let reply = self.router().link(to, R::LANE)?.call(R::SERVICE, payload).await?;
+        let reply = self.router().link(to, R::LANE)?.call(R::SERVICE, payload, pace).await?;
         codec::from_slice(&reply)
     }
 

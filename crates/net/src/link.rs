@@ -4,32 +4,33 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{Code, Error, Result};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{Frame, Kind};
-use crate::{MAX_PAYLOAD_BYTES, Service};
+use crate::{Gather, MAX_PAYLOAD_BYTES, Pace, Service};
 
 /// Past this, messages are refused and calls and replies wait.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 /// What a queued frame costs beside its payload.
 const FRAME_OVERHEAD_BYTES: usize = 256;
+/// Patient calls cause at most one write to a socket in this time.
+const PATIENT_SPACING: Duration = Duration::from_millis(8);
 
 pub struct Queued {
     pub frame: Frame,
     _room: OwnedSemaphorePermit,
 }
 
-pub type Queue = mpsc::UnboundedReceiver<Queued>;
-
 pub struct Link {
     /// Bounded by `room`.
-    queue: mpsc::UnboundedSender<Queued>,
+    pub queue: Gather<Queued>,
     room: Arc<Semaphore>,
     state: Mutex<State>,
     /// Wakes an idle watchdog.
@@ -44,6 +45,9 @@ struct State {
     /// Whether a message was queued since the peer was last heard.
     has_sent: bool,
     silent_ticks: u32,
+    heard_at: Option<Instant>,
+    /// When the first bytes came that no frame has been queued since.
+    unanswered_since: Option<Instant>,
     ending: Option<(Error, Instant)>,
 }
 
@@ -56,38 +60,48 @@ pub enum Expecting {
 }
 
 impl Link {
-    pub fn new() -> (Arc<Self>, Queue) {
-        let (queue, receiver) = mpsc::unbounded_channel();
+    pub fn new() -> Arc<Self> {
+        let queue = Gather::new(PATIENT_SPACING);
         let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let (state, used, closed) = Default::default();
-        (Arc::new(Self { queue, room, state, used, closed }), receiver)
+        Arc::new(Self { queue, room, state, used, closed })
     }
 
     pub fn try_send(&self, frame: Frame) -> bool {
         let room =
             cost(&frame).ok().and_then(|cost| self.room.clone().try_acquire_many_owned(cost).ok());
         let Some(room) = room else { return false };
-        if frame.kind == Kind::Message && !std::mem::replace(&mut self.state.lock().has_sent, true)
-        {
+        self.enqueue(Queued { frame, _room: room }, Pace::Prompt);
+        true
+    }
+
+    fn enqueue(&self, queued: Queued, pace: Pace) {
+        let mut state = self.state.lock();
+        state.unanswered_since = None;
+        if queued.frame.kind == Kind::Message && !std::mem::replace(&mut state.has_sent, true) {
             self.used.notify_one();
         }
-        self.queue.send(Queued { frame, _room: room }).is_ok()
+        drop(state);
+        self.queue.push([queued], pace);
     }
 
     /// Waits for room. Fails only if the frame is too large: if the link closes, it is just lost.
-    pub async fn send(&self, frame: Frame) -> Result<()> {
+    pub async fn send(&self, frame: Frame, pace: Pace) -> Result<()> {
         if let Ok(room) = self.room.clone().acquire_many_owned(cost(&frame)?).await {
-            self.queue.send(Queued { frame, _room: room }).ok();
+            self.enqueue(Queued { frame, _room: room }, pace);
         }
         Ok(())
     }
 
-    pub async fn call(&self, service: Service, request: Bytes) -> Result<Bytes> {
+    pub async fn call(&self, service: Service, request: Bytes, pace: Pace) -> Result<Bytes> {
         let (sender, reply) = oneshot::channel();
         let pending = self.register(sender)?;
         self.used.notify_one();
-        self.send(Frame { kind: Kind::Call, service, call: pending.call, payload: vec![request] })
-            .await?;
+        self.send(
+            Frame { kind: Kind::Call, service, call: pending.call, payload: vec![request] },
+            pace,
+        )
+        .await?;
         reply.await.expect("a call is answered or failed before it is forgotten")
     }
 
@@ -107,10 +121,17 @@ impl Link {
         caller.map(|caller| caller.send(reply));
     }
 
-    /// Notes that bytes came from the peer.
-    pub fn heard(&self) {
-        let mut state = self.state.lock();
-        (state.has_sent, state.silent_ticks) = (false, 0);
+    /// Notes that bytes came from the peer. Returns how long it has been sending with no answer.
+    pub fn heard(&self) -> Duration {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        (state.has_sent, state.silent_ticks, state.heard_at) = (false, 0, Some(now));
+        now - *state.unanswered_since.get_or_insert(now)
+    }
+
+    /// Whether it is open, and bytes have come within this time.
+    pub fn is_heard_within(&self, time: Duration) -> bool {
+        let state = self.state.lock();
+        state.ending.is_none() && state.heard_at.is_some_and(|at| at.elapsed() < time)
     }
 
     /// Notes a step of the handshake. Queued messages are still to be sent, and so to be watched.
@@ -147,6 +168,7 @@ impl Link {
             caller.send(Err(cause.clone())).ok();
         }
         self.room.close();
+        drop(self.queue.take_now());
         self.closed.cancel();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,14 +11,18 @@ use parking_lot::RwLock;
 use ring::hmac;
 use tidemark_base::{ClusterId, Code, Error, NodeId, Result};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::frame::Frame;
 use crate::link::Link;
 use crate::transport::Dialer;
 use crate::{Lane, Service, connection};
 
 /// The pause between a connection's end and the next dial.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// A peer's connection carries messages back to it for as long as it is never this silent.
+const SHARED_SILENCE: Duration = Duration::from_millis(600);
 
 pub type MessageHandler = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
 pub type CallHandler =
@@ -46,6 +50,9 @@ pub struct Router {
     pub stopped: CancellationToken,
     /// Lets threads outside the runtime send.
     runtime: Option<Handle>,
+    pub raft_runtime: OnceLock<Handle>,
+    /// All connections tick at whole periods from here, so that one wake-up serves them all.
+    pub started: Instant,
     routes: RwLock<Routes>,
     handlers: RwLock<Handlers>,
 }
@@ -55,6 +62,8 @@ struct Routes {
     identity: Option<(ClusterId, NodeId)>,
     peers: BTreeMap<NodeId, String>,
     links: BTreeMap<(Target, Lane), Arc<Link>>,
+    /// The Raft connections that peers with lower ids have dialed.
+    shared: BTreeMap<NodeId, Arc<Link>>,
 }
 
 #[derive(Default)]
@@ -76,8 +85,24 @@ impl Router {
     pub fn new(dialer: Dialer, address: String, secret: &[u8]) -> Arc<Self> {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let runtime = Handle::try_current().ok();
-        let (stopped, routes, handlers) = Default::default();
-        Arc::new(Self { address, secret, dialer, stopped, runtime, routes, handlers })
+        let (stopped, raft_runtime, routes, handlers) = Default::default();
+        let started = Instant::now();
+        Arc::new(Self {
+            address,
+            secret,
+            dialer,
+            stopped,
+            runtime,
+            raft_runtime,
+            started,
+            routes,
+            handlers,
+        })
+    }
+
+    pub fn runtime(&self, lane: Lane) -> Handle {
+        let own = self.raft_runtime.get().filter(|_| lane == Lane::Raft);
+        own.or(self.runtime.as_ref()).cloned().unwrap_or_else(Handle::current)
     }
 
     pub fn identity(&self) -> Option<(ClusterId, NodeId)> {
@@ -89,6 +114,7 @@ impl Router {
         if routes.identity.replace((cluster, node)) != Some((cluster, node)) {
             // These links gave another name. Their calls go on, and they end when they fall idle.
             routes.links.clear();
+            routes.shared.clear();
         }
     }
 
@@ -110,6 +136,21 @@ impl Router {
         }
     }
 
+    /// Offers a Raft connection that a peer has dialed for messages back to it.
+    pub fn share(&self, peer: NodeId, link: &Arc<Link>) {
+        let mut routes = self.routes.write();
+        routes.shared.retain(|_, link| link.closed_at().is_none());
+        if routes.identity.is_some_and(|(_, own)| peer < own) {
+            routes.shared.insert(peer, link.clone());
+        }
+    }
+
+    pub fn link_for_message(self: &Arc<Self>, to: NodeId, lane: Lane) -> Result<Arc<Link>> {
+        let shared = self.routes.read().shared.get(&to).filter(|_| lane == Lane::Raft).cloned();
+        let shared = shared.filter(|link| link.is_heard_within(SHARED_SILENCE));
+        shared.map_or_else(|| self.link(Target::Node(to), lane), Ok)
+    }
+
     /// The link to a target, which is dialed if there is none that is open.
     pub fn link(self: &Arc<Self>, to: Target, lane: Lane) -> Result<Arc<Link>> {
         let key = (to, lane);
@@ -127,14 +168,13 @@ impl Router {
             return Err(stopped());
         }
         let address = routes.address_of(&key.0)?;
-        let (link, queue) = Link::new();
+        let link = Link::new();
         let to = key.0.clone();
         let ended = routes.links.insert(key, link.clone()).and_then(|old| old.closed_at());
         drop(routes);
         let not_before = ended.map(|ended| ended + REDIAL_PAUSE);
-        let task = connection::Outgoing { router: self.clone(), link: link.clone(), to };
-        let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
-        runtime.spawn(task.run(address, queue, not_before));
+        let task = connection::Outgoing { router: self.clone(), link: link.clone(), to, lane };
+        self.runtime(lane).spawn(task.run(address, not_before));
         Ok(link)
     }
 
@@ -151,8 +191,11 @@ impl Router {
         let _replaced = self.handlers.write().calls.insert(service, handler);
     }
 
-    pub fn message_handler(&self, service: Service) -> Option<MessageHandler> {
-        self.handlers.read().messages.get(&service).cloned()
+    pub fn deliver(&self, from: NodeId, message: Frame) {
+        let handler = self.handlers.read().messages.get(&message.service).cloned();
+        if let Some(handler) = handler {
+            handler(from, message.into_payload());
+        }
     }
 
     pub fn call_handler(&self, service: Service) -> Option<CallHandler> {

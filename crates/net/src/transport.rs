@@ -12,16 +12,36 @@ use crate::sim;
 /// Every peer may dial at once when a node starts.
 const BACKLOG: u32 = 4096;
 
-pub struct Stream {
-    pub reader: Box<dyn AsyncRead + Send + Unpin>,
-    pub writer: Box<dyn AsyncWrite + Send + Unpin>,
+pub type Reader<'a> = Box<dyn AsyncRead + Send + Unpin + 'a>;
+pub type Writer<'a> = Box<dyn AsyncWrite + Send + Unpin + 'a>;
+
+pub enum Stream {
+    Tcp(TcpStream),
+    Simulated { reader: Reader<'static>, writer: Writer<'static> },
 }
 
 impl Stream {
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        let (reader, writer) = stream.into_split();
-        Ok(Self { reader: Box::new(reader), writer: Box::new(writer) })
+        Ok(Self::Tcp(stream))
+    }
+
+    pub fn halves(&mut self) -> (Reader<'_>, Writer<'_>) {
+        match self {
+            Self::Tcp(stream) => {
+                let (reader, writer) = stream.split();
+                (Box::new(reader), Box::new(writer))
+            }
+            Self::Simulated { reader, writer } => (Box::new(reader), Box::new(writer)),
+        }
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that accepted it.
+    pub fn move_here(self) -> io::Result<Self> {
+        match self {
+            Self::Tcp(stream) => TcpStream::from_std(stream.into_std()?).map(Self::Tcp),
+            simulated => Ok(simulated),
+        }
     }
 }
 

@@ -27,6 +27,7 @@ use tidemark_cluster::Cluster;
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
 use tidemark_replication::{DiskLog, Limits as LogLimits};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -43,7 +44,7 @@ use crate::compute::Dataflow;
 use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
-use crate::writes::Tokens;
+use crate::writes::{Paces, Tokens};
 
 /// A node that is told to stop waits this long for others to take its leaderships.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(3);
@@ -78,6 +79,7 @@ pub struct Node {
     replicas: Arc<Replicas>,
     plans: Arc<Plans>,
     tokens: Tokens,
+    paces: Paces,
     cluster: OnceLock<Arc<Cluster>>,
     phase: watch::Sender<Phase>,
 }
@@ -94,6 +96,11 @@ enum Phase {
 impl Node {
     /// Starts listening, and joins the cluster in the background.
     pub async fn start(config: Config) -> Result<Arc<Self>> {
+        Self::start_with(config, Handle::current()).await
+    }
+
+    /// As [`Self::start`], with replication and its connections on the runtime `raft`.
+    pub async fn start_with(config: Config, raft: Handle) -> Result<Arc<Self>> {
         let Config { dir, listen, advertise, join, zone, memory_bytes, secret } = config;
         let (log_dir, scratch_dir) = (dir.join("log"), dir.join("scratch"));
         if scratch_dir.exists() {
@@ -104,6 +111,7 @@ impl Node {
         let log = env::blocking(move || DiskLog::open(&log_dir)).await?;
         let log = Arc::new(log.with_limits(LogLimits::for_memory(budgets.shared_bytes)));
         let net = Net::bind(&listen, advertise, &secret).await?;
+        net.set_raft_runtime(raft);
         let node = Arc::new(Self {
             net: net.clone(),
             exchange: Exchange::start(net.clone(), Limits::for_memory(memory_bytes)),
@@ -112,6 +120,7 @@ impl Node {
             scratch_dir,
             plans: Arc::default(),
             tokens: Tokens::new(),
+            paces: Paces::new(),
             cluster: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
         });

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{GroupId, NodeId, Position};
+use tidemark_net::Pace;
 use tokio::sync::oneshot;
 
 use crate::lifecycle::Change;
@@ -29,6 +30,8 @@ pub(crate) struct Context {
     pub moves_left: usize,
     last_number: u64,
     pub writes: Vec<(Write, Ticket)>,
+    /// That of the most pressing of `writes`.
+    pub write_pace: Pace,
     pub jobs: Vec<Job>,
     /// Sent after the statuses are published, so that a caller never sees an older status.
     pub applied: Vec<(Answer<Applied>, Applied)>,
@@ -64,6 +67,7 @@ impl Context {
             moves_left: 0,
             last_number: 0,
             writes: Vec::new(),
+            write_pace: Pace::Prompt,
             jobs: Vec::new(),
             applied: Vec::new(),
             confirmed: Vec::new(),
@@ -75,7 +79,8 @@ impl Context {
         self.links.boot() + self.last_number
     }
 
-    pub fn write(&mut self, write: Write) -> Ticket {
+    pub fn write(&mut self, write: Write, pace: Pace) -> Ticket {
+        self.write_pace = if self.writes.is_empty() { pace } else { pace.min(self.write_pace) };
         self.last_number += 1;
         self.unsynced_bytes += write.bytes();
         self.writes.push((write, Ticket(self.last_number)));

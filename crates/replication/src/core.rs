@@ -11,6 +11,7 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 use tidemark_base::machine::Checkpoint;
 use tidemark_base::{Code, GroupId, NodeId, Position, Result};
+use tidemark_net::Pace;
 
 use crate::context::{Answer, Context, Errand, Job};
 use crate::lifecycle::{Change, Closed, Done, Outcome};
@@ -218,10 +219,22 @@ impl Core {
         }
     }
 
-    pub fn propose(&mut self, group: GroupId, entries: Vec<Bytes>, answer: Answer<Applied>) {
+    pub fn propose(
+        &mut self,
+        group: GroupId,
+        entries: Vec<Bytes>,
+        pace: Pace,
+        answer: Answer<Applied>,
+    ) {
         match self.touch(group) {
-            Some((replica, context)) => replica.propose(entries, answer, context),
+            Some((replica, context)) => replica.propose(entries, pace, answer, context),
             None => _ = answer.send(Err(Refusal::NotLeader { hint: None })),
+        }
+    }
+
+    pub fn ask_for_commit(&mut self, group: GroupId) {
+        if let Some(Slot::Running(replica)) = self.slots.get_mut(&group) {
+            replica.ask_for_commit(&mut self.context);
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A turn takes the events that are queued, advances the replicas that they touched, and sends off
 //! the effects. So the busier a node is, the more each message and each sync carries.
+//! Patient proposals are let in only now and then, so that they share turns even at a modest rate.
+//!
+//! It runs beside the Raft lane's connections, so a frame needs no hand-over between threads.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -12,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidemark_base::{GroupId, NodeId, env};
-use tidemark_net::Net;
+use tidemark_net::{Gather, Lane, Net, Pace};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep};
@@ -29,6 +32,8 @@ use crate::{Machines, Status, wire};
 /// The unit of every timeout in this crate.
 const TICK: Duration = Duration::from_millis(100);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(500);
+/// Patient proposals cause at most one turn in this time.
+const PATIENT_SPACING: Duration = Duration::from_millis(12);
 const EVENTS_PER_TURN: usize = 1024;
 /// However tight the limits, this much may wait for the driver.
 const MIN_QUEUED_FRAME_BYTES: usize = 16 << 20;
@@ -38,16 +43,24 @@ pub(crate) type Event = Box<dyn FnOnce(&mut Driver) + Send>;
 
 /// Callers bound their own events by waiting for them.
 #[derive(Clone)]
-pub(crate) struct Inbox(mpsc::UnboundedSender<Event>);
+pub(crate) struct Inbox {
+    prompt: mpsc::UnboundedSender<Event>,
+    patient: Arc<Gather<Event>>,
+}
 
 impl Inbox {
     pub fn post(&self, event: impl FnOnce(&mut Driver) + Send + 'static) {
-        _ = self.0.send(Box::new(event));
+        _ = self.prompt.send(Box::new(event));
+    }
+
+    /// The event is dropped only with the last inbox, so its caller also waits for [`Self::closed`].
+    pub fn post_patiently(&self, event: impl FnOnce(&mut Driver) + Send + 'static) {
+        self.patient.push([Box::new(event) as Event], Pace::Patient);
     }
 
     /// Resolves when the driver has stopped, and let go of the log.
     pub async fn closed(&self) {
-        self.0.closed().await;
+        self.prompt.closed().await;
     }
 }
 
@@ -99,8 +112,11 @@ impl Driver {
         machines: Arc<dyn Machines>,
         transfers: Transfers,
     ) -> (Inbox, Arc<Board>) {
-        let (sender, events) = mpsc::unbounded_channel();
-        let (inbox, board) = (Inbox(sender), Arc::<Board>::default());
+        let runtime = net.runtime(Lane::Raft);
+        let _entered = runtime.enter();
+        let (prompt, events) = mpsc::unbounded_channel();
+        let patient = Arc::new(Gather::new(PATIENT_SPACING));
+        let (inbox, board) = (Inbox { prompt, patient: patient.clone() }, Arc::<Board>::default());
         let reports = inbox.clone();
         let report = move |synced| reports.post(|driver| driver.core.on_synced(synced));
         let (writer, writing) = Writer::new(log.clone(), report);
@@ -126,7 +142,7 @@ impl Driver {
                 frames.post(move |driver| driver.on_frame(from, &frame));
             }
         });
-        let running = tokio::spawn(driver.run(events));
+        let running = tokio::spawn(driver.run(events, patient));
         tokio::spawn(async {
             if let Some(error) = running.await.err().filter(|error| error.is_panic()) {
                 env::halt(format_args!("replication failed: {error}"));
@@ -135,7 +151,11 @@ impl Driver {
         (inbox, board)
     }
 
-    async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
+    async fn run(
+        mut self,
+        mut events: mpsc::UnboundedReceiver<Event>,
+        patient: Arc<Gather<Event>>,
+    ) {
         let (mut next_tick, mut turn) = (pin!(sleep(Duration::ZERO)), Vec::new());
         while !self.is_stopping {
             let mut has_ticked = false;
@@ -143,6 +163,7 @@ impl Driver {
                 biased;
                 () = &mut next_tick => has_ticked = true,
                 Some(ended) = self.tasks.join_next() => self.on_task_ended(ended),
+                due = patient.take() => due.into_iter().for_each(|event| event(&mut self)),
                 _ = events.recv_many(&mut turn, EVENTS_PER_TURN) => {}
             }
             while let Some(ended) = self.tasks.try_join_next() {
@@ -180,7 +201,7 @@ impl Driver {
         self.core.tick();
         let unsynced_ticks = self.core.context.links.own.unsynced_ticks;
         if unsynced_ticks == PROBE_TICKS {
-            self.lifecycle.writer.submit(std::iter::empty());
+            self.lifecycle.writer.submit(std::iter::empty(), Pace::Prompt);
         }
         self.board.is_disk_stuck.store(unsynced_ticks >= DISK_STUCK_TICKS, Relaxed);
         self.board.is_caught_up.store(self.core.is_caught_up(), Relaxed);
@@ -198,7 +219,7 @@ impl Driver {
         self.core.advance(|group, status| self.board.publish(group, status));
         let context = &mut self.core.context;
         if !context.writes.is_empty() {
-            self.lifecycle.writer.submit(context.writes.drain(..));
+            self.lifecycle.writer.submit(context.writes.drain(..), context.write_pace);
         }
         context.links.flush(|to, lane, frame| _ = self.net.send(to, lane, wire::FRAMES, frame));
         context.applied.drain(..).for_each(|(answer, applied)| _ = answer.send(Ok(applied)));

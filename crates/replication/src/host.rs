@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result, codec, env};
-use tidemark_net::Net;
+use tidemark_net::{Net, Pace};
 use tokio::sync::oneshot;
 
 use crate::core::Core;
@@ -126,6 +126,17 @@ impl Host {
     /// Proposals take their places in the order in which they are first polled, and dropping one
     /// afterwards does not withdraw it.
     pub async fn propose(&self, group: GroupId, entries: Vec<Bytes>) -> Result<Applied, Refusal> {
+        self.propose_at(Pace::Prompt, group, entries).await
+    }
+
+    /// A patient proposal shares its messages and syncs with others. On a busy node that takes some
+    /// milliseconds, in which prompt ones overtake it.
+    pub async fn propose_at(
+        &self,
+        pace: Pace,
+        group: GroupId,
+        entries: Vec<Bytes>,
+    ) -> Result<Applied, Refusal> {
         let sizes = || entries.iter().map(Bytes::len);
         if sizes().max().is_none_or(|largest| largest > MAX_ENTRY_BYTES)
             || sizes().sum::<usize>() > MAX_PROPOSAL_BYTES
@@ -136,8 +147,16 @@ impl Host {
             ))));
         }
         let (answer, answered) = oneshot::channel();
-        self.0.inbox.post(move |driver| driver.core.propose(group, entries, answer));
-        answered.await.unwrap_or(Err(Refusal::Unknown))
+        let propose = move |driver: &mut Driver| driver.core.propose(group, entries, pace, answer);
+        match pace {
+            Pace::Prompt => self.0.inbox.post(propose),
+            Pace::Patient => self.0.inbox.post_patiently(propose),
+        }
+        tokio::select! {
+            biased;
+            answer = answered => answer.unwrap_or(Err(Refusal::Unknown)),
+            () = self.0.inbox.closed(), if pace == Pace::Patient => Err(Refusal::Unknown),
+        }
     }
 
     /// On the leader, returns a position that covers everything committed before this call, once
@@ -155,6 +174,9 @@ impl Host {
             || Code::RETRY.error(format!("node {} has no replica of {group}", self.0.node));
         let status = self.0.board.statuses.read().get(&group).map(|sender| sender.subscribe());
         let mut status = status.ok_or_else(absent)?;
+        if status.borrow().applied < position {
+            self.0.inbox.post(move |driver| driver.core.ask_for_commit(group));
+        }
         status.wait_for(|status| status.applied >= position).await.map(drop).map_err(|_| absent())
     }
 

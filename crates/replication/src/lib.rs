@@ -31,4 +31,5 @@ mod writer;
 
 pub use host::Host;
 pub use log::{DiskLog, Limits, Log, MemoryLog, Space, Stored, Write};
+pub use tidemark_net::Pace;
 pub use types::*;

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_base::{GroupId, NodeId, env};
-use tidemark_net::Lane;
+use tidemark_net::{Lane, Pace};
 
 use crate::wire::{self, Body, Condition, Envelope, Header};
 
@@ -160,7 +160,8 @@ impl Links {
             link.alive_ticks = if link.is_alive() { link.alive_ticks.saturating_add(1) } else { 0 };
             link.is_wanted_there &= link.unheard_ticks < DEAD_TICKS;
             has_died |= link.silent_ticks == DEAD_TICKS;
-            if (link.is_wanted_here || link.is_wanted_there) && link.unsent_ticks >= PULSE_TICKS {
+            let is_wanted = link.is_wanted_here || link.is_wanted_there || !link.outbox.is_empty();
+            if is_wanted && link.unsent_ticks >= PULSE_TICKS {
                 link.make_due(node, &mut self.due);
             }
         }
@@ -203,12 +204,19 @@ impl Links {
 
     /// Queues a message. It is lost if the two nodes have not met yet.
     pub fn send(&mut self, envelope: Envelope) {
+        self.send_at(Pace::Prompt, envelope);
+    }
+
+    /// A patient message causes no frame. It goes with the next one, which is a pulse at the latest.
+    pub fn send_at(&mut self, pace: Pace, envelope: Envelope) {
         let node = envelope.to.node;
         let link = self.peers.entry(node).or_insert_with(Link::new);
         if link.boot != 0 {
             link.outbox.push(envelope);
         }
-        link.make_due(node, &mut self.due);
+        if pace == Pace::Prompt || link.boot == 0 {
+            link.make_due(node, &mut self.due);
+        }
     }
 
     /// Hands out everything that is queued, in as few frames as their limits allow.

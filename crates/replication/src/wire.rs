@@ -7,7 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, GroupId, NodeId, Result, codec};
-use tidemark_net::Service;
+use tidemark_net::{Pace, Service};
 
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
@@ -65,12 +65,14 @@ pub(crate) struct Mark {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// `floor` is how far every member's log reaches, as far as the leader knows.
+    /// `floor` is how far every member's log reaches, as far as the leader knows. `pace` is that of
+    /// the latest proposals.
     Append {
         previous: Mark,
         entries: Vec<WireEntry>,
         commit: u64,
         floor: u64,
+        pace: Pace,
     },
     Accepted {
         position: u64,
@@ -215,7 +217,13 @@ mod tests {
         let membership = codec::to_vec(&Membership::founding(&[NodeId(1)]));
         let entries = [(false, b"tide".to_vec()), (false, vec![]), (true, membership)]
             .map(|(is_membership, data)| WireEntry::new(new_entry(at, is_membership, data.into())));
-        let body = Body::Append { previous: at, entries: entries.into(), commit: 4, floor: 3 };
+        let body = Body::Append {
+            previous: at,
+            entries: entries.into(),
+            commit: 4,
+            floor: 3,
+            pace: Pace::Prompt,
+        };
         let group = GroupId::Meta;
         let (on_probation, is_damaged) = (false, false);
         Envelope { group, from: id(1), to: id(2), term: 2, life: 7, on_probation, is_damaged, body }

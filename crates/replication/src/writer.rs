@@ -1,4 +1,5 @@
-//! The one task that writes to the log. Whatever queues during a sync shares the next.
+//! The one task that writes to the log. Whatever queues during a sync shares the next, and
+//! patient writes wait a little longer for company.
 //!
 //! Each group's writes keep their order. Between groups, small writes overtake large ones, so that
 //! a burst of view state delays a commit record by one bounded batch and not by the whole burst.
@@ -7,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, GroupId, Set, env};
-use tokio::sync::{mpsc, oneshot};
+use tidemark_net::{Gather, Pace};
+use tokio::sync::oneshot;
 
 use crate::log::{Log, Write};
 
@@ -18,6 +20,8 @@ const LARGE_BATCH_BYTES: usize = 4 << 20;
 /// A batch takes nothing more once it has this much.
 const BATCH_BYTES: usize = 32 << 20;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+/// Patient writes cause at most one sync in this time.
+const PATIENT_SPACING: Duration = Duration::from_millis(10);
 
 /// Names a write. Tickets rise over a node's boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +44,7 @@ type Queued = (Write, Receipt);
 
 /// The queue is bounded by `Limits::unsynced_bytes` and `Limits::proposed_bytes`.
 #[derive(Clone)]
-pub(crate) struct Writer(mpsc::UnboundedSender<Vec<Queued>>);
+pub(crate) struct Writer(Arc<Gather<Queued>>);
 
 impl Writer {
     /// Returns the handle, and the task to run.
@@ -48,18 +52,18 @@ impl Writer {
         log: Arc<dyn Log>,
         report: impl Fn(Synced) + Send + 'static,
     ) -> (Self, impl Future<Output = ()> + Send) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), run(log, receiver, report))
+        let incoming = Arc::new(Gather::new(PATIENT_SPACING));
+        (Self(incoming.clone()), run(log, incoming, report))
     }
 
     /// Causes a sync, even if there is nothing to write.
-    pub fn submit(&self, writes: impl Iterator<Item = (Write, Ticket)>) {
-        _ = self.0.send(writes.map(|(write, ticket)| (write, Receipt::Ticket(ticket))).collect());
+    pub fn submit(&self, writes: impl Iterator<Item = (Write, Ticket)>, pace: Pace) {
+        self.0.push(writes.map(|(write, ticket)| (write, Receipt::Ticket(ticket))), pace);
     }
 
     pub async fn save(&self, write: Write) {
         let (signal, saved) = oneshot::channel();
-        _ = self.0.send(vec![(write, Receipt::Signal(signal))]);
+        self.0.push([(write, Receipt::Signal(signal))], Pace::Prompt);
         if saved.await.is_err() {
             // The host is stopping, and is about to drop the caller.
             std::future::pending().await
@@ -67,20 +71,10 @@ impl Writer {
     }
 }
 
-async fn run(
-    log: Arc<dyn Log>,
-    mut receiver: mpsc::UnboundedReceiver<Vec<Queued>>,
-    report: impl Fn(Synced),
-) {
+async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(Synced)) {
     let mut queue = Vec::new();
     loop {
-        if queue.is_empty() {
-            let Some(first) = receiver.recv().await else { return };
-            queue = first;
-        }
-        while let Ok(more) = receiver.try_recv() {
-            queue.extend(more);
-        }
+        queue.extend(if queue.is_empty() { incoming.take().await } else { incoming.take_now() });
         let (writes, receipts): (Vec<_>, Vec<_>) = take_batch(&mut queue).into_iter().unzip();
         let writes = Arc::new(writes);
         while let Err(error) = log.write(writes.clone()).await {

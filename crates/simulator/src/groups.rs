@@ -9,7 +9,7 @@ use tidemark_base::machine::StateMachine;
 use tidemark_base::{GroupId, NodeId, PartitionId, Position, RegionId, Result};
 use tidemark_net::Net;
 use tidemark_net::sim::Network;
-use tidemark_replication::{Host, Log, Machines, Member, Refusal, Status, Stored};
+use tidemark_replication::{Host, Log, Machines, Member, Pace, Refusal, Status, Stored};
 use tokio::time::sleep;
 
 use crate::check::{self, ensure};
@@ -124,7 +124,8 @@ impl Groups {
         let width = pick(&[1, 1, 1, 100, 5000]);
         let entry = |part| Bytes::from(format!("{number}.{part}{}", " ".repeat(width)));
         let entries: Vec<_> = (0..pick(&[1, 1, 3])).map(entry).collect();
-        match host.propose(group, entries.clone()).await {
+        let pace = if number % 16 < 8 { Pace::Patient } else { Pace::Prompt };
+        match host.propose_at(pace, group, entries.clone()).await {
             Ok(applied) => {
                 let positions = (1..=applied.position.0).rev().map(Position);
                 let is_there =

@@ -1,7 +1,8 @@
 //! `tidemark node`: the wiring of one node.
 //!
-//! A node has two runtimes. Replication and epochs have one, and clients and their queries the
-//! other, so that no statement delays a heartbeat and a panic's thread says whose fault it is.
+//! A node has three runtimes: for replication, for epochs, and for clients and their queries. So no
+//! statement delays a heartbeat, and a panic's thread says whose fault it is. Replication has a
+//! single thread, because its tasks are short and would spend more on waking each other.
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZero;
@@ -47,7 +48,7 @@ pub struct Args {
     /// The cap on resident memory, such as 512MiB [default: 60% of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = machine::parse_memory)]
     memory: Option<u64>,
-    /// Threads for clients, and as many again for replication [default: one for each core]
+    /// Threads for clients, and as many again for epochs [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
     /// Where to listen for PostgreSQL clients
@@ -89,6 +90,13 @@ fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).thread_stack_size(STACK_BYTES);
     builder.enable_all().build()
+}
+
+fn start_raft_thread() -> std::io::Result<Handle> {
+    let runtime = Builder::new_current_thread().thread_name("log").enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("raft".into()).spawn(run).map(|_| handle)
 }
 
 fn configure(
@@ -168,7 +176,8 @@ async fn start(
     clients: &Handle,
 ) -> anyhow::Result<(Arc<Node>, Gateway)> {
     let (dir, listen) = (node.dir.clone(), node.listen.clone());
-    let node = Node::start(node).await.context("cannot start the node")?;
+    let node =
+        Node::start_with(node, start_raft_thread()?).await.context("cannot start the node")?;
     let served = node.clone();
     let gateway = clients.spawn(async move {
         let engine = Engine::start(served.clone());

@@ -137,9 +137,9 @@ impl Network {
         let backlog = self.0.state.lock().hosts.get(to).map(|host| host.backlog.clone());
         let (out_writer, out_reader) = pipe::pipe(self, from, to);
         let (back_writer, back_reader) = pipe::pipe(self, to, from);
-        let theirs = Stream { reader: out_reader, writer: back_writer };
+        let theirs = Stream::Simulated { reader: out_reader, writer: back_writer };
         match backlog.is_some_and(|backlog| backlog.try_send(theirs).is_ok()) {
-            true => Ok(Stream { reader: back_reader, writer: out_writer }),
+            true => Ok(Stream::Simulated { reader: back_reader, writer: out_writer }),
             false => Err(io::ErrorKind::ConnectionRefused.into()),
         }
     }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use tidemark_base::{Code, Error, GroupId, Position, env};
+use tidemark_net::Pace;
 
 use super::Replica;
 use crate::context::{Answer, Context};
@@ -33,6 +34,7 @@ impl Replica {
     pub fn propose(
         &mut self,
         payloads: Vec<Bytes>,
+        pace: Pace,
         answer: Answer<Applied>,
         context: &mut Context,
     ) {
@@ -49,7 +51,7 @@ impl Replica {
             _ = answer.send(Err(Refusal::Busy(error)));
             return;
         }
-        self.append(&mut entries);
+        self.append(&mut entries, pace);
         let last = Mark { position: self.last_position(), term: self.term() };
         self.proposals.push_back(Proposal { last, bytes, orphaned_ticks: 0, answer });
         self.proposed_bytes += bytes;
@@ -57,7 +59,8 @@ impl Replica {
     }
 
     /// Appends without sending, so that the entries of one turn share a message.
-    pub(super) fn append(&mut self, entries: &mut [Entry]) {
+    pub(super) fn append(&mut self, entries: &mut [Entry], pace: Pace) {
+        self.set_pace(pace);
         assert!(self.node.raft.append_entry(entries), "the library has no limit of its own");
     }
 

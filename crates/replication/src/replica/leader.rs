@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 
 use raft::{Progress, ProgressState};
 use tidemark_base::{Code, NodeId, Position};
+use tidemark_net::Pace;
 
 use super::Replica;
 use super::election::AUDIT_TICKS;
@@ -163,6 +164,7 @@ impl Replica {
         self.node.raft.raft_log.commit_to(self.machine_opened_at);
         let recent_commits = [self.last_position(); 2];
         self.leader = Some(Leader { recent_commits, ..Leader::default() });
+        self.pace = Pace::Prompt;
         self.update_followers(context);
     }
 

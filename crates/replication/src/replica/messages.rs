@@ -66,7 +66,10 @@ impl Replica {
                 *commit = if is_prefix { self.last_position().min(*commit) } else { 0 };
                 (*floor, Some((*round, *releases)))
             }
-            Body::Append { floor, .. } => (*floor, None),
+            Body::Append { floor, pace, .. } => {
+                self.set_pace(*pace);
+                (*floor, None)
+            }
             _ => return,
         };
         self.step(envelope);
@@ -146,6 +149,7 @@ impl Replica {
                 entries: m.entries.into_iter().map(WireEntry::new).collect(),
                 commit: m.commit,
                 floor: self.floor,
+                pace: self.pace,
             },
             MsgAppendResponse if m.reject => {
                 let hint = Mark { position: m.reject_hint, term: m.log_term };

@@ -10,6 +10,9 @@
 //!   messages wait only for its term, so its own sync overlaps its followers'.
 //! - An entry is applied only when it is committed and synced here, so a machine's checkpoint is
 //!   never ahead of an intact log.
+//!
+//! After patient proposals, a message that tells only of a commit waits for the next frame, and so
+//! does its answer. A write then costs each follower one frame each way.
 
 mod apply;
 mod election;
@@ -25,6 +28,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
 use raft::{Changer, ProgressTracker, Raft, RawNode, StateRole};
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{GroupId, NodeId, Position};
+use tidemark_net::Pace;
 
 use self::apply::Proposal;
 use self::election::Election;
@@ -63,6 +67,8 @@ pub(crate) struct Replica {
     floor: u64,
     unsynced: VecDeque<Unsynced>,
     synced_term: u64,
+    /// That of the latest entries, or of the most pressing if they came in one turn.
+    pace: Pace,
     has_new_membership: bool,
     is_truncation_due: bool,
     is_reading: bool,
@@ -125,6 +131,7 @@ impl Replica {
             floor: 0,
             unsynced: VecDeque::new(),
             synced_term: record.term,
+            pace: Pace::Prompt,
             has_new_membership: false,
             is_truncation_due: false,
             is_reading: false,
@@ -204,10 +211,27 @@ impl Replica {
         if !std::mem::replace(&mut self.is_damaged, true) {
             tracing::warn!(group = %self.group, "this replica is damaged, and gives up the lead");
             // Any message tells the leader not to hand over to it.
-            if let Some(leader) = self.known_leader().filter(|&leader| leader != self.id) {
-                self.send(leader, Body::Hail, context);
-            }
+            self.hail_leader(context);
         }
+    }
+
+    /// Somebody waits for a commit, which the leader may be in no hurry to tell of.
+    pub fn ask_for_commit(&mut self, context: &mut Context) {
+        if self.pace == Pace::Patient {
+            self.hail_leader(context);
+        }
+    }
+
+    fn hail_leader(&self, context: &mut Context) {
+        if let Some(leader) = self.known_leader().filter(|&leader| leader != self.id) {
+            self.send(leader, Body::Hail, context);
+        }
+    }
+
+    /// Notes the pace of entries that are about to be appended.
+    fn set_pace(&mut self, pace: Pace) {
+        let is_first = self.raft().raft_log.unstable_entries().is_empty();
+        self.pace = if is_first { pace } else { pace.min(self.pace) };
     }
 
     /// Whether this replica leads only if no other will.
@@ -268,8 +292,10 @@ impl Replica {
         // A new commit position alone is not worth a write: the next one carries it.
         let has_new_membership = std::mem::take(&mut self.has_new_membership);
         if ready.must_sync() || has_new_membership || truncates_through.is_some() {
+            let is_routine = !entries.is_empty() && term == self.synced_term;
+            let pace = if is_routine { self.pace } else { Pace::Prompt };
             let write = Write { entries, truncates_through, ..self.record().to_write(self.group) };
-            let ticket = context.write(write);
+            let ticket = context.write(write, pace);
             self.unsynced.push_back(Unsynced { ticket, ready_number, term, messages: Vec::new() });
         }
         // The library lets a sole voter speak to its learners in a term that it could yet forget.
@@ -280,9 +306,15 @@ impl Replica {
                 envelope.body,
                 Body::Campaign { is_trial: true, .. } | Body::Vote { is_trial: true, .. }
             );
+            let pace = match &envelope.body {
+                Body::Append { entries, .. } if entries.is_empty() => self.pace,
+                // An acknowledgement of new entries waits for their sync, and is sent from there.
+                Body::Accepted { .. } => self.pace,
+                _ => Pace::Prompt,
+            };
             match self.unsynced.back_mut() {
                 Some(last) if !may_hurry && !promises_nothing => last.messages.push(envelope),
-                _ => context.links.send(envelope),
+                _ => context.links.send_at(pace, envelope),
             }
         }
         self.node.advance_append_async(ready);

@@ -9,6 +9,7 @@
 //! of space than another.
 
 use tidemark_base::{NodeId, codec};
+use tidemark_net::Pace;
 
 use super::Replica;
 use super::leader::Leader;
@@ -63,7 +64,7 @@ impl Replica {
                 let membership = Membership { position, generation, ..membership };
                 tracing::debug!(group = %self.group, ?membership, "changing the membership");
                 let payload = codec::to_vec(&membership).into();
-                self.append(&mut [new_entry(Mark::default(), true, payload)]);
+                self.append(&mut [new_entry(Mark::default(), true, payload)], Pace::Prompt);
                 self.node.raft.pending_conf_index = position;
             }
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rig::{Disk, GROUP, Rig, address, pass};
 use tidemark_base::{Code, NodeId};
-use tidemark_replication::{Log, MAX_ENTRY_BYTES, Refusal, Space};
+use tidemark_replication::{Log, MAX_ENTRY_BYTES, Pace, Refusal, Space};
 
 fn busy_code<T: std::fmt::Debug>(result: Result<T, Refusal>) -> Code {
     match result {
@@ -26,6 +26,18 @@ async fn only_the_leader_takes_proposals_and_reads() {
     let refusal = Refusal::NotLeader { hint: Some(NodeId(1)) };
     assert_eq!(rig.hosts[&2].propose(GROUP, vec!["c".into()]).await, Err(refusal.clone()));
     assert_eq!(rig.hosts[&2].read_index(GROUP).await, Err(refusal));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patient_commit_reaches_followers_with_a_pulse_or_on_demand() {
+    let rig = Rig::found(3).await;
+    for _ in 0..20 {
+        let proposed = rig.hosts[&1].propose_at(Pace::Patient, GROUP, vec!["a".into()]);
+        let (position, asked) = (proposed.await.unwrap().position, tokio::time::Instant::now());
+        rig.hosts[&2].wait_applied(GROUP, position).await.unwrap();
+        assert!(asked.elapsed().as_millis() < 50);
+        assert!(rig.until("applied", |rig| rig.status(3).applied == position).await < 0.3);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,102 @@
+//! A queue that lets patient items wait for company.
+//!
+//! A wake-up, a system call, a packet and a sync cost about the same for one item as for twenty. So
+//! the consumer takes patient items at most once in each *spacing*, and is not woken for each. An
+//! item that follows a quiet spacing goes at once. So does a prompt one, and it takes all along.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+/// Whether something may wait a few milliseconds to share its costs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    #[default]
+    Prompt,
+    Patient,
+}
+
+/// It has one consumer, and is bounded by its producers.
+pub struct Gather<T> {
+    spacing: Duration,
+    state: Mutex<State<T>>,
+    wake: Notify,
+}
+
+struct State<T> {
+    items: Vec<T>,
+    /// That of the most pressing item.
+    pace: Option<Pace>,
+    taken_at: Option<Instant>,
+}
+
+impl<T> Gather<T> {
+    pub fn new(spacing: Duration) -> Self {
+        let state = Mutex::new(State { items: Vec::new(), pace: None, taken_at: None });
+        Self { spacing, state, wake: Notify::new() }
+    }
+
+    /// Adds items. The consumer gets a batch even if there are none.
+    pub fn push(&self, items: impl IntoIterator<Item = T>, pace: Pace) {
+        let mut state = self.state.lock();
+        state.items.extend(items);
+        if state.pace.is_none_or(|held| pace < held) {
+            state.pace = Some(pace);
+            drop(state);
+            self.wake.notify_one();
+        }
+    }
+
+    /// Waits until a batch is due. Dropping the future loses nothing.
+    pub async fn take(&self) -> Vec<T> {
+        loop {
+            let due = match &*self.state.lock() {
+                State { pace: None, .. } => None,
+                State { pace: Some(Pace::Patient), taken_at: Some(at), .. }
+                    if at.elapsed() < self.spacing =>
+                {
+                    Some(*at + self.spacing)
+                }
+                _ => break,
+            };
+            match due {
+                Some(due) => _ = timeout_at(due, self.wake.notified()).await,
+                None => self.wake.notified().await,
+            }
+        }
+        self.take_now()
+    }
+
+    /// Takes what there is, due or not.
+    pub fn take_now(&self) -> Vec<T> {
+        let mut state = self.state.lock();
+        (state.pace, state.taken_at) = (None, Some(Instant::now()));
+        std::mem::take(&mut state.items)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_patient_items_in_a_crowd_wait() {
+        let (gather, start) = (Gather::new(Duration::from_millis(10)), Instant::now());
+        let take = async || (gather.take().await, start.elapsed().as_millis());
+        gather.push([1], Pace::Patient);
+        assert_eq!(take().await, (vec![1], 0));
+        gather.push([2, 3], Pace::Patient);
+        assert_eq!(take().await, (vec![2, 3], 10));
+        gather.push([4], Pace::Patient);
+        let hurry = async {
+            sleep(Duration::from_millis(3)).await;
+            gather.push([5], Pace::Prompt);
+        };
+        assert_eq!(tokio::join!(take(), hurry).0, (vec![4, 5], 13));
+    }
+}
