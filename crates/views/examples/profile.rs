@@ -1,6 +1,7 @@
 //! Times the view engine alone, on one thread, under Halvard's views and data.
 //!
-//! `profile [rows a second] [epochs] [partitions] [readers] [part of the views' names]`
+//! Arguments are `name=value`: `rate`, `epochs`, `partitions`, `readers`, `producers`, `writes` (a
+//! second, of each producer), `mixed=1`, and `views` (parts of their names, with commas between).
 
 #![allow(dead_code, reason = "the tests' engine has more than a profile needs")]
 
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use arrow::array::*;
 use engine::Engine;
 use fastrand::Rng;
+use itertools::Itertools;
 use tidemark_base::Timestamp;
 use tidemark_catalog::{Op, UTC};
 
@@ -23,21 +25,29 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SUBSTATIONS: usize = 48_000;
 const DISTRICTS: i32 = 240;
-const PRODUCERS: usize = 480;
-const WRITES_PER_SECOND: usize = 5;
 const BATCH_ROWS: usize = 8192;
 const KINDS: [&str; 4] = ["urban", "rural", "industrial", "solar"];
 
+fn argument(name: &str) -> Option<String> {
+    std::env::args().find_map(|arg| Some(arg.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
+}
+
+fn number(name: &str, usual: usize) -> usize {
+    argument(name).map_or(usual, |value| value.parse().unwrap())
+}
+
 fn main() {
-    let args: Vec<String> = std::env::args().skip(1).collect();
-    let number = |at: usize, usual: usize| args.get(at).map_or(usual, |arg| arg.parse().unwrap());
-    let (rate, epochs) = (number(0, 1_000_000), number(1, 8));
-    let mut engine = Engine::new(0, number(3, 6), number(2, 12), Timestamp(1_772_409_010_000_000));
+    let mut engine = Engine::new(
+        0,
+        number("readers", 12),
+        number("partitions", 12),
+        Timestamp(1_772_409_010_000_000),
+    );
     (engine.is_unruly, engine.history) = (false, None);
     schema::tables(schema::HALVARD_TABLES).into_iter().for_each(|table| engine.create(table));
     let started = Instant::now();
     for (name, query) in schema::views(schema::HALVARD_VIEWS) {
-        if args.get(4).is_none_or(|parts| parts.split(',').any(|part| name.contains(part))) {
+        if argument("views").is_none_or(|parts| parts.split(',').any(|part| name.contains(part))) {
             engine.create_view(name, query).unwrap();
             engine.planner.plan(&engine.catalog).unwrap();
         }
@@ -47,8 +57,8 @@ fn main() {
     let mut random = Rng::with_seed(1);
     load_dimensions(&mut engine, &mut random);
     let shares = traffic_shares(&mut random);
-    for epoch in 0..epochs {
-        write_readings(&mut engine, &mut random, &shares, rate);
+    for epoch in 0..number("epochs", 8) {
+        write_readings(&mut engine, &mut random, &shares);
         if epoch % 5 == 4 {
             let id = random.i32(0..SUBSTATIONS as i32);
             write(&mut engine, "substations", substations(&mut random, id..id + 1));
@@ -109,27 +119,37 @@ fn traffic_shares(random: &mut Rng) -> Vec<Vec<(i32, f64)>> {
     random.shuffle(&mut ids);
     let weight = |rank: usize| ((rank + 1) as f64).powf(-0.8);
     let total: f64 = (0..SUBSTATIONS).map(weight).sum();
-    let mut shares = vec![Vec::new(); PRODUCERS];
+    let producers = number("producers", 480);
+    let mut shares = vec![Vec::new(); producers];
     for (rank, id) in ids.into_iter().enumerate() {
-        shares[id as usize % PRODUCERS].push((id, weight(rank) / total));
+        shares[id as usize % producers].push((id, weight(rank) / total));
     }
     shares
 }
 
-fn write_readings(engine: &mut Engine, random: &mut Rng, shares: &[Vec<(i32, f64)>], rate: usize) {
-    let mut rows = Vec::new();
-    for producer in shares.iter().flat_map(|shares| [shares; WRITES_PER_SECOND]) {
-        let span_micros = if random.u8(..200) == 0 { 6 * 3_600_000_000 } else { 1_000_000 };
-        let first = rows.len();
-        for &(id, share) in producer {
-            let count = (share * (rate / WRITES_PER_SECOND) as f64 + random.f64()) as usize;
-            rows.extend(
-                (0..count).map(|_| (engine.now.0 + 1_000_000 - random.i64(0..span_micros), id)),
-            );
+/// Each reader gets its own producers' writes, in the order in which they were made.
+fn write_readings(engine: &mut Engine, random: &mut Rng, shares: &[Vec<(i32, f64)>]) {
+    let (readers, writes) = (number("readers", 12), number("writes", 5));
+    let rows_per_round = (number("rate", 3_000_000) / writes) as f64;
+    let period_micros = 1_000_000 / writes as i64;
+    let (mut times, mut ids) = (Vec::new(), Vec::new());
+    for (reader, round) in (0..readers).cartesian_product(1..=writes as i64) {
+        for producer in shares.iter().skip(reader).step_by(readers) {
+            let first = ids.len();
+            for &(id, share) in producer {
+                ids.resize(ids.len() + (share * rows_per_round + random.f64()) as usize, id);
+            }
+            random.shuffle(&mut ids[first..]);
+            let span_micros = if random.u8(..200) == 0 { 6 * 3_600_000_000 } else { period_micros };
+            let due = engine.now.0 + round * period_micros;
+            times.resize_with(ids.len(), || due - random.i64(0..span_micros));
+            times[first..].sort_unstable();
         }
-        random.shuffle(&mut rows[first..]);
     }
-    for rows in rows.chunks(BATCH_ROWS) {
+    if number("mixed", 0) == 1 {
+        random.shuffle(&mut ids);
+    }
+    for rows in times.into_iter().zip(ids).collect_vec().chunks(BATCH_ROWS) {
         write(engine, "readings", readings(random, rows));
     }
 }
