@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ClusterId, Code, Error, Result, SLOTS, env};
@@ -24,6 +25,8 @@ use crate::requests;
 const RESERVED_FOR: Duration = Duration::from_secs(20);
 /// A waiting node that has not asked for this long is taken to be gone.
 const WAITING_FOR: Duration = Duration::from_secs(5);
+/// Each is sent the whole topology.
+const ENLISTED_AT_ONCE: usize = 128;
 const GROUPS_PER_NODE: u32 = 4;
 const MIN_DEFAULT_GROUPS: u32 = 12;
 const MAX_PARTITIONS: u32 = 48;
@@ -108,7 +111,7 @@ impl Lobby {
             let mut state = a.state.lock();
             match hello {
                 Hello::Newcomer(node) => drop(state.waiting.insert(node.address, Instant::now())),
-                Hello::Member(address) => state.member = Some(address),
+                Hello::Member { address, .. } => state.member = Some(address),
             }
             async { Ok(None) }
         });
@@ -120,6 +123,11 @@ impl Lobby {
 
     pub fn seeds(&self) -> Vec<String> {
         self.seeds.iter().chain(&self.state.lock().member).cloned().collect()
+    }
+
+    /// Whether a founder may be about to enlist this node.
+    pub fn is_reserved(&self) -> bool {
+        self.state.lock().reserved.as_ref().is_some_and(|(_, at)| at.elapsed() < WAITING_FOR / 2)
     }
 
     /// Closes the lobby to join an existing cluster, unless a founder has reserved this node.
@@ -179,9 +187,13 @@ impl Lobby {
         let topology = Arc::new(Topology::found(nodes, regions, partitions));
         let welcome = Welcome { cluster: ClusterId(env::random()), topology: topology.clone() };
         let enlist = || Enlist { founder: self.me.address.clone(), welcome: welcome.clone() };
-        let calls =
-            topology.nodes.values().map(|node| self.net.call_address(&node.address, enlist()));
-        futures::future::join_all(calls).await.into_iter().collect()
+        let calls: Vec<_> = topology
+            .nodes
+            .values()
+            .map(|node| self.net.call_address(&node.address, enlist()))
+            .collect();
+        let outcomes = stream::iter(calls).buffer_unordered(ENLISTED_AT_ONCE).collect::<Vec<_>>();
+        outcomes.await.into_iter().collect()
     }
 
     /// Reserves this node's seeds, in order, then itself and whoever any of them knows.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Timestamp};
-use tidemark_meta::{Command, MetaState, Setting, placement};
+use tidemark_base::{NodeId, Timestamp, env};
+use tidemark_meta::{Command, MetaState, Setting, Topology, placement};
 
 use crate::Cluster;
 use crate::roster::Roster;
@@ -23,7 +23,7 @@ impl Cluster {
                     topology: Arc::unwrap_or_clone(self.topology()),
                     at: Timestamp::now(),
                 }),
-                false => self.as_leader(|state, roster| next_change(state, roster)).ok().flatten(),
+                false => self.next_change().await,
             };
             if let Some(command) = command
                 && let Err(error) = self.command_as_leader(&command).await
@@ -36,12 +36,25 @@ impl Cluster {
             tokio::time::sleep(if is_founding { FOUNDING_POLL } else { HEAL_EVERY }).await;
         }
     }
+
+    async fn next_change(&self) -> Option<Command> {
+        let look = |state: &MetaState, roster: &mut Roster| {
+            let (topology, patience) = (&state.topology, state.settings.get(Setting::ReplaceAfter));
+            (topology.clone(), roster.health(topology, patience), have_left(topology, roster))
+        };
+        let (topology, health, forget) = self.as_leader(look).ok()?;
+        let version = topology.version;
+        let groups = env::blocking(move || placement::improve(&topology, &health)).await;
+        if groups.is_empty() && forget.is_empty() {
+            return None;
+        }
+        tracing::info!(groups = groups.len(), ?forget, "changing the placement");
+        Some(Command::Place { version, groups, forget })
+    }
 }
 
-fn next_change(state: &MetaState, roster: &Roster) -> Option<Command> {
-    let topology = &state.topology;
-    let health = roster.health(topology, state.settings.get(Setting::ReplaceAfter));
-    let groups = placement::improve(topology, &health);
+/// The leaving nodes that no group has any more.
+fn have_left(topology: &Topology, roster: &Roster) -> Vec<NodeId> {
     let has_left = |node: &NodeId| {
         topology.nodes[node].leaving
             && topology.placement.values().all(|placed| !placed.contains(node))
@@ -49,10 +62,5 @@ fn next_change(state: &MetaState, roster: &Roster) -> Option<Command> {
                 group.leader.is_some() && group.members.iter().all(|member| member.node != *node)
             })
     };
-    let forget: Vec<_> = topology.nodes.keys().copied().filter(has_left).collect();
-    if groups.is_empty() && forget.is_empty() {
-        return None;
-    }
-    tracing::info!(?groups, ?forget, "changing the placement");
-    Some(Command::Place { version: topology.version, groups, forget })
+    topology.nodes.keys().copied().filter(has_left).collect()
 }

@@ -19,6 +19,9 @@ use crate::routing::PATIENCE;
 use crate::{Cluster, GroupOverview, NodeOverview, NodeState, Overview, requests};
 
 pub(crate) const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// In a large cluster the leader has this long for each report, up to the longest pause.
+const LEADER_TIME_PER_REPORT: Duration = Duration::from_micros(800);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A report that takes longer than this is given up, in case the leader has changed.
 const REPORT_PATIENCE: Duration = Duration::from_millis(700);
 /// A node that has had no answer for this long does not call itself ready.
@@ -57,7 +60,8 @@ impl Known {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub topology_version: u64,
+    /// Absent if the node will fetch a newer topology by itself.
+    pub topology_version: Option<u64>,
     pub led: Vec<Led>,
     /// What was proposed to each region here since the last report.
     pub taken_bytes: BTreeMap<GroupId, u64>,
@@ -78,6 +82,7 @@ pub(crate) struct Led {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct News {
+    pub topology_version: u64,
     pub epoch: Epoch,
     /// Attempts before this one are over, one way or the other.
     pub last_attempt: Attempt,
@@ -96,7 +101,13 @@ pub struct Horizon {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Survey;
+struct Survey {
+    with_groups: bool,
+}
+
+/// Asks for a topology of this version or a later one.
+#[derive(Clone, Serialize, Deserialize)]
+struct FetchTopology(u64);
 
 #[derive(Serialize, Deserialize)]
 struct Drain;
@@ -105,6 +116,7 @@ requests! {
     Report => (News, Option<Arc<Topology>>), 320, Control;
     Survey => Overview, 321, Control;
     Drain => (), 322, Control;
+    FetchTopology => Option<Arc<Topology>>, 323, Control;
 }
 
 impl Cluster {
@@ -141,7 +153,12 @@ impl Cluster {
 
     /// The state of every node and group, as the meta leader has heard it.
     pub async fn overview(&self) -> Result<Overview> {
-        self.ask(Survey, PATIENCE).await
+        self.ask(Survey { with_groups: true }, PATIENCE).await
+    }
+
+    /// Much cheaper, for it leaves out the groups.
+    pub async fn overview_of_nodes(&self) -> Result<Overview> {
+        self.ask(Survey { with_groups: false }, PATIENCE).await
     }
 
     /// What this node can see without the meta group: who answers, and its own replicas.
@@ -192,7 +209,15 @@ impl Cluster {
         self.answer(
             |cluster, from, report: Report| async move { cluster.take_report(from, report) },
         );
-        self.answer(|cluster, _, _: Survey| async move { cluster.survey() });
+        self.answer(
+            |cluster, _, Survey { with_groups }| async move { cluster.survey(with_groups) },
+        );
+        self.answer(|cluster, _, _: FetchTopology| async move {
+            cluster.read_as_leader(|state| Some(state.topology.clone()))
+        });
+        self.relay(|cluster, FetchTopology(version)| async move {
+            cluster.catch_up_with(version).await.map(|()| Some(cluster.topology()))
+        });
         let cluster = self.clone();
         self.net.serve(move |_, _: Drain| {
             let cluster = cluster.clone();
@@ -217,14 +242,17 @@ impl Cluster {
                 continue;
             }
             quiet_since = Instant::now();
-            sleep(REPORT_EVERY).await;
+            let nodes = self.topology().nodes.len() as u32;
+            sleep((LEADER_TIME_PER_REPORT * nodes).clamp(REPORT_EVERY, LONGEST_PAUSE)).await;
         }
     }
 
     async fn report(&self) -> bool {
         let led = self.host.statuses().into_iter().filter(|(_, status)| status.leads);
+        // A node that has been away must have the topology before it acts on any news.
+        let is_relayed = self.squads().is_some() && self.known.borrow().is_in_touch();
         let report = Report {
-            topology_version: self.topology().version,
+            topology_version: (!is_relayed).then(|| self.topology().version),
             led: led.map(|(group, s)| Led { group, term: s.term, members: s.members }).collect(),
             taken_bytes: std::mem::take(&mut self.taken_bytes.lock()),
             caught_up: self.is_caught_up(),
@@ -246,6 +274,14 @@ impl Cluster {
         true
     }
 
+    async fn catch_up_with(&self, version: u64) -> Result<()> {
+        let _fetching = self.fetching_topology.lock().await;
+        if self.topology().version < version {
+            self.fetch(FetchTopology(version)).await?.inspect(|topology| self.adopt(topology));
+        }
+        Ok(())
+    }
+
     fn adopt(&self, topology: &Arc<Topology>) {
         self.known.send_if_modified(|known| {
             let is_newer = topology.version > known.topology.version;
@@ -262,11 +298,17 @@ impl Cluster {
         let mut updates = self.known();
         let mut targeted: Option<Arc<Topology>> = None;
         while updates.changed().await.is_ok() {
-            let Known { topology, news, current, heard_at, .. } =
+            let Known { mut topology, news, current, heard_at, .. } =
                 updates.borrow_and_update().clone();
             // The topology on this node's disk may be old, and must move no replica.
             if heard_at.is_none() {
                 continue;
+            }
+            if topology.version < news.topology_version {
+                if let Err(error) = self.catch_up_with(news.topology_version).await {
+                    tracing::debug!(%error, "cannot fetch the topology");
+                }
+                topology = self.topology();
             }
             if targeted.as_ref().is_none_or(|old| old.version < topology.version) {
                 self.retarget(targeted.replace(topology.clone()).as_deref(), &topology);

@@ -20,7 +20,9 @@ use tokio::time::Instant;
 use crate::founding::{Lobby, refuse_founding};
 use crate::{Cluster, Config, requests};
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A waiting node asks ever less often, for hundreds may be asking the same seeds.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A node that is still waiting after this long says so, once.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
 
@@ -42,8 +44,9 @@ pub(crate) struct Admission {
 pub(crate) enum Hello {
     /// Also asks to be let in.
     Newcomer(NodeRecord),
-    /// Gives the caller's address, as one more seed for a node that has lost its disk.
-    Member(String),
+    /// Gives the caller's address, as one more seed for a node that has lost its disk. It is
+    /// welcomed only with a newer topology than its own.
+    Member { address: String, topology_version: u64 },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,9 +72,10 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
     }
     let (lobby, mut enlisted) = Lobby::open(config.net.clone(), me.clone(), config.seeds.clone());
     let asking = async {
-        let mut complain_at = Some(Instant::now() + COMPLAIN_AFTER);
+        let started = Instant::now();
+        let mut complain_at = Some(started + COMPLAIN_AFTER);
         loop {
-            let seeds = lobby.seeds();
+            let seeds = if lobby.is_reserved() { Vec::new() } else { lobby.seeds() };
             let hello = |seed| config.net.call_address(seed, Hello::Newcomer(me.clone()));
             let answers = join_all(seeds.iter().map(|seed| hello(seed.as_str()))).await;
             if complain_at.take_if(|at| *at <= Instant::now()).is_some() {
@@ -85,7 +89,7 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
             {
                 return admission;
             }
-            tokio::time::sleep(ASK_EVERY).await;
+            tokio::time::sleep((started.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         }
     };
     tokio::select! {
@@ -147,10 +151,16 @@ impl Cluster {
             let cluster = cluster.clone();
             async move {
                 let topology = cluster.topology();
-                if let Hello::Newcomer(newcomer) = hello
-                    && topology.node_at(&newcomer.address).is_none()
-                {
-                    cluster.command(&Command::Join(newcomer)).await?;
+                match hello {
+                    Hello::Newcomer(node) if topology.node_at(&node.address).is_none() => {
+                        cluster.command(&Command::Join(node)).await?;
+                    }
+                    Hello::Member { topology_version, .. }
+                        if topology_version >= topology.version =>
+                    {
+                        return Ok(None);
+                    }
+                    _ => {}
                 }
                 Ok(Some(Welcome { cluster: cluster.identity.cluster, topology }))
             }
@@ -168,7 +178,8 @@ impl Cluster {
     }
 
     pub(crate) async fn greet(&self, address: &str) -> Result<Option<Welcome>> {
-        self.net.call_address(address, Hello::Member(self.net.address().into())).await
+        let (own, topology_version) = (self.net.address().into(), self.topology().version);
+        self.net.call_address(address, Hello::Member { address: own, topology_version }).await
     }
 
     /// Calls on one of the nodes that are down, in case it is running but knows no live seed.

@@ -21,6 +21,7 @@ use crate::{Cluster, Outlook, Overview};
 const LONGEST_HOLD: Duration = Duration::from_secs(600);
 /// A waiter is answered after this long even if its epoch has not come, and asks again.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const DIGEST_TIME_PER_NODE: Duration = Duration::from_micros(100);
 
 /// Why the next epoch should not wait for its interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,26 +143,34 @@ impl Cluster {
         report: Report,
     ) -> Result<(News, Option<Arc<Topology>>), Refusal> {
         self.as_leader(|state, roster| {
-            let is_behind = report.topology_version < state.topology.version;
+            let is_behind = report.topology_version.is_some_and(|it| it < state.topology.version);
             if state.topology.nodes.contains_key(&from) {
                 roster.hear(from, report);
             }
+            // These two look at every node, so they are not worked out for every report.
+            let valid_for = DIGEST_TIME_PER_NODE * state.topology.nodes.len() as u32;
+            let digest = roster.digest.take().filter(|(at, ..)| at.elapsed() < valid_for);
+            let digest = digest.unwrap_or_else(|| {
+                (Instant::now(), roster.down(&state.topology), horizon(state, roster))
+            });
+            let (_, down, horizon) = roster.digest.insert(digest).clone();
             let news = News {
+                topology_version: state.topology.version,
                 epoch: state.epochs.current().epoch,
                 last_attempt: state.epochs.last_attempt(),
                 settings: state.settings,
-                down: roster.down(&state.topology),
-                horizon: horizon(state, roster),
+                down,
+                horizon,
             };
             (news, is_behind.then(|| state.topology.clone()))
         })
     }
 
-    pub(crate) fn survey(&self) -> Result<Overview, Refusal> {
+    pub(crate) fn survey(&self, with_groups: bool) -> Result<Overview, Refusal> {
         self.as_leader(|state, roster| Overview {
             coordinator: Some(self.id()),
             nodes: roster.nodes(&state.topology),
-            groups: roster.groups(&state.topology),
+            groups: if with_groups { roster.groups(&state.topology) } else { Vec::new() },
             trouble: self.leader.trouble().map(|(error, _)| error),
         })
     }

@@ -12,6 +12,7 @@ mod joining;
 mod leader;
 mod lookup;
 mod proposals;
+mod relay;
 mod replicas;
 mod roster;
 mod routing;
@@ -50,6 +51,9 @@ macro_rules! requests {
     )*};
 }
 
+/// Up to this many nodes, a second hop costs more than the connections that it saves.
+pub const DIRECT_NODES: usize = 48;
+
 pub struct Config {
     pub net: Net,
     pub zone: String,
@@ -64,6 +68,8 @@ pub struct Config {
     pub scratch_dir: std::path::PathBuf,
     /// For large proposals that other nodes are still sending.
     pub uploads: Budget,
+    /// A cluster of more nodes than this forms squads. See [`DIRECT_NODES`].
+    pub direct_nodes: usize,
 }
 
 pub struct Cluster {
@@ -73,6 +79,9 @@ pub struct Cluster {
     identity: Identity,
     shelf: Shelf,
     seeds: Vec<String>,
+    direct_nodes: usize,
+    /// Locked while a topology is fetched, so that a relay fetches it once.
+    fetching_topology: tokio::sync::Mutex<()>,
     known: watch::Sender<Known>,
     draining: AtomicBool,
     /// The node that last answered as each group's leader.
@@ -117,6 +126,8 @@ impl Cluster {
             identity,
             shelf,
             seeds,
+            direct_nodes: config.direct_nodes,
+            fetching_topology: Default::default(),
         });
         cluster.remember(topology).await?;
         cluster.serve_proposals();

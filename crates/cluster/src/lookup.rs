@@ -5,6 +5,7 @@
 //! change, so each is fetched once.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use crate::routing::PATIENCE;
 use crate::{Cluster, requests};
 
 const CACHED_CATALOGS: usize = 4;
+const CACHED_RECORDS: usize = 8;
 /// One page of the list of epochs holds about this many pins.
 const PINS_PER_PAGE: usize = 1 << 20;
 /// An epoch that has failed this often in a row, for a cause that no retry cures, is stuck.
@@ -75,7 +77,10 @@ struct FetchVerdict(WriteAt);
 struct FetchStats;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct ListFrom(Epoch);
+struct List {
+    epochs: RangeInclusive<Epoch>,
+    with_pins: bool,
+}
 
 requests! {
     Confirm => Confirmed, 330, Control;
@@ -84,7 +89,7 @@ requests! {
     FetchCatalog => Option<Arc<Catalog>>, 333, Control;
     FetchVerdict => Option<bool>, 334, Control;
     FetchStats => BTreeMap<RelationId, RelationStats>, 335, Control;
-    ListFrom => Vec<Arc<EpochRecord>>, 336, Bulk;
+    List => Vec<Arc<EpochRecord>>, 336, Bulk;
 }
 
 #[derive(Default)]
@@ -95,6 +100,9 @@ pub(crate) struct Lookups {
     /// Locked while a record is fetched, so that a new epoch's readers fetch it once.
     fetching: tokio::sync::Mutex<()>,
     epochs: Mutex<BTreeMap<Epoch, Weak<Committed>>>,
+    /// Queries still arrive for the last few epochs, after this node has let go of them.
+    recent: Mutex<BTreeMap<Epoch, (Arc<EpochRecord>, RowCounts)>>,
+    fetching_catalog: tokio::sync::Mutex<()>,
     catalogs: Mutex<BTreeMap<CatalogVersion, Arc<Catalog>>>,
 }
 
@@ -103,6 +111,14 @@ impl Lookups {
         let mut epochs = self.epochs.lock();
         epochs.retain(|_, committed| committed.strong_count() > 0);
         epochs.keys().next().copied()
+    }
+
+    fn keep(&self, record: &Arc<EpochRecord>, rows: &RowCounts) {
+        let mut recent = self.recent.lock();
+        recent.insert(record.epoch, (record.clone(), rows.clone()));
+        if recent.len() > CACHED_RECORDS {
+            recent.pop_first();
+        }
     }
 
     fn cached(&self, epoch: Epoch) -> Option<Arc<Committed>> {
@@ -157,8 +173,12 @@ impl Cluster {
         if let Some(committed) = self.lookups.cached(epoch) {
             return Ok(committed);
         }
-        let (record, rows) =
-            self.ask(FetchRecord(epoch), PATIENCE).await?.ok_or_else(|| too_old(epoch))?;
+        let recent = self.lookups.recent.lock().get(&epoch).cloned();
+        let (record, rows) = match recent {
+            Some(recent) => recent,
+            None => self.fetch(FetchRecord(epoch)).await?.ok_or_else(|| too_old(epoch))?,
+        };
+        self.lookups.keep(&record, &rows);
         let catalog = self.catalog_at(record.catalog).await?;
         let committed = Arc::new(Committed { record, catalog, rows });
         self.lookups.epochs.lock().insert(epoch, Arc::downgrade(&committed));
@@ -174,11 +194,16 @@ impl Cluster {
 
     /// A version of the catalog that is known to exist.
     pub async fn catalog_at(&self, version: CatalogVersion) -> Result<Arc<Catalog>> {
-        if let Some(catalog) = self.lookups.catalogs.lock().get(&version) {
-            return Ok(catalog.clone());
+        let cached = || self.lookups.catalogs.lock().get(&version).cloned();
+        if let Some(catalog) = cached() {
+            return Ok(catalog);
+        }
+        let _fetching = self.lookups.fetching_catalog.lock().await;
+        if let Some(catalog) = cached() {
+            return Ok(catalog);
         }
         let gone = || Code::RETRY.error(format!("catalog version {version} is no longer kept"));
-        let catalog = self.ask(FetchCatalog(version), PATIENCE).await?.ok_or_else(gone)?;
+        let catalog = self.fetch(FetchCatalog(version)).await?.ok_or_else(gone)?;
         let mut catalogs = self.lookups.catalogs.lock();
         if catalogs.len() >= CACHED_CATALOGS {
             catalogs.pop_first();
@@ -226,13 +251,18 @@ impl Cluster {
         self.ask(FetchStats, PATIENCE).await
     }
 
-    /// Every listed epoch, oldest first and without gaps, up to the current one or later.
-    pub async fn listed_epochs(&self) -> Result<Vec<Arc<EpochRecord>>> {
-        let current = self.confirm().await?.current;
-        let (mut records, mut next) = (Vec::<Arc<EpochRecord>>::new(), Epoch(0));
-        while next <= current {
-            let page = self.ask(ListFrom(next), PATIENCE).await?;
-            let (Some(first), Some(last)) = (page.first(), page.last()) else { continue };
+    /// The listed epochs within a range, oldest first and without gaps, up to the current one.
+    /// Without pins, their `ends` are empty.
+    pub async fn listed_epochs(
+        &self,
+        epochs: RangeInclusive<Epoch>,
+        with_pins: bool,
+    ) -> Result<Vec<Arc<EpochRecord>>> {
+        let end = self.confirm().await?.current.min(*epochs.end());
+        let (mut records, mut next) = (Vec::<Arc<EpochRecord>>::new(), *epochs.start());
+        while next <= end {
+            let page = self.ask(List { epochs: next..=end, with_pins }, PATIENCE).await?;
+            let (Some(first), Some(last)) = (page.first(), page.last()) else { break };
             if first.epoch != next {
                 records.clear();
             }
@@ -280,18 +310,26 @@ impl Cluster {
         self.answer(|cluster, _, FetchCatalog(version)| async move {
             cluster.find_as_leader(|state| state.catalog_at(version).cloned()).await
         });
+        self.relay(|cluster, FetchRecord(epoch)| async move {
+            cluster.held(epoch).await.map(|held| Some((held.record.clone(), held.rows.clone())))
+        });
+        self.relay(|cluster, FetchCatalog(version)| async move {
+            cluster.catalog_at(version).await.map(Some)
+        });
         self.answer(|cluster, _, FetchVerdict(write)| async move {
             cluster.find_as_leader(|state| state.epochs.verdict(write)).await
         });
         self.answer(|cluster, _, _: FetchStats| async move {
             cluster.read_as_leader(|state| state.stats.clone())
         });
-        self.answer(|cluster, _, ListFrom(epoch)| async move {
+        self.answer(|cluster, _, List { epochs, with_pins }| async move {
             cluster.host.read_index(GroupId::Meta).await?;
             cluster.read_as_leader(|state| {
-                let rest = state.epochs.listed().iter().skip_while(|record| record.epoch < epoch);
-                let page = PINS_PER_PAGE / (state.topology.regions as usize + 256) + 1;
-                rest.take(page).cloned().collect()
+                let listed = state.epochs.listed().iter();
+                let within = listed.filter(|record| epochs.contains(&record.epoch));
+                let pins = if with_pins { state.topology.regions as usize } else { 0 };
+                let page = within.take(PINS_PER_PAGE / (pins + 256) + 1);
+                page.map(|it| if with_pins { it.clone() } else { Arc::new(it.outline()) }).collect()
             })
         });
     }

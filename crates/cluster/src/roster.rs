@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Epoch, GroupId, NodeId, Timestamp};
+use tidemark_base::{Epoch, GroupId, Map, NodeId, Timestamp};
 use tidemark_meta::placement::Health;
 use tidemark_meta::{NodeRecord, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
-use crate::heartbeat::Report;
+use crate::heartbeat::{Horizon, Report};
 
 /// A node that has not reported for this long is down.
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -79,7 +79,7 @@ pub struct Outlook {
     pub nodes: BTreeMap<NodeId, NodeState>,
     /// Those that a new meta leader has yet to hear from, and may well be up.
     pub unheard: BTreeSet<NodeId>,
-    pub leaders: BTreeMap<GroupId, NodeId>,
+    pub leaders: Map<GroupId, NodeId>,
 }
 
 pub(crate) struct Roster {
@@ -87,12 +87,15 @@ pub(crate) struct Roster {
     since: Instant,
     reports: BTreeMap<NodeId, (Instant, Report)>,
     /// Each region's bytes a second, as of a time.
-    heat: BTreeMap<GroupId, (Instant, f64)>,
+    heat: Map<GroupId, (Instant, f64)>,
+    /// The nodes that are down and the horizon, as last worked out.
+    pub digest: Option<(Instant, BTreeSet<NodeId>, Option<Horizon>)>,
 }
 
 impl Roster {
     pub fn new(term: u64) -> Self {
-        Self { term, since: Instant::now(), reports: BTreeMap::new(), heat: BTreeMap::new() }
+        let (reports, heat, digest) = Default::default();
+        Self { term, since: Instant::now(), reports, heat, digest }
     }
 
     pub fn hear(&mut self, node: NodeId, report: Report) {
@@ -160,8 +163,8 @@ impl Roster {
     }
 
     /// Each group's leader of the highest term, with its members.
-    fn leaders(&self) -> BTreeMap<GroupId, (u64, NodeId, &[Member])> {
-        let mut leaders = BTreeMap::<_, (u64, _, _)>::new();
+    fn leaders(&self) -> Map<GroupId, (u64, NodeId, &[Member])> {
+        let mut leaders = Map::<_, (u64, _, _)>::default();
         for (node, report) in self.recent(DOWN_AFTER) {
             for led in &report.led {
                 if leaders.get(&led.group).is_none_or(|(term, ..)| *term < led.term) {
@@ -212,19 +215,22 @@ impl Roster {
     }
 
     pub fn health(&self, topology: &Topology, replace_after: Duration) -> Health {
-        let is_settled = |overview: &GroupOverview| {
-            let placed = topology.replicas(overview.group);
+        let leaders = self.leaders();
+        let is_settled = |group: GroupId, placed: &[NodeId]| {
             let is_home = |m: &Member| m.voter && m.caught_up && placed.contains(&m.node);
-            overview.members.len() == placed.len() && overview.members.iter().all(is_home)
+            let members = leaders.get(&group).map(|(.., members)| members);
+            members.is_some_and(|it| it.len() == placed.len() && it.iter().all(is_home))
         };
         let takes_replicas = |state| matches!(state, NodeState::Up | NodeState::CatchingUp);
-        let usable = self.outlook(topology).nodes.into_iter().filter(|(_, s)| takes_replicas(*s));
+        let is_usable = |(id, record): &(&NodeId, &NodeRecord)| {
+            self.reports.contains_key(id) && takes_replicas(self.state(**id, record))
+        };
         let is_lost = |node: &NodeId| self.silence(*node) >= replace_after.max(DOWN_AFTER);
-        let unsettled = self.groups(topology).into_iter().filter(|group| !is_settled(group));
+        let unsettled = topology.placement.iter().filter(|(id, placed)| !is_settled(**id, placed));
         Health {
-            usable: usable.map(|(node, _)| node).collect(),
+            usable: topology.nodes.iter().filter(is_usable).map(|(id, _)| *id).collect(),
             lost: topology.nodes.keys().copied().filter(is_lost).collect(),
-            unsettled: unsettled.map(|overview| overview.group).collect(),
+            unsettled: unsettled.map(|(group, _)| *group).collect(),
             // A new leader's first few seconds of traffic are too few to judge by.
             heat: (self.heat.keys().filter(|_| self.since.elapsed() >= HEAT_FADES_OVER / 4))
                 .map(|&group| (group, self.heat_of(group) as u64))

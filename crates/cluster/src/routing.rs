@@ -78,10 +78,21 @@ impl Cluster {
                 }
                 Ok(Ok(Err(Refusal::Busy(cause)))) => return Err(Unanswered { cause, in_doubt }),
                 Ok(Err(error)) if error.code == Code::NOT_READY => {}
-                Ok(Ok(Err(Refusal::Unknown)) | Err(_)) | Err(_) => in_doubt = true,
+                Ok(Ok(Err(Refusal::Unknown))) => in_doubt = true,
+                Ok(Err(_)) | Err(_) => {
+                    in_doubt = true;
+                    self.pass_over(group, node);
+                }
             }
         }
         Err(Unanswered { cause: overload.unwrap_or_else(|| self.leaderless(group)), in_doubt })
+    }
+
+    /// Has the next request begin with another replica, which will know if this one is replaced.
+    fn pass_over(&self, group: GroupId, silent: NodeId) {
+        let nodes = self.replicas_up_first(group);
+        let after = nodes.iter().skip_while(|node| **node != silent).nth(1).or(nodes.first());
+        self.hints.lock().extend(after.map(|node| (group, *node)));
     }
 
     /// The node most likely to lead, of those not yet tried.

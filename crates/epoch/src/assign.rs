@@ -18,19 +18,6 @@ use tokio::time::Instant;
 
 use crate::protocol::Source;
 
-/// How an epoch's rows reach the owners.
-#[derive(Clone, Copy, Debug)]
-pub struct FanIn {
-    /// A cluster of up to this many nodes has no squads.
-    pub direct_nodes: usize,
-}
-
-impl Default for FanIn {
-    fn default() -> Self {
-        Self { direct_nodes: 48 }
-    }
-}
-
 #[derive(Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
 
@@ -62,7 +49,8 @@ impl Suspects {
 
 /// Who is to read an attempt's regions.
 pub struct Squads<'a> {
-    pub fan_in: FanIn,
+    /// None if each source reads for itself.
+    pub count: Option<u32>,
     pub topology: &'a Topology,
     pub outlook: &'a Outlook,
     pub suspects: &'a Suspects,
@@ -73,8 +61,7 @@ pub struct Squads<'a> {
 impl Squads<'_> {
     /// Gives each region to the reader of its best source's squad.
     pub fn share_out(&self, sources: Vec<Source>) -> BTreeMap<NodeId, Vec<Source>> {
-        let nodes = self.topology.nodes.len();
-        let count = if nodes <= self.fan_in.direct_nodes { u32::MAX } else { nodes.isqrt() as u32 };
+        let count = self.count.unwrap_or(u32::MAX);
         // A node's squad depends on its id alone, so that connections and plans stay warm.
         let mut squads = BTreeMap::<_, Vec<Source>>::new();
         for source in sources {

@@ -13,7 +13,7 @@ use tidemark_meta::{Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Repl
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
-use crate::assign::{FanIn, Squads, Suspects};
+use crate::assign::{Squads, Suspects};
 use crate::protocol::{Collect, Failure, Own, Read, ReadReply, Source, TaskId};
 use crate::{Job, Reading};
 
@@ -47,7 +47,6 @@ pub struct Attempt<'a> {
     cluster: &'a Cluster,
     topology: Arc<Topology>,
     outlook: Outlook,
-    fan_in: FanIn,
     last: Arc<EpochRecord>,
     /// A new cohort is filled from every region, so none may be left out.
     needs_every_region: bool,
@@ -73,11 +72,7 @@ fn deposed<T>(_: T) -> Error {
 
 impl<'a> Attempt<'a> {
     /// Has the meta group issue an attempt, and chooses its owners.
-    pub async fn begin(
-        cluster: &'a Cluster,
-        suspects: &Suspects,
-        fan_in: FanIn,
-    ) -> Result<Self, Error> {
+    pub async fn begin(cluster: &'a Cluster, suspects: &Suspects) -> Result<Self, Error> {
         let outlook = cluster.outlook().map_err(deposed)?;
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
         let owner = |partition| {
@@ -100,7 +95,7 @@ impl<'a> Attempt<'a> {
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at };
         let job = Job { open, previous, owners };
-        Ok(Self { cluster, topology, outlook, fan_in, last, needs_every_region, job })
+        Ok(Self { cluster, topology, outlook, last, needs_every_region, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -200,8 +195,9 @@ impl<'a> Attempt<'a> {
         suspects: &Suspects,
     ) -> BTreeMap<NodeId, Vec<Source>> {
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
-        let Self { topology, outlook, fan_in, .. } = self;
-        Squads { fan_in: *fan_in, topology, outlook, suspects, busy }.share_out(sources)
+        let Self { topology, outlook, .. } = self;
+        Squads { count: self.cluster.squads(), topology, outlook, suspects, busy }
+            .share_out(sources)
     }
 
     /// Pins a region that no replica can read with an empty range, so that the others go on.

@@ -12,7 +12,7 @@ use tidemark_cluster::{Cluster, Urgency};
 use tidemark_meta::Setting;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::assign::{FanIn, Suspects};
+use crate::assign::Suspects;
 use crate::attempt::{Attempt, SUSPECT_FOR, Setback, Summary};
 use crate::protocol::Ping;
 
@@ -28,10 +28,10 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 /// Nodes that answer the coordinator, but cannot reach a peer that they need, are passed over for this long.
 const ESTRANGED_FOR: Duration = Duration::from_secs(15);
 
-pub async fn run(cluster: Arc<Cluster>, fan_in: FanIn) {
+pub async fn run(cluster: Arc<Cluster>) {
     loop {
         if let Ok(term) = cluster.meta_term() {
-            Coordinator::new(&cluster, term, fan_in).lead().await;
+            Coordinator::new(&cluster, term).lead().await;
         }
         sleep(POLL).await;
     }
@@ -40,7 +40,6 @@ pub async fn run(cluster: Arc<Cluster>, fan_in: FanIn) {
 struct Coordinator<'a> {
     cluster: &'a Cluster,
     term: u64,
-    fan_in: FanIn,
     suspects: Suspects,
     last_commit: Instant,
 }
@@ -70,8 +69,8 @@ impl Pace {
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(cluster: &'a Cluster, term: u64, fan_in: FanIn) -> Self {
-        Self { cluster, term, fan_in, suspects: Suspects::default(), last_commit: Instant::now() }
+    fn new(cluster: &'a Cluster, term: u64) -> Self {
+        Self { cluster, term, suspects: Suspects::default(), last_commit: Instant::now() }
     }
 
     fn leads(&self) -> bool {
@@ -111,13 +110,12 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn attempt(&mut self) -> Result<Summary, ()> {
-        let (outcome, owners) =
-            match Attempt::begin(self.cluster, &self.suspects, self.fan_in).await {
-                Ok(attempt) => {
-                    (attempt.run(&mut self.suspects, self.last_commit).await, attempt.owner_nodes())
-                }
-                Err(error) => (Err(error.into()), Vec::new()),
-            };
+        let (outcome, owners) = match Attempt::begin(self.cluster, &self.suspects).await {
+            Ok(attempt) => {
+                (attempt.run(&mut self.suspects, self.last_commit).await, attempt.owner_nodes())
+            }
+            Err(error) => (Err(error.into()), Vec::new()),
+        };
         let failure = outcome.as_ref().err().map(|setback| setback.failure.error.clone());
         self.cluster.leader().conclude(failure);
         match outcome {

@@ -27,13 +27,12 @@ mod transfer;
 
 use std::sync::Arc;
 
-pub use assign::FanIn;
 pub use compute::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 
 /// Serves this node's part of every epoch, and coordinates them while it leads the meta group.
-pub fn start(cluster: Arc<Cluster>, exchange: Exchange, compute: Arc<dyn Compute>, fan_in: FanIn) {
+pub fn start(cluster: Arc<Cluster>, exchange: Exchange, compute: Arc<dyn Compute>) {
     participant::Participant::start(cluster.clone(), exchange, compute);
-    tokio::spawn(coordinator::run(cluster, fan_in));
+    tokio::spawn(coordinator::run(cluster));
 }

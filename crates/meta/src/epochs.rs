@@ -63,6 +63,14 @@ impl EpochRecord {
         own.map(|(at, epoch)| (at.position, *epoch)).collect()
     }
 
+    /// Only the figures that describe the epoch as a whole.
+    pub fn outline(&self) -> Self {
+        let Self { epoch, attempts, pinned_at, committed_at, input_rows, lagging_regions, .. } =
+            *self;
+        let rest = Self::default();
+        Self { epoch, attempts, pinned_at, committed_at, input_rows, lagging_regions, ..rest }
+    }
+
     pub fn rejected_in(&self, region: RegionId) -> Vec<Position> {
         self.rejected.iter().filter(|at| at.region == region).map(|at| at.position).collect()
     }

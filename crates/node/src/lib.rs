@@ -138,6 +138,7 @@ impl Node {
             meta: Shelf::File(dir.join("meta")),
             scratch_dir: node.scratch_dir.join("checkpoints"),
             uploads: node.budgets.uploads.clone(),
+            direct_nodes: tidemark_cluster::DIRECT_NODES,
         }));
         // Its first steps are taken here, so that the node can be founded as soon as this returns.
         if futures::poll!(&mut joining).is_pending() {
@@ -158,12 +159,7 @@ impl Node {
         let dataflow =
             Dataflow::new(cluster.clone(), replicas.clone(), self.plans.clone(), budgets);
         let dataflow = Arc::new(dataflow);
-        tidemark_epoch::start(
-            cluster.clone(),
-            self.exchange.clone(),
-            dataflow.clone(),
-            Default::default(),
-        );
+        tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone());
         repair::start(cluster.clone(), replicas.clone());
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow));
         self.phase.send_replace(Phase::Open);

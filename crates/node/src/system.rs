@@ -7,7 +7,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Error, GroupId, Result};
+use tidemark_base::{Epoch, Error, GroupId, Result};
 use tidemark_catalog::{Column, ColumnType};
 use tidemark_cluster::{Cluster, requests};
 use tidemark_exchange::Stats;
@@ -157,7 +157,7 @@ impl Node {
 }
 
 async fn nodes(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
-    let overview = cluster.overview().await?;
+    let overview = cluster.overview_of_nodes().await?;
     let rows = &overview.nodes;
     Ok(vec![
         numbers(rows, |node| node.id.0.into()),
@@ -191,7 +191,7 @@ async fn regions(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
 
 /// The oldest record serves only to give the next its starts.
 async fn epochs(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
-    let records = cluster.listed_epochs().await?;
+    let records = cluster.listed_epochs(Epoch(0)..=Epoch(u64::MAX), false).await?;
     let rows = records.get(1..).unwrap_or_default();
     Ok(vec![
         numbers(rows, |record| record.epoch.0),
@@ -204,7 +204,7 @@ async fn epochs(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
 }
 
 async fn epoch_pins(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
-    let records = cluster.listed_epochs().await?;
+    let records = cluster.listed_epochs(Epoch(0)..=Epoch(u64::MAX), true).await?;
     let rows: Vec<_> = records
         .array_windows()
         .flat_map(|[last, next]| {

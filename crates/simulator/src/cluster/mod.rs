@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Budget, Epoch, GroupId, PartitionId, Position, RegionId, WriteAt};
-use tidemark_cluster::{Cluster, Config, Found};
-use tidemark_epoch::FanIn;
+use tidemark_cluster::{Cluster, Config, DIRECT_NODES, Found};
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_meta::{Command, EpochRecord, Setting};
 use tidemark_net::Net;
@@ -78,13 +77,13 @@ impl Nodes {
             meta: disk.shelf(GroupId::Meta),
             scratch_dir: "unused".into(),
             uploads: Budget::new("uploads", 1 << 20),
+            direct_nodes: pick(&[0, 0, DIRECT_NODES]),
         });
         let cluster = joined.await.expect("a node always joins");
         let bytes = pick(&[64, 1000, 1 << 20]);
         let limits = Limits { output_bytes: bytes, input_bytes: bytes, pool_bytes: 4 * bytes };
         let exchange = Exchange::start(net, limits);
-        let fan_in = FanIn { direct_nodes: pick(&[0, 48]) };
-        tidemark_epoch::start(cluster.clone(), exchange.clone(), database.clone(), fan_in);
+        tidemark_epoch::start(cluster.clone(), exchange.clone(), database.clone());
         self.shared.lock().clusters[node] = Some(cluster.clone());
         if is_founder {
             let replace_after = Duration::from_secs(pick(&[1, 3, 60]));

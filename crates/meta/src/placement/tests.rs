@@ -1,0 +1,124 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_base::{GroupId, NodeId, RegionId};
+
+use super::*;
+use crate::{NodeRecord, Topology};
+
+/// Nodes come two to a host, and hosts take turns among three zones.
+fn node(n: usize) -> NodeRecord {
+    NodeRecord::new(format!("host{}:{n}", n / 2), format!("zone{}", n / 2 % 3))
+}
+
+fn settle(topology: &mut Topology, lost: &[u32]) {
+    settle_with_heat(topology, lost, BTreeMap::new());
+}
+
+fn settle_with_heat(topology: &mut Topology, lost: &[u32], heat: BTreeMap<GroupId, u64>) {
+    let lost: BTreeSet<_> = lost.iter().map(|id| NodeId(*id)).collect();
+    let usable = topology.nodes.keys().filter(|id| !lost.contains(id)).copied().collect();
+    let health = Health { usable, lost, heat, ..Health::default() };
+    for _ in 0..500 {
+        let changes = improve(topology, &health);
+        if changes.is_empty() {
+            return;
+        }
+        topology.placement.extend(changes);
+    }
+    panic!("the placement never settles");
+}
+
+fn assert_spread(topology: &Topology) {
+    for replicas in topology.placement.values() {
+        let zones: BTreeSet<_> = replicas.iter().map(|id| &topology.nodes[id].zone).collect();
+        assert_eq!((replicas.len(), zones.len()), (3, 3), "{replicas:?}");
+    }
+}
+
+fn held(topology: &Topology, node: u32) -> usize {
+    topology.placement.values().filter(|replicas| replicas.contains(&NodeId(node))).count()
+}
+
+#[test]
+fn a_new_fleet_is_spread_and_each_node_has_few_peers() {
+    let topology = Topology::found((0..60).map(node).collect(), 1200, 48);
+    assert_spread(&topology);
+    let groups = topology.placement.values().filter(|replicas| replicas.contains(&NodeId(7)));
+    assert_eq!(groups.flatten().collect::<BTreeSet<_>>().len(), 5);
+    let mut settled = topology.clone();
+    settle(&mut settled, &[]);
+    assert!(settled == topology, "a new placement needs no moves");
+}
+
+#[test]
+fn a_lost_node_is_replaced_within_its_zone() {
+    let mut topology = Topology::found((0..6).map(node).collect(), 24, 12);
+    settle(&mut topology, &[3]);
+    assert_spread(&topology);
+    assert_eq!(held(&topology, 3), 0);
+}
+
+#[test]
+fn hot_regions_of_one_leader_are_given_to_several() {
+    let mut topology = Topology::found([0, 2, 4].map(node).into(), 12, 3);
+    let hot = [0, 3, 6].map(|id| GroupId::Region(RegionId(id)));
+    let leaders = |t: &Topology| BTreeSet::from(hot.map(|group| t.replicas(group)[0])).len();
+    assert_eq!(leaders(&topology), 1);
+    settle_with_heat(&mut topology, &[], hot.map(|group| (group, 10 << 20)).into());
+    assert_eq!(leaders(&topology), 3);
+}
+
+#[test]
+fn without_a_spare_node_the_placement_stays() {
+    let mut topology = Topology::found([0, 2, 4].map(node).into(), 6, 3);
+    let before = topology.clone();
+    settle(&mut topology, &[2]);
+    assert_eq!(topology, before);
+}
+
+#[test]
+fn one_node_grows_into_a_replicated_cluster_with_even_shares() {
+    let mut topology = Topology::found(vec![node(0)], 24, 12);
+    for n in 1..6 {
+        topology.join(node(n));
+    }
+    settle(&mut topology, &[]);
+    assert_spread(&topology);
+    assert!((1..=6).all(|node| (17..=20).contains(&held(&topology, node))), "{topology:?}");
+}
+
+fn peers(topology: &Topology, node: NodeId) -> usize {
+    let groups = topology.placement.values().filter(|replicas| replicas.contains(&node));
+    groups.flatten().filter(|peer| **peer != node).collect::<BTreeSet<_>>().len()
+}
+
+fn most_peers(topology: &Topology) -> usize {
+    topology.nodes.keys().map(|node| peers(topology, *node)).max().unwrap()
+}
+
+#[test]
+fn state_and_the_meta_group_keep_to_hosts_of_their_own_while_there_are_enough() {
+    let topology = Topology::found((0..300).map(node).collect(), 600, 48);
+    let heavy = topology.placement.iter().filter(|(id, _)| !matches!(id, GroupId::Region(_)));
+    let nodes = || heavy.clone().map(|(_, replicas)| replicas.iter().map(|id| &topology.nodes[id]));
+    assert_eq!(nodes().flatten().map(NodeRecord::host).collect::<BTreeSet<_>>().len(), 49 * 3);
+    let leaders = nodes().filter_map(|mut replicas| replicas.next());
+    assert!((16..=17).contains(&leaders.filter(|node| node.zone == "zone0").count()));
+}
+
+#[test]
+fn peers_stay_few_while_hosts_are_lost_return_and_are_added() {
+    let mut topology = Topology::found((0..120).map(node).collect(), 2400, 12);
+    for lost in [[7, 8], [31, 32], [9, 10], [77, 78]] {
+        settle(&mut topology, &lost);
+        assert!(lost.iter().all(|node| held(&topology, *node) == 0));
+        settle(&mut topology, &[]);
+        assert!(lost.iter().all(|node| held(&topology, *node) >= 50));
+    }
+    (120..126).for_each(|n| _ = topology.join(node(n)));
+    settle(&mut topology, &[]);
+    assert_spread(&topology);
+    let loads: Vec<_> = (1..=126).map(|node| held(&topology, node)).collect();
+    assert!(loads.iter().all(|load| (40..=70).contains(load)), "{loads:?}");
+    assert!(most_peers(&topology) <= 18, "{}", most_peers(&topology));
+}
