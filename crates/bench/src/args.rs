@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::Serialize;
 
+use crate::handover::Handover;
+
 /// To see what freshness is normal before an outage, and that it comes back.
 const SECONDS_AROUND_OUTAGE: u32 = 12;
 
@@ -39,6 +41,16 @@ pub enum Victim {
     Coordinator,
     /// The first node that does not.
     Other,
+}
+
+/// How readings are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Writer {
+    /// Rows, by PostgreSQL's binary COPY.
+    Copy,
+    /// Columns, by Arrow Flight SQL's bulk ingest.
+    Flight,
 }
 
 /// Runs the Halvard workload, measures it and checks its answers. Exits with 0 if the run is valid.
@@ -104,6 +116,29 @@ pub struct Args {
     /// Puts the cluster's data and logs here and keeps them. The default is a temporary folder.
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// How readings are sent.
+    #[arg(long, value_enum, default_value = "copy")]
+    pub writer: Writer,
+    /// With --connect and --writer flight: the Flight address of each of those nodes.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "connect")]
+    pub flight: Vec<String>,
+    /// Runs no dashboards and no analysts. The views are still checked at the end.
+    #[arg(long, conflicts_with_all = ["analysts", "fault"])]
+    pub no_readers: bool,
+    /// Leaves the keyed tables as they are first loaded.
+    #[arg(long, conflicts_with = "corrections")]
+    pub no_changes: bool,
+    /// Creates only these views.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub views: Vec<String>,
+    /// Sets the cluster's epoch_interval, such as 400ms.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub epoch_interval: Option<Duration>,
+    /// Goes on counting CPU for this long after the last FLUSH, for work that was put off.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub linger: Option<Duration>,
+    #[command(flatten)]
+    pub handover: Handover,
 }
 
 /// Streams readings into a local cluster, keeps 150 views fresh, then checks them against the input.
@@ -135,6 +170,13 @@ pub(crate) struct Settings {
     pub mixed: bool,
     pub corrections: bool,
     pub preload_s: u64,
+    pub writer: Writer,
+    pub no_readers: bool,
+    pub no_changes: bool,
+    /// Empty for all.
+    pub views: Vec<String>,
+    pub epoch_interval_ms: Option<u64>,
+    pub linger_ms: u64,
     #[serde(skip)]
     pub fault: Option<Fault>,
 }
@@ -157,6 +199,12 @@ impl Settings {
             mixed: false,
             corrections: false,
             preload_s: 0,
+            writer: Writer::Copy,
+            no_readers: false,
+            no_changes: false,
+            views: Vec::new(),
+            epoch_interval_ms: None,
+            linger_ms: 0,
             fault: None,
         }
     }
@@ -179,6 +227,15 @@ impl Args {
             !is_outage || self.seconds >= needed,
             "this fault needs --seconds {needed} or more"
         );
+        ensure!(
+            self.writer == Writer::Copy || self.flight.len() == self.connect.len(),
+            "--flight must list one address for each of --connect"
+        );
+        let known = crate::workload::views();
+        for view in &self.views {
+            ensure!(known.iter().any(|(name, _)| name == view), "the workload has no view {view}");
+        }
+        let millis = |length: Duration| length.as_millis() as u64;
         let (leader_moves, victim, seconds) = (self.leader_moves, self.victim, self.fault_seconds);
         let profile = Settings::of(self.profile, self.seconds);
         Ok(Settings {
@@ -186,10 +243,16 @@ impl Args {
             seed: self.seed,
             offered_rows_per_s: self.rate.unwrap_or(profile.offered_rows_per_s),
             producers: self.producers.unwrap_or(profile.producers),
-            analysts: self.analysts.unwrap_or(profile.analysts),
+            analysts: if self.no_readers { 0 } else { self.analysts.unwrap_or(profile.analysts) },
             mixed: self.mixed,
             corrections: self.corrections,
             preload_s: self.preload.map_or(0, |preload| preload.as_secs()),
+            writer: self.writer,
+            no_readers: self.no_readers,
+            no_changes: self.no_changes,
+            views: self.views.clone(),
+            epoch_interval_ms: self.epoch_interval.map(millis),
+            linger_ms: self.linger.map_or(0, millis),
             ..profile
         })
     }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Config, NoTls, SimpleQueryMessage, Statement};
 
+use crate::flight::Flight;
 use crate::value::{Row, Value};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
@@ -93,6 +94,14 @@ pub struct Place {
     pub position: u64,
 }
 
+impl Place {
+    /// From `region/position`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (region, position) = text.split_once('/')?;
+        Some(Self { region: region.parse().ok()?, position: position.parse().ok()? })
+    }
+}
+
 /// A whole result.
 #[derive(Clone, Debug, Default)]
 pub struct Table {
@@ -105,12 +114,13 @@ pub type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
 struct Address {
     config: Config,
+    flight: Option<String>,
     is_silent: watch::Sender<bool>,
 }
 
 impl Address {
     fn new(config: Config) -> Self {
-        Self { config, is_silent: watch::Sender::new(false) }
+        Self { config, flight: None, is_silent: watch::Sender::new(false) }
     }
 }
 
@@ -129,6 +139,15 @@ impl Nodes {
             Ok(Address::new(config))
         };
         urls.iter().enumerate().map(parse).collect::<anyhow::Result<_>>().map(Self)
+    }
+
+    /// Adds the nodes' Flight addresses, in the same order.
+    pub fn with_flight(self, urls: &[String]) -> Self {
+        let address = |(index, node): (usize, &Address)| Address {
+            flight: urls.get(index).cloned(),
+            ..Address::new(node.config.clone())
+        };
+        Self(self.0.iter().enumerate().map(address).collect())
     }
 
     pub fn count(&self) -> usize {
@@ -191,7 +210,7 @@ impl Client {
             if self.connection.as_ref().is_some_and(|open| !open.client.is_closed()) {
                 return Ok(());
             }
-            let opened = timeout(CONNECT_LIMIT, Connection::open(&self.node().config)).await;
+            let opened = timeout(CONNECT_LIMIT, Connection::open(self.node())).await;
             match opened.unwrap_or_else(|_| Err(Failure::Silent("connecting timed out".into()))) {
                 Ok(connection) => {
                     self.connection = Some(connection);
@@ -255,6 +274,7 @@ pub struct Connection {
     client: tokio_postgres::Client,
     driver: JoinHandle<Result<(), tokio_postgres::Error>>,
     prepared: HashMap<String, Statement>,
+    pub flight: Option<Flight>,
 }
 
 impl Drop for Connection {
@@ -265,9 +285,10 @@ impl Drop for Connection {
 }
 
 impl Connection {
-    async fn open(config: &Config) -> Result<Self, Failure> {
+    async fn open(Address { config, flight, .. }: &Address) -> Result<Self, Failure> {
+        let flight = flight.as_ref().map(|url| Flight::new(url, config));
         let (client, driver) = config.connect(NoTls).await?;
-        Ok(Self { client, driver: tokio::spawn(driver), prepared: HashMap::new() })
+        Ok(Self { client, driver: tokio::spawn(driver), prepared: HashMap::new(), flight })
     }
 
     async fn prepare(
@@ -298,10 +319,7 @@ impl Connection {
     }
 
     async fn last_write(&self) -> Result<Place, Failure> {
-        let place = self.show("last_write", |text| {
-            let (region, position) = text.split_once('/')?;
-            Some(Place { region: region.parse().ok()?, position: position.parse().ok()? })
-        });
+        let place = self.show("last_write", Place::parse);
         // The write itself has succeeded, so a refusal here must not pass for "not saved".
         place.await.map_err(|failure| match failure {
             Failure::Refused { .. } if failure.is_transient() => {

@@ -29,6 +29,7 @@ pub struct Node {
     pub log: PathBuf,
     pub sql: String,
     pub http: String,
+    pub flight: String,
     pub argv: Vec<String>,
 }
 

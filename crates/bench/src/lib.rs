@@ -10,6 +10,7 @@
 //! | `fault` | kills, freezes and restarts of a local cluster's nodes |
 //! | `measure` | freshness, cost, and the verdict |
 //! | `check` | a plain model of every view and query |
+//! | `handover` | the same rows for another engine, and the check of its views |
 //! | `run` | the steps of a run, in order |
 
 mod args;
@@ -18,6 +19,8 @@ mod client;
 mod clock;
 mod cluster;
 mod fault;
+mod flight;
+mod handover;
 mod http;
 mod load;
 mod measure;
@@ -32,7 +35,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use args::{Args, DemoArgs, FaultKind, Profile, Victim};
+pub use args::{Args, DemoArgs, FaultKind, Profile, Victim, Writer};
 
 use crate::args::{Settings, Shape};
 use crate::cluster::Cluster;
@@ -46,6 +49,9 @@ const DEMO_ROWS_PER_CORE_S: u64 = 6_250;
 /// Runs `tidemark bench`. The exit code is success if the run is valid.
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let settings = args.settings()?;
+    if let Some(is_success) = args.handover.run(&settings)? {
+        return Ok(exit_code(is_success));
+    }
     // A path that cannot be written is better found before the run than after it.
     let create = |path| std::fs::File::create(path).with_context(|| format!("writing {path:?}"));
     let json = args.json.as_ref().map(create).transpose()?;
@@ -55,7 +61,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         on_local_cluster(&args.shape(), bench).await?
     } else {
         let meters = args.metrics.iter().cloned().map(Source::Metrics).collect();
-        bench(Target { urls: args.connect.clone(), meters, local: Vec::new() }).await?
+        let (urls, flight) = (args.connect.clone(), args.flight.clone());
+        bench(Target { urls, flight, meters, local: Vec::new() }).await?
     };
     if let Some(mut file) = json {
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)

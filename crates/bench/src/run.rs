@@ -26,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 /// The cluster to run on.
 pub struct Target {
     pub urls: Vec<String>,
+    /// The Flight address that goes with each of `urls`, if they are known.
+    pub flight: Vec<String>,
     pub meters: Vec<Source>,
     /// The nodes, if the benchmark started them.
     pub local: Vec<Node>,
@@ -35,6 +37,7 @@ impl Target {
     pub fn local(nodes: Vec<Node>) -> Self {
         Self {
             urls: nodes.iter().map(|node| node.sql.clone()).collect(),
+            flight: nodes.iter().map(|node| node.flight.clone()).collect(),
             meters: nodes
                 .iter()
                 .map(|node| Source::Process { pid: node.pid, argv: node.argv.clone() })
@@ -49,7 +52,8 @@ pub async fn run(
     target: Target,
     mut progress: Progress,
 ) -> anyhow::Result<Report> {
-    let bench = Arc::new(Bench::new(settings, Nodes::parse(&target.urls)?));
+    let bench =
+        Arc::new(Bench::new(settings, Nodes::parse(&target.urls)?.with_flight(&target.flight)));
     let mut client = bench.nodes.client(0, STATEMENT_LIMIT);
     progress.say("Creating the tables and views.");
     let views = create(&bench, &mut client).await?;
@@ -74,6 +78,7 @@ pub async fn run(
     };
     let (drained, dealt) = tokio::join!(watch(&load, clients, &mut progress), deal);
     let flushed = client.insist(&Execute("FLUSH"), PATIENCE).await.context("FLUSH after the load");
+    tokio::time::sleep(Duration::from_millis(bench.settings.linger_ms)).await;
     let usage = meter.finish().await;
 
     progress.say("\nChecking the views against the input.");
@@ -95,6 +100,10 @@ pub async fn run(
 /// Creates the tables and the views, and fills the keyed tables. Returns the views that exist.
 async fn create(bench: &Bench, client: &mut Client) -> anyhow::Result<Vec<String>> {
     client.connect().await.context("connecting to the first node")?;
+    if let Some(interval_ms) = bench.settings.epoch_interval_ms {
+        let sql = format!("ALTER SYSTEM SET epoch_interval = '{interval_ms}ms'");
+        client.insist(&Execute(&sql), PATIENCE).await.context(sql.clone())?;
+    }
     for table in workload::tables() {
         match define(client, &table).await {
             Err(failure) if failure.has_code("42P07") => {
@@ -104,7 +113,7 @@ async fn create(bench: &Bench, client: &mut Client) -> anyhow::Result<Vec<String
         }
     }
     let mut views = Vec::new();
-    for (name, sql) in workload::views() {
+    for (name, sql) in workload::chosen_views(&bench.settings) {
         match define(client, &sql).await {
             Ok(()) => views.push(name),
             Err(failure) if failure.is_transient() => bail!("creating {name}: {failure}"),

@@ -15,6 +15,7 @@ mod expected;
 mod families;
 mod input;
 mod model;
+mod outside;
 mod queries;
 mod singles;
 mod tally;
@@ -35,6 +36,7 @@ use tokio_postgres::types::Type;
 use self::expected::{Expected, ROUNDED_OFTEN, ROUNDED_ONCE, compare, compare_in_order};
 use self::input::Input;
 use self::model::Model;
+pub use self::outside::Outside;
 use crate::client::{AtEpoch, Client, Failure, Read, Select};
 use crate::clock::{self, Micros};
 use crate::load::{Asked, Load, Presence, Sample, ask, question};
@@ -118,8 +120,7 @@ async fn whole_views(load: &Arc<Load>) -> anyhow::Result<(usize, usize)> {
         readers.spawn(async move {
             let (mut client, mut moment) = (load.bench.nodes.client(number, READ_LIMIT), moment);
             let mut sizes = Vec::new();
-            while let Some(dashboard) = load.dashboards.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let name = &dashboard.view;
+            while let Some(name) = load.views.get(next.fetch_add(1, Ordering::Relaxed)) {
                 match whole_view(&load, &model, &mut client, &mut moment, name).await {
                     Ok(rows) => sizes.push(rows),
                     Err(error) => {

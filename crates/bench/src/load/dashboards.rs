@@ -17,6 +17,8 @@ use crate::value::Value;
 use crate::workload::{DISTRICTS, Purpose, SUBSTATIONS, district_name, random};
 
 const MAX_WHOLE_ROWS: usize = 10_000;
+/// Results of up to this many rows have their own figure for latency.
+const MAX_SMALL_ROWS: usize = 1_000;
 const NARROW_READS: std::ops::Range<u32> = 20..40;
 /// The columns that narrow a read to one substation or district, best first.
 const NARROWING: [&str; 3] = ["substation_id", "district_id", "name"];
@@ -41,6 +43,8 @@ pub struct Glance {
     pub epoch: Option<u64>,
     /// How many readings there are in all, if the result tells.
     pub readings: Option<u64>,
+    /// How long the last query took, if its result was small or it failed.
+    pub small_read: Option<Micros>,
 }
 
 pub struct Sample {
@@ -81,6 +85,7 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
         rng: random(load.bench.settings.seed, Purpose::Dashboard, &[number as u64]),
         narrowing: None,
         narrow_reads_left: 0,
+        asked_at: 0,
     };
     // A failure here is met again, and counted, by the first read.
     _ = reader.client.connect().await;
@@ -90,7 +95,10 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
         clock::sleep_until(tick).await;
         let began = clock::now();
         let result = reader.read().await;
-        let mut glance = Glance { began, finished: clock::now(), epoch: None, readings: None };
+        let finished = clock::now();
+        let is_large = result.as_ref().is_ok_and(|sample| sample.table.rows.len() > MAX_SMALL_ROWS);
+        let small_read = (!is_large).then_some(finished - reader.asked_at);
+        let mut glance = Glance { began, finished, epoch: None, readings: None, small_read };
         match result {
             Ok(sample) => {
                 (glance.epoch, glance.readings) = (Some(sample.epoch), dashboard.readings(&sample));
@@ -114,12 +122,15 @@ struct Reader<'a> {
     /// The place and name of the column to narrow by, once the view was found to be large.
     narrowing: Option<(usize, &'static str)>,
     narrow_reads_left: u32,
+    /// When the last query was sent.
+    asked_at: Micros,
 }
 
 impl Reader<'_> {
     async fn read(&mut self) -> Result<Sample, Failure> {
         let (bench, view) = (&self.load.bench, self.view);
         let whole = |(table, epoch)| Sample { epoch, seen_at: clock::now(), table, narrowed: None };
+        self.asked_at = clock::now();
         if self.narrow_reads_left == 0 {
             let sql = format!("SELECT * FROM {view} LIMIT {}", MAX_WHOLE_ROWS + 1);
             let (table, epoch) = bench.read(&mut self.client, &sql, &[]).await?;
@@ -130,6 +141,7 @@ impl Reader<'_> {
                 |name| Some((table.columns.iter().position(|column| column == name)?, name));
             self.narrowing = NARROWING.into_iter().find_map(place);
             self.narrow_reads_left = self.rng.random_range(NARROW_READS);
+            self.asked_at = clock::now();
         }
         self.narrow_reads_left -= 1;
         let Some((place, column)) = self.narrowing else {

@@ -126,6 +126,8 @@ pub struct Load {
     pub history: Ledger,
     pub ledger: Ledger,
     pub epochs: Mutex<Epochs>,
+    /// The views that were created.
+    pub views: Vec<String>,
     pub dashboards: Vec<Dashboard>,
     pub asked: Mutex<Vec<Asked>>,
     /// The periods in which some node gave no answer.
@@ -148,11 +150,12 @@ impl Load {
         Arc::new(Self {
             start,
             end: start + Micros::from(bench.settings.seconds) * SECOND,
+            dashboards: Dashboard::all(if bench.settings.no_readers { &[] } else { views }, start),
             bench,
             history,
             ledger,
             epochs: Mutex::default(),
-            dashboards: Dashboard::all(views, start),
+            views: views.to_vec(),
             asked: Mutex::default(),
             faults: Mutex::default(),
         })

@@ -8,9 +8,11 @@ use tokio::task::JoinSet;
 
 use super::ledger::{Content, Entry, Lane, Ledger};
 use super::{Bench, FIRST_LIMIT, Load};
-use crate::client::{Client, Failure, RETRY_PAUSE, Write};
+use crate::args::Writer;
+use crate::client::{Client, Failure, Place, RETRY_PAUSE, Request, Write};
 use crate::clock::{self, MINUTE, Micros, SECOND};
-use crate::workload::{COPY_READINGS, encode_copy};
+use crate::flight::Ingest;
+use crate::workload::{COPY_READINGS, encode_columns, encode_copy};
 
 /// A row counts as saved in time up to this long after it was due.
 pub const SAVE_WITHIN: Micros = 10 * SECOND;
@@ -74,15 +76,30 @@ async fn save(
     let entry: &Entry = &lane.entries[index];
     let name = &format!("{}:{}", lane.producer, lane.first_name + index as i64);
     let write = match &entry.content {
+        Content::Readings(batch) if bench.settings.writer == Writer::Flight => {
+            let rows = encode_columns(bench.workload.generator.rows(batch));
+            let write = Ingest { name, table: "readings", rows };
+            return insist(bench, client, entry, &write, give_up).await;
+        }
         Content::Readings(batch) => {
             let data = encode_copy(bench.workload.generator.rows(batch));
             Write { name, sql: COPY_READINGS, data: Some(data) }
         }
         Content::Statement(change) => Write { name, sql: &change.sql(), data: None },
     };
+    insist(bench, client, entry, &write, give_up).await
+}
+
+async fn insist(
+    bench: &Bench,
+    client: &mut Client,
+    entry: &Entry,
+    write: &impl Request<Reply = Place>,
+    give_up: Micros,
+) -> Result<(), Failure> {
     entry.sent.get_or_init(clock::now);
     loop {
-        let failure = match client.attempt(&write).await {
+        let failure = match client.attempt(write).await {
             Ok(place) => {
                 entry.save(clock::now(), place);
                 return Ok(());

@@ -101,7 +101,13 @@ mod tests {
         for (epoch, region) in (1..=9).flat_map(|epoch| [(epoch, 0), (epoch, 1)]) {
             assert!(epochs.pin(epoch, region, 10 * (epoch - 1), 10 * epoch));
         }
-        let glance = |&(at, epoch)| Glance { began: 0, finished: at * MS, epoch, readings: None };
+        let glance = |&(at, epoch)| Glance {
+            began: 0,
+            finished: at * MS,
+            epoch,
+            readings: None,
+            small_read: None,
+        };
         let glances: Vec<_> = reads.iter().map(glance).collect();
         let mut ages = Vec::new();
         Missing::new(entries.iter(), &epochs).ages(&glances, 0, until * MS, &mut ages);

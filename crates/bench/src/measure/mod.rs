@@ -1,6 +1,7 @@
 //! Turns the record of a load into figures and a verdict.
 
 pub mod freshness;
+mod lag;
 mod recovery;
 mod report;
 mod resources;

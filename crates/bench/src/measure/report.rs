@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::freshness::{self, Age};
+use super::lag::commit_lags;
 use super::recovery::Recovery;
 use super::{Spread, Usage};
 use crate::args::Settings;
@@ -36,6 +37,7 @@ pub struct Report {
     #[serde(flatten)]
     settings: Settings,
     nodes: usize,
+    started_at_us: Micros,
     rows_offered: u64,
     rows_saved: u64,
     saved_in_time: f64,
@@ -43,11 +45,14 @@ pub struct Report {
     freshness_p50_s: Option<f64>,
     freshness_p99_s: Option<f64>,
     freshness_max_s: Option<f64>,
+    commit_lag_p99_s: Option<f64>,
     ack_p50_s: Option<f64>,
     ack_p99_s: Option<f64>,
     statement_ack_p99_s: Option<f64>,
     dashboard_read_p50_s: Option<f64>,
     dashboard_read_p99_s: Option<f64>,
+    small_read_p50_s: Option<f64>,
+    small_read_p99_s: Option<f64>,
     epochs: usize,
     epoch_retries: u64,
     epoch_p50_s: Option<f64>,
@@ -107,6 +112,8 @@ impl Report {
         let ages = freshness::ages(load, Micros::MAX);
         let freshness: Spread = ages.iter().map(|age| age.age).collect();
         let glances = load.dashboards.iter().flat_map(|dashboard| dashboard.glances.lock().clone());
+        let small_reads: Spread = glances.clone().filter_map(|glance| glance.small_read).collect();
+        let lags = commit_lags(load);
         let reads: Spread = glances.map(|glance| glance.finished - glance.began).collect();
         let mut epochs: Vec<_> = load.epochs.lock().records.values().copied().collect();
         epochs.retain(|epoch| (load.start..=drained).contains(&epoch.committed_at));
@@ -122,6 +129,7 @@ impl Report {
             checked,
             settings: load.bench.settings.clone(),
             nodes: load.bench.nodes.count(),
+            started_at_us: load.start,
             rows_offered,
             rows_saved,
             saved_in_time: ratio(in_time as usize, rows_offered as usize).unwrap_or(1.0),
@@ -129,11 +137,14 @@ impl Report {
             freshness_p50_s: freshness.percentile(50),
             freshness_p99_s: freshness.percentile(99),
             freshness_max_s: freshness.percentile(100),
+            commit_lag_p99_s: Spread::from_iter(lags.clone()).percentile(99),
             ack_p50_s: acks.percentile(50),
             ack_p99_s: acks.percentile(99),
             statement_ack_p99_s: statement_acks.percentile(99),
             dashboard_read_p50_s: reads.percentile(50),
             dashboard_read_p99_s: reads.percentile(99),
+            small_read_p50_s: small_reads.percentile(50),
+            small_read_p99_s: small_reads.percentile(99),
             epochs: epochs.len(),
             epoch_retries: epochs.iter().map(|epoch| epoch.attempts.saturating_sub(1)).sum(),
             epoch_p50_s: epoch_times.percentile(50),
@@ -152,17 +163,22 @@ impl Report {
             failures: findings.failures,
             series: series(load, &ages),
         };
-        report.judge(error_rate(away_from_faults(&asked, &load.faults.lock())));
+        report.judge(error_rate(away_from_faults(&asked, &load.faults.lock())), &lags);
         report
     }
 
-    fn judge(&mut self, healthy_error_rate: Option<f64>) {
-        let (views, checked) = (workload::views().len(), self.checked.views_checked);
+    fn judge(&mut self, healthy_error_rate: Option<f64>, commit_lags: &[Micros]) {
+        let (views, checked) =
+            (workload::chosen_views(&self.settings).len(), self.checked.views_checked);
         let errors = healthy_error_rate.unwrap_or(0.0);
         let rate = self.settings.offered_rows_per_s as f64;
         let write_backlog: Vec<_> =
             self.series.iter().map(|s| s.backlog_rows as f64 / rate).collect();
-        let view_backlog: Vec<_> = self.series.iter().filter_map(|s| s.freshness_p50_s).collect();
+        let view_backlog: Vec<_> = if self.settings.no_readers {
+            commit_lags.iter().copied().map(clock::seconds).collect()
+        } else {
+            self.series.iter().filter_map(|s| s.freshness_p50_s).collect()
+        };
         let rules = [
             (checked < views, format!("{checked} of {views} views were checked")),
             (self.wrong_answers > 0, format!("{} answers were wrong", self.wrong_answers)),
@@ -293,7 +309,9 @@ impl fmt::Display for Report {
         let (acks, statements) =
             (pair(self.ack_p50_s, self.ack_p99_s), duration(self.statement_ack_p99_s));
         writeln!(f, "writes      {acks}; keyed p99 {statements}")?;
-        writeln!(f, "dashboards  {}", pair(self.dashboard_read_p50_s, self.dashboard_read_p99_s))?;
+        let reads = pair(self.dashboard_read_p50_s, self.dashboard_read_p99_s);
+        let small_reads = pair(self.small_read_p50_s, self.small_read_p99_s);
+        writeln!(f, "dashboards  {reads}; up to 1,000 rows {small_reads}")?;
         let times = pair(self.epoch_p50_s, self.epoch_p99_s);
         writeln!(f, "epochs      {} with {} retries; {times}", self.epochs, self.epoch_retries)?;
         let timed = self.analyst_p95_s.iter().filter(|(_, p95)| p95.is_some());

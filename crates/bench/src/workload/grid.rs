@@ -135,6 +135,11 @@ impl Grid {
 
     /// Each table's COPY statement, with its rows as CSV.
     pub fn copies(&self) -> [(String, String); 3] {
+        self.csv().map(|(table, csv)| (format!("COPY {table} FROM STDIN (FORMAT csv)"), csv))
+    }
+
+    /// Each table's name, with its rows as CSV.
+    pub fn csv(&self) -> [(&'static str, String); 3] {
         let [mut districts, mut substations, mut orders] = [const { String::new() }; 3];
         for id in 1..=DISTRICTS {
             _ = writeln!(districts, "{id},{},{}", district_name(id), area_name(area_of(id)));
@@ -149,6 +154,5 @@ impl Grid {
             _ = writeln!(orders, "{id},{},{opened_at},{state},{cost}", order.substation);
         }
         [("districts", districts), ("substations", substations), ("work_orders", orders)]
-            .map(|(table, csv)| (format!("COPY {table} FROM STDIN (FORMAT csv)"), csv))
     }
 }

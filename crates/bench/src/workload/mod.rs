@@ -5,6 +5,7 @@
 //! it, and any machine can make any producer's writes.
 
 mod changes;
+mod columns;
 mod grid;
 mod readings;
 
@@ -12,6 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 pub use changes::{Change, Correction, Scheduled};
+pub use columns::{READINGS, encode_columns};
 pub use grid::{
     DISTRICTS, Grid, Kind, SUBSTATIONS, State, Substation, area_name, area_of, district_name,
 };
@@ -28,6 +30,7 @@ pub struct Workload {
     seed: u64,
     seconds: u32,
     corrections: bool,
+    no_changes: bool,
     substation_changes: Vec<Vec<Scheduled>>,
 }
 
@@ -35,13 +38,15 @@ impl Workload {
     /// `now` only dates the first work orders.
     pub fn new(settings: &Settings, now: Micros) -> Self {
         let grid = Grid::new(settings.seed, now);
-        let substation_changes = changes::of_substations(settings.seed, &grid, settings.seconds);
+        let changing_s = if settings.no_changes { 0 } else { settings.seconds };
+        let substation_changes = changes::of_substations(settings.seed, &grid, changing_s);
         Self {
             generator: Generator::new(settings, &grid, &substation_changes.concat()),
             grid,
             seed: settings.seed,
             seconds: settings.seconds,
             corrections: settings.corrections,
+            no_changes: settings.no_changes,
             substation_changes,
         }
     }
@@ -49,6 +54,9 @@ impl Workload {
     /// The statements of a load that begins at `start`, in lanes. A lane runs in order, and no two
     /// lanes touch the same row, so the result does not depend on how lanes interleave.
     pub fn changes(&self, start: Micros) -> Vec<Vec<Scheduled>> {
+        if self.no_changes {
+            return Vec::new();
+        }
         let mut lanes = changes::of_work_orders(self.seed, &self.grid, start, self.seconds);
         lanes.extend(self.substation_changes.clone());
         if self.corrections {
@@ -87,6 +95,13 @@ pub fn views() -> Vec<(String, String)> {
     let name = |create: &str| create.split_whitespace().nth(3).unwrap_or_default().to_owned();
     let creates = statements(include_str!("../../halvard/views.sql"));
     creates.into_iter().map(|create| (name(&create), create)).collect()
+}
+
+/// The views that a run creates.
+pub fn chosen_views(settings: &Settings) -> Vec<(String, String)> {
+    let mut views = views();
+    views.retain(|(name, _)| settings.views.is_empty() || settings.views.contains(name));
+    views
 }
 
 /// The workload's files have no semicolon or double hyphen inside a string.

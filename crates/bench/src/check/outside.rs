@@ -1,0 +1,30 @@
+//! The check of another engine's views.
+
+use anyhow::anyhow;
+
+use super::expected::{ROUNDED_OFTEN, compare};
+use super::input::Input;
+use super::model::Model;
+use super::view;
+use crate::clock::Micros;
+use crate::load::Entry;
+use crate::value::Row;
+use crate::workload::Workload;
+
+pub struct Outside {
+    model: Model,
+    now: Micros,
+}
+
+impl Outside {
+    pub fn new(workload: &Workload, entries: &[Entry], now: Micros) -> Self {
+        Self { model: Input::new(workload, entries.iter()).model(), now }
+    }
+
+    /// Returns the number of rows, if they are right. Sums may be rounded at each step.
+    pub fn compare(&self, name: &str, rows: Vec<Row>) -> anyhow::Result<usize> {
+        let size = rows.len();
+        let compared = compare(view(&self.model, name, self.now), rows, ROUNDED_OFTEN);
+        compared.map(|()| size).map_err(|difference| anyhow!("{difference}"))
+    }
+}
