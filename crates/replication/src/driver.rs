@@ -125,7 +125,7 @@ impl Driver {
             is_stopping: false,
             net: net.clone(),
             log,
-            lifecycle: Lifecycle { writer, machines },
+            lifecycle: Lifecycle::new(writer, machines),
             transfers,
             board: board.clone(),
             tasks: JoinSet::new(),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result, env};
+use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
 use crate::Machines;
@@ -71,13 +72,21 @@ pub(crate) enum Outcome {
     Broken(String),
 }
 
+/// Opening a replica takes a thread, and a node that starts opens all that it has.
+const OPENED_AT_ONCE: usize = 4;
+
 #[derive(Clone)]
 pub(crate) struct Lifecycle {
     pub writer: Writer,
     pub machines: Arc<dyn Machines>,
+    openings: Arc<Semaphore>,
 }
 
 impl Lifecycle {
+    pub fn new(writer: Writer, machines: Arc<dyn Machines>) -> Self {
+        Self { writer, machines, openings: Arc::new(Semaphore::new(OPENED_AT_ONCE)) }
+    }
+
     pub async fn run(self, group: GroupId, change: Change) -> Result<Outcome> {
         match change {
             Change::Open { record, .. } if record.is_removed => {
@@ -190,7 +199,7 @@ impl Lifecycle {
     }
 
     async fn open_machine(&self, group: GroupId) -> Result<Arc<dyn StateMachine>> {
-        let machines = self.machines.clone();
+        let (machines, _turn) = (self.machines.clone(), self.openings.acquire().await);
         env::blocking(move || machines.open(group)).await
     }
 

@@ -18,6 +18,8 @@ use crate::up::Layout;
 /// How long `init` waits for nodes that are still starting.
 const INIT_PATIENCE: Duration = Duration::from_secs(30);
 const STATUS_PATIENCE: Duration = Duration::from_secs(15);
+/// A command gives up after this many nodes that do not answer.
+const MAX_TRIED: usize = 16;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Which cluster a command is for.
@@ -54,6 +56,9 @@ pub struct InitArgs {
     /// How many regions the cluster has, for good [default: four a node, and at least 12]
     #[arg(long, value_name = "N", value_parser = parse_regions())]
     regions: Option<u32>,
+    /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 48]
+    #[arg(long, value_name = "N")]
+    partitions: Option<u32>,
     /// Waits until this many nodes have found each other
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
@@ -67,7 +72,8 @@ pub fn parse_regions() -> clap::builder::RangedI64ValueParser<u32> {
 
 pub async fn init(args: InitArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
-    let founding = Founding { regions: args.regions, nodes: args.nodes, ..Founding::default() };
+    let founding =
+        Founding { regions: args.regions, partitions: args.partitions, nodes: args.nodes };
     // Only one node is asked: two founders would reserve nodes against each other.
     found(&addresses[0], &secret, founding, INIT_PATIENCE).await?;
     say("founded the cluster");
@@ -134,7 +140,7 @@ async fn first_answer<'a, T, F: Future<Output = tidemark_base::Result<T>>>(
     ask: impl Fn(&'a str) -> F,
 ) -> anyhow::Result<T> {
     let mut failures = String::new();
-    for address in addresses {
+    for address in addresses.iter().take(MAX_TRIED) {
         match timeout(patience, ask(address)).await {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) => failures += &format!("\n  {address}: {error}"),
