@@ -13,8 +13,7 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, Map, Result};
 
-use crate::codec::key_is_lossless;
-use crate::{Evaluated, Scalar, col};
+use crate::{Evaluated, Scalar};
 
 /// An expression of a [`Program`].
 pub(crate) type ExprId = usize;
@@ -51,15 +50,6 @@ impl Program {
 
     pub fn types_of(&self, ids: &[ExprId]) -> Vec<DataType> {
         ids.iter().map(|&id| self.scalars[id].data_type().clone()).collect()
-    }
-
-    /// The plain columns among `keys` that a computed key is a function of, if it reads no others.
-    pub fn sources_of(&self, key: ExprId, keys: &[ExprId]) -> Option<Vec<ExprId>> {
-        let source = |&column: &usize| {
-            let id = *self.ids.get(&col(column))?;
-            (id != key && keys.contains(&id) && key_is_lossless(&self.types[column])).then_some(id)
-        };
-        self.scalars[key].reads().iter().map(source).collect()
     }
 
     /// The columns that these expressions read, ascending.

@@ -1,202 +1,259 @@
 //! Gives each distinct key a dense number.
+//!
+//! Each column is numbered once, by a [`Dictionary`]. A longer key is a pair of numbers: that of
+//! the key without its last column, and that of the last column. So keys share the work on their
+//! columns and prefixes, and where one side of a pair has few values, nothing is hashed.
 
-use std::hash::{BuildHasher, Hasher};
+use std::rc::Rc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use tidemark_base::Map;
 
-use crate::byte_rows::same;
-use crate::codec::{self, Class, float_order, natives};
-use crate::{Batch, ByteRows, take_rows};
+use crate::dictionary::{Dictionary, NONE};
+use crate::take_rows;
 
-/// Keys that fit in this many words are compared as numbers. The others are compared as bytes.
-const PACKED_WORDS: usize = 3;
+/// The most slots that pairs have for each number on their larger side.
+const MAX_STRIDE: usize = 16;
+/// About what a key takes in a table and its list.
+const KEY_BYTES: usize = 40;
 
-/// Numbers groups from zero, in the order in which they are first seen.
-pub(crate) struct Grouper {
-    types: Vec<DataType>,
-    /// The columns that tell groups apart. They decide the others.
-    compared: Vec<usize>,
-    /// Each column's word and shift, if the keys can be packed. The last bits flag the NULLs.
-    fields: Option<Vec<(usize, u32)>>,
-    table: Table,
-    hasher: RandomState,
-    /// The groups' keys, in pieces.
-    keys: Vec<Batch>,
-    groups: u32,
+/// One list of columns in a [`Numbering`].
+pub(crate) type KeyId = usize;
+
+/// The number of each row's key.
+pub(crate) type Numbers = Rc<Vec<u32>>;
+
+/// The keys that are already numbered for some rows.
+pub(crate) type Numbered = Map<KeyId, Numbers>;
+
+/// Numbers the values of several keys, each from zero and in the order in which they are first
+/// seen.
+#[derive(Default)]
+pub(crate) struct Numbering(Vec<(Vec<usize>, Key)>);
+
+enum Key {
+    /// No columns, and whether a row has been seen.
+    Empty(bool),
+    Column(Dictionary),
+    Pair(KeyId, KeyId, Pairs),
 }
 
-enum Table {
-    One(HashTable<([u64; 1], u32)>),
-    Two(HashTable<([u64; 2], u32)>),
-    Three(HashTable<([u64; 3], u32)>),
-    Bytes(HashTable<u32>, ByteRows),
-}
+impl Numbering {
+    /// The key made of the columns with these names and types.
+    pub fn key(&mut self, names: &[usize], types: &[DataType]) -> KeyId {
+        if let Some(known) = self.0.iter().position(|known| known.0 == names) {
+            return known;
+        }
+        let key = match names.len().checked_sub(1) {
+            None => Key::Empty(false),
+            Some(0) => Key::Column(Dictionary::new(&types[0])),
+            Some(last) => Key::Pair(
+                self.key(&names[..last], &types[..last]),
+                self.key(&names[last..], &types[last..]),
+                Pairs::default(),
+            ),
+        };
+        self.0.push((names.to_vec(), key));
+        self.0.len() - 1
+    }
 
-/// The bits that a type takes in a packed key.
-fn packed_bits(data_type: &DataType) -> Option<u32> {
-    match Class::of(data_type)? {
-        Class::Boolean => Some(1),
-        Class::Signed(width @ (2 | 4 | 8)) | Class::Float(width @ 8) => Some(width as u32 * 8),
-        _ => None,
+    /// The names of a key's columns.
+    pub fn names(&self, key: KeyId) -> &[usize] {
+        &self.0[key].0
+    }
+
+    /// How many values a key has.
+    pub fn len(&self, key: KeyId) -> usize {
+        match &self.0[key].1 {
+            Key::Empty(has_row) => usize::from(*has_row),
+            Key::Column(dictionary) => dictionary.len(),
+            Key::Pair(.., pairs) => pairs.firsts.len(),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let bytes = |(id, (_, key)): (KeyId, &(_, Key))| {
+            let more = match key {
+                Key::Empty(_) => 0,
+                Key::Column(dictionary) => dictionary.long_bytes(),
+                Key::Pair(.., pairs) => size_of_val(&pairs.slots[..]),
+            };
+            self.len(id) * KEY_BYTES + more
+        };
+        self.0.iter().enumerate().map(bytes).sum()
+    }
+
+    /// Numbers the rows of a key's `columns`. `numbered` must be of the same rows.
+    pub fn assign(
+        &mut self,
+        key: KeyId,
+        columns: &[ArrayRef],
+        rows: usize,
+        numbered: &mut Numbered,
+    ) -> Numbers {
+        if let Some(numbers) = numbered.get(&key) {
+            return Rc::clone(numbers);
+        }
+        let numbers = match &mut self.0[key].1 {
+            Key::Empty(has_row) => {
+                *has_row |= rows > 0;
+                vec![0; rows]
+            }
+            Key::Column(dictionary) => dictionary.assign(&columns[0]),
+            &mut Key::Pair(first, second, _) => {
+                let (leading, last) = columns.split_at(columns.len() - 1);
+                let firsts = self.assign(first, leading, rows, numbered);
+                let seconds = self.assign(second, last, rows, numbered);
+                let counts = [self.len(first), self.len(second)];
+                let Key::Pair(.., pairs) = &mut self.0[key].1 else { unreachable!("it matched") };
+                pairs.assign(&firsts, &seconds, counts)
+            }
+        };
+        Rc::clone(numbered.entry(key).or_insert(Rc::new(numbers)))
+    }
+
+    /// The columns of each value of a key.
+    pub fn columns(&mut self, key: KeyId) -> Vec<ArrayRef> {
+        let (firsts, seconds) = match self.0[key].1 {
+            Key::Empty(_) => return Vec::new(),
+            Key::Column(ref mut dictionary) => return vec![dictionary.values()],
+            Key::Pair(first, second, _) => (self.columns(first), self.columns(second)),
+        };
+        let Key::Pair(.., pairs) = &self.0[key].1 else { unreachable!("it matched") };
+        [take_rows(&firsts, &pairs.firsts), take_rows(&seconds, &pairs.seconds)].concat()
     }
 }
 
-/// Places each column, then the flags for NULL, in the first word that has room.
-fn pack(types: &[DataType]) -> Option<Vec<(usize, u32)>> {
-    let mut used_bits = [0; PACKED_WORDS];
-    let place = |bits: Option<u32>| {
-        let bits = bits?;
-        let word = used_bits.iter().position(|used| used + bits <= 64)?;
-        used_bits[word] += bits;
-        Some((word, used_bits[word] - bits))
-    };
-    types.iter().map(packed_bits).chain(types.iter().map(|_| Some(1))).map(place).collect()
+/// Numbers pairs of numbers.
+///
+/// The *major* side is the one with more values. Each of those has a few slots, among which the
+/// minor side chooses. A slot holds the newest pair that chose it, and a map holds those that were
+/// displaced. So a time bucket, which has many values but one at a time, is seldom hashed either.
+#[derive(Default)]
+struct Pairs {
+    firsts: Vec<u32>,
+    seconds: Vec<u32>,
+    is_first_major: bool,
+    stride: usize,
+    /// The minor side and the pair's number.
+    slots: Vec<(u32, u32)>,
+    displaced: Map<(u32, u32), u32>,
 }
+
+impl Pairs {
+    fn assign(&mut self, firsts: &[u32], seconds: &[u32], counts: [usize; 2]) -> Vec<u32> {
+        if self.firsts.is_empty() {
+            let minors = counts[0].min(counts[1]);
+            self.is_first_major = counts[0] >= counts[1];
+            self.stride = if minors <= MAX_STRIDE { minors.next_power_of_two() } else { 2 };
+        }
+        let (majors, minors, count) = match self.is_first_major {
+            true => (firsts, seconds, counts[0]),
+            false => (seconds, firsts, counts[1]),
+        };
+        let (mut slots, stride) = (std::mem::take(&mut self.slots), self.stride);
+        slots.resize(count * stride, (NONE, NONE));
+        let number = |(&major, &minor): (&u32, &u32)| {
+            let slot = &mut slots[major as usize * stride + (minor as usize & (stride - 1))];
+            if slot.0 == minor { slot.1 } else { self.find(slot, major, minor) }
+        };
+        let numbers = majors.iter().zip(minors).map(number).collect();
+        self.slots = slots;
+        numbers
+    }
+
+    #[inline(never)]
+    fn find(&mut self, slot: &mut (u32, u32), major: u32, minor: u32) -> u32 {
+        if slot.0 != NONE {
+            if let Some(&number) = self.displaced.get(&(major, minor)) {
+                return number;
+            }
+            self.displaced.insert((major, slot.0), slot.1);
+        }
+        *slot = (minor, self.firsts.len() as u32);
+        let (first, second) = if self.is_first_major { (major, minor) } else { (minor, major) };
+        self.firsts.push(first);
+        self.seconds.push(second);
+        slot.1
+    }
+}
+
+/// A [`Numbering`] of one key.
+pub(crate) struct Grouper(Numbering, KeyId);
 
 impl Grouper {
     pub fn new(types: &[DataType]) -> Self {
-        Self::comparing(types, (0..types.len()).collect())
-    }
-
-    pub fn comparing(types: &[DataType], compared: Vec<usize>) -> Self {
-        let fields =
-            pack(&compared.iter().map(|&column| types[column].clone()).collect::<Vec<_>>());
-        let table = match fields.as_ref().map(|fields| fields.iter().map(|field| field.0).max()) {
-            Some(None | Some(0)) => Table::One(HashTable::new()),
-            Some(Some(1)) => Table::Two(HashTable::new()),
-            Some(_) => Table::Three(HashTable::new()),
-            None => Table::Bytes(HashTable::new(), ByteRows::default()),
-        };
-        let hasher = RandomState::default();
-        Self { types: types.to_vec(), compared, fields, table, hasher, keys: Vec::new(), groups: 0 }
+        let mut numbering = Numbering::default();
+        let key = numbering.key(&(0..types.len()).collect::<Vec<_>>(), types);
+        Self(numbering, key)
     }
 
     pub fn len(&self) -> usize {
-        self.groups as usize
+        self.0.len(self.1)
     }
 
     /// Each row's group.
     pub fn assign(&mut self, keys: &[ArrayRef], rows: usize) -> Vec<u32> {
-        let columns: &Vec<_> = &self.compared.iter().map(|&column| keys[column].clone()).collect();
-        let mut newcomers = Newcomers { first: self.groups, rows: Vec::new() };
-        let (fields, hasher) = (self.fields.as_deref().unwrap_or_default(), &self.hasher);
-        let groups = match &mut self.table {
-            Table::One(table) => newcomers.packed(table, hasher, &packed(fields, columns, rows)),
-            Table::Two(table) => newcomers.packed(table, hasher, &packed(fields, columns, rows)),
-            Table::Three(table) => newcomers.packed(table, hasher, &packed(fields, columns, rows)),
-            Table::Bytes(table, known) => {
-                newcomers.bytes(table, known, hasher, &codec::encode_keys(columns, rows))
-            }
-        };
-        if !newcomers.rows.is_empty() {
-            self.groups += newcomers.rows.len() as u32;
-            let keys = take_rows(keys, &newcomers.rows);
-            self.keys.push(Batch::new(keys, vec![1; newcomers.rows.len()]));
-        }
-        groups
+        let numbers = self.0.assign(self.1, keys, rows, &mut Numbered::default());
+        Rc::unwrap_or_clone(numbers)
     }
 
     /// The key of each group.
-    pub fn into_keys(self) -> Vec<ArrayRef> {
-        Batch::concat(&self.types, self.keys).columns
+    pub fn into_keys(mut self) -> Vec<ArrayRef> {
+        self.0.columns(self.1)
     }
 }
 
-/// The rows of a batch that start groups.
-struct Newcomers {
-    first: u32,
-    rows: Vec<u32>,
-}
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
 
-impl Newcomers {
-    fn admit(&mut self, row: usize) -> u32 {
-        self.rows.push(row as u32);
-        self.first + self.rows.len() as u32 - 1
+    use arrow::array::*;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::codec::encode_keys;
+
+    type Row = (Option<i32>, Option<String>, Option<i16>, Option<usize>, Option<i128>);
+
+    fn row() -> impl Strategy<Value = Row> {
+        use prop::option::of;
+        (of(-20..20), of("[ab]{0,2}"), of(0i16..2), of(0usize..5), of(0i128..2))
     }
 
-    fn packed<const N: usize>(
-        &mut self,
-        table: &mut HashTable<([u64; N], u32)>,
-        hasher: &RandomState,
-        keys: &[[u64; N]],
-    ) -> Vec<u32> {
-        let hash = |key: &[u64; N]| {
-            let mut state = hasher.build_hasher();
-            key.iter().for_each(|&word| state.write_u64(word));
-            state.finish()
-        };
-        let mut groups = vec![0; keys.len()];
-        for (row, (key, group)) in keys.iter().zip(&mut groups).enumerate() {
-            let hashed = hash(key);
-            *group = match table.find(hashed, |(known, _)| known == key) {
-                Some(known) => known.1,
-                None => {
-                    table
-                        .insert_unique(hashed, (*key, self.admit(row)), |known| hash(&known.0))
-                        .get()
-                        .1
-                }
+    fn columns(rows: &[Row]) -> Vec<ArrayRef> {
+        let floats = [0.0, -0.0, f64::NAN, -f64::NAN, 1.0];
+        vec![
+            Arc::new(Int32Array::from_iter(rows.iter().map(|row| row.0))),
+            Arc::new(StringArray::from_iter(rows.iter().map(|row| row.1.clone()))),
+            Arc::new(Int16Array::from_iter(rows.iter().map(|row| row.2))),
+            Arc::new(Float64Array::from_iter(rows.iter().map(|row| Some(floats[row.3?])))),
+            Arc::new(Decimal128Array::from_iter(rows.iter().map(|row| row.4))),
+        ]
+    }
+
+    proptest! {
+        #[test]
+        fn rows_share_a_number_exactly_when_their_keys_are_equal(
+            batches in prop::collection::vec(prop::collection::vec(row(), 0..120), 1..5),
+            names in prop::collection::vec(0usize..5, 0..4),
+        ) {
+            let pick = |rows: &[Row]| {
+                let columns = columns(rows);
+                names.iter().map(|&name| columns[name].clone()).collect::<Vec<_>>()
             };
-        }
-        groups
-    }
-
-    fn bytes(
-        &mut self,
-        table: &mut HashTable<u32>,
-        known: &mut ByteRows,
-        hasher: &RandomState,
-        keys: &ByteRows,
-    ) -> Vec<u32> {
-        let group = |(row, key): (usize, &[u8])| {
-            let hashed = hasher.hash_one(key);
-            if let Some(&group) = table.find(hashed, |&group| same(known.get(group as usize), key))
-            {
-                return group;
-            }
-            known.push(key);
-            let rehash = |&group: &u32| hasher.hash_one(known.get(group as usize));
-            *table.insert_unique(hashed, self.admit(row), rehash).get()
-        };
-        keys.iter().enumerate().map(group).collect()
-    }
-}
-
-fn packed<const N: usize>(
-    fields: &[(usize, u32)],
-    columns: &[ArrayRef],
-    rows: usize,
-) -> Vec<[u64; N]> {
-    fn fill<const N: usize>(
-        keys: &mut [[u64; N]],
-        field: (usize, u32),
-        values: impl Iterator<Item = u64>,
-    ) {
-        let (word, shift) = (field.0.min(N - 1), field.1);
-        keys.iter_mut().zip(values).for_each(|(key, value)| key[word] |= value << shift);
-    }
-    let mut keys = vec![[0; N]; rows];
-    for (index, (column, &field)) in columns.iter().zip(fields).enumerate() {
-        let bits = packed_bits(column.data_type()).expect("the keys can be packed");
-        match bits {
-            1 => fill(&mut keys, field, column.as_boolean().values().iter().map(u64::from)),
-            16 => fill(&mut keys, field, natives::<u16>(column).iter().map(|&v| v.into())),
-            32 => fill(&mut keys, field, natives::<u32>(column).iter().map(|&v| v.into())),
-            _ if column.data_type().is_floating() => {
-                fill(&mut keys, field, natives::<f64>(column).iter().map(|v| float_order(v + 0.0)))
-            }
-            _ => fill(&mut keys, field, natives::<u64>(column).iter().copied()),
-        }
-        if let Some(nulls) = column.nulls().filter(|nulls| nulls.null_count() > 0) {
-            let (flag_word, flag_shift) = fields[columns.len() + index];
-            for row in (!nulls.inner()).set_indices() {
-                keys[row][field.0] &= !(u64::MAX >> (64 - bits) << field.1);
-                keys[row][flag_word] |= 1 << flag_shift;
+            let types: Vec<_> = pick(&[]).iter().map(|column| column.data_type().clone()).collect();
+            let mut grouper = Grouper::new(&types);
+            let numbers: Vec<u32> =
+                batches.iter().flat_map(|rows| grouper.assign(&pick(rows), rows.len())).collect();
+            let (count, rows) = (grouper.len(), batches.concat());
+            let expected = encode_keys(&pick(&rows), rows.len());
+            let keys = encode_keys(&grouper.into_keys(), count);
+            prop_assert_eq!(count, expected.distinct().0.len());
+            for (row, number) in numbers.into_iter().enumerate() {
+                prop_assert_eq!(keys.get(number as usize), expected.get(row));
             }
         }
     }
-    keys
 }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Relation};
 
@@ -16,10 +17,52 @@ use crate::plan::{Plan, errors_of, state_of};
 use crate::read::{Store, Stored};
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::top::Ranking;
-use crate::{Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, position_of};
+use crate::{
+    Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col, position_of,
+};
 
 /// Sets views' sites apart from vertices'.
 const VIEW_SITES: u64 = 1 << 32;
+
+/// The rows that a top ranks. A map below it that cannot fail is left to the top, which then
+/// shares the work on its keys with whatever else groups the map's input.
+struct TopInput<'a> {
+    vertex: VertexId,
+    filter: &'a [Expr],
+    columns: Vec<Expr>,
+}
+
+impl<'a> TopInput<'a> {
+    fn of(graph: &'a Graph, top: &Top) -> Self {
+        match graph.vertex(top.input) {
+            Vertex::Map { input, filter, columns }
+                if filter.iter().chain(columns).all(only_compares) =>
+            {
+                Self { vertex: *input, filter, columns: columns.clone() }
+            }
+            _ => {
+                let columns = (0..graph.rows(top.input).types.len()).map(col).collect();
+                Self { vertex: top.input, filter: &[], columns }
+            }
+        }
+    }
+}
+
+/// Whether an expression does no more than compare columns and constants.
+fn only_compares(expr: &Expr) -> bool {
+    use Operator::*;
+    match expr {
+        Expr::Column(_) | Expr::Literal(..) => true,
+        Expr::Not(inner) | Expr::IsNull(inner) | Expr::IsNotNull(inner) => only_compares(inner),
+        Expr::InList(list) => only_compares(&list.expr) && list.list.iter().all(only_compares),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or)
+                && only_compares(left)
+                && only_compares(right)
+        }
+        _ => false,
+    }
+}
 
 pub(crate) struct Lowering<'a> {
     plan: &'a mut Plan,
@@ -44,11 +87,11 @@ impl<'a> Lowering<'a> {
         views.iter().for_each(|(_, output)| is_live[output.vertex.0] = true);
         for id in (0..is_live.len()).rev() {
             if is_live[id] {
-                graph
-                    .vertex(VertexId(id))
-                    .inputs()
-                    .iter()
-                    .for_each(|input| is_live[input.0] = true);
+                let inputs = match graph.vertex(VertexId(id)) {
+                    Vertex::Top(top) => vec![TopInput::of(graph, top).vertex],
+                    vertex => vertex.inputs(),
+                };
+                inputs.iter().for_each(|input| is_live[input.0] = true);
             }
         }
         let (tasks, schemas, finished, exchanges) = Default::default();
@@ -145,8 +188,8 @@ impl<'a> Lowering<'a> {
                 let rows = Multiset::new(&self.graph.rows(id).types, keys);
                 (self.push(Work::Arrange(rows), vec![input], false), Some(placed_by))
             }
-            Vertex::Top(top) => self.top(id, top)?,
-            Vertex::Aggregate(aggregate) => return self.aggregates(aggregate.input),
+            Vertex::Top(top) => return self.combine(TopInput::of(self.graph, top).vertex),
+            Vertex::Aggregate(aggregate) => return self.combine(aggregate.input),
             Vertex::Rollup(rollup) => return self.rollups(rollup.facts, rollup.dimension),
         };
         self.bind(id, task, placed_by);
@@ -212,18 +255,8 @@ impl<'a> Lowering<'a> {
         receive
     }
 
-    fn top(&mut self, id: VertexId, top: &Top) -> Result<(TaskId, Option<Vec<usize>>)> {
-        let (input, placed_by) =
-            (self.rows_of(top.input)?, top.keys[..top.partition_keys].to_vec());
-        let ranking = Arc::new(Ranking::new(top, &self.graph.rows(id).types));
-        let is_remote = !self.satisfies(input, &Need::By(placed_by.clone()));
-        let send =
-            self.push(Work::Send(Sender::Shortlist(Arc::clone(&ranking))), vec![input], false);
-        Ok((self.push(Work::Top(ranking), vec![send], is_remote), Some(placed_by)))
-    }
-
-    /// Lowers all the live aggregates over one input.
-    fn aggregates(&mut self, input: VertexId) -> Result<()> {
+    /// Lowers all the live aggregates and tops over one input.
+    fn combine(&mut self, input: VertexId) -> Result<()> {
         let over_input = |(id, vertex): (VertexId, &'a Vertex)| match vertex {
             Vertex::Aggregate(aggregate) if aggregate.input == input => Some((id, aggregate)),
             _ => None,
@@ -236,19 +269,24 @@ impl<'a> Lowering<'a> {
             }
             _ => Vec::new(),
         };
-        let combine = Arc::new(Combine::new(self.graph.rows(input), &never_null, &aggregates)?);
-        let input = self.rows_of(input)?;
+        let mut combine = Combine::new(self.graph.rows(input), &never_null, &aggregates)?;
+        let tops = self.add_tops(input, &mut combine)?;
+        let (combine, input) = (Arc::new(combine), self.rows_of(input)?);
         let send = self.push(Work::Send(Sender::Combine(Arc::clone(&combine))), vec![input], false);
+        for (index, (id, top, columns)) in tops.into_iter().enumerate() {
+            let placed_by = top.keys[..top.partition_keys].to_vec();
+            let is_local = self.is_placed_by(input, placed_by.iter().map(|&key| &columns[key]));
+            let work =
+                Work::Top(Arc::clone(&combine.tops[index].ranking), combine.port_of_top(index));
+            let task = self.push(work, vec![send], !is_local);
+            self.bind(id, task, Some(placed_by));
+        }
         let mut gathers = BTreeMap::new();
         for (index, (id, aggregate)) in ids.into_iter().zip(aggregates).enumerate() {
             let family = combine.members[index].family;
             let gather = *gathers.entry(family).or_insert_with(|| {
-                let columns = aggregate.keys[..aggregate.partition_keys]
-                    .iter()
-                    .map(position_of)
-                    .collect::<Option<_>>();
                 let is_local =
-                    columns.is_some_and(|columns| self.satisfies(input, &Need::By(columns)));
+                    self.is_placed_by(input, &aggregate.keys[..aggregate.partition_keys]);
                 let layout = Arc::clone(&combine.families[family].layout);
                 self.push(Work::Gather { family, layout }, vec![send], !is_local)
             });
@@ -260,6 +298,30 @@ impl<'a> Lowering<'a> {
             self.bind_groups(id, task, &combine.members[index].schema);
         }
         Ok(())
+    }
+
+    /// Adds the live tops over `input`, and gives each with its columns in terms of the input's.
+    fn add_tops(
+        &self,
+        input: VertexId,
+        combine: &mut Combine,
+    ) -> Result<Vec<(VertexId, &'a Top, Vec<Expr>)>> {
+        let mut tops = Vec::new();
+        for (id, vertex) in self.live() {
+            let Vertex::Top(top) = vertex else { continue };
+            let TopInput { vertex, filter, columns } = TopInput::of(self.graph, top);
+            if vertex == input {
+                let ranking = Arc::new(Ranking::new(top, &self.graph.rows(id).types));
+                combine.add_top(&ranking, filter, &columns)?;
+                tops.push((id, top, columns));
+            }
+        }
+        Ok(tops)
+    }
+
+    fn is_placed_by<'k>(&self, task: TaskId, keys: impl IntoIterator<Item = &'k Expr>) -> bool {
+        let columns = keys.into_iter().map(position_of).collect::<Option<_>>();
+        columns.is_some_and(|columns| self.satisfies(task, &Need::By(columns)))
     }
 
     fn bind_groups(&mut self, id: VertexId, task: TaskId, schema: &Arc<Schema>) {

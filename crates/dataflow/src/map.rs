@@ -61,20 +61,6 @@ impl Mapper {
         self.keep(input, &passed, &wanted, errors)
     }
 
-    /// The columns of all rows, with a weight of zero for those that do not pass, unless that is
-    /// most of them. It saves copying the others.
-    pub fn mask_rows(&self, input: &Batch, errors: &mut Errors) -> Batch {
-        let passed = self.select(input, errors);
-        match self.copies.iter().copied().collect::<Option<Vec<usize>>>() {
-            Some(copies) if passed.count() > input.len() / 2 => {
-                let mut weights = input.weights.clone();
-                (!passed.mask()).set_indices().for_each(|row| weights[row] = 0);
-                Batch::new(input.select(&copies), weights)
-            }
-            _ => self.keep(input, &passed, &self.columns, errors),
-        }
-    }
-
     fn select(&self, input: &Batch, errors: &mut Errors) -> Selection {
         let passed = Frame::new(&self.program, &input.columns, input.len()).select(&self.filter);
         for (row, error) in &passed.errors {

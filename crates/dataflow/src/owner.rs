@@ -249,8 +249,9 @@ impl Turn<'_> {
         let Task { work, inputs, types, .. } = self.task;
         let (is_filling, context) = (self.is_filling(), &mut self.context);
         let flow = |input: usize| inputs.get(input).and_then(|&input| self.flows[input].as_ref());
-        let mut letters = || {
-            Some(self.inbox.take(Address::new(inputs[0], 0))).filter(|letters| !letters.is_empty())
+        let mut letters = |port| {
+            Some(self.inbox.take(Address::new(inputs[0], port)))
+                .filter(|letters| !letters.is_empty())
         };
         let rows = match (work, flow(0)) {
             (Work::Import(stored), _) if is_filling => {
@@ -280,7 +281,7 @@ impl Turn<'_> {
                 return Ok(None);
             }
             (Work::Receive, _) => {
-                let Some(letters) = letters() else { return Ok(None) };
+                let Some(letters) = letters(0) else { return Ok(None) };
                 receive_rows(types, &letters)?
             }
             (Work::Operator { operator, input_types }, _) => {
@@ -293,8 +294,8 @@ impl Turn<'_> {
                 rows.update(&mut context.arrangement(0), input.rows())?;
                 input.rows().clone()
             }
-            (Work::Top(ranking), _) => {
-                let Some(letters) = letters() else { return Ok(None) };
+            (Work::Top(ranking, port), _) => {
+                let Some(letters) = letters(*port) else { return Ok(None) };
                 let (rows, weights) = ranking.update(&mut context.arrangement(0), &letters)?;
                 ranking.decode(&rows, weights)?
             }

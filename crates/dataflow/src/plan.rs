@@ -12,7 +12,7 @@ use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
 use crate::table::Table;
-use crate::task::{READERS, Sender, Task, TaskId, Work};
+use crate::task::{READERS, Task, TaskId, Work};
 use crate::{Context, Graph, RowLayout, VertexId};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
@@ -44,8 +44,6 @@ pub struct Plan {
     /// For each task, how many views rest on it, and how many tasks take its flow.
     pub(crate) sharers: Vec<u32>,
     pub(crate) consumers: Vec<u32>,
-    /// Shortlists skip rows of weight zero cheaply, so these tasks need not remove them.
-    pub(crate) feeds_only_shortlists: Vec<bool>,
 }
 
 impl Plan {
@@ -98,13 +96,10 @@ impl Plan {
         let last_stage = self.tasks.iter().map(|task| task.stage).max().unwrap_or(READERS);
         self.stages = vec![Vec::new(); last_stage + 1];
         (self.sharers, self.consumers) = (vec![0; self.tasks.len()], vec![0; self.tasks.len()]);
-        self.feeds_only_shortlists = vec![true; self.tasks.len()];
         for (id, task) in self.tasks.iter().enumerate() {
             self.stages[task.stage].push(id);
             for &input in &task.inputs {
                 self.consumers[input] += 1;
-                self.feeds_only_shortlists[input] &=
-                    matches!(task.work, Work::Send(Sender::Shortlist(_)));
             }
             match task.work {
                 Work::Stream(stream) => self.routes.entry(stream).or_default().push(id),

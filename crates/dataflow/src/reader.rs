@@ -138,10 +138,7 @@ impl Lane {
                 Work::Map(mapper) => {
                     let Some(input) = inputs.next() else { continue };
                     let errors = self.errors.entry(id).or_default();
-                    match step.plan.feeds_only_shortlists[id] {
-                        true => mapper.mask_rows(input, errors),
-                        false => mapper.map_rows(input, &mapper.all_columns(), errors),
-                    }
+                    mapper.map_rows(input, &mapper.all_columns(), errors)
                 }
                 Work::Send(sender) => {
                     inputs.for_each(|input| {

@@ -10,7 +10,7 @@ use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
 use crate::read::Stored;
 use crate::table::Table;
-use crate::top::{Ranking, Shortlist};
+use crate::top::Ranking;
 use crate::{Batch, Errors, Multiset, Need, Operator, codec};
 
 /// Rows are combined this many at a time, so that their columns and groups stay in cache.
@@ -72,8 +72,8 @@ pub(crate) enum Work {
         layout: Arc<Layout>,
     },
     Merge(Merge),
-    /// Takes the rows of a [`Sender::Shortlist`].
-    Top(Arc<Ranking>),
+    /// Takes the shortlists from one port of a [`Sender::Combine`].
+    Top(Arc<Ranking>, usize),
     Probe(Arc<Rollups>),
     RollupMerge {
         rollups: Arc<Rollups>,
@@ -117,14 +117,12 @@ impl Flow {
 pub(crate) enum Sender {
     Rows(Need),
     Combine(Arc<Combine>),
-    Shortlist(Arc<Ranking>),
 }
 
 /// A [`Sender`] at work.
 pub(crate) enum Sending {
     Rows(Need, Address),
-    Combine(Combiner),
-    Shortlist(Box<Shortlist>),
+    Combine(Box<Combiner>),
 }
 
 impl Sender {
@@ -132,8 +130,7 @@ impl Sender {
         let from = Address::new(task, 0);
         match self {
             Self::Rows(need) => Sending::Rows(need.clone(), from),
-            Self::Combine(combine) => Sending::Combine(Combiner::new(combine, task)),
-            Self::Shortlist(ranking) => Sending::Shortlist(Box::new(Shortlist::new(ranking, from))),
+            Self::Combine(combine) => Sending::Combine(Box::new(Combiner::new(combine, task))),
         }
     }
 }
@@ -143,15 +140,13 @@ impl Sending {
         match self {
             Self::Rows(need, from) => post_rows(rows, need, *from, outbox),
             Self::Combine(combiner) => combiner.push(rows, outbox),
-            Self::Shortlist(shortlist) => shortlist.push(rows, outbox),
         }
     }
 
     pub fn finish(self, outbox: &mut Outbox) {
         match self {
             Self::Rows(..) => {}
-            Self::Combine(combiner) => combiner.finish(outbox),
-            Self::Shortlist(shortlist) => shortlist.finish(outbox),
+            Self::Combine(mut combiner) => combiner.flush(outbox),
         }
     }
 }

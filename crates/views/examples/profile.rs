@@ -1,7 +1,8 @@
 //! Times the view engine alone, on one thread, under Halvard's views and data.
 //!
 //! Arguments are `name=value`: `rate`, `epochs`, `partitions`, `readers`, `producers`, `writes` (a
-//! second, of each producer), `mixed=1`, and `views` (parts of their names, with commas between).
+//! second, of each producer), `mixed=1`, `views` (parts of their names, with commas between), and
+//! `rereads`, which times only the readers' work, that many times over one epoch's rows.
 
 #![allow(dead_code, reason = "the tests' engine has more than a profile needs")]
 
@@ -57,6 +58,12 @@ fn main() {
     let mut random = Rng::with_seed(1);
     load_dimensions(&mut engine, &mut random);
     let shares = traffic_shares(&mut random);
+    if let times @ 1.. = number("rereads", 0) {
+        write_readings(&mut engine, &mut random, &shares);
+        let (best, bytes) = (0..times).map(|_| engine.rehearse()).min().unwrap();
+        let nanos = best.as_nanos() as f64 / number("rate", 3_000_000) as f64;
+        return println!("readers: {nanos:.0} ns a row at best; parcels {} KiB", bytes >> 10);
+    }
     for epoch in 0..number("epochs", 8) {
         write_readings(&mut engine, &mut random, &shares);
         if epoch % 5 == 4 {
@@ -67,7 +74,7 @@ fn main() {
         let costs = &engine.costs;
         let total = costs.readers + costs.stages.iter().sum::<Duration>() + costs.finish;
         println!(
-            "epoch {epoch}: {total:.0?} = readers {:.0?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} KiB; critical path {:.0?}",
+            "epoch {epoch}: {total:.2?} = readers {:.2?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} KiB; critical path {:.0?}",
             costs.readers,
             costs.stages,
             costs.finish,

@@ -9,7 +9,7 @@ use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 
-const FRACTION_BITS: i32 = 76;
+pub(super) const FRACTION_BITS: i32 = 76;
 /// Every finite double is a multiple of 2^-1074.
 const WIDE_FRACTION_BITS: i32 = 1074;
 const FIXED_TO_WIDE_BITS: i32 = WIDE_FRACTION_BITS - FRACTION_BITS;
@@ -34,33 +34,6 @@ pub(crate) fn to_fixed(value: f64) -> Option<i128> {
         return Some(i128::from(mantissa) << shift);
     }
     (shift < 0 && mantissa.trailing_zeros() as i32 >= -shift).then(|| (mantissa >> -shift).into())
-}
-
-/// For a double's sign and exponent, the fixed units in the last place of its mantissa. It is zero
-/// where those are not whole, or are too many.
-static UNITS: [i128; 4096] = {
-    let (mut units, mut shift) = ([0; 4096], 0);
-    while shift < 127 - MANTISSA_BITS {
-        let biased = (1075 - FRACTION_BITS + shift) as usize;
-        (units[biased], units[biased + 2048]) = (1 << shift, -1 << shift);
-        shift += 1;
-    }
-    units
-};
-
-/// Whether [`to_fixed_or_zero`] is wrong for a value.
-#[inline]
-pub(crate) fn is_unusual(value: f64) -> bool {
-    let least = power_of_two(MANTISSA_BITS - 1 - FRACTION_BITS);
-    let is_usual = (value.abs() >= least) & (value.abs() < power_of_two(126 - FRACTION_BITS));
-    !is_usual & (value != 0.0)
-}
-
-/// As [`to_fixed`] but without branches, and zero for an unusual value.
-#[inline]
-pub(crate) fn to_fixed_or_zero(value: f64) -> i128 {
-    let bits = value.to_bits();
-    UNITS[(bits >> 52) as usize].wrapping_mul(i128::from(bits & ((1 << 52) - 1) | 1 << 52))
 }
 
 /// What rounding takes from `value * value`, times 2^53 so that it has a similar size. With the
@@ -201,7 +174,7 @@ fn round(units: &BigInt, fraction_bits: i32) -> Result<f64> {
 }
 
 #[inline]
-fn power_of_two(exponent: i32) -> f64 {
+pub(super) fn power_of_two(exponent: i32) -> f64 {
     f64::from_bits(((exponent + 1023) as u64) << 52)
 }
 
@@ -235,8 +208,6 @@ mod tests {
     fn add_up(values: impl IntoIterator<Item = f64>) -> (i128, Wide) {
         let (mut fixed, mut wide) = (0i128, Wide::default());
         for value in values {
-            let usual = if is_unusual(value) { Some(0) } else { to_fixed(value) };
-            assert_eq!(Some(to_fixed_or_zero(value)), usual);
             match to_fixed(value).and_then(|units| fixed.checked_add(units)) {
                 Some(total) => fixed = total,
                 None => wide.add(&Wide::of_float(value), 1),

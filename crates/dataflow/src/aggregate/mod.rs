@@ -8,17 +8,24 @@
 mod accumulate;
 mod call;
 mod combine;
+mod combiner;
 mod exact;
 pub(crate) mod extreme;
+mod feeds;
 pub(crate) mod groups;
+mod lanes;
 mod layout;
 mod merge;
 mod ordered;
 pub(crate) mod rollup;
 mod states;
+mod tally;
 
+pub(crate) use accumulate::route_groups;
 pub(crate) use call::kinds;
-pub(crate) use combine::{Combine, Combiner};
+pub(crate) use combine::Combine;
+pub(crate) use combiner::Combiner;
+pub(crate) use feeds::Feeds;
 pub(crate) use groups::{Groups, Schema};
 pub(crate) use layout::Layout;
 pub(crate) use merge::{Gathered, Merge};

@@ -45,10 +45,6 @@ impl States {
         Self { layout, len, words_each, sums_each, words, sums, rare }
     }
 
-    pub fn layout(&self) -> &Arc<Layout> {
-        &self.layout
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }

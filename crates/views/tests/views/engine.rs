@@ -154,6 +154,22 @@ impl Engine {
         parcels
     }
 
+    /// The time and parcels' bytes of the next epoch's readers and first stage. Nothing is kept.
+    #[allow(dead_code, reason = "only the profile uses it")]
+    pub fn rehearse(&mut self) -> (Duration, usize) {
+        let (plan, partitions) = (Arc::clone(&self.plan), self.partitions.len() as u32);
+        let step = Step::new(plan.clone(), plan, self.epoch.next(), self.now, self.now, partitions);
+        let writes = self.writes.clone();
+        self.costs = Costs::default();
+        let parcels = self.read(&step);
+        for (owner, state) in &mut self.partitions {
+            owner.begin(Arc::clone(&step), Arc::clone(state) as Arc<dyn StateRead>);
+        }
+        self.run_stage(0, parcels);
+        self.writes = writes;
+        (self.costs.readers + self.costs.stages[0], self.costs.parcel_bytes)
+    }
+
     fn run_stage(&mut self, stage: usize, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
         if self.is_unruly {
             self.random.shuffle(&mut parcels);

@@ -1,0 +1,258 @@
+//! A [`Combine`] at work.
+//!
+//! Each family has a *table* of groups. A table takes a part from the rows only if no finer table
+//! has that part; the others it gets at the end, by merging the finer table's groups. Families whose
+//! keys have few values between them also get a finer table in common, a *hub*. Hubs are chosen from
+//! the first batch. They can be, because nothing outside the combiner sees the choice.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use itertools::Itertools;
+use tidemark_base::Map;
+
+use super::accumulate::route_groups;
+use super::combine::{Combine, Family, Keys};
+use super::feeds::{Feeds, Memory};
+use super::layout::{Layout, Mapping, Part, Slot};
+use super::states::States;
+use super::tally::{Candidates, Tally};
+use crate::Batch;
+use crate::dictionary::Dictionary;
+use crate::frame::{ExprId, Frame};
+use crate::grouper::{KeyId, Numbered, Numbering};
+use crate::mail::{Address, Outbox};
+use crate::shortlist::Shortlist;
+
+/// A smaller batch says too little about cardinalities.
+const SAMPLE_ROWS: usize = 1024;
+/// A key with more values than this in the sample is taken to have very many.
+const FEW_VALUES: usize = 32;
+/// The most combinations of keys that a hub may have.
+const FEW_GROUPS: usize = 1024;
+/// Everything is sent on when it takes this much, which bounds a combiner's memory.
+const MAX_BYTES: usize = 128 << 20;
+/// A group's candidates are cut into letters of about this size, so that parcels stay small.
+const LETTER_BYTES: usize = 64 << 10;
+
+pub(crate) struct Combiner {
+    combine: Arc<Combine>,
+    task: usize,
+    /// Whether tables take parts from each other. They stop once a key fails, since its error must
+    /// not reach the families that do not have it.
+    is_sharing: bool,
+    pending: Option<Pending>,
+}
+
+/// What has been combined and not yet sent.
+struct Pending {
+    memory: Memory,
+    /// Finer ones first.
+    tables: Vec<(Table, Tally)>,
+    shortlists: Vec<Shortlist>,
+}
+
+struct Table {
+    keys: Keys,
+    key: KeyId,
+    layout: Arc<Layout>,
+    /// Absent in a hub.
+    family: Option<usize>,
+    /// The earlier tables that have all of its keys.
+    finer: Vec<usize>,
+}
+
+/// A table's groups, with all of their parts.
+struct Finished {
+    table: Table,
+    columns: Vec<ArrayRef>,
+    states: States,
+}
+
+impl Combiner {
+    pub fn new(combine: &Arc<Combine>, task: usize) -> Self {
+        Self { combine: Arc::clone(combine), task, is_sharing: true, pending: None }
+    }
+
+    pub fn push(&mut self, batch: &Batch, outbox: &mut Outbox) {
+        let combine = Arc::clone(&self.combine);
+        let frame = Frame::new(&combine.program, &batch.columns, batch.len());
+        let mut leading = combine.families.iter().flat_map(|family| &family.keys.leading);
+        if self.is_sharing && leading.any(|&key| frame.whole(key).is_none()) {
+            self.flush(outbox);
+            self.is_sharing = false;
+        }
+        let start = || Pending::new(&combine, &frame, self.is_sharing);
+        let pending = self.pending.get_or_insert_with(start);
+        let mut feeds = Feeds::new(&frame, &batch.weights, &mut pending.memory);
+        pending.tables.iter_mut().for_each(|(_, tally)| tally.push(&mut feeds));
+        pending.shortlists.iter_mut().for_each(|shortlist| shortlist.push(&mut feeds));
+        if pending.size_bytes() >= MAX_BYTES {
+            self.flush(outbox);
+        }
+    }
+
+    /// Sends all that has been pushed.
+    pub fn flush(&mut self, outbox: &mut Outbox) {
+        let Some(Pending { memory, tables, shortlists }) = self.pending.take() else { return };
+        let (mut numbering, mut finished) = (memory.numbering, Vec::new());
+        for (table, tally) in tables {
+            let (table, candidates) = table.finish(tally, &finished, &mut numbering);
+            if let Some(port) = table.table.family {
+                let from = Address::new(self.task, port);
+                table.send(&self.combine.families[port], &candidates, from, outbox);
+            }
+            finished.push(table);
+        }
+        for (top, shortlist) in shortlists.into_iter().enumerate() {
+            let from = Address::new(self.task, self.combine.port_of_top(top));
+            shortlist.send(&mut numbering, from, outbox);
+        }
+    }
+}
+
+impl Pending {
+    fn new(combine: &Combine, frame: &Frame, is_sharing: bool) -> Self {
+        let own = |(index, family): (usize, &Family)| {
+            (family.keys.clone(), Arc::clone(&family.layout), Some(index))
+        };
+        let hubs = if is_sharing { hubs(&combine.families, frame) } else { Vec::new() };
+        let hubs = hubs.into_iter().map(|(keys, layout)| (keys, Arc::new(layout), None));
+        let all = hubs.chain(combine.families.iter().enumerate().map(own));
+        let coarseness = |keys: &Keys| {
+            (Reverse(keys.leading.len()), keys.time.map_or(i64::MAX, |time| time.1.width_micros))
+        };
+        let is_ordered =
+            |family: Option<usize>| family.is_some_and(|f| combine.families[f].is_ordered);
+        let (mut memory, mut tables) = (Memory::default(), Vec::<(Table, Tally)>::new());
+        for (keys, layout, family) in all.sorted_by_key(|table| coarseness(&table.0)) {
+            let is_finer = |&other: &usize| {
+                let other = &tables[other].0;
+                is_sharing
+                    && !is_ordered(family)
+                    && !is_ordered(other.family)
+                    && other.keys.covers(&keys)
+            };
+            let finer: Vec<usize> = (0..tables.len()).filter(is_finer).collect();
+            let is_own = |(part, _): &&(Part, Slot)| {
+                finer.iter().all(|&other| tables[other].0.layout.slot(part).is_none())
+            };
+            let key = memory.numbering.key(&keys.all(), &combine.program.types_of(&keys.all()));
+            let parts = layout.parts.iter().filter(is_own).cloned();
+            let tally = Tally::new(key, &layout, parts, is_ordered(family));
+            tables.push((Table { keys, key, layout, family, finer }, tally));
+        }
+        let shortlist = |top| Shortlist::new(top, &combine.program, &mut memory.numbering);
+        Self { shortlists: combine.tops.iter().map(shortlist).collect(), memory, tables }
+    }
+
+    fn size_bytes(&self) -> usize {
+        let numbering = &self.memory.numbering;
+        let tables =
+            self.tables.iter().map(|(table, tally)| tally.size_bytes(numbering.len(table.key)));
+        numbering.size_bytes()
+            + tables.chain(self.shortlists.iter().map(Shortlist::size_bytes)).sum::<usize>()
+    }
+}
+
+/// Keys with few combinations in the batch, each of which covers several families, with all of
+/// those families' parts.
+fn hubs(families: &[Family], frame: &Frame) -> Vec<(Keys, Layout)> {
+    if frame.rows < SAMPLE_ROWS || families.len() < 2 {
+        return Vec::new();
+    }
+    let count = |key| match frame.whole(key) {
+        // A batch spans a moment, so it hides how many times there are.
+        Some(values) if !matches!(values.data_type(), DataType::Timestamp(..)) => {
+            let mut dictionary = Dictionary::new(values.data_type());
+            dictionary.assign(values);
+            Some(dictionary.len()).filter(|&count| count <= FEW_VALUES).unwrap_or(usize::MAX)
+        }
+        _ => usize::MAX,
+    };
+    let mut counts: Map<ExprId, usize> = Map::default();
+    let mut is_few = |a: &Keys, b: &Keys| {
+        let keys = a.leading.iter().chain(&b.leading).unique();
+        let values = keys.map(|&key| *counts.entry(key).or_insert_with(|| count(key)));
+        a.times_nest(b) && values.fold(1, usize::saturating_mul) <= FEW_GROUPS
+    };
+    let mut hubs: Vec<(Keys, Layout, usize)> = Vec::new();
+    for Family { keys, layout, .. } in families.iter().filter(|family| !family.is_ordered) {
+        match hubs.iter_mut().find(|hub| is_few(&hub.0, keys)) {
+            Some(hub) => {
+                hub.0.cover(keys);
+                hub.1.add_all(layout);
+                hub.2 += 1;
+            }
+            None => hubs.push((keys.clone(), Layout::clone(layout), 1)),
+        }
+    }
+    hubs.into_iter().filter(|hub| hub.2 > 1).map(|(keys, layout, _)| (keys, layout)).collect()
+}
+
+impl Table {
+    /// Takes each part that is not its own from the smallest finer table that has it.
+    fn finish(
+        self,
+        tally: Tally,
+        earlier: &[Finished],
+        numbering: &mut Numbering,
+    ) -> (Finished, Candidates) {
+        let mut missing: Vec<&(Part, Slot)> = self.layout.parts.iter().collect();
+        let mut sources = Vec::new();
+        for fine in self.finer.iter().map(|&fine| &earlier[fine]).sorted_by_key(|f| f.states.len())
+        {
+            let mut pairs = Vec::new();
+            missing.retain(|(part, to)| {
+                fine.table.layout.slot(part).inspect(|&from| pairs.push((from, *to))).is_none()
+            });
+            if !pairs.is_empty() {
+                let (keys, count) = (fine.coarsened(&self.keys), fine.states.len());
+                let groups = numbering.assign(self.key, &keys, count, &mut Numbered::default());
+                sources.push((fine, groups, pairs.into_iter().collect::<Mapping>()));
+            }
+        }
+        let (mut states, candidates) = tally.finish(numbering.len(self.key));
+        for (fine, groups, mapping) in sources {
+            for (from, &to) in groups.iter().enumerate() {
+                states.merge(to as usize, &fine.states, from, &mapping, 1);
+            }
+        }
+        (Finished { columns: numbering.columns(self.key), table: self, states }, candidates)
+    }
+}
+
+impl Finished {
+    /// Each group's value of keys that its own cover.
+    fn coarsened(&self, keys: &Keys) -> Vec<ArrayRef> {
+        let leading = &self.table.keys.leading;
+        let places = keys.leading.iter().filter_map(|key| leading.iter().position(|k| k == key));
+        let time = keys.time.map(|(_, bucket)| bucket.starts(&self.columns[leading.len()]));
+        places.map(|place| Arc::clone(&self.columns[place])).chain(time).collect()
+    }
+
+    fn send(&self, family: &Family, candidates: &Candidates, from: Address, outbox: &mut Outbox) {
+        let (states, nothing) = (&self.states, States::new(&family.layout, 1));
+        let whole = family.layout.mapping_from(&family.layout);
+        let (mut entries, partitions) = (candidates.by_group().peekable(), outbox.partitions());
+        let post = |group, key: &[u8], owner| {
+            let mut accumulators = states.contributes(group, &whole).then_some((states, group));
+            let is_own = |entry: &(usize, &[u8])| entry.0 == group;
+            while accumulators.is_some() || entries.peek().is_some_and(is_own) {
+                outbox.post(from, owner, key, |value| {
+                    let (states, group) = accumulators.take().unwrap_or((&nothing, 0));
+                    states.encode(group, value);
+                    let full_bytes = value.len() + LETTER_BYTES;
+                    while value.len() < full_bytes
+                        && let Some((_, entry)) = entries.next_if(is_own)
+                    {
+                        value.extend_from_slice(entry);
+                    }
+                });
+            }
+        };
+        route_groups(&self.columns, family.partition_keys, states.len(), partitions, post);
+    }
+}
