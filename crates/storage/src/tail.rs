@@ -37,6 +37,8 @@ pub struct Range {
 pub struct SavedWrite {
     pub position: Position,
     pub guarded: bool,
+    /// A hash of a named write's producer. One producer's writes tend to hold the same keys.
+    pub producer: Option<u32>,
     pub parts: Vec<Part>,
 }
 
@@ -161,6 +163,8 @@ impl Tail {
         }
         let position = self.applied;
         let guarded = parts.iter().any(|part| part.op != Op::Insert);
+        let hash = |name| tidemark_base::stable_hash(crate::producer_of(name).as_bytes()) as u32;
+        let producer = header.name.as_deref().map(hash);
         let name = header.name.map(|name| (name, header.name_retention));
         if guarded {
             self.unsettled.insert(position, name);
@@ -170,7 +174,7 @@ impl Tail {
         self.dedup.save_token(header.token, position);
         parts.shrink_to_fit();
         self.size.add(Size::of(&parts));
-        self.writes.push_back(SavedWrite { position, guarded, parts });
+        self.writes.push_back(SavedWrite { position, guarded, producer, parts });
         Outcome::Saved(position)
     }
 
@@ -210,7 +214,12 @@ impl Tail {
         let enacted: Vec<_> = decision.enacted.iter().map(|(position, _)| position).collect();
         let parts = vec![Part::of_note(codec::to_vec(&enacted).into())];
         self.size.add(Size::of(&parts));
-        self.writes.push_back(SavedWrite { position: self.applied, guarded: false, parts });
+        self.writes.push_back(SavedWrite {
+            position: self.applied,
+            guarded: false,
+            producer: None,
+            parts,
+        });
     }
 
     pub fn pin(&self, start: Position, max_bytes: usize) -> Result<Range> {
