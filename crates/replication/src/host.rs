@@ -11,6 +11,7 @@ use tidemark_net::{Net, Pace};
 use tokio::sync::oneshot;
 
 use crate::core::Core;
+use crate::courier::Courier;
 use crate::driver::{Board, Driver, Inbox};
 use crate::lifecycle::{Change, Done};
 use crate::log::{Log, Stored, Write};
@@ -27,6 +28,7 @@ struct Inner {
     node: NodeId,
     inbox: Inbox,
     board: Arc<Board>,
+    courier: Courier,
 }
 
 impl Drop for Inner {
@@ -66,12 +68,13 @@ impl Host {
             changes.push((group, Change::Open { record, positions }, done));
             opening.push(async { opened.await.unwrap_or_else(|_| Err(stopped())) });
         }
-        let transfers = Transfers::start(net.clone(), &scratch_dir).await;
+        let courier = Courier::start(net.clone(), &scratch_dir).await;
+        let transfers = Transfers::new(net.clone(), courier.clone());
         // No message may be taken before this, or it would replace a stored replica by an empty one.
         let mut core = Core::new(node, log.limits());
         changes.into_iter().for_each(|(group, change, done)| core.begin(group, change, Some(done)));
         let (inbox, board) = Driver::start(core, net.clone(), log, machines, transfers.clone());
-        let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board }));
+        let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board, courier }));
         net.serve(move |from, offer: Offer| {
             let (transfers, inbox) = (transfers.clone(), inbox.clone());
             async move {
@@ -178,6 +181,11 @@ impl Host {
             self.0.inbox.post(move |driver| driver.core.ask_for_commit(group));
         }
         status.wait_for(|status| status.applied >= position).await.map(drop).map_err(|_| absent())
+    }
+
+    /// Copies files between nodes, onto the machines' file system.
+    pub fn courier(&self) -> &Courier {
+        &self.0.courier
     }
 
     pub fn status(&self, group: GroupId) -> Option<Status> {

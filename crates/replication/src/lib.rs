@@ -16,6 +16,7 @@
 
 mod context;
 mod core;
+mod courier;
 mod driver;
 mod host;
 mod lifecycle;
@@ -29,6 +30,7 @@ mod types;
 mod wire;
 mod writer;
 
+pub use courier::{Courier, Loan, Priority};
 pub use host::Host;
 pub use log::{DiskLog, Limits, Log, MemoryLog, Space, Stored, Write};
 pub use tidemark_net::Pace;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidemark_base::{Code, GroupId, Set, env};
 use tidemark_net::{Gather, Pace};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::log::{Log, Write};
 
@@ -20,6 +21,7 @@ const LARGE_BATCH_BYTES: usize = 4 << 20;
 /// A batch takes nothing more once it has this much.
 const BATCH_BYTES: usize = 32 << 20;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// Patient writes cause at most one sync in this time.
 const PATIENT_SPACING: Duration = Duration::from_millis(10);
 
@@ -77,12 +79,17 @@ async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(S
         queue.extend(if queue.is_empty() { incoming.take().await } else { incoming.take_now() });
         let (writes, receipts): (Vec<_>, Vec<_>) = take_batch(&mut queue).into_iter().unzip();
         let writes = Arc::new(writes);
+        let started = Instant::now();
         while let Err(error) = log.write(writes.clone()).await {
             if error.code != Code::DISK_FULL {
                 env::halt(format_args!("the log cannot be written: {error}"));
             }
             // Meanwhile the disk counts as stuck, and the node as dead.
             tokio::time::sleep(FULL_DISK_RETRY).await;
+        }
+        if started.elapsed() >= SLOW_SYNC {
+            let bytes: usize = writes.iter().map(Write::bytes).sum();
+            tracing::warn!(took = ?started.elapsed(), bytes, "the disk is slow to sync the log");
         }
         let mut synced = Synced::default();
         for (write, receipt) in writes.iter().zip(receipts) {

@@ -1,0 +1,238 @@
+//! Copying files from one node to another.
+//!
+//! The sender lends its files and tells the receiver of the [`Loan`]. The receiver pulls them in
+//! checksummed chunks, one at a time, into a scratch folder.
+//!
+//! A background copy rests after each chunk, in proportion to the time that the chunk took. So it
+//! takes a fixed share of whichever is slowest, the network or either disk, with no rate to
+//! configure, and it slows down when other work makes them slow.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_base::machine::Checkpoint;
+use tidemark_base::{Code, NodeId, Position, Result, env};
+use tidemark_net::{Lane, Net, Request, Service};
+use tokio::time::{Instant, sleep};
+
+use crate::wire;
+
+const CHUNK_BYTES: u64 = 512 << 10;
+/// A file is synced at each multiple of this, so that a log's sync never queues behind much of it.
+const SYNC_BYTES: u64 = 16 * CHUNK_BYTES;
+/// A node's background copies together rest this many times as long as they work.
+const RESTS_PER_WORK: u32 = 2;
+/// One stall, such as a frozen sender, is not repaid in full.
+const MAX_REST: Duration = Duration::from_millis(500);
+
+/// Describes files that their node is ready to send.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Loan {
+    number: u64,
+    position: Position,
+    manifest: Bytes,
+    /// Each file's name and length.
+    files: Vec<(String, u64)>,
+}
+
+/// Whether a copy yields to the node's other work.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Priority {
+    Background,
+    Foreground,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pull {
+    loan: u64,
+    file: usize,
+    offset: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    bytes: Bytes,
+    checksum: u32,
+}
+
+impl Request for Pull {
+    const SERVICE: Service = wire::CHUNKS;
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Chunk;
+}
+
+type Lent = Arc<Mutex<BTreeMap<u64, Vec<PathBuf>>>>;
+
+#[derive(Clone)]
+pub struct Courier {
+    net: Net,
+    scratch_dir: PathBuf,
+    lent: Lent,
+    /// Held for a background chunk and the rest after it.
+    background: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// A folder that goes when the files in it have been installed or given up.
+struct Scratch(PathBuf);
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        _ = std::fs::remove_dir_all(&self.0);
+    }
+}
+
+/// Ends a loan, however its lender stops.
+struct Lending(Lent, u64);
+
+impl Drop for Lending {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
+impl Courier {
+    /// Serves pulls, and clears away what an earlier run was receiving.
+    pub(crate) async fn start(net: Net, scratch_dir: &Path) -> Self {
+        let scratch_dir = scratch_dir.join("checkpoints");
+        if !env::is_simulated() {
+            let leftovers = Scratch(scratch_dir.clone());
+            env::blocking(move || drop(leftovers)).await;
+        }
+        let lent = Lent::default();
+        let served = lent.clone();
+        net.serve(move |_, Pull { loan, file, offset }| {
+            let path = served.lock().get(&loan).and_then(|files| files.get(file).cloned());
+            let path = path.ok_or_else(|| Code::RETRY.error("the files are no longer offered"));
+            env::blocking(move || read_chunk(&path?, offset))
+        });
+        Self { net, scratch_dir, lent, background: Arc::default() }
+    }
+
+    /// Lends files for as long as `tell` takes, which has others fetch them.
+    pub async fn lend<T, F: Future<Output = Result<T>>>(
+        &self,
+        files: Checkpoint,
+        tell: impl FnOnce(Loan) -> F,
+    ) -> Result<T> {
+        let (number, paths) = (env::random(), files.files.clone());
+        let described =
+            env::blocking(move || paths.iter().map(|it| describe(it)).collect::<Result<_>>());
+        let (position, manifest) = (files.position, files.manifest.clone());
+        let loan = Loan { number, position, manifest, files: described.await? };
+        self.lent.lock().insert(number, files.files.clone());
+        let lending = Lending(self.lent.clone(), number);
+        let result = tell(loan).await;
+        drop(lending);
+        env::blocking(move || drop(files)).await;
+        result
+    }
+
+    /// Pulls and syncs a loan's files. They last as long as the result does, unless they are moved.
+    pub async fn fetch(&self, from: NodeId, loan: &Loan, priority: Priority) -> Result<Checkpoint> {
+        let (position, manifest) = (loan.position, loan.manifest.clone());
+        let mut fetched = Checkpoint { position, manifest, files: Vec::new(), hold: None };
+        if loan.files.is_empty() {
+            return Ok(fetched);
+        }
+        let dir = self.scratch_dir.join(format!("{:016x}", env::random()));
+        fetched.hold = Some(Arc::new(Scratch(dir.clone())));
+        for (index, (name, length)) in loan.files.iter().enumerate() {
+            if Path::new(name).file_name().is_none_or(|plain| plain != name.as_str()) {
+                return Err(Code::PROTOCOL_VIOLATION.error("a file that is offered has a bad name"));
+            }
+            let path = dir.join(name);
+            fetched.files.push(path.clone());
+            let file = Arc::new(env::blocking(move || create(&path)).await?);
+            for offset in (0..*length).step_by(CHUNK_BYTES as usize) {
+                let pull = Pull { loan: loan.number, file: index, offset };
+                self.paced(priority, self.copy_chunk(from, pull, file.clone(), *length)).await?;
+            }
+            env::blocking(move || file.sync_all()).await?;
+        }
+        Ok(fetched)
+    }
+
+    async fn paced<T>(&self, priority: Priority, work: impl Future<Output = T>) -> T {
+        if priority == Priority::Foreground {
+            return work.await;
+        }
+        let _turn = self.background.lock().await;
+        let started = Instant::now();
+        let output = work.await;
+        sleep(MAX_REST.min(started.elapsed() * RESTS_PER_WORK)).await;
+        output
+    }
+
+    async fn copy_chunk(&self, from: NodeId, pull: Pull, to: Arc<File>, length: u64) -> Result<()> {
+        let (offset, end) = (pull.offset, length.min(pull.offset + CHUNK_BYTES));
+        let Chunk { bytes, checksum } = self.net.call(from, pull).await?;
+        env::blocking(move || {
+            if bytes.len() as u64 != end - offset || crc32fast::hash(&bytes) != checksum {
+                return Err(Code::PROTOCOL_VIOLATION.error("a file arrived damaged"));
+            }
+            to.write_all_at(&bytes, offset)?;
+            if end.is_multiple_of(SYNC_BYTES) {
+                to.sync_data()?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+fn create(path: &Path) -> std::io::Result<File> {
+    std::fs::create_dir_all(path.parent().expect("it is in a folder"))?;
+    File::create_new(path)
+}
+
+fn describe(path: &Path) -> Result<(String, u64)> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    Ok((name.into(), path.metadata()?.len()))
+}
+
+fn read_chunk(path: &Path, offset: u64) -> Result<Chunk> {
+    let file = File::open(path)?;
+    let length = file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES);
+    let mut bytes = vec![0; length as usize];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(Chunk { checksum: crc32fast::hash(&bytes), bytes: bytes.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_net::sim::{Faults, Network};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn background_copies_take_a_third_of_the_time() {
+        env::simulate(tidemark_base::Timestamp(0));
+        let (network, dir) = (Network::new(0), tempfile::tempdir().unwrap());
+        let delay = Duration::from_millis(10);
+        network.set_faults(Faults { min_delay: delay, max_delay: delay, ..Faults::default() });
+        let sender = Courier::start(network.node(NodeId(1)), dir.path()).await;
+        let receiver = Courier::start(network.node(NodeId(2)), dir.path()).await;
+        let (path, contents) = (dir.path().join("file"), vec![7; 10 * CHUNK_BYTES as usize - 1]);
+        std::fs::write(&path, &contents).unwrap();
+        let (position, manifest) = (Position(1), Bytes::new());
+        let files = Checkpoint { position, manifest, files: vec![path], hold: None };
+        let copy = async |priority| {
+            let (started, receiver) = (Instant::now(), &receiver);
+            let fetch = |loan| async move { receiver.fetch(NodeId(1), &loan, priority).await };
+            let fetched = sender.lend(files.clone(), fetch).await.unwrap();
+            assert!(std::fs::read(&fetched.files[0]).unwrap() == contents);
+            started.elapsed().as_secs_f64()
+        };
+        copy(Priority::Foreground).await;
+        let alone = copy(Priority::Foreground).await;
+        let (a, b) = tokio::join!(copy(Priority::Background), copy(Priority::Background));
+        assert!((5.5..6.5).contains(&(a.max(b) / alone)), "{a} and {b} against {alone}");
+    }
+}
