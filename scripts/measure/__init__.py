@@ -1,0 +1,1 @@
+"""Measurements that need other engines. `docs/performance.md` says how to run them."""
