@@ -1,0 +1,46 @@
+"""A local cluster of any build of Tidemark, reached as a user would."""
+
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from adbc_driver_flightsql import dbapi
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+
+    @contextmanager
+    def cursor(self, number: int) -> Iterator[dbapi.Cursor]:
+        """A connection of its own. Consecutive numbers go to different nodes."""
+        node = self.nodes[number % len(self.nodes)]
+        login = {"username": "tidemark", "password": urlsplit(node["sql"]).password or "none"}
+        with (
+            dbapi.connect(node["flight"], db_kwargs=login, autocommit=True) as connection,
+            connection.cursor() as cursor,
+        ):
+            yield cursor
+
+    def cpu_s(self) -> float:
+        """Of all nodes so far."""
+        stats = (Path(f"/proc/{node['pid']}/stat").read_text() for node in self.nodes)
+        # User and system time are the 12th and 13th fields after the name.
+        ticks = sum(int(field) for stat in stats for field in stat.rsplit(")")[-1].split()[11:13])
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+
+@contextmanager
+def start(binary: str, folder: Path) -> Iterator[Cluster]:
+    command = [binary, "up", "--port", "0", "--dir", str(folder)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+        try:
+            if not any(line.startswith("ready ") for line in up.stdout or []):
+                raise SystemExit("the cluster did not start")
+            yield Cluster(folder)
+        finally:
+            up.terminate()

@@ -1,0 +1,174 @@
+"""Streams a web access log into a local cluster, and checks every view against DuckDB.
+
+It has little in common with `tidemark bench`: text keys, other time buckets, and filters that share
+almost nothing. So it shows whether a gain is general. It can drive any build of the binary.
+"""
+
+import argparse
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+
+from measure import binary, cluster, requests
+
+EDGES = 24
+WRITES_PER_S = 4
+# No multiple of it is an epoch's length, so the reads fall evenly over the epochs.
+READ_EVERY_S = 0.23
+PLAN_CHANGE_EVERY_S = 2
+LINGER_S = 5
+SAVE_WITHIN_S = 10
+# Relative. DuckDB rounds its sums at each step.
+TOLERANCE = 1e-9
+
+
+class Load:
+    """Each write is due at a fixed time, and is late by that clock however long the last took."""
+
+    def __init__(self, nodes: cluster.Cluster, options: argparse.Namespace) -> None:
+        self.nodes, self.generator = nodes, requests.Generator(options.seed)
+        self.rows_per_write = max(1, options.rate // (EDGES * WRITES_PER_S))
+        self.writes_per_edge = options.seconds * WRITES_PER_S
+        self.start = time.time() + 2
+        self.end = self.start + options.seconds
+        self.sent: list[pa.Table] = []
+        self.changes: list[str] = []
+
+    def due(self, edge: int, number: int) -> float:
+        return self.start + (number + edge / EDGES) / WRITES_PER_S
+
+    def write(self, edge: int) -> float:
+        """Returns how late the latest write was saved."""
+        worst_s = 0.0
+        with self.nodes.cursor(edge) as cursor:
+            for number in range(self.writes_per_edge):
+                since, due = self.due(edge, number - 1), self.due(edge, number)
+                rows = self.generator.write(edge, number, self.rows_per_write, since, due)
+                sleep_until(due)
+                cursor.execute(f"SET write_id = '{requests.edge_name(edge)}:{number}'")
+                cursor.adbc_ingest("requests", rows, mode="append")
+                self.sent.append(rows)
+                worst_s = max(worst_s, time.time() - due)
+        return worst_s
+
+    def change_plans(self) -> None:
+        """The busiest sites change their plans, one after another."""
+        with self.nodes.cursor(1) as cursor:
+            for site, due in enumerate(np.arange(self.start, self.end, PLAN_CHANGE_EVERY_S)):
+                sleep_until(float(due))
+                plan, name = requests.PLANS[(site + 1) % 3], requests.site_name(site)
+                self.changes.append(f"UPDATE sites SET plan = '{plan}' WHERE site = '{name}'")
+                cursor.execute(self.changes[-1])
+
+    def watch(self) -> list[float]:
+        """At each tick, the age of the oldest due write that the next result lacks."""
+        ages: list[float] = []
+        with self.nodes.cursor(2) as cursor:
+            while (tick := self.start + len(ages) * READ_EVERY_S) < self.end:
+                sleep_until(tick)
+                cursor.execute("SELECT edge, sum(requests)::bigint FROM edge_traffic GROUP BY 1")
+                shown = {row[0]: row[1] for row in cursor.fetchall()}
+                now = oldest = time.time()
+                for edge in range(EDGES):
+                    rows = shown.get(requests.edge_name(edge), 0)
+                    writes, rest = divmod(rows, self.rows_per_write)
+                    if rest:
+                        raise SystemExit(f"a read saw part of a write: {rows} rows of edge {edge}")
+                    # One producer's writes become visible in order.
+                    if writes < self.writes_per_edge:
+                        oldest = min(oldest, self.due(edge, writes))
+                # A read that hangs counts once for each tick that it took.
+                ages += [now - oldest] * max(1, int((now - tick) / READ_EVERY_S))
+        return ages
+
+
+def sleep_until(unix_s: float) -> None:
+    time.sleep(max(0, unix_s - time.time()))
+
+
+def is_same(actual: pa.Table, expected: pa.Table) -> bool:
+    """Every view's keys come before its floats, so rounding cannot change the order."""
+    if actual.column_names != expected.column_names or len(actual) != len(expected):
+        return False
+    order = [(name, "ascending") for name in expected.column_names]
+    actual, expected = actual.cast(expected.schema).sort_by(order), expected.sort_by(order)
+    return all(
+        np.allclose(ours, theirs, rtol=TOLERANCE, atol=0, equal_nan=True)
+        if pa.types.is_floating(theirs.type)
+        else ours.equals(theirs)
+        for ours, theirs in zip(actual.columns, expected.columns, strict=True)
+    )
+
+
+def check(load: Load, views: dict[str, str]) -> int:
+    """Returns how many rows of views were compared."""
+    oracle = duckdb.connect(config={"autoinstall_known_extensions": False})
+    oracle.execute("SET TimeZone = 'UTC'")
+    oracle.execute("CREATE MACRO date_bin(width, t, origin) AS time_bucket(width, t, origin)")
+    oracle.register("requests", pa.concat_tables(load.sent))
+    oracle.from_arrow(requests.sites()).create("sites")
+    for change in load.changes:
+        oracle.execute(change)
+    rows = 0
+    with load.nodes.cursor(0) as cursor:
+        for name, query in views.items():
+            oracle.execute(f"CREATE TABLE {name} AS {query}")
+            expected = oracle.table(name).to_arrow_table()
+            cursor.execute(f"SELECT * FROM {name}")
+            if not is_same(cursor.fetch_arrow_table(), expected):
+                raise SystemExit(f"the view {name} is wrong")
+            rows += len(expected)
+    return rows
+
+
+def run(nodes: cluster.Cluster, options: argparse.Namespace) -> None:
+    tables, views = requests.definitions()
+    if options.single_view:
+        views = {"edge_traffic": views["edge_traffic"]}
+    with nodes.cursor(0) as cursor, ThreadPoolExecutor(EDGES + 2) as threads:
+        for sql in tables + [f"CREATE MATERIALIZED VIEW {n} AS {sql}" for n, sql in views.items()]:
+            cursor.execute(sql)
+        cursor.adbc_ingest("sites", requests.sites(), mode="append")
+        load = Load(nodes, options)
+        watching, changing = threads.submit(load.watch), threads.submit(load.change_plans)
+        writing = threads.map(load.write, range(EDGES))
+        sleep_until(load.start)
+        cpu_at_start = nodes.cpu_s()
+        worst_s, ages, _ = max(writing), watching.result(), changing.result()
+        cursor.execute("FLUSH")
+    time.sleep(LINGER_S)
+    rows = sum(map(len, load.sent))
+    cpu_s = (nodes.cpu_s() - cpu_at_start) / rows * 1e6
+    view_rows = check(load, views)
+    p50, p99 = np.percentile(ages, [50, 99], method="higher")
+    print(f"{rows} rows; {len(views)} views with {view_rows} rows equal DuckDB's")
+    print(f"freshness p50 {p50:.2f} s, p99 {p99:.2f} s; slowest write {worst_s:.2f} s")
+    print(f"{cpu_s:.2f} CPU-s per million rows")
+    if worst_s > SAVE_WITHIN_S:
+        raise SystemExit("the writes fell behind; use a lower --rate")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("second-workload", description=__doc__)
+    number = binary.positive
+    parser.add_argument("--seconds", type=number, default=60, help="of load (default: 60)")
+    parser.add_argument("--rate", type=number, default=500_000, help="rows/s (default: 500000)")
+    parser.add_argument("--seed", type=number, default=1, help="decides the rows (default: 1)")
+    parser.add_argument("--single-view", action="store_true", help="create only the first view")
+    binary.add_options(parser)
+    options = parser.parse_args()
+    tidemark = binary.prepare(options)
+    with (
+        tempfile.TemporaryDirectory(dir=options.dir) as folder,
+        cluster.start(tidemark, Path(folder)) as nodes,
+    ):
+        run(nodes, options)
+
+
+if __name__ == "__main__":
+    main()
