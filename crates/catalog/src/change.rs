@@ -1,160 +1,264 @@
-//! Creating and dropping relations.
+//! What a statement does to the catalog. Whatever needs a view to be filled only asks for it here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, RelationId, Result};
+use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
-use crate::{Catalog, Cohort, Relation};
+use crate::{Catalog, Kind, Purpose, Refill, Relation, SUSPENDED};
 
 const SKIPPED_IDS: u32 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     Create(Relation),
+    /// Creates a view that takes the place of the one with its name, if there is one.
+    Replace(Relation),
     /// Drops the relations and, with `cascade`, every view that reads them.
     Drop {
         ids: Vec<RelationId>,
         cascade: bool,
     },
+    /// Gives up a view that is still being created. One that is live by now stays.
+    Cancel(RelationId),
+    /// Empties streams, and fills the views that read them again.
+    Truncate(Vec<RelationId>),
+    Suspend(RelationId),
+    /// Fills a suspended view again, with the suspended views that it reads or that read it.
+    Resume(RelationId),
 }
 
 impl Catalog {
     /// The next version of the catalog.
-    ///
-    /// `can_refill` says whether a cohort that reads these relations is cheap to fill again.
-    pub fn with(&self, change: Change, can_refill: impl Fn(&[RelationId]) -> bool) -> Result<Self> {
-        let mut next = self.clone();
+    pub fn altered(&self, change: Change) -> Result<Self> {
+        let mut next = self.successor();
         match change {
-            Change::Create(relation) => next.create(relation, can_refill)?,
-            Change::Drop { ids, cascade } => {
-                next.drop_all(&ids, cascade)?;
-                next.shed_dropped_views(can_refill);
+            Change::Create(relation) => next.create(relation)?,
+            Change::Replace(view) => next.replace(view)?,
+            Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
+            Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
+            Change::Cancel(_) => {}
+            Change::Truncate(streams) => next.truncate(&streams)?,
+            Change::Suspend(view) => {
+                next.suspend(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
+            Change::Resume(view) => next.resume(self.get(view)?.id),
         }
-        next.forget_dropped();
-        next.version = self.version.next();
+        next.forget_unused();
         Ok(next)
     }
 
-    /// The next version, in which every cohort is new and so is filled again from its sources.
+    /// The next version for an engine that fills a cohort within its first epoch.
+    ///
+    /// `can_refill` says whether a cohort that reads these relations is cheap to fill again.
+    pub fn with(&self, change: Change, can_refill: impl Fn(&[RelationId]) -> bool) -> Result<Self> {
+        let cost = |ids: &[RelationId]| if can_refill(ids) { Refill::Cheap } else { Refill::Lossy };
+        let (is_drop, since) = (matches!(change, Change::Drop { .. }), Timestamp(0));
+        let mut next = self.altered(change)?;
+        let started = match is_drop {
+            true => next.start_merge(since, cost),
+            false => next.start_fill(since, &[], cost),
+        };
+        started.into_iter().for_each(|cohort| next.finish_fill(cohort, since));
+        Ok(next)
+    }
+
+    /// A copy to be changed into the next version.
+    pub fn successor(&self) -> Self {
+        Self { version: self.version.next(), ..self.clone() }
+    }
+
+    /// The next version, in which every view gives `error` until it has been filled again.
     ///
     /// It skips some ids, which a version that was lost with its replicas may have used.
-    pub fn refilled(&self) -> Self {
-        let mut next = Self { cohorts: Default::default(), ..self.clone() };
+    pub fn rebuilt(&self, error: &Error) -> Self {
+        let mut next = Self { cohorts: BTreeMap::new(), ..self.clone() };
         next.version.0 += SKIPPED_IDS as u64;
         next.last_relation.0 += SKIPPED_IDS;
         next.last_cohort.0 += SKIPPED_IDS;
-        self.cohorts.values().for_each(|cohort| next.add_cohort(cohort.views.clone()));
-        next
-    }
-
-    /// The next version, which needs no filling after `filled`: it has that version's cohorts, and
-    /// lacks the views that were created since.
-    pub fn without_unfilled(&self, filled: &Self) -> Self {
-        let mut next = Self { cohorts: filled.cohorts.clone(), ..self.clone() };
-        next.version = self.version.next();
-        next.relations
-            .retain(|id, relation| !relation.is_view() || filled.relations.contains_key(id));
-        for (id, relation) in &filled.relations {
-            let dropped = || Arc::new(Relation { dropped: true, ..Relation::clone(relation) });
-            next.relations.entry(*id).or_insert_with(dropped);
+        for view in self.live().filter(|view| self.home(view.id).is_some()) {
+            next.suspended.insert(view.id, error.clone());
+            next.unfilled.insert(view.id, Purpose::Resume);
         }
-        next.forget_dropped();
+        next.forget_unused();
         next
     }
 
-    /// Whether this version has a cohort that `earlier` lacks, and that must therefore be filled.
-    pub fn needs_filling_after(&self, earlier: &Self) -> bool {
-        self.cohorts.keys().any(|id| !earlier.cohorts.contains_key(id))
-    }
-
-    fn create(
-        &mut self,
-        mut relation: Relation,
-        can_refill: impl Fn(&[RelationId]) -> bool,
-    ) -> Result<()> {
-        if self.find(&relation.name).is_ok() {
+    fn create(&mut self, relation: Relation) -> Result<()> {
+        if self.defined().any(|other| other.name == relation.name) {
             let message = format!("relation \"{}\" already exists", relation.name);
             return Err(Code::DUPLICATE_TABLE.error(message));
         }
-        for source in relation.sources() {
-            self.get(source)?;
-        }
+        self.check_sources(&relation)?;
+        self.add(relation, self.last_relation.next(), None);
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        mut relation: Relation,
+        statement: RelationId,
+        replaces: Option<RelationId>,
+    ) -> RelationId {
         self.last_relation = self.last_relation.next();
         relation.id = self.last_relation;
         if relation.is_view() {
-            let mut views = self.take_newest_cohort(can_refill);
-            views.push(relation.id);
-            self.add_cohort(views);
+            self.unfilled.insert(relation.id, Purpose::Create { statement, replaces });
         }
         self.relations.insert(relation.id, Arc::new(relation));
+        self.last_relation
+    }
+
+    fn check_sources(&self, view: &Relation) -> Result<()> {
+        for source in view.sources() {
+            let name = &self.get(source)?.name;
+            if self.suspended.contains_key(&source) {
+                return Err(wrong_state(format!("materialized view {name} is suspended")));
+            }
+            if self.replacement_of(source).is_some() {
+                return Err(wrong_state(format!("materialized view {name} is being replaced")));
+            }
+        }
         Ok(())
     }
 
-    fn add_cohort(&mut self, views: Vec<RelationId>) {
-        self.last_cohort = self.last_cohort.next();
-        self.cohorts.insert(self.last_cohort, Cohort { views, layout: Cohort::LAYOUT });
+    /// The view that is being created to take this one's place.
+    pub fn replacement_of(&self, view: RelationId) -> Option<RelationId> {
+        let replaces = |purpose: &Purpose| purpose.replaces() == Some(view);
+        self.unfilled.iter().find(|(_, purpose)| replaces(purpose)).map(|(id, _)| *id)
     }
 
-    /// Plans the newest cohort again without its dropped views. That frees their state, and undoes
-    /// a `CREATE` whose plan no epoch could run.
-    fn shed_dropped_views(&mut self, can_refill: impl Fn(&[RelationId]) -> bool) {
-        let mut newest = self.cohorts.values().next_back().into_iter().flat_map(|c| &c.views);
-        if newest.any(|view| self.relations[view].dropped) {
-            let views = self.take_newest_cohort(can_refill);
-            if !views.is_empty() {
-                self.add_cohort(views);
+    /// The views that read the old one are created again too, and all change places together.
+    fn replace(&mut self, view: Relation) -> Result<()> {
+        let Ok(old) = self.find(&view.name).cloned() else { return self.create(view) };
+        if !old.is_view() {
+            let message = format!("\"{}\" is not a materialized view", old.name);
+            return Err(Code::WRONG_OBJECT_TYPE.error(message));
+        }
+        let affected = self.with_dependents([old.id].into());
+        self.check_replaceable(&old, &view, &affected)?;
+        let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
+        for id in affected {
+            let mut next = if id == old.id { &view } else { &self.relations[&id] }.clone();
+            if let Kind::View { sources, .. } = &mut next.kind {
+                sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
             }
+            let kept = next.sources().into_iter().filter(|source| *source < statement);
+            if let Some(stopped) = kept.into_iter().find(|id| self.suspended.contains_key(id)) {
+                let name = &self.relations[&stopped].name;
+                return Err(wrong_state(format!("materialized view {name} is suspended")));
+            }
+            successors.insert(id, self.add(next, statement, Some(id)));
         }
+        Ok(())
     }
 
-    /// Dissolves the newest cohort, if it can be refilled, and returns its live views.
-    fn take_newest_cohort(
-        &mut self,
-        can_refill: impl Fn(&[RelationId]) -> bool,
-    ) -> Vec<RelationId> {
-        let Some((&id, cohort)) = self.cohorts.last_key_value() else { return Vec::new() };
-        let views: Vec<_> = cohort.views.iter().filter_map(|&view| self.get(view).ok()).collect();
-        let sources: BTreeSet<_> = views.iter().flat_map(|view| view.sources()).collect();
-        let views: Vec<_> = views.iter().map(|view| view.id).collect();
-        let outside: Vec<_> = sources.into_iter().filter(|id| !views.contains(id)).collect();
-        if !can_refill(&outside) {
-            return Vec::new();
+    fn check_replaceable(
+        &self,
+        old: &Relation,
+        new: &Relation,
+        affected: &BTreeSet<RelationId>,
+    ) -> Result<()> {
+        let name = &old.name;
+        if new.sources().iter().any(|source| affected.contains(source)) {
+            let message = format!("materialized view {name} cannot read itself");
+            return Err(Code::INVALID_TABLE_DEFINITION.error(message));
         }
-        self.cohorts.remove(&id);
-        views
+        self.check_sources(new)?;
+        let is_changing =
+            |id: &&RelationId| self.is_pending(**id) || self.replacement_of(**id).is_some();
+        if let Some(busy) = affected.iter().find(is_changing) {
+            let name = &self.relations[busy].name;
+            return Err(wrong_state(format!(
+                "materialized view {name} is being created or replaced"
+            )));
+        }
+        let is_alike = old.columns == new.columns && new.retention.is_none();
+        match affected.iter().nth(1).filter(|_| !is_alike) {
+            Some(reader) => Err(Code::DEPENDENT_OBJECTS.error(format!(
+                "cannot change the columns or retention of {name} because materialized view {} \
+                 depends on it",
+                self.relations[reader].name
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn drop_all(&mut self, ids: &[RelationId], cascade: bool) -> Result<()> {
-        let mut doomed = BTreeSet::new();
-        for &id in ids {
-            doomed.insert(self.get(id)?.id);
+        for &id in ids.iter().filter(|id| !self.is_pending(**id)) {
+            self.get(id)?;
         }
-        // A view is younger than its sources, so one pass finds every dependent.
-        for view in self.live() {
+        let doomed = self.with_dependents(ids.iter().copied().collect());
+        // A replacement goes with the view that it was to replace.
+        let is_named = |id: &RelationId| {
+            let old = self.unfilled.get(id).and_then(Purpose::replaces);
+            ids.contains(id) || old.is_some_and(|old| ids.contains(&old))
+        };
+        if let Some(view) = doomed.iter().find(|id| !cascade && !is_named(id)) {
+            let view = &self.relations[view];
             let source = view.sources().into_iter().find(|source| doomed.contains(source));
-            if let Some(source) = source
-                && doomed.insert(view.id)
-                && !cascade
-            {
-                return Err(Code::DEPENDENT_OBJECTS.error(format!(
-                    "cannot drop {} because materialized view {} depends on it; use CASCADE to drop that too",
-                    self.relations[&source].name, view.name
-                )));
-            }
+            return Err(Code::DEPENDENT_OBJECTS.error(format!(
+                "cannot drop {} because materialized view {} depends on it; use CASCADE to drop that too",
+                self.relations[&source.unwrap_or(view.id)].name, view.name
+            )));
         }
-        for (_, relation) in self.relations.iter_mut().filter(|(id, _)| doomed.contains(id)) {
-            Arc::make_mut(relation).dropped = true;
+        for &id in &doomed {
+            self.replacement_of(id).into_iter().chain([id]).for_each(|id| self.withdraw(id));
+        }
+        doomed.into_iter().for_each(|id| self.remove(id));
+        Ok(())
+    }
+
+    /// If the view is being created, drops all that its statement creates.
+    pub(crate) fn withdraw(&mut self, view: RelationId) {
+        let Some(statement) = self.unfilled.get(&view).and_then(Purpose::statement) else { return };
+        let created = self.unfilled.iter().filter(|(_, it)| it.statement() == Some(statement));
+        created.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
+    }
+
+    pub(crate) fn remove(&mut self, id: RelationId) {
+        self.relations.entry(id).and_modify(|relation| Arc::make_mut(relation).dropped = true);
+        self.unfilled.remove(&id);
+        self.suspended.remove(&id);
+        self.truncating.remove(&id);
+    }
+
+    fn truncate(&mut self, streams: &[RelationId]) -> Result<()> {
+        for &id in streams {
+            if !self.get(id)?.is_stream() {
+                return Err(Error::internal("only a stream is truncated in the catalog"));
+            }
+            // A truncation that is under way does not reach the rows that came after its start.
+            let is_outdated = |filling: &crate::Filling| filling.truncates.contains_key(&id);
+            self.cohorts.retain(|_, cohort| !cohort.filling.as_ref().is_some_and(is_outdated));
+            self.truncating.insert(id);
         }
         Ok(())
     }
 
-    /// Removes the cohorts that have no live view, and the dropped relations that no plan needs.
-    fn forget_dropped(&mut self) {
+    fn resume(&mut self, view: RelationId) {
+        if !self.suspended.contains_key(&view) {
+            return;
+        }
+        let mut resumed = self.with_dependents([view].into());
+        for relation in self.relations.values().rev() {
+            if resumed.contains(&relation.id) {
+                resumed.extend(relation.sources());
+            }
+        }
+        for id in resumed.into_iter().filter(|id| self.suspended.contains_key(id)) {
+            self.unfilled.insert(id, Purpose::Resume);
+        }
+    }
+
+    /// Removes the cohorts that compute no view, and the dropped relations that no plan needs.
+    pub(crate) fn forget_unused(&mut self) {
+        let idle = self.cohorts.keys().filter(|id| self.members(**id).next().is_none());
+        for id in idle.copied().collect::<Vec<_>>() {
+            self.cohorts.remove(&id);
+        }
         let relations = &self.relations;
-        self.cohorts.retain(|_, cohort| cohort.views.iter().any(|id| !relations[id].dropped));
         let members = self.cohorts.values().flat_map(|cohort| &cohort.views);
         let needed: BTreeSet<_> =
             members.flat_map(|id| relations[id].sources().into_iter().chain([*id])).collect();
@@ -162,47 +266,6 @@ impl Catalog {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Kind;
-
-    fn create(catalog: &Catalog, name: &str, reads: Option<&str>, cheap: bool) -> Catalog {
-        let kind = match reads {
-            None => Kind::Stream { shard_by: None },
-            Some(source) => {
-                let sources = [(source.into(), catalog.find(source).unwrap().id)].into();
-                Kind::View { query: String::new(), sources }
-            }
-        };
-        catalog.with(Change::Create(Relation::new(name, vec![], kind)), |_| cheap).unwrap()
-    }
-
-    #[test]
-    fn views_share_a_cohort_only_while_refilling_is_cheap() {
-        let catalog = create(&Catalog::default(), "t", None, true);
-        let catalog = create(&catalog, "a", Some("t"), true);
-        let catalog = create(&catalog, "b", Some("a"), true);
-        let catalog = create(&catalog, "c", Some("b"), false);
-        let cohorts: Vec<_> = catalog.cohorts.iter().map(|(id, c)| (id.0, c.views.len())).collect();
-        assert_eq!(cohorts, [(2, 2), (3, 1)]);
-    }
-
-    #[test]
-    fn a_drop_reaches_dependents_only_by_cascade() {
-        let catalog = create(&Catalog::default(), "t", None, true);
-        let catalog = create(&catalog, "a", Some("t"), true);
-        let catalog = create(&catalog, "b", Some("a"), true);
-        let drop = |name, cascade| {
-            let ids = vec![catalog.find(name).unwrap().id];
-            catalog.with(Change::Drop { ids, cascade }, |_| false)
-        };
-        assert_eq!(drop("t", false).unwrap_err().code, Code::DEPENDENT_OBJECTS);
-        assert!(drop("t", true).unwrap().relations.is_empty());
-        let without_b = drop("b", false).unwrap();
-        assert_eq!((without_b.live().count(), &without_b.cohorts), (2, &catalog.cohorts));
-        let ids = vec![catalog.find("b").unwrap().id];
-        let refilled = catalog.with(Change::Drop { ids, cascade: false }, |_| true).unwrap();
-        assert_eq!(refilled.cohorts[&tidemark_base::CohortId(3)].views.len(), 1);
-    }
+fn wrong_state(message: String) -> Error {
+    Code::WRONG_STATE.error(message)
 }

@@ -2,47 +2,46 @@
 //! each epoch names the version that it was computed under.
 
 mod change;
+mod cohort;
+mod filling;
+mod merging;
+#[cfg(test)]
+mod tests;
 mod types;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_schema::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CatalogVersion, Code, CohortId, Epoch, RelationId, Result};
+use tidemark_base::{
+    CatalogVersion, Code, CohortId, Epoch, Error, Position, RegionId, RelationId, Result, Timestamp,
+};
 
 pub use change::Change;
+pub use cohort::{Cohort, Filling, SUSPENDED, Slice, ViewReport};
+pub use filling::{Purpose, Refill};
 pub use types::{ColumnType, UTC};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
-    /// Includes the dropped relations that a cohort's plan still rests on.
+    /// Includes the views that are still being created, and the dropped relations that a cohort's
+    /// plan still rests on.
     pub relations: BTreeMap<RelationId, Arc<Relation>>,
     /// A view reads only tables and the views of its own or an earlier cohort.
     pub cohorts: BTreeMap<CohortId, Cohort>,
+    /// The views that wait to be filled, or are being filled, and why.
+    pub unfilled: BTreeMap<RelationId, Purpose>,
+    /// The views that no cohort serves, and what their readers are told.
+    pub suspended: BTreeMap<RelationId, Error>,
+    /// The streams whose `TRUNCATE` has yet to take effect.
+    pub truncating: BTreeSet<RelationId>,
+    /// Why the last few views that were given up could not be created.
+    failures: VecDeque<(RelationId, Error)>,
     last_relation: RelationId,
     last_cohort: CohortId,
-}
-
-/// Views that are planned together and share state.
-///
-/// A cohort's members never change, so neither does the layout of its state. It starts empty and
-/// is filled from its sources by the first epoch whose catalog has it. A view joins the newest
-/// cohort by replacing it with a new one, which is done only while that is cheap.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Cohort {
-    /// In order of creation, dropped ones included.
-    pub views: Vec<RelationId>,
-    /// The [`Cohort::LAYOUT`] that it was created under.
-    pub layout: u32,
-}
-
-impl Cohort {
-    /// The version of the rules that turn views into stored state. It rises whenever the planner
-    /// would give existing views another graph, or an operator would store other bytes.
-    pub const LAYOUT: u32 = 1;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +54,16 @@ pub struct Relation {
     pub time_column: Option<usize>,
     pub retention: Option<Duration>,
     pub dropped: bool,
+    pub truncated: Option<Truncation>,
+}
+
+/// What a stream's last `TRUNCATE` removed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Truncation {
+    /// By region, the last position that it reached.
+    pub ends: Vec<Position>,
+    /// No epoch that was pinned after this has those rows.
+    pub at: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,26 +84,49 @@ pub struct Column {
 }
 
 impl Catalog {
-    /// The relations that users can see, in order of creation.
+    /// The relations that users can read, in order of creation.
     pub fn live(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.defined().filter(|relation| !self.is_pending(relation.id))
+    }
+
+    /// The live relations, and the views that are still being created.
+    pub fn defined(&self) -> impl Iterator<Item = &Arc<Relation>> {
         self.relations.values().filter(|relation| !relation.dropped)
+    }
+
+    /// Whether a view is still being created.
+    pub fn is_pending(&self, id: RelationId) -> bool {
+        matches!(self.unfilled.get(&id), Some(Purpose::Create { .. }))
     }
 
     /// The live relation of that name, or `42P01`.
     pub fn find(&self, name: &str) -> Result<&Arc<Relation>> {
-        self.live().find(|relation| relation.name == name).ok_or_else(|| {
-            Code::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist"))
+        let mut named = self.defined().filter(|relation| relation.name == name);
+        named.find(|relation| !self.is_pending(relation.id)).ok_or_else(|| {
+            let yet = self.find_pending(name).map_or("", |_| " yet; it is being filled");
+            Code::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist{yet}"))
         })
+    }
+
+    /// The live relation of that name, or else the view that is being created under it.
+    pub fn find_even_pending(&self, name: &str) -> Result<&Arc<Relation>> {
+        self.find(name).or_else(|missing| self.find_pending(name).ok_or(missing))
+    }
+
+    /// The view that is being created under that name.
+    pub fn find_pending(&self, name: &str) -> Option<&Arc<Relation>> {
+        let pending = self.unfilled.keys().filter(|id| self.is_pending(**id));
+        pending.map(|id| &self.relations[id]).find(|view| view.name == name)
     }
 
     /// Whether a relation is gone for good, as opposed to live or not yet created.
     pub fn was_dropped(&self, id: RelationId) -> bool {
-        id <= self.last_relation && self.get(id).is_err()
+        id <= self.last_relation && self.relations.get(&id).is_none_or(|known| known.dropped)
     }
 
     /// The live relation with that id, or `42P01`.
     pub fn get(&self, id: RelationId) -> Result<&Arc<Relation>> {
-        let relation = self.relations.get(&id).filter(|relation| !relation.dropped);
+        let relation = self.relations.get(&id).filter(|it| !it.dropped && !self.is_pending(id));
         relation.ok_or_else(|| Code::UNDEFINED_TABLE.error(format!("relation {id} was dropped")))
     }
 }
@@ -102,7 +134,14 @@ impl Catalog {
 impl Relation {
     pub fn new(name: impl Into<String>, columns: Vec<Column>, kind: Kind) -> Self {
         let (id, name) = (RelationId(0), name.into());
-        Self { id, name, columns, kind, time_column: None, retention: None, dropped: false }
+        let (time_column, retention, truncated) = Default::default();
+        Self { id, name, columns, kind, time_column, retention, dropped: false, truncated }
+    }
+
+    /// The position in a region after which the stream's rows begin.
+    pub fn start_in(&self, region: RegionId) -> Position {
+        let end = self.truncated.as_ref().and_then(|it| it.ends.get(region.index()));
+        end.copied().unwrap_or_default()
     }
 
     /// The visible columns.

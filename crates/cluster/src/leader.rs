@@ -29,7 +29,7 @@ pub enum Urgency {
     None,
     /// A reader, a writer or a `FLUSH` waits.
     Client,
-    /// The catalog has changed.
+    /// The catalog has changed, or a fill is under way.
     Catalog,
 }
 
@@ -60,7 +60,7 @@ impl Drop for Ticket<'_> {
 impl Leader {
     pub fn urgency(&self, state: &MetaState) -> Urgency {
         let current = state.epochs.current();
-        if current.catalog != state.catalog().version {
+        if current.catalog != state.catalog().version || state.has_fill_work() {
             Urgency::Catalog
         } else if self.waiters.lock().needs.values().any(|need| !need.is_met_by(current)) {
             Urgency::Client
@@ -85,7 +85,7 @@ impl Leader {
         self.concluded.notify_waiters();
     }
 
-    pub(crate) fn trouble(&self) -> Option<(Error, u32)> {
+    pub fn trouble(&self) -> Option<(Error, u32)> {
         self.trouble.lock().clone()
     }
 
@@ -201,5 +201,6 @@ fn horizon(state: &MetaState, roster: &Roster) -> Option<Horizon> {
     let epoch = roster.oldest_held(oldest(history))?.max(oldest(history.max(LONGEST_HOLD)));
     let record = state.epochs.get(epoch)?;
     let versions = record.staged.iter().map(|staged| staged.version).collect();
-    Some(Horizon { pinned_at: record.pinned_at, versions })
+    let pinned_at = state.filling_since().into_iter().fold(record.pinned_at, Ord::min);
+    Some(Horizon { pinned_at, versions })
 }

@@ -5,6 +5,7 @@
 //! changed. What it learns that way ([`Known`]) may be old, and serves only for routing and
 //! housekeeping. Whatever a client sees is confirmed by the meta group's majority first.
 
+mod fills;
 mod founding;
 mod healer;
 mod heartbeat;
@@ -132,6 +133,7 @@ impl Cluster {
         cluster.remember(topology).await?;
         cluster.serve_proposals();
         cluster.serve_lookups();
+        cluster.serve_fills();
         cluster.serve_reports();
         cluster.serve_newcomers();
         tokio::spawn(cluster.clone().keep_reporting());

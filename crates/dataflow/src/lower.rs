@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use tidemark_base::{Error, RelationId, Result};
+use tidemark_base::{Error, Result};
 use tidemark_catalog::{Catalog, Relation};
 
 use crate::aggregate::{Combine, Merge, Rollups, Schema};
+use crate::import::Import;
 use crate::map::Mapper;
 use crate::plan::{Plan, errors_of, state_of};
 use crate::read::{Store, Stored};
@@ -67,6 +68,8 @@ fn only_compares(expr: &Expr) -> bool {
 pub(crate) struct Lowering<'a> {
     plan: &'a mut Plan,
     graph: &'a Graph,
+    catalog: &'a Catalog,
+    cohorts: &'a [Arc<Graph>],
     is_live: Vec<bool>,
     /// The task whose flow is each vertex's changes.
     tasks: BTreeMap<VertexId, TaskId>,
@@ -79,10 +82,14 @@ pub(crate) struct Lowering<'a> {
 }
 
 impl<'a> Lowering<'a> {
-    pub fn run(plan: &'a mut Plan, catalog: &Catalog, graph: &'a Graph) -> Result<()> {
-        let live_view =
-            |(id, output): (&RelationId, &'a Output)| Some((catalog.get(*id).ok()?, output));
-        let views: Vec<_> = graph.outputs.iter().filter_map(live_view).collect();
+    pub fn run(
+        plan: &'a mut Plan,
+        catalog: &'a Catalog,
+        cohorts: &'a [Arc<Graph>],
+        graph: &'a Graph,
+    ) -> Result<()> {
+        let views = graph.outputs.iter().filter(|(id, _)| catalog.computes(graph.cohort, **id));
+        let views: Vec<_> = views.map(|(id, output)| (&catalog.relations[id], output)).collect();
         let mut is_live = vec![false; graph.vertices.len()];
         views.iter().for_each(|(_, output)| is_live[output.vertex.0] = true);
         for id in (0..is_live.len()).rev() {
@@ -95,7 +102,8 @@ impl<'a> Lowering<'a> {
             }
         }
         let (tasks, schemas, finished, exchanges) = Default::default();
-        let mut lowering = Self { plan, graph, is_live, tasks, schemas, finished, exchanges };
+        let mut lowering =
+            Self { plan, graph, catalog, cohorts, is_live, tasks, schemas, finished, exchanges };
         for (id, vertex) in lowering.live().collect::<Vec<_>>() {
             if !lowering.tasks.contains_key(&id) {
                 lowering.lower(id, vertex)?;
@@ -201,6 +209,14 @@ impl<'a> Lowering<'a> {
             || Error::internal(format!("\"{}\" is not planned before its readers", relation.name));
         let (source, stored) =
             self.plan.relations.get(&relation.id).cloned().ok_or_else(missing)?;
+        if self.catalog.filling(self.graph.cohort).is_some() {
+            let home = self.catalog.home(relation.id);
+            let home = self.cohorts.iter().find(|graph| Some(graph.cohort) == home);
+            let import = Import::new(stored, home.map(|it| (&**it, &it.outputs[&relation.id])))?;
+            let inputs = [&[source][..], &self.plan.tasks[source].inputs].concat();
+            let task = self.push(Work::SlicedImport(Box::new(import)), inputs, false);
+            return Ok((task, self.placed_by(source)));
+        }
         if let Work::View { is_imported, .. } = &mut self.plan.tasks[source].work {
             *is_imported = true;
         }
@@ -405,7 +421,9 @@ impl<'a> Lowering<'a> {
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));
-        self.plan.relations.insert(view.id, (id, stored));
+        if self.catalog.filling(self.graph.cohort).is_none() {
+            self.plan.relations.insert(view.id, (id, stored));
+        }
         Ok(())
     }
 }

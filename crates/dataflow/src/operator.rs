@@ -77,7 +77,7 @@ impl Context<'_> {
         self.now
     }
 
-    /// The last epoch's `now()`, or `None` in the epoch that fills the cohort.
+    /// The last epoch's `now()`, or `None` in the cohort's first epoch.
     pub fn previous_now(&self) -> Option<Timestamp> {
         self.previous_now
     }

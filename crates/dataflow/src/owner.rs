@@ -4,18 +4,20 @@
 //! what those sent, and from there on each stage runs its tasks in order. A letter to the owner's
 //! own partition is delivered at once, so a task whose rows are already in place costs no stage.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use tidemark_base::{Error, PartitionId, RelationId, Result, WriteAt, codec as stored};
+use tidemark_base::{Error, PartitionId, RelationId, Result, WriteAt, codec as stored, env};
+use tidemark_catalog::ViewReport;
 use tidemark_state::{Changes, StateRead};
 
 use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
 use crate::mail::{Address, Inbox, Outbox, Parcel};
 use crate::plan::errors_of;
+use crate::report::Tally;
 use crate::task::{BATCH_ROWS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
 use crate::{Batch, Context, Errors, Step, errors};
 
@@ -28,15 +30,6 @@ pub struct Outcome {
     pub views: Vec<ViewReport>,
     /// All partitions' together are the views that are now in error.
     pub errors: Vec<(RelationId, Error)>,
-}
-
-#[derive(Clone, Debug)]
-pub struct ViewReport {
-    pub id: RelationId,
-    /// From zero in a new cohort.
-    pub row_delta: i64,
-    /// The view's share of the owner's time. Shared work is split equally.
-    pub cpu: Duration,
 }
 
 /// Runs one partition's epochs. It keeps nothing between them, so any replica can take over.
@@ -60,9 +53,8 @@ impl Owner {
             outbox: Outbox::new(step.partitions),
             flows: std::iter::repeat_with(|| None).take(tasks).collect(),
             consumers: step.plan.consumers.clone(),
-            spent: vec![Duration::ZERO; tasks],
+            tally: Tally::new(tasks),
             rejected: BTreeSet::new(),
-            row_deltas: BTreeMap::new(),
             next_stage: 0,
             step,
         });
@@ -82,7 +74,7 @@ impl Owner {
             if stage == READERS + 1 {
                 run.admit()?;
             }
-            plan.stages[stage].iter().try_for_each(|&id| run.run_task(id, &plan.tasks[id]))?;
+            plan.stages[stage].iter().try_for_each(|&id| run.try_task(id, &plan.tasks[id]))?;
         }
         run.next_stage += 1;
         Ok(run.outbox.take_all())
@@ -92,7 +84,7 @@ impl Owner {
         let run = self.run.take().filter(|run| run.next_stage == run.step.stages());
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
-        let (views, errors) = (run.reports(), run.view_errors()?);
+        let (views, errors) = run.tally.reports(&run.step.plan, &mut run.overlay)?;
         let runs = run.overlay.finish();
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
@@ -114,9 +106,8 @@ struct Run {
     /// Each task's flow, unless it is empty or all of its `consumers` have run.
     flows: Vec<Option<Flow>>,
     consumers: Vec<u32>,
-    spent: Vec<Duration>,
+    tally: Tally,
     rejected: BTreeSet<WriteAt>,
-    row_deltas: BTreeMap<RelationId, i64>,
     next_stage: usize,
 }
 
@@ -161,6 +152,13 @@ impl Run {
         }
     }
 
+    fn try_task(&mut self, id: TaskId, task: &Task) -> Result<()> {
+        if !self.step.duties.isolates_bugs || task.cohort.is_none() {
+            return self.run_task(id, task);
+        }
+        env::contain(|| self.run_task(id, task)).or_else(|error| self.tally.blame(id, error))
+    }
+
     fn run_task(&mut self, id: TaskId, task: &Task) -> Result<()> {
         let started = Instant::now();
         let context = Context {
@@ -170,7 +168,7 @@ impl Run {
             partition: self.partition,
             partitions: self.step.partitions,
             now: self.step.now,
-            previous_now: (!self.step.is_filling(id)).then_some(self.step.previous_now),
+            previous_now: (!self.step.is_new(id)).then_some(self.step.previous_now),
         };
         let (inbox, outbox, flows) = (&mut self.inbox, &mut self.outbox, &mut self.flows[..]);
         let mut turn = Turn { id, task, context, inbox, outbox, flows };
@@ -184,12 +182,20 @@ impl Run {
                     self.step.epoch,
                 )?))
             }
+            Work::SlicedImport(import) => {
+                let changes = task.inputs.last().and_then(|&input| turn.flows[input].as_ref());
+                Some(Flow::Rows(import.run(
+                    &mut turn.context,
+                    changes,
+                    self.step.slice_rows(task),
+                )?))
+            }
             _ => turn.run()?,
         };
         let raised = turn.context.errors;
         self.store_errors(task, &raised)?;
-        if let (Work::View { id, .. }, Some(flow)) = (&task.work, &flow) {
-            self.row_deltas.insert(*id, flow.rows().weights.iter().sum());
+        if let (Work::View { .. }, Some(flow)) = (&task.work, &flow) {
+            self.tally.row_deltas[id] = flow.rows().weights.iter().sum();
         }
         for parcel in self.outbox.take_for(self.partition) {
             self.inbox.receive(&parcel.bytes)?;
@@ -202,35 +208,8 @@ impl Run {
                 self.flows[input] = None;
             }
         }
-        self.spent[id] = started.elapsed();
+        self.tally.spent[id] = started.elapsed();
         Ok(())
-    }
-
-    fn reports(&self) -> Vec<ViewReport> {
-        let plan = &self.step.plan;
-        let report = |(&id, tasks): (&RelationId, &Vec<TaskId>)| ViewReport {
-            id,
-            row_delta: self.row_deltas.get(&id).copied().unwrap_or(0),
-            cpu: tasks.iter().map(|&task| self.spent[task] / plan.sharers[task]).sum(),
-        };
-        plan.views.iter().map(report).collect()
-    }
-
-    /// For each view that rests on a task with errors, the earliest such task's.
-    fn view_errors(&mut self) -> Result<Vec<(RelationId, Error)>> {
-        let (plan, mut sites) = (&self.step.plan, BTreeMap::new());
-        for &cohort in &plan.cohorts {
-            let errors = errors::first_of_each_site(&self.overlay.arrangement(errors_of(cohort)))?;
-            sites.extend(
-                errors.into_iter().map(|(site, error)| ((Some(cohort), Some(site)), error)),
-            );
-        }
-        let error = |task: &TaskId| sites.get(&(plan.tasks[*task].cohort, plan.tasks[*task].site));
-        Ok(plan
-            .views
-            .iter()
-            .filter_map(|(&view, tasks)| Some((view, tasks.iter().find_map(error)?.clone())))
-            .collect())
     }
 }
 
@@ -247,18 +226,18 @@ struct Turn<'a> {
 impl Turn<'_> {
     fn run(&mut self) -> Result<Option<Flow>> {
         let Task { work, inputs, types, .. } = self.task;
-        let (is_filling, context) = (self.is_filling(), &mut self.context);
+        let (is_new, context) = (self.is_new(), &mut self.context);
         let flow = |input: usize| inputs.get(input).and_then(|&input| self.flows[input].as_ref());
         let mut letters = |port| {
             Some(self.inbox.take(Address::new(inputs[0], port)))
                 .filter(|letters| !letters.is_empty())
         };
         let rows = match (work, flow(0)) {
-            (Work::Import(stored), _) if is_filling => {
+            (Work::Import(stored), _) if is_new => {
                 stored.all_rows(&context.overlay.arrangement(stored.state))?
             }
             (Work::Import(_), Some(input)) => input.rows().clone(),
-            (Work::Values(rows), _) if is_filling && context.owns(&[]) => rows.clone(),
+            (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
             (Work::Map(mapper), Some(input)) => {
                 input.map(mapper, &mapper.all_columns(), &mut context.errors)?
             }
@@ -304,20 +283,20 @@ impl Turn<'_> {
         Ok(Some(Flow::Rows(rows)))
     }
 
-    fn is_filling(&self) -> bool {
+    fn is_new(&self) -> bool {
         self.context.previous_now.is_none()
     }
 
     /// Runs the tasks that make groups. Any other that gets here has no input, and does nothing.
     fn aggregate(&mut self) -> Result<Option<Flow>> {
         let Task { work, inputs, .. } = self.task;
-        let (is_filling, context) = (self.is_filling(), &mut self.context);
+        let (is_new, context) = (self.is_new(), &mut self.context);
         let flow = |input: usize| inputs.get(input).and_then(|&input| self.flows[input].as_ref());
         let groups: Groups = match (work, flow(0)) {
             (Work::Gather { family, layout }, _) => {
                 let letters = self.inbox.take(Address::new(inputs[0], *family));
                 let gather = || Ok(Flow::Gathered(Box::new(Gathered::new(layout, &letters)?)));
-                return (is_filling || !letters.is_empty()).then(gather).transpose();
+                return (is_new || !letters.is_empty()).then(gather).transpose();
             }
             (Work::Merge(merge), Some(Flow::Gathered(family))) => merge.run(context, family)?,
             (Work::Probe(rollups), facts) => {
@@ -333,7 +312,7 @@ impl Turn<'_> {
             (Work::RollupMerge { rollups, member }, _) => {
                 let letters = rollup::probe_ports(*member)
                     .map(|port| self.inbox.take(Address::new(inputs[0], port)));
-                if !is_filling && letters.iter().all(|letters| letters.is_empty()) {
+                if !is_new && letters.iter().all(|letters| letters.is_empty()) {
                     return Ok(None);
                 }
                 rollups.members[*member].merge(

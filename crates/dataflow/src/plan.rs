@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, Kind, Relation};
+use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 
 use crate::lower::Lowering;
 use crate::map::Mapper;
@@ -32,15 +32,15 @@ pub(crate) fn state_of(cohort: CohortId, vertex: VertexId) -> ArrangementId {
 #[derive(Debug, Default)]
 pub struct Plan {
     pub(crate) tasks: Vec<Task>,
-    /// The keyed tables and live views.
+    /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,
     pub(crate) cohorts: BTreeSet<CohortId>,
     /// For each stage, its tasks in order.
     pub(crate) stages: Vec<Vec<TaskId>>,
     /// For each stream, the readers' tasks that its rows reach, in order.
     pub(crate) routes: BTreeMap<RelationId, Vec<TaskId>>,
-    /// For each view, the tasks that it rests on, ascending.
-    pub(crate) views: BTreeMap<RelationId, Vec<TaskId>>,
+    /// For each task that ends a view, the tasks that it rests on, ascending.
+    pub(crate) views: BTreeMap<TaskId, Vec<TaskId>>,
     /// For each task, how many views rest on it, and how many tasks take its flow.
     pub(crate) sharers: Vec<u32>,
     pub(crate) consumers: Vec<u32>,
@@ -57,7 +57,7 @@ impl Plan {
         }
         for graph in cohorts {
             plan.cohorts.insert(graph.cohort);
-            Lowering::run(&mut plan, catalog, graph)?;
+            Lowering::run(&mut plan, catalog, cohorts, graph)?;
         }
         plan.index();
         Ok(plan)
@@ -103,7 +103,7 @@ impl Plan {
             }
             match task.work {
                 Work::Stream(stream) => self.routes.entry(stream).or_default().push(id),
-                Work::View { id: view, .. } => drop(self.views.insert(view, self.upstream(id))),
+                Work::View { .. } => drop(self.views.insert(id, self.upstream(id))),
                 _ if task.stage == READERS => {
                     let is_fed = |route: &&mut Vec<TaskId>| {
                         task.inputs.iter().any(|i| route.binary_search(i).is_ok())
@@ -156,6 +156,14 @@ impl Plan {
     }
 }
 
+/// What an attempt does beyond keeping the views.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Duties {
+    pub slice: Option<Slice>,
+    /// Whether a bug in an owner's task suspends the views that rest on it, and spares the attempt.
+    pub isolates_bugs: bool,
+}
+
 /// One epoch's work.
 #[derive(Debug)]
 pub struct Step {
@@ -165,10 +173,11 @@ pub struct Step {
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Timestamp,
     pub(crate) partitions: u32,
+    pub(crate) duties: Duties,
 }
 
 impl Step {
-    /// Cohorts that are not in `previous`, the last epoch's plan, are filled from their sources.
+    /// Cohorts that are not in `previous`, the last epoch's plan, start empty.
     /// What only `previous` has is dropped.
     pub fn new(
         plan: Arc<Plan>,
@@ -177,8 +186,9 @@ impl Step {
         now: Timestamp,
         previous_now: Timestamp,
         partitions: u32,
+        duties: Duties,
     ) -> Arc<Self> {
-        Arc::new(Self { plan, previous, epoch, now, previous_now, partitions })
+        Arc::new(Self { plan, previous, epoch, now, previous_now, partitions, duties })
     }
 
     /// How many stages each owner runs. It is at least one.
@@ -186,18 +196,17 @@ impl Step {
         self.plan.stages.len().max(1)
     }
 
-    /// The streams whose earlier rows must be given to [`Reader::push_history`](crate::Reader).
-    pub fn streams_to_backfill(&self) -> Vec<RelationId> {
-        let fills = |route: &[TaskId]| route.iter().any(|&task| self.is_filling(task));
-        self.plan
-            .routes
-            .iter()
-            .filter(|(_, route)| fills(route))
-            .map(|(stream, _)| *stream)
-            .collect()
+    /// The cohorts whose first epoch this is.
+    pub fn new_cohorts(&self) -> Vec<CohortId> {
+        self.plan.cohorts.difference(&self.previous.cohorts).copied().collect()
     }
 
-    pub(crate) fn is_filling(&self, task: TaskId) -> bool {
+    /// How many rows of history this epoch gives a task's cohort.
+    pub(crate) fn slice_rows(&self, task: &Task) -> u64 {
+        self.duties.slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
+    }
+
+    pub(crate) fn is_new(&self, task: TaskId) -> bool {
         self.plan.tasks[task].cohort.is_some_and(|cohort| !self.previous.cohorts.contains(&cohort))
     }
 

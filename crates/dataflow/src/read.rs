@@ -43,7 +43,7 @@ pub(crate) enum Store {
 }
 
 impl Stored {
-    fn decode(
+    pub fn decode(
         &self,
         Chunk { keys, values, .. }: Chunk,
         columns: &[usize],

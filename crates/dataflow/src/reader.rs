@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use tidemark_base::{Error, RelationId, Result, WriteAt};
+use tidemark_base::{CohortId, Error, RelationId, Result, WriteAt};
 use tidemark_catalog::Op;
 
 use crate::mail::{Address, Outbox, Parcel};
@@ -21,15 +21,14 @@ pub struct Reader {
     step: Arc<Step>,
     outbox: Outbox,
     live: Lane,
-    history: Lane,
+    history: BTreeMap<CohortId, Lane>,
     /// How many rows of keyed tables have been sent.
     sequence: i64,
 }
 
 impl Reader {
     pub fn new(step: Arc<Step>) -> Self {
-        let (outbox, history) =
-            (Outbox::new(step.partitions), Lane { only_fills: true, ..Lane::default() });
+        let (outbox, history) = (Outbox::new(step.partitions), BTreeMap::new());
         Self { step, outbox, live: Lane::default(), history, sequence: 0 }
     }
 
@@ -65,14 +64,25 @@ impl Reader {
         outcome
     }
 
-    /// Takes rows from before this epoch. Only new cohorts see them.
-    pub fn push_history(&mut self, stream: RelationId, rows: &RecordBatch) -> Result<()> {
-        self.history.push(&self.step, stream, rows, &mut self.outbox)
+    /// Takes rows from before a cohort's first epoch. No other cohort sees them.
+    pub fn push_history(
+        &mut self,
+        cohort: CohortId,
+        stream: RelationId,
+        rows: &RecordBatch,
+    ) -> Result<()> {
+        let lane = || Lane { only: Some(cohort), ..Lane::default() };
+        self.history.entry(cohort).or_insert_with(lane).push(
+            &self.step,
+            stream,
+            rows,
+            &mut self.outbox,
+        )
     }
 
     pub fn finish(mut self) -> Result<Vec<Parcel>> {
         self.live.finish(&self.step, &mut self.outbox);
-        self.history.finish(&self.step, &mut self.outbox);
+        self.history.into_values().for_each(|lane| lane.finish(&self.step, &mut self.outbox));
         Ok(self.outbox.take_all())
     }
 }
@@ -87,7 +97,7 @@ fn checked(step: &Step, task: TaskId, rows: &RecordBatch) -> Result<Batch> {
 /// Streams' rows that may be combined with each other.
 #[derive(Default)]
 struct Lane {
-    only_fills: bool,
+    only: Option<CohortId>,
     /// Small pushes wait here until they make a batch, with their rows and bytes.
     waiting: BTreeMap<RelationId, (Vec<Batch>, usize, usize)>,
     senders: BTreeMap<TaskId, Sending>,
@@ -125,7 +135,10 @@ impl Lane {
 
     fn run(&mut self, step: &Step, route: &[TaskId], rows: &Batch, outbox: &mut Outbox) {
         let mut flows: BTreeMap<TaskId, Cow<Batch>> = BTreeMap::new();
-        for &id in route.iter().filter(|&&id| !self.only_fills || step.is_filling(id)) {
+        for &id in route
+            .iter()
+            .filter(|&&id| self.only.is_none() || step.plan.tasks[id].cohort == self.only)
+        {
             let task = &step.plan.tasks[id];
             let mut inputs =
                 task.inputs.iter().filter_map(|input| flows.get(input).map(|rows| &**rows));

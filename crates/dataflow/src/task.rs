@@ -6,6 +6,7 @@ use arrow::datatypes::DataType;
 use tidemark_base::{ArrangementId, CohortId, RelationId, Result};
 
 use crate::aggregate::{Combine, Combiner, Gathered, Groups, Layout, Merge, Rollups};
+use crate::import::Import;
 use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
 use crate::read::Stored;
@@ -47,8 +48,10 @@ pub(crate) struct Task {
 pub(crate) enum Work {
     Stream(RelationId),
     Table(Table),
-    /// Passes on a table's or view's changes, or all of its rows while the cohort is filled.
+    /// Passes on a table's or view's changes, or all of its rows if the cohort is filled at once.
     Import(Arc<Stored>),
+    /// The same for a cohort that is filled over several epochs.
+    SlicedImport(Box<Import>),
     Values(Batch),
     Map(Mapper),
     /// Counts a view's rows and raises its errors. It makes the rows only if they are imported.

@@ -48,8 +48,8 @@ pub struct Attempt<'a> {
     topology: Arc<Topology>,
     outlook: Outlook,
     last: Arc<EpochRecord>,
-    /// A new cohort is filled from every region, so none may be left out.
-    needs_every_region: bool,
+    /// No epoch has run its plan yet, so a bug that a reader meets may be that cohort's.
+    has_new_cohort: bool,
     job: Job,
 }
 
@@ -82,20 +82,21 @@ impl<'a> Attempt<'a> {
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
         let owners = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
-        let begin = Command::Begin { now: cluster.wall_clock().map_err(deposed)? };
+        let setback = cluster.leader().trouble().map(|(error, _)| error);
+        let begin = Command::Begin { now: cluster.wall_clock().map_err(deposed)?, setback };
         let Reply::Begun(open) = cluster.command_as_leader(&begin).await? else {
             return Err(Error::internal("the meta group did not issue an attempt"));
         };
         let seen = cluster.read_as_leader(|state| {
             let last = state.epochs.get(tidemark_base::Epoch(open.epoch.0 - 1))?;
             let (old, new) = (state.catalog_at(last.catalog)?, state.catalog_at(open.catalog)?);
-            Some((last.clone(), new.needs_filling_after(old)))
+            Some((last.clone(), new.cohorts.keys().any(|id| !old.cohorts.contains_key(id))))
         });
-        let (last, needs_every_region) = seen.ok().flatten().ok_or_else(|| deposed(()))?;
+        let (last, has_new_cohort) = seen.ok().flatten().ok_or_else(|| deposed(()))?;
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
-        let previous = OpenAttempt { attempt, epoch, catalog, pinned_at };
+        let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
         let job = Job { open, previous, owners };
-        Ok(Self { cluster, topology, outlook, last, needs_every_region, job })
+        Ok(Self { cluster, topology, outlook, last, has_new_cohort, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -117,7 +118,7 @@ impl<'a> Attempt<'a> {
         let read = started.elapsed();
         let owners = self.own(tasks).await?;
         let staged = started.elapsed();
-        let Reading { mut pins, settled, intake, has_backlog } = all;
+        let Reading { mut pins, settled, intake, fed, has_backlog } = all;
         pins.sort();
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
@@ -128,6 +129,7 @@ impl<'a> Attempt<'a> {
             lagging_regions: lagging,
             settled,
             intake,
+            fed,
             owners,
             committed_at: self.cluster.wall_clock().map_err(deposed)?,
             elapsed: last_commit.elapsed(),
@@ -207,9 +209,8 @@ impl<'a> Attempt<'a> {
         readings: &mut Readings,
         cause: Option<Error>,
     ) -> Result<(), Error> {
-        if self.needs_every_region {
-            let message = format!("a new view needs region {region}, which no replica can read");
-            return Err(cause.unwrap_or_else(|| Code::RETRY.error(message)));
+        if let Some(bug) = cause.filter(|_| self.has_new_cohort) {
+            return Err(bug);
         }
         let start = self.last.ends[region.index()];
         readings.all.pins.push(Pin { region, start, end: start });

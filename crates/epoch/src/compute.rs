@@ -6,10 +6,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, CatalogVersion, NodeId, PartitionId, Pin, Position, RegionId, RelationId, Result,
-    WriteAt, env,
+    Attempt, NodeId, PartitionId, Pin, Position, RegionId, RelationId, Result, WriteAt, env,
 };
-use tidemark_meta::{Intake, OpenAttempt, OwnerReport, Staged};
+use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged};
 
 /// One attempt at an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,10 +23,6 @@ pub struct Job {
 impl Job {
     pub fn attempt(&self) -> Attempt {
         self.open.attempt
-    }
-
-    pub fn catalogs(&self) -> [CatalogVersion; 2] {
-        [self.previous.catalog, self.open.catalog]
     }
 
     pub(crate) fn owner_nodes(&self) -> Vec<NodeId> {
@@ -58,6 +53,8 @@ pub struct Reading {
     /// How far the settle entries inside the pins reach.
     pub settled: Vec<WriteAt>,
     pub intake: BTreeMap<RelationId, Intake>,
+    /// The history that it gave the attempt's filling cohort.
+    pub fed: Fed,
     /// A range was cut short by the cap on an epoch's width.
     pub has_backlog: bool,
 }
@@ -69,6 +66,7 @@ impl Reading {
         for (table, intake) in more.intake {
             self.intake.entry(table).or_default().add(intake);
         }
+        self.fed.merge(more.fed);
         self.has_backlog |= more.has_backlog;
     }
 }

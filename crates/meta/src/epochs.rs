@@ -13,6 +13,9 @@ use tidemark_base::{
     Attempt, CatalogVersion, Code, Epoch, Error, PartitionId, Pin, Position, RegionId, RelationId,
     Result, Timestamp, WriteAt, codec, stable_hash,
 };
+use tidemark_catalog::{Slice, ViewReport};
+
+use crate::Fed;
 
 use crate::Strays;
 
@@ -82,6 +85,8 @@ pub struct OpenAttempt {
     pub epoch: Epoch,
     pub catalog: CatalogVersion,
     pub pinned_at: Timestamp,
+    /// The history that it feeds to a filling cohort.
+    pub slice: Option<Slice>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -94,6 +99,7 @@ pub struct Commit {
     /// The settle entries inside the pins: their regions now know the verdicts up to these.
     pub settled: Vec<WriteAt>,
     pub intake: BTreeMap<RelationId, Intake>,
+    pub fed: Fed,
     /// One for each partition, in order.
     pub owners: Vec<OwnerReport>,
     pub committed_at: Timestamp,
@@ -141,15 +147,8 @@ pub struct OwnerReport {
     pub enacted: Vec<WriteAt>,
     /// The intents whose regions logged, inside the pins, that they are enacted.
     pub decided: Vec<WriteAt>,
-    pub views: Vec<ViewChange>,
+    pub views: Vec<ViewReport>,
     pub errors: Vec<(RelationId, Error)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ViewChange {
-    pub id: RelationId,
-    pub row_delta: i64,
-    pub cpu: Duration,
 }
 
 /// Running totals for a table or view.
@@ -158,6 +157,8 @@ pub struct RelationStats {
     pub intake: Intake,
     pub view_rows: i64,
     pub cpu: Duration,
+    /// What the last epoch added to `cpu`.
+    pub last_cpu: Duration,
 }
 
 impl RelationStats {
@@ -225,11 +226,22 @@ impl Epochs {
     }
 
     /// Opens an attempt at the next epoch, which aborts the one that was open.
-    pub(crate) fn begin(&mut self, now: Timestamp, catalog: CatalogVersion) -> OpenAttempt {
+    pub(crate) fn begin(
+        &mut self,
+        now: Timestamp,
+        catalog: CatalogVersion,
+        slice: Option<Slice>,
+    ) -> OpenAttempt {
         self.last_attempt = self.last_attempt.next();
         let current = self.current();
         let (epoch, pinned_at) = (current.epoch.next(), now.max(current.pinned_at));
-        *self.open.insert(OpenAttempt { attempt: self.last_attempt, epoch, catalog, pinned_at })
+        *self.open.insert(OpenAttempt {
+            attempt: self.last_attempt,
+            epoch,
+            catalog,
+            pinned_at,
+            slice,
+        })
     }
 
     /// Applies the commit rule. Returns false for a repeat of a commit that has succeeded.
@@ -355,7 +367,7 @@ mod tests {
 
     /// Begins an attempt, and returns a right commit that takes region 0 to `end`.
     fn attempt(epochs: &mut Epochs, end: u64) -> Commit {
-        let open = epochs.begin(Timestamp(0), CatalogVersion(0));
+        let open = epochs.begin(Timestamp(0), CatalogVersion(0), None);
         let start = epochs.current().ends[0];
         let idle = Pin { region: RegionId(1), start: Position(0), end: Position(0) };
         let pins = vec![Pin { region: RegionId(0), start, end: Position(end) }, idle];

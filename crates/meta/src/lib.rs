@@ -4,17 +4,22 @@
 //! commits is in [`Epochs::commit`], so no coordinator, however stale, can get around it.
 
 mod epochs;
+mod fills;
 mod machine;
 pub mod placement;
 mod settings;
 mod state;
 mod strays;
+#[cfg(test)]
+mod tests;
 mod topology;
+mod views;
 
 pub use epochs::{
     Commit, EpochRecord, Epochs, Intake, OpenAttempt, OwnerReport, Rebase, RelationStats, Staged,
-    ViewChange, digest,
+    digest,
 };
+pub use fills::{Fed, Progress};
 pub use machine::MetaMachine;
 pub use settings::{Setting, Settings};
 pub use state::{Command, MetaState, Reply};

@@ -17,11 +17,18 @@ pub enum Setting {
     WriteIdRetention,
     /// How long a node is down before its replicas are rebuilt elsewhere.
     ReplaceAfter,
+    /// How long one view may take in a partition, epoch after epoch, before it is suspended.
+    ViewTimeLimit,
 }
 
 impl Setting {
-    pub const ALL: [Self; 4] =
-        [Self::EpochInterval, Self::EpochHistory, Self::WriteIdRetention, Self::ReplaceAfter];
+    pub const ALL: [Self; 5] = [
+        Self::EpochInterval,
+        Self::EpochHistory,
+        Self::WriteIdRetention,
+        Self::ReplaceAfter,
+        Self::ViewTimeLimit,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -29,6 +36,7 @@ impl Setting {
             Self::EpochHistory => "epoch_history",
             Self::WriteIdRetention => "write_id_retention",
             Self::ReplaceAfter => "replace_after",
+            Self::ViewTimeLimit => "view_time_limit",
         }
     }
 
@@ -41,6 +49,7 @@ impl Setting {
             Self::EpochInterval => SECOND,
             Self::EpochHistory | Self::ReplaceAfter => 60 * SECOND,
             Self::WriteIdRetention => 3600 * SECOND,
+            Self::ViewTimeLimit => 10 * SECOND,
         }
     }
 
@@ -49,6 +58,7 @@ impl Setting {
             Self::EpochInterval => 10 * MILLISECOND..=DAY,
             Self::EpochHistory | Self::ReplaceAfter => SECOND..=DAY,
             Self::WriteIdRetention => SECOND..=366 * DAY,
+            Self::ViewTimeLimit => MILLISECOND..=DAY,
         }
     }
 

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tidemark_base::{Attempt, Code, GroupId, PartitionId, Position, RegionId, Result};
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
-use tidemark_dataflow::{Outcome, Owner, Step};
+use tidemark_dataflow::{Duties, Outcome, Owner, Step};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
-use tidemark_meta::{OwnerReport, Staged, ViewChange};
+use tidemark_meta::{OwnerReport, Staged};
 
 use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
+
+/// Views are suspended for a bug only once this many attempts in a row have failed.
+const BUGS_ISOLATED_AFTER: u64 = 8;
 
 pub(crate) struct Dataflow {
     pub cluster: Arc<Cluster>,
@@ -50,8 +53,18 @@ impl Dataflow {
         let planned = compute_off_thread(move || {
             let (previous, plan) = (plans.of(&previous)?, plans.of(&catalog)?);
             let (now, before) = (job.open.pinned_at, job.previous.pinned_at);
-            let step =
-                Step::new(plan, previous, job.open.epoch, now, before, job.owners.len() as u32);
+            let failed = job.attempt().0 - job.previous.attempt.0 - 1;
+            let duties =
+                Duties { slice: job.open.slice, isolates_bugs: failed >= BUGS_ISOLATED_AFTER };
+            let step = Step::new(
+                plan,
+                previous,
+                job.open.epoch,
+                now,
+                before,
+                job.owners.len() as u32,
+                duties,
+            );
             Ok(Planned { step, catalog })
         });
         Ok(last.insert((attempt, planned.await?)).1.clone())
@@ -69,7 +82,10 @@ impl Compute for Dataflow {
         job: &Job,
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
-        self.read_regions(job, starts).await
+        let history = self.read_history(job, starts.iter().map(|(region, _)| *region).collect());
+        let (live, (fed, history)) = tokio::join!(self.read_regions(job, starts), history);
+        let (reading, parcels) = live?;
+        Ok((Reading { fed, ..reading }, [parcels, history].concat()))
     }
 
     async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)> {
@@ -125,8 +141,7 @@ impl Fragment for Partition {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),
         };
-        let views = views.into_iter().filter(|view| view.row_delta != 0 || !view.cpu.is_zero());
-        let views = views.map(|v| ViewChange { id: v.id, row_delta: v.row_delta, cpu: v.cpu });
+        let views = views.into_iter().filter(ViewReport::has_news);
         let report = OwnerReport { rejected, views: views.collect(), errors, ..Default::default() };
         Ok(Finished { entries, report })
     }

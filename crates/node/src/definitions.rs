@@ -2,11 +2,12 @@
 //!
 //! A change to the catalog is logged in the meta group, and takes effect with the next epoch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, env};
-use tidemark_catalog::{Change, ColumnType, Relation};
+use tidemark_catalog::{Catalog, Change, ColumnType, Relation};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting};
@@ -23,6 +24,15 @@ const FENCES_AT_ONCE: usize = 256;
 pub struct ViewOptions {
     pub time_column: Option<String>,
     pub retention: Option<Duration>,
+    /// It takes the place of the view with its name, if there is one.
+    pub replaces: bool,
+}
+
+/// A view that has been defined, and may not be filled yet.
+#[derive(Debug)]
+pub struct NewView {
+    pub id: RelationId,
+    need: Need,
 }
 
 impl ViewOptions {
@@ -48,34 +58,93 @@ impl Node {
         self.take_effect(version).await.map_err(in_doubt)
     }
 
-    /// Returns once the view covers the rows that were saved before the call.
-    pub async fn create_view(&self, name: &str, query: &str, options: ViewOptions) -> Result<()> {
+    /// Defines a view, which is then filled in the background until it is live or cancelled.
+    pub async fn start_view(
+        &self,
+        name: &str,
+        query: &str,
+        options: ViewOptions,
+    ) -> Result<NewView> {
         let (catalog, plans) = (self.catalog().await?, self.plans.clone());
         let (name, query) = (name.to_owned(), query.to_owned());
         let mut view =
             compute_off_thread(move || plans.planner.define(&catalog, &name, &query)).await?;
+        let change = if options.replaces { Change::Replace } else { Change::Create };
         options.apply(&mut view)?;
         let cluster = self.cluster()?;
         let covering = cluster.read_indexes().await?;
-        let catalog = self.alter(Change::Create(view.clone())).await?;
-        let id = cluster.catalog_at(catalog).await.map_err(in_doubt)?.find(&view.name)?.id;
-        match cluster.await_epoch(Need { catalog, covering, ..Need::default() }, None).await {
-            Ok(epoch) if epoch.catalog.get(id).is_ok() => Ok(()),
-            Ok(_) => {
-                Err(Code::RETRY.error("the view was given up, because no epoch could fill it"))
+        let catalog = self.alter(change(view.clone())).await?;
+        let defined = cluster.catalog_at(catalog).await.map_err(in_doubt)?;
+        let id = defined
+            .find_pending(&view.name)
+            .ok_or_else(|| Error::internal("no view was added"))?
+            .id;
+        Ok(NewView { id, need: Need { catalog, covering, ..Need::default() } })
+    }
+
+    /// Returns once the view is live, and covers the rows that were saved before it was started.
+    pub async fn await_view(&self, NewView { id, need }: NewView) -> Result<()> {
+        let catalog = self.await_catalog(need, |catalog| !catalog.is_pending(id)).await?;
+        match catalog.failure(id) {
+            Some(error) => Err(error.clone()),
+            None if catalog.was_dropped(id) => {
+                Err(Code::CANCELED.error("the view was dropped while it was being filled"))
             }
-            Err(error) if error.code == Code::RETRY => Err(in_doubt(error)),
-            // The meta group would give it up too, but only after more attempts.
-            Err(error) => match self.drop_relations(vec![id], true).await {
-                Err(failure) if failure.code != Code::UNDEFINED_TABLE => Err(in_doubt(failure)),
-                _ => Err(error),
-            },
+            None => Ok(()),
+        }
+    }
+
+    /// Gives up a new view, unless it is live already. Returns whether it is gone.
+    pub async fn cancel_view(&self, id: RelationId) -> Result<bool> {
+        let version = self.alter(Change::Cancel(id)).await?;
+        Ok(self.cluster()?.catalog_at(version).await?.was_dropped(id))
+    }
+
+    /// How a view is kept, or is about to be.
+    pub async fn explain_view(&self, name: &str) -> Result<String> {
+        let (catalog, plans) = (self.catalog().await?, self.plans.clone());
+        let view = catalog.find_even_pending(name)?.id;
+        compute_off_thread(move || plans.planner.explain(&catalog, view)).await
+    }
+
+    pub async fn suspend_view(&self, id: RelationId) -> Result<()> {
+        let version = self.alter(Change::Suspend(id)).await?;
+        self.take_effect(version).await.map_err(in_doubt)
+    }
+
+    /// Returns once a suspended view has been filled again.
+    pub async fn resume_view(&self, id: RelationId) -> Result<()> {
+        let need = Need { catalog: self.alter(Change::Resume(id)).await?, ..Need::default() };
+        let catalog = self.await_catalog(need, |it| !it.unfilled.contains_key(&id)).await?;
+        catalog.suspended.get(&catalog.get(id)?.id).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Removes the rows that were saved before the call, from the streams and from their views.
+    pub async fn truncate(&self, streams: Vec<RelationId>) -> Result<()> {
+        self.flush().await?;
+        let catalog = self.alter(Change::Truncate(streams.clone())).await?;
+        let is_done = |catalog: &Catalog| streams.iter().all(|id| !catalog.truncating.contains(id));
+        self.await_catalog(Need { catalog, ..Need::default() }, is_done).await.map(drop)
+    }
+
+    /// Waits for an epoch whose catalog passes a test, for as long as epochs are not stuck.
+    async fn await_catalog(
+        &self,
+        mut need: Need,
+        is_awaited: impl Fn(&Catalog) -> bool,
+    ) -> Result<Arc<Catalog>> {
+        loop {
+            let epoch = self.cluster()?.await_epoch(need.clone(), None).await.map_err(in_doubt)?;
+            if is_awaited(&epoch.catalog) {
+                return Ok(epoch.catalog.clone());
+            }
+            need = Need { catalog: epoch.catalog.version.next(), ..Need::default() };
         }
     }
 
     pub async fn drop_relations(&self, ids: Vec<RelationId>, cascade: bool) -> Result<()> {
-        let known = self.known_catalog();
-        let is_table = |id: &RelationId| !known.get(*id).is_ok_and(|relation| relation.is_view());
+        let known = self.catalog().await?;
+        let is_table = |id: &RelationId| !known.relations.get(id).is_some_and(|it| it.is_view());
         let tables: Vec<_> = ids.iter().copied().filter(is_table).collect();
         let version = self.alter(Change::Drop { ids, cascade }).await?;
         self.take_effect(version).await.map_err(in_doubt)?;

@@ -5,6 +5,7 @@
 
 mod compute;
 mod definitions;
+mod history;
 mod memory;
 mod plans;
 mod reading;
@@ -15,6 +16,7 @@ mod replicas;
 mod status;
 mod system;
 mod upkeep;
+mod view_list;
 mod writes;
 
 use std::path::{Path, PathBuf};
@@ -31,7 +33,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-pub use definitions::ViewOptions;
+pub use definitions::{NewView, ViewOptions};
 pub use memory::resident_bytes;
 pub use reads::{Placement, Snapshot};
 pub use recovery::{Recovery, recover};

@@ -1,7 +1,6 @@
 //! Pinning this node's regions for an epoch, and passing their rows to the dataflow's readers.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{cast, min};
@@ -12,10 +11,10 @@ use tidemark_base::{
     Error, GroupId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
 };
 use tidemark_catalog::{ColumnType, Kind, Op, Relation};
-use tidemark_dataflow::{Expiry, Reader};
+use tidemark_dataflow::Reader;
 use tidemark_epoch::{Job, Parcel, Reading, compute_off_thread};
 use tidemark_meta::Intake;
-use tidemark_storage::{Filter, Part, Piece, Range, Region, SavedWrite, all_at_home};
+use tidemark_storage::{Part, Range, SavedWrite, all_at_home};
 
 use crate::compute::{Dataflow, Planned, into_parcels};
 use crate::replicas::Replicas;
@@ -31,7 +30,6 @@ const UNCOMBINED_BYTES: usize = 2 << 20;
 
 struct Pinned {
     id: RegionId,
-    region: Arc<Region>,
     start: Position,
     range: Range,
     /// The region holds more than the range.
@@ -42,14 +40,11 @@ struct Pinned {
 struct Share {
     region: RegionId,
     writes: Vec<SavedWrite>,
-    /// Rows from before the epoch, which new cohorts are filled with.
-    history: Vec<(Arc<Relation>, Piece)>,
 }
 
 impl Share {
     fn rows(&self) -> u64 {
-        let written = self.writes.iter().flat_map(|write| &write.parts).map(|p| u64::from(p.rows));
-        written.chain(self.history.iter().map(|(_, piece)| piece.rows())).sum()
+        self.writes.iter().flat_map(|write| &write.parts).map(|part| u64::from(part.rows)).sum()
     }
 }
 
@@ -59,31 +54,17 @@ impl Dataflow {
         job: &Job,
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
-        let planned = self.plan(job).await?;
-        let backfill = planned.step.streams_to_backfill();
-        let previous = match backfill.is_empty() {
-            true => None,
-            false => Some(self.cluster.held(job.previous.epoch).await?),
-        };
         let (mut reading, mut shares) = (Reading::default(), Vec::new());
-        for Pinned { id, region, start, range, is_cut } in self.pin(starts)? {
+        for Pinned { id, start, range, is_cut } in self.pin(starts)? {
             reading.pins.push(Pin { region: id, start, end: range.end });
             reading.settled.extend(range.settled.map(|position| WriteAt { region: id, position }));
             reading.has_backlog |= is_cut;
-            let mut history = Vec::new();
-            for (previous, table) in
-                previous.iter().flat_map(|p| backfill.iter().map(move |t| (p, t)))
-            {
-                let table = planned.catalog.get(*table)?;
-                let pieces = region.scan(table, &crate::reads::cut(&previous.record, id))?;
-                history.extend(pieces.into_iter().map(|piece| (table.clone(), piece)));
-            }
-            shares.push(Share { region: id, writes: range.writes, history });
+            shares.push(Share { region: id, writes: range.writes });
         }
         if let Some(parcels) = uncombined(&mut shares) {
             return Ok((reading, parcels));
         }
-        self.feed(job, planned, shares, reading).await
+        self.feed(job, shares, reading).await
     }
 
     /// Half of the cap on an epoch's width is shared by all, and half by those that need more.
@@ -91,7 +72,7 @@ impl Dataflow {
         let pin = |id, start, max_bytes| {
             let region = self.replicas.region(id)?;
             let (applied, range) = (region.stats().applied, region.pin(start, max_bytes)?);
-            Ok(Pinned { id, region, start, is_cut: range.end < applied, range })
+            Ok(Pinned { id, start, is_cut: range.end < applied, range })
         };
         let share = |regions: usize| self.budgets.read_bytes / 2 / regions.max(1);
         let least = share(starts.len());
@@ -110,23 +91,22 @@ impl Dataflow {
         let mut shares = Vec::new();
         for bytes in ranges {
             let ranges: Vec<(RegionId, Vec<SavedWrite>)> = codec::from_slice(&bytes)?;
-            let share = |(region, writes)| Share { region, writes, history: Vec::new() };
+            let share = |(region, writes)| Share { region, writes };
             shares.extend(ranges.into_iter().map(share));
         }
-        self.feed(job, self.plan(job).await?, shares, Reading::default()).await
+        self.feed(job, shares, Reading::default()).await
     }
 
     async fn feed(
         &self,
         job: &Job,
-        planned: Planned,
         shares: Vec<Share>,
         mut reading: Reading,
     ) -> Result<(Reading, Vec<Parcel>)> {
-        let (now, regions) = (job.open.pinned_at, self.cluster.topology().regions);
-        let threads = divide(shares, self.budgets.threads).into_iter().map(|shares| {
+        let (planned, regions) = (self.plan(job).await?, self.cluster.topology().regions);
+        let threads = divide(shares, Share::rows, self.budgets.threads).into_iter().map(|shares| {
             let (replicas, planned) = (self.replicas.clone(), planned.clone());
-            compute_off_thread(move || Feed::new(planned, regions).run(&replicas, shares, now))
+            compute_off_thread(move || Feed::new(planned, regions).run(&replicas, shares))
         });
         let mut parcels = Vec::new();
         for (intake, more) in try_join_all(threads).await? {
@@ -140,9 +120,7 @@ impl Dataflow {
 /// Passes a few rows on as they were logged. Combining has a fixed cost, and gains more from many.
 fn uncombined(shares: &mut [Share]) -> Option<Vec<Parcel>> {
     let parts = shares.iter().flat_map(|share| &share.writes).flat_map(|write| &write.parts);
-    if parts.map(Part::plain_bytes).sum::<usize>() > UNCOMBINED_BYTES
-        || shares.iter().any(|share| !share.history.is_empty())
-    {
+    if parts.map(Part::plain_bytes).sum::<usize>() > UNCOMBINED_BYTES {
         return None;
     }
     let written = shares.iter_mut().filter(|share| !share.writes.is_empty());
@@ -152,9 +130,9 @@ fn uncombined(shares: &mut [Share]) -> Option<Vec<Parcel>> {
     Some((!ranges.is_empty()).then(parcel).into_iter().collect())
 }
 
-/// Deals the regions out to threads, the largest first and each to the least loaded.
-fn divide(shares: Vec<Share>, max_threads: usize) -> Vec<Vec<Share>> {
-    let mut sized: Vec<_> = shares.into_iter().map(|share| (share.rows(), share)).collect();
+/// Deals shares out to threads, the largest first and each to the least loaded.
+pub(crate) fn divide<T>(shares: Vec<T>, rows: fn(&T) -> u64, max_threads: usize) -> Vec<Vec<T>> {
+    let mut sized: Vec<_> = shares.into_iter().map(|share| (rows(&share), share)).collect();
     sized.retain(|(rows, _)| *rows > 0);
     sized.sort_by_key(|(rows, _)| std::cmp::Reverse(*rows));
     let wanted = sized.iter().map(|(rows, _)| rows).sum::<u64>().div_ceil(ROWS_PER_THREAD) as usize;
@@ -195,31 +173,12 @@ impl Feed {
         mut self,
         replicas: &Replicas,
         shares: Vec<Share>,
-        now: Timestamp,
     ) -> Result<(BTreeMap<RelationId, Intake>, Vec<Parcel>)> {
-        for Share { region, writes, history } in &shares {
-            let fed = self.history(history, now).and_then(|()| self.writes(*region, writes));
+        for Share { region, writes } in &shares {
+            let fed = self.writes(*region, writes);
             replicas.watch_for_damage(GroupId::Region(*region), fed)?;
         }
         Ok((self.intake, into_parcels(self.reader.finish()?)))
-    }
-
-    fn history(&mut self, pieces: &[(Arc<Relation>, Piece)], now: Timestamp) -> Result<()> {
-        for (table, piece) in pieces {
-            let columns: Vec<_> = (0..table.columns.len()).collect();
-            for rows in piece.read(table, &columns, &Filter::default()) {
-                let mut rows = rows?;
-                if let Some(expiry) = Expiry::of(table, now) {
-                    rows = expiry
-                        .keep(&rows, expiry.column, columns.len())
-                        .map_err(Error::internal)?;
-                }
-                if rows.num_rows() > 0 {
-                    self.reader.push_history(table.id, &rows)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     fn writes(&mut self, region: RegionId, writes: &[SavedWrite]) -> Result<()> {

@@ -38,7 +38,7 @@ impl Snapshot {
     }
 
     pub fn view_error(&self, view: RelationId) -> Option<&Error> {
-        self.committed.record.view_errors.get(&view)
+        self.catalog.suspended.get(&view).or(self.committed.record.view_errors.get(&view))
     }
 
     pub fn covers(&self, write: WriteAt) -> bool {

@@ -86,6 +86,10 @@ impl SystemTable {
                 ("error", Text),
                 ("row_count", BigInt),
                 ("cpu_ms", BigInt),
+                ("last_cpu_ms", ColumnType::Double),
+                ("cohort", Int),
+                ("backfilled_rows", BigInt),
+                ("progress", ColumnType::Double),
             ],
             Self::Exchange => &[
                 ("node_id", Int),
@@ -107,11 +111,11 @@ impl SystemTable {
     }
 }
 
-fn numbers<T>(rows: &[T], value: impl Fn(&T) -> u64) -> ArrayRef {
+pub(crate) fn numbers<T>(rows: &[T], value: impl Fn(&T) -> u64) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| value(row) as i64)))
 }
 
-fn texts<T>(rows: &[T], value: impl Fn(&T) -> Option<String>) -> ArrayRef {
+pub(crate) fn texts<T>(rows: &[T], value: impl Fn(&T) -> Option<String>) -> ArrayRef {
     Arc::new(rows.iter().map(value).collect::<StringArray>())
 }
 
@@ -123,7 +127,7 @@ impl Node {
             SystemTable::Regions => regions(cluster).await?,
             SystemTable::Epochs => epochs(cluster).await?,
             SystemTable::EpochPins => epoch_pins(cluster).await?,
-            SystemTable::Views => views(cluster).await?,
+            SystemTable::Views => crate::view_list::views(cluster).await?,
             SystemTable::Exchange => self.exchanges().await,
         };
         let schema = table.schema();
@@ -213,24 +217,4 @@ async fn epoch_pins(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         })
         .collect();
     Ok((0..4).map(|column| numbers(&rows, |row| row[column])).collect())
-}
-
-async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
-    let current = cluster.current().await?;
-    let stats = cluster.relation_stats().await?;
-    let views = current.catalog.live().filter(|relation| relation.is_view());
-    let rows: Vec<_> = views
-        .map(|view| {
-            let error = current.record.view_errors.get(&view.id);
-            (view, error, stats.get(&view.id).cloned().unwrap_or_default())
-        })
-        .collect();
-    Ok(vec![
-        texts(&rows, |(view, ..)| Some(view.name.clone())),
-        numbers(&rows, |_| current.record.epoch.0),
-        texts(&rows, |(_, error, _)| Some(error.map_or("running", |_| "error").into())),
-        texts(&rows, |(_, error, _)| error.map(Error::to_string)),
-        numbers(&rows, |(.., stats)| stats.rows()),
-        numbers(&rows, |(.., stats)| stats.cpu.as_millis() as u64),
-    ])
 }

@@ -11,6 +11,11 @@ use tidemark_storage::WriteBuilder;
 
 const SECRET: &[u8] = b"a secret of sufficient length";
 
+async fn create_view(node: &Node, name: &str, query: &str) {
+    let view = node.start_view(name, query, ViewOptions::default()).await.unwrap();
+    node.await_view(view).await.unwrap();
+}
+
 /// Starts the nodes, with a stream `events`, a keyed table `accounts` and a view `total`.
 async fn start() -> (tempfile::TempDir, Vec<Arc<Node>>) {
     let dir = tempfile::tempdir().unwrap();
@@ -38,7 +43,7 @@ async fn start() -> (tempfile::TempDir, Vec<Arc<Node>>) {
     table("events", Kind::Stream { shard_by: None }).await.unwrap();
     table("accounts", Kind::Keyed { primary_key: vec![0] }).await.unwrap();
     let query = "SELECT id, max(amount) AS most, count(*) AS n FROM events GROUP BY id";
-    nodes[1].create_view("total", query, ViewOptions::default()).await.unwrap();
+    create_view(&nodes[1], "total", query).await;
     (dir, nodes)
 }
 
@@ -106,7 +111,7 @@ async fn a_rejected_write_is_invisible_as_a_whole_and_frees_its_name() {
     assert_eq!(rows(node, &now, "accounts").await, [[1, 20]]);
     assert_eq!(rows(node, &now, "total").await, [[1, 20, 2]]);
     let query = "SELECT max(amount) AS most, count(*) AS n FROM events";
-    node.create_view("late", query, ViewOptions::default()).await.unwrap();
+    create_view(node, "late", query).await;
     assert_eq!(rows(node, &node.snapshot(&[]).await.unwrap(), "late").await, [[20, 2]]);
 }
 

@@ -132,6 +132,7 @@ impl Region {
         let visible = own.filter(|segment| segment.info.first <= end);
         let flushed = visible.map(|segment| Piece::of_segment(self.id, segment, end));
         let pieces = flushed.chain(Piece::of_tail(self.id, &parts));
+        let pieces = pieces.filter_map(|piece| piece.within(table.start_in(self.id), end));
         Ok(pieces.map(|piece| piece.with_deleted(deleted.clone())).collect())
     }
 

@@ -16,6 +16,7 @@ use crate::filter::{Bounds, Condition, Filter, Probe};
 use crate::intents::Deleted;
 use crate::rows::{Part, batch_of, decode_column};
 use crate::segment::{Segment, WriteSpan};
+use crate::slice::Amount;
 
 /// The usual size of the batches that a piece gives.
 pub(crate) const BATCH_ROWS: usize = 8192;
@@ -72,6 +73,42 @@ impl Piece {
         self
     }
 
+    /// The piece's rows at the positions `(start, end]`, if it may have any.
+    pub fn within(mut self, start: Position, end: Position) -> Option<Self> {
+        (self.first, self.last) = (self.first.max(start.next()), self.last.min(end));
+        if let Contents::Tail(parts) = &mut self.contents {
+            let upto = |end: Position| parts.partition_point(|(span, _)| span.position <= end);
+            let kept = upto(start)..upto(end);
+            if kept.len() < parts.len() {
+                *parts = parts.get(kept).filter(|kept| !kept.is_empty())?.into();
+            }
+        }
+        (self.first <= self.last).then_some(self)
+    }
+
+    /// How much [`Self::within`] leaves, if a segment's rows are spread evenly over its positions.
+    pub fn amount_within(&self, start: Position, end: Position) -> Amount {
+        let (first, last) = (self.first.max(start.next()), self.last.min(end));
+        match &self.contents {
+            _ if first > last => Amount::default(),
+            Contents::Segment(segment) => {
+                let (info, kept) = (&segment.info, last.0 - first.0 + 1);
+                let share = |all| {
+                    (all as u64).saturating_mul(kept).div_ceil(info.last.0 - info.first.0 + 1)
+                };
+                Amount { rows: share(info.rows), plain_bytes: share(info.plain_bytes) }
+            }
+            Contents::Tail(parts) => {
+                let kept = parts.iter().filter(|(span, _)| (first..=last).contains(&span.position));
+                let amount = |part: &Part| Amount {
+                    rows: part.rows.into(),
+                    plain_bytes: part.plain_bytes() as u64,
+                };
+                kept.map(|(_, part)| amount(part)).sum()
+            }
+        }
+    }
+
     /// At most how many rows the piece has.
     pub fn rows(&self) -> u64 {
         self.rows as u64
@@ -107,7 +144,9 @@ impl Piece {
         let deleted = has_deleted.then(|| self.deleted.clone());
         let batches = Output::new(self.region, table, projection, deleted).and_then(|output| {
             match &self.contents {
-                Contents::Segment(segment) => segment.scan(table, self.last, output, filter),
+                Contents::Segment(segment) => {
+                    segment.scan(table, self.first..=self.last, output, filter)
+                }
                 Contents::Tail(parts) => Ok(Box::new(TailScan::new(parts, table, output, filter))),
             }
         });

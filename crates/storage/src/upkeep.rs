@@ -200,7 +200,11 @@ impl Region {
 
     fn delete_segments(&self, tables: &Tables, oldest: Timestamp) {
         let is_dead = |segment: &Arc<Segment>| match tables.fate(segment.info.table) {
-            Fate::Live(table) => has_expired(segment, table, oldest),
+            Fate::Live(table) => {
+                let is_truncated = table.truncated.as_ref().is_some_and(|it| it.at < oldest)
+                    && segment.info.last <= table.start_in(self.id);
+                is_truncated || has_expired(segment, table, oldest)
+            }
             Fate::Dropped => true,
             Fate::Unknown => false,
         };

@@ -91,12 +91,21 @@ impl Planner {
 
     /// How a view is kept: its operators, the state of each, and how many views share it.
     pub fn explain(&self, catalog: &Catalog, view: RelationId) -> Result<String> {
-        let name = &catalog.get(view)?.name;
-        let cohort = catalog.cohorts.values().find(|cohort| cohort.views.contains(&view));
-        let cohort = cohort
-            .ok_or_else(|| Code::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is not a view")))?;
-        let draft = self.cache.lock().draft(catalog, cohort)?;
-        Ok(Explainer::new(&draft).view(view, |other| catalog.get(other).is_ok()))
+        let Relation { name, kind, .. } = &*catalog.relations[&view];
+        let has_view = |id: &CohortId| catalog.members(*id).any(|member| member == view);
+        let Some(id) = catalog.cohorts.keys().copied().find(has_view) else {
+            return Err(match (kind, catalog.suspended.get(&view)) {
+                (_, Some(error)) => error.clone(),
+                (Kind::View { .. }, _) => {
+                    Code::RETRY.error(format!("\"{name}\" is not planned yet"))
+                }
+                _ => {
+                    Code::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is not a materialized view"))
+                }
+            });
+        };
+        let draft = self.cache.lock().draft(catalog, &catalog.cohorts[&id])?;
+        Ok(Explainer::new(&draft).view(view, |other| catalog.computes(id, other)))
     }
 
     /// Every cohort's whole graph, a line for each vertex.

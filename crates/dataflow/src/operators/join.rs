@@ -18,7 +18,7 @@ use arrow::array::{ArrayRef, BooleanArray, new_null_array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
-use tidemark_base::{Code, Result};
+use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
 use super::sorted::joined;
@@ -173,9 +173,8 @@ fn suspend(context: &mut Context) {
     let mut edits = Edits::default();
     edits.put(SUSPENDED, &[]);
     context.arrangement(STATUS).write(edits);
-    let message = "the view is suspended, because one of its joins paired too many rows in one \
-                   epoch; drop it, and create it with a narrower join";
-    context.raise(Code::LIMIT_EXCEEDED.error(message), 1);
+    let why = "one of its joins paired too many rows in one epoch";
+    context.raise(tidemark_catalog::SUSPENDED.error(why), 1);
 }
 
 impl Joiner {

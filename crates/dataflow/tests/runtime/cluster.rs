@@ -41,6 +41,7 @@ pub struct Cluster {
     plan: Arc<Plan>,
     owners: Vec<Owner>,
     is_plan_stale: bool,
+    pub duties: Duties,
 }
 
 impl Cluster {
@@ -56,6 +57,7 @@ impl Cluster {
             random: fastrand::Rng::with_seed(seed),
             plan: Arc::default(),
             owners: (0..partitions).map(|id| Owner::new(PartitionId(id))).collect(),
+            duties: Duties::default(),
             is_plan_stale: false,
         }
     }
@@ -109,7 +111,15 @@ impl Cluster {
         }
         self.epoch = self.epoch.next();
         let (plan, partitions) = (Arc::clone(&self.plan), self.owners.len() as u32);
-        let step = Step::new(plan, previous, self.epoch, Timestamp(0), Timestamp(0), partitions);
+        let step = Step::new(
+            plan,
+            previous,
+            self.epoch,
+            Timestamp(0),
+            Timestamp(0),
+            partitions,
+            self.duties,
+        );
         let mut parcels = self.read_writes(&step, writes);
         for (owner, state) in self.owners.iter_mut().zip(&self.states) {
             owner.begin(Arc::clone(&step), Arc::new(state.clone()));
@@ -145,10 +155,12 @@ impl Cluster {
 
     fn read_writes(&mut self, step: &Arc<Step>, writes: &[Vec<Part>]) -> Vec<Parcel> {
         let mut readers = [(); 3].map(|()| Reader::new(Arc::clone(step)));
-        for stream in step.streams_to_backfill() {
-            for rows in self.tables.entry(stream).or_default().chunks(50) {
-                let rows = record_batch(&self.catalog.relations[&stream], rows);
-                readers[self.random.usize(..3)].push_history(stream, &rows).unwrap();
+        let streams = self.tables.iter().filter(|(id, _)| self.catalog.relations[id].is_stream());
+        for (stream, rows) in streams.flat_map(|(id, rows)| rows.chunks(50).map(move |it| (id, it)))
+        {
+            let rows = record_batch(&self.catalog.relations[stream], rows);
+            for cohort in step.new_cohorts() {
+                readers[self.random.usize(..3)].push_history(cohort, *stream, &rows).unwrap();
             }
         }
         for (position, write) in writes.iter().enumerate() {

@@ -53,7 +53,7 @@ impl Connection {
             let message = format!("cannot execute {tag} in a read-only transaction");
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
-        let doomed = self.find_doomed(definition).await?;
+        let targets = self.find_targets(definition).await?;
         if let CreateView { query, .. } = definition
             && self.settings.zone != Zone::UTC
         {
@@ -61,15 +61,18 @@ impl Connection {
             let catalog = self.shared.node.catalog().await?;
             offload(move || check_view_zone(&catalog, &query, zone)).await?;
         }
-        let node = &self.shared.node;
+        let node = &self.shared.node.clone();
         self.awaits_outcome = true;
         let outcome = match definition {
             CreateTable { table, .. } => node.create_table(table.clone()).await,
             CreateView { name, query, options, .. } => {
-                node.create_view(name, query, options.clone()).await
+                self.create_view(name, query, options.clone()).await
             }
-            Drop { .. } if doomed.is_empty() => Ok(()),
-            Drop { cascade, .. } => node.drop_relations(doomed, *cascade).await,
+            Drop { .. } if targets.is_empty() => Ok(()),
+            Drop { cascade, .. } => node.drop_relations(targets, *cascade).await,
+            Truncate(streams) => node.truncate(streams.clone()).await,
+            SuspendView(_) => node.suspend_view(targets[0]).await,
+            ResumeView(_) => node.resume_view(targets[0]).await,
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
@@ -94,20 +97,29 @@ impl Connection {
         self.notices.push(NOTICE.error(format!("{reason}, skipping")));
     }
 
-    /// The relations that a DROP names.
-    async fn find_doomed(&mut self, definition: &Definition) -> Result<Vec<RelationId>> {
-        let Drop { names, are_views, if_exists, .. } = definition else { return Ok(Vec::new()) };
-        let (catalog, mut ids) = (self.shared.node.catalog().await?, Vec::new());
-        for name in names {
-            match catalog.find(name) {
-                Err(error) if *if_exists => self.skip(error),
-                found => ids.push(check_kind(found?, *are_views)?.id),
+    /// The relations that a definition changes or drops.
+    async fn find_targets(&mut self, definition: &Definition) -> Result<Vec<RelationId>> {
+        let mut ids = Vec::new();
+        match definition {
+            Drop { names, are_views, if_exists, .. } => {
+                let catalog = self.shared.node.catalog().await?;
+                for name in names {
+                    match catalog.find_even_pending(name) {
+                        Err(error) if *if_exists => self.skip(error),
+                        found => ids.push(check_kind(found?, *are_views)?.id),
+                    }
+                }
             }
+            SuspendView(name) | ResumeView(name) => {
+                ids.push(check_kind(self.shared.node.catalog().await?.find(name)?, true)?.id);
+            }
+            Truncate(streams) => ids.extend(streams),
+            _ => {}
         }
         let unsaved = self.transaction.unsaved.as_ref();
         if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {
             return Err(Error::unsupported(
-                "dropping a table after writing it in the same transaction",
+                "dropping or truncating a table after writing it in the same transaction",
             ));
         }
         Ok(ids)
@@ -122,7 +134,7 @@ impl Connection {
     }
 }
 
-fn check_kind(relation: &Relation, is_view: bool) -> Result<&Relation> {
+pub(super) fn check_kind(relation: &Relation, is_view: bool) -> Result<&Relation> {
     if relation.is_view() != is_view {
         let kind = if is_view { "materialized view" } else { "table" };
         return Err(Code::WRONG_OBJECT_TYPE.error(format!("\"{}\" is not a {kind}", relation.name)));

@@ -14,6 +14,7 @@ mod plan;
 mod settings;
 mod show;
 mod transaction;
+mod views;
 mod write;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,8 @@ pub struct Connection {
     last_read_epoch: Option<Epoch>,
     /// Whether the node has a write or definition whose outcome it has not reported.
     awaits_outcome: bool,
+    /// The view that the running CREATE waits for.
+    unfilled_view: Option<tidemark_base::RelationId>,
     notices: Vec<Notice>,
 }
 
@@ -98,6 +101,7 @@ impl Connection {
             last_write: None,
             last_read_epoch: None,
             awaits_outcome: false,
+            unfilled_view: None,
             notices: Vec::new(),
         }
     }
@@ -188,6 +192,8 @@ impl Connection {
             Statement::Refresh(view) => {
                 self.flush(Some(view)).await.map(done("REFRESH MATERIALIZED VIEW"))
             }
+            Statement::Truncate(names) => self.truncate(names, is_last).await,
+            Statement::ExplainView(name) => self.explain_view(name).await.map(Reply::Rows),
             Statement::Define(definition) => {
                 self.define(definition).await.map(done(definition.tag()))
             }
@@ -198,6 +204,7 @@ impl Connection {
     pub fn fail(&mut self, error: Error) -> Error {
         self.shared.metrics.errors.add(1);
         self.abort();
+        self.unfilled_view = None;
         if std::mem::take(&mut self.awaits_outcome) {
             return Code::OUTCOME_UNKNOWN
                 .error(format!("{error}; the statement may yet take effect"));

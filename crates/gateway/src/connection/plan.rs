@@ -57,6 +57,7 @@ impl Connection {
             (Statement::Planned(..), Some(bound)) if !statement.is_write() => {
                 Some(bound.plan.columns.clone())
             }
+            (Statement::ExplainView(_), _) => Some(vec![super::views::plan_column()]),
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,
         };

@@ -124,6 +124,7 @@ impl Client {
                 (_, State::Skipping) => continue,
             }
             if let Err(error) = self.handle(tag, body).await {
+                self.connection.withdraw(&error).await;
                 self.report(error)?;
             }
             if matches!(tag, b'Q' | b'S' | b'F') {

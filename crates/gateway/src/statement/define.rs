@@ -1,4 +1,4 @@
-//! CREATE, DROP and ALTER SYSTEM.
+//! CREATE, DROP, ALTER and TRUNCATE.
 
 use std::time::Duration;
 
@@ -9,7 +9,9 @@ use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
 use tidemark_sql::{column_type, identifier};
 
 use super::lexer::Lexer;
-use super::{Definition, column_list, planned, quote, relation_name, session, with_data};
+use super::{
+    Definition, Statement, column_list, planned, quote, relation_name, session, with_data,
+};
 use crate::copy::find_columns;
 use crate::value::{excerpt, parse_duration};
 
@@ -30,7 +32,11 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Definition>> {
     Ok(Some(if lexer.words("create table") {
         create_table(lexer)?
     } else if lexer.words("create materialized view") {
-        create_view(lexer)?
+        create_view(lexer, false)?
+    } else if lexer.words("create or replace materialized view") {
+        create_view(lexer, true)?
+    } else if lexer.words("alter materialized view") {
+        alter_view(lexer)?
     } else if lexer.words("drop table") {
         drop(lexer, false)?
     } else if lexer.words("drop materialized view") {
@@ -134,8 +140,8 @@ fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
     Ok((columns, keys.pop()))
 }
 
-fn create_view(lexer: &mut Lexer) -> Result<Definition> {
-    let if_not_exists = lexer.words("if not exists");
+fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
+    let if_not_exists = !replaces && lexer.words("if not exists");
     let name = check_name(relation_name(lexer)?)?;
     let columns: Vec<_> = column_list(lexer)?.iter().map(|name| quote(name)).collect();
     let Storage { shard_by, time_column, retention } = storage(lexer)?;
@@ -159,7 +165,7 @@ fn create_view(lexer: &mut Lexer) -> Result<Definition> {
     if !columns.is_empty() {
         query = format!("SELECT * FROM ({query}\n) AS named ({})", columns.join(", "));
     }
-    let options = ViewOptions { time_column, retention };
+    let options = ViewOptions { time_column, retention, replaces };
     Ok(Definition::CreateView { name, query, options, if_not_exists })
 }
 
@@ -194,6 +200,29 @@ fn drop(lexer: &mut Lexer, are_views: bool) -> Result<Definition> {
     let names = lexer.list(relation_name)?;
     let cascade = !lexer.words("restrict") && lexer.words("cascade");
     Ok(Definition::Drop { names, are_views, if_exists, cascade })
+}
+
+fn alter_view(lexer: &mut Lexer) -> Result<Definition> {
+    let name = relation_name(lexer)?;
+    if lexer.words("suspend") {
+        Ok(Definition::SuspendView(name))
+    } else if lexer.words("resume") {
+        Ok(Definition::ResumeView(name))
+    } else {
+        Err(Error::unsupported("ALTER MATERIALIZED VIEW other than SUSPEND and RESUME"))
+    }
+}
+
+/// There are no sequences, foreign keys or child tables, so the clauses about them change nothing.
+pub fn truncate(lexer: &mut Lexer) -> Result<Statement> {
+    lexer.words("table");
+    let names = lexer.list(|lexer| {
+        lexer.words("only");
+        relation_name(lexer)
+    })?;
+    let _ = lexer.words("restart identity") || lexer.words("continue identity");
+    let _ = lexer.words("cascade") || lexer.words("restrict");
+    Ok(Statement::Truncate(names))
 }
 
 fn alter_system(lexer: &mut Lexer) -> Result<Definition> {

@@ -10,7 +10,7 @@ mod session;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Code, Error, NodeId, Reservation, Result};
+use tidemark_base::{Code, Error, NodeId, RelationId, Reservation, Result};
 use tidemark_catalog::Relation;
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::MAX_SQL_BYTES;
@@ -30,7 +30,7 @@ const PLANNING_BYTES_PER_TOKEN: usize = 512;
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter analyze call checkpoint close cluster comment create declare \
     discard do drop execute fetch grant import listen load lock merge move notify prepare reassign \
-    reindex release revoke savepoint security subscribe truncate unlisten vacuum";
+    reindex release revoke savepoint security subscribe unlisten vacuum";
 
 #[derive(Debug)]
 pub enum Statement {
@@ -63,15 +63,34 @@ pub enum Statement {
     DiscardAll,
     Flush,
     Refresh(String),
+    Truncate(Vec<String>),
+    ExplainView(String),
     Define(Definition),
 }
 
 /// A change to the cluster, which takes effect at once rather than with its transaction.
 #[derive(Debug)]
 pub enum Definition {
-    CreateTable { table: Relation, if_not_exists: bool },
-    CreateView { name: String, query: String, options: ViewOptions, if_not_exists: bool },
-    Drop { names: Vec<String>, are_views: bool, if_exists: bool, cascade: bool },
+    CreateTable {
+        table: Relation,
+        if_not_exists: bool,
+    },
+    CreateView {
+        name: String,
+        query: String,
+        options: ViewOptions,
+        if_not_exists: bool,
+    },
+    Drop {
+        names: Vec<String>,
+        are_views: bool,
+        if_exists: bool,
+        cascade: bool,
+    },
+    /// Of streams, once their names are known to be such.
+    Truncate(Vec<RelationId>),
+    SuspendView(String),
+    ResumeView(String),
     SetSystem(Setting, Duration),
     DrainNode(NodeId),
     RemoveNode(NodeId),
@@ -108,6 +127,8 @@ impl Definition {
             Self::CreateView { .. } => "CREATE MATERIALIZED VIEW",
             Self::Drop { are_views: false, .. } => "DROP TABLE",
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
+            Self::Truncate(_) => "TRUNCATE TABLE",
+            Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",
         }
     }
@@ -171,6 +192,12 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     }
     if let Some(definition) = define::parse(lexer)? {
         return Ok(Statement::Define(definition));
+    }
+    if lexer.words("truncate") {
+        return define::truncate(lexer);
+    }
+    if lexer.words("explain materialized view") {
+        return relation_name(lexer).map(Statement::ExplainView);
     }
     if lexer.words("flush") {
         return Ok(Statement::Flush);

@@ -1,5 +1,7 @@
 //! From the numbers of a segment's rows to their identities, and to whether a scan sees them.
 
+use std::ops::{Range, RangeInclusive};
+
 use arrow::array::{BooleanArray, Int32Array, Int64Array, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
@@ -12,19 +14,26 @@ pub(super) struct Numbering {
     spans: Vec<WriteSpan>,
     /// For each span, the number after its last row.
     ends: Vec<i32>,
-    /// The rows with lower numbers are in the scan, unless they are deleted.
-    visible: i32,
+    /// The rows with these numbers are in the scan, unless they are deleted.
+    visible: Range<i32>,
     survivors: Option<BooleanBuffer>,
 }
 
 impl Numbering {
-    pub fn new(spans: Vec<WriteSpan>, end: Position, output: &Output) -> Self {
-        let (mut ends, mut next, mut visible) = (Vec::with_capacity(spans.len()), 0, 0);
+    pub fn new(
+        spans: Vec<WriteSpan>,
+        positions: RangeInclusive<Position>,
+        output: &Output,
+    ) -> Self {
+        let (mut ends, mut next, mut visible) = (Vec::with_capacity(spans.len()), 0, 0..0);
         for span in &spans {
             next += span.rows as i32;
             ends.push(next);
-            if span.position <= end {
-                visible = next;
+            if span.position < *positions.start() {
+                visible.start = next;
+            }
+            if span.position <= *positions.end() {
+                visible.end = next;
             }
         }
         Self { survivors: output.survivors(&spans), spans, ends, visible }
@@ -48,9 +57,9 @@ impl Numbering {
 
     pub fn keep_visible(&self, batch: RecordBatch, numbers: &Int32Array) -> Result<RecordBatch> {
         let visible = match &self.survivors {
-            None => BooleanArray::from_unary(numbers, |number| number < self.visible),
+            None => BooleanArray::from_unary(numbers, |number| self.visible.contains(&number)),
             Some(survivors) => BooleanArray::from_unary(numbers, |number| {
-                number < self.visible && survivors.value(number as usize)
+                self.visible.contains(&number) && survivors.value(number as usize)
             }),
         };
         filter_record_batch(&batch, &visible).map_err(Error::internal)

@@ -1,7 +1,7 @@
 //! Reading a segment. A filter is tried against the segment's bounds, then its keys, then the
 //! bounds of each zone, and only the pages of the zones that remain are read.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
@@ -31,11 +31,11 @@ impl Segment {
         })
     }
 
-    /// The rows of the writes up to `end`.
+    /// The rows of the writes at these positions.
     pub fn scan(
         self: &Arc<Self>,
         table: &Relation,
-        end: Position,
+        positions: RangeInclusive<Position>,
         output: Output,
         filter: &Filter,
     ) -> Result<Batches> {
@@ -46,8 +46,9 @@ impl Segment {
         }
         let mut columns = output.visible_columns();
         let mut numbering = None;
-        if end < self.info.last || output.needs_identities() {
-            numbering = Some(Numbering::new(opened.decode(self.info.writes)?, end, &output));
+        let is_whole = [self.info.first, self.info.last].iter().all(|at| positions.contains(at));
+        if !is_whole || output.needs_identities() {
+            numbering = Some(Numbering::new(opened.decode(self.info.writes)?, positions, &output));
             columns.push(table.columns.len());
         }
         let reader = Reader::new(self, opened, table, &columns, ranges)?;

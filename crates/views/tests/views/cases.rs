@@ -235,7 +235,7 @@ fn a_join_that_explodes_suspends_only_its_view() {
     assert_eq!(after_epoch(&mut world, "v"), "20000");
     append(&mut world, [(1, 1), (2, 2)]);
     assert_eq!(after_epoch(&mut world, "v"), "20002");
-    assert_eq!([world.show("pairs"), world.show("heavy")], ["54000", "54000"]);
+    assert_eq!([world.show("pairs"), world.show("heavy")], ["53400", "53400"]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tidemark_base::{
     CohortId, Epoch, Error, PartitionId, Position, RegionId, RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Change, Op, Relation};
-use tidemark_dataflow::{Outcome, Owner, Parcel, Plan, Reader, Step};
+use tidemark_dataflow::{Duties, Outcome, Owner, Parcel, Plan, Reader, Step};
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
 
@@ -104,7 +104,8 @@ impl Engine {
         let (then, partitions) = (self.now, self.partitions.len() as u32);
         self.now = Timestamp(then.0 + elapsed.as_micros() as i64);
         self.epoch = self.epoch.next();
-        let step = Step::new(plan, previous, self.epoch, self.now, then, partitions);
+        let step =
+            Step::new(plan, previous, self.epoch, self.now, then, partitions, Duties::default());
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
         for (owner, state) in &mut self.partitions {
@@ -131,9 +132,11 @@ impl Engine {
         let started = Instant::now();
         let mut readers: Vec<_> =
             (0..self.readers).map(|_| Reader::new(Arc::clone(step))).collect();
-        let backfilled = step.streams_to_backfill();
-        for (stream, rows) in self.history.iter().flatten().filter(|h| backfilled.contains(&h.0)) {
-            self.random.choice(&mut readers).unwrap().push_history(*stream, rows).unwrap();
+        for cohort in step.new_cohorts() {
+            for (stream, rows) in self.history.iter().flatten() {
+                let reader = self.random.choice(&mut readers).unwrap();
+                reader.push_history(cohort, *stream, rows).unwrap();
+            }
         }
         let writes = std::mem::take(&mut self.writes);
         for (index, (table, op, rows)) in writes.iter().enumerate() {
@@ -158,7 +161,15 @@ impl Engine {
     #[allow(dead_code, reason = "only the profile uses it")]
     pub fn rehearse(&mut self) -> (Duration, usize) {
         let (plan, partitions) = (Arc::clone(&self.plan), self.partitions.len() as u32);
-        let step = Step::new(plan.clone(), plan, self.epoch.next(), self.now, self.now, partitions);
+        let step = Step::new(
+            plan.clone(),
+            plan,
+            self.epoch.next(),
+            self.now,
+            self.now,
+            partitions,
+            Duties::default(),
+        );
         let writes = self.writes.clone();
         self.costs = Costs::default();
         let parcels = self.read(&step);

@@ -1,0 +1,131 @@
+//! Cohorts, and what the meta group and the dataflow tell each other about them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, CohortId, Error, Position, RelationId, Timestamp};
+
+use crate::Catalog;
+
+/// The code of an error that does not heal: the view stays suspended until it is resumed.
+pub const SUSPENDED: Code = Code(*b"53400");
+
+/// Views that are planned together and share state.
+///
+/// A cohort's members never change, so neither does the layout of its state. It starts empty, is
+/// filled from its sources while no one can read it, and then serves its views.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cohort {
+    /// In order of creation, those that it no longer computes included.
+    pub views: Vec<RelationId>,
+    /// The members that were suspended, or that another cohort has taken over.
+    pub departed: BTreeSet<RelationId>,
+    /// The [`Cohort::LAYOUT`] that it was created under.
+    pub layout: u32,
+    pub filling: Option<Filling>,
+}
+
+impl Cohort {
+    /// The version of the rules that turn views into stored state. It rises whenever the planner
+    /// would give existing views another graph, or an operator would store other bytes.
+    pub const LAYOUT: u32 = 1;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Filling {
+    /// The cohort gets the rows that had not expired at this time.
+    pub since: Timestamp,
+    /// Streams of which it gets no history, and for each region the position that this ends at.
+    /// Those rows are removed when the cohort takes over.
+    pub truncates: BTreeMap<RelationId, Vec<Position>>,
+}
+
+/// The part of a fill that one epoch does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub cohort: CohortId,
+    /// About how many rows of history each reader takes.
+    pub rows: u64,
+}
+
+/// What an epoch did to one view in one partition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ViewReport {
+    pub id: RelationId,
+    pub cohort: CohortId,
+    /// From zero in a new cohort.
+    pub row_delta: i64,
+    /// The view's share of the owner's time. Shared work is split equally.
+    pub cpu: Duration,
+    /// The cohort has yet to get some rows of a keyed table or a view that this view reads.
+    pub is_importing: bool,
+    /// An error with the code [`SUSPENDED`].
+    pub suspension: Option<Error>,
+}
+
+impl ViewReport {
+    pub fn has_news(&self) -> bool {
+        *self != Self { id: self.id, cohort: self.cohort, ..Self::default() }
+    }
+}
+
+impl Catalog {
+    /// Whether a cohort still computes one of its members.
+    pub fn computes(&self, cohort: CohortId, view: RelationId) -> bool {
+        !self.relations[&view].dropped
+            && self.cohorts.get(&cohort).is_none_or(|cohort| !cohort.departed.contains(&view))
+    }
+
+    /// The members that a cohort still computes.
+    pub fn members(&self, cohort: CohortId) -> impl Iterator<Item = RelationId> {
+        let views = self.cohorts.get(&cohort).into_iter().flat_map(|cohort| &cohort.views);
+        views.copied().filter(move |&view| self.computes(cohort, view))
+    }
+
+    /// The cohort that a view is read from.
+    pub fn home(&self, view: RelationId) -> Option<CohortId> {
+        let mut serving = self.cohorts.iter().filter(|(_, cohort)| cohort.filling.is_none());
+        let home = serving.find(|(id, it)| it.views.contains(&view) && self.computes(**id, view));
+        home.map(|(id, _)| *id)
+    }
+
+    /// The cohorts that are being filled.
+    pub fn fillings(&self) -> impl Iterator<Item = (CohortId, &Filling)> {
+        self.cohorts.iter().filter_map(|(id, cohort)| Some((*id, cohort.filling.as_ref()?)))
+    }
+
+    pub fn filling(&self, cohort: CohortId) -> Option<&Filling> {
+        self.cohorts.get(&cohort)?.filling.as_ref()
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.fillings().next().is_some()
+    }
+
+    /// What these views read, other than each other.
+    pub fn sources_of(&self, views: &BTreeSet<RelationId>) -> Vec<RelationId> {
+        let sources: BTreeSet<_> =
+            views.iter().flat_map(|id| self.relations[id].sources()).collect();
+        sources.difference(views).copied().collect()
+    }
+
+    /// The relations whose earlier rows a filling cohort needs.
+    pub fn history_of(&self, cohort: CohortId) -> Vec<RelationId> {
+        let Some(filling) = self.filling(cohort) else { return Vec::new() };
+        let mut sources = self.sources_of(&self.members(cohort).collect());
+        sources.retain(|source| !filling.truncates.contains_key(source));
+        sources
+    }
+
+    /// These relations, and every view that reads them, however indirectly.
+    pub fn with_dependents(&self, mut reached: BTreeSet<RelationId>) -> BTreeSet<RelationId> {
+        // A view is younger than its sources, so one pass finds them all.
+        for view in self.defined() {
+            if view.sources().iter().any(|source| reached.contains(source)) {
+                reached.insert(view.id);
+            }
+        }
+        reached
+    }
+}

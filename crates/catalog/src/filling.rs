@@ -1,0 +1,228 @@
+//! Starting and finishing the fill of a cohort, and stopping views that cannot be kept.
+//!
+//! Every change to what a view holds goes one way: a new cohort is filled out of sight, and then
+//! takes its views over from whichever cohorts served them, in one version of the catalog. That
+//! creates, replaces, resumes and merges views, and truncates their streams.
+//!
+//! Invariants: a view is served by one cohort, unless it is being created or is suspended, and is in
+//! at most one that is filling. A cohort that takes a view over also has all views that read it, so
+//! no cohort's source ever changes its home. Whatever reads a suspended view is suspended.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{CohortId, Error, Position, RelationId, Timestamp};
+
+use crate::{Catalog, Cohort, Filling, Truncation};
+
+/// The reasons of this many failed creations are kept for those who wait for them.
+const REMEMBERED_FAILURES: usize = 16;
+
+/// Why a view is to be filled.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    Create {
+        /// The first view of its statement. They all become live together, or none does.
+        statement: RelationId,
+        replaces: Option<RelationId>,
+    },
+    Resume,
+}
+
+impl Purpose {
+    pub fn statement(&self) -> Option<RelationId> {
+        match self {
+            Self::Create { statement, .. } => Some(*statement),
+            Self::Resume => None,
+        }
+    }
+
+    pub fn replaces(&self) -> Option<RelationId> {
+        match self {
+            Self::Create { replaces, .. } => *replaces,
+            Self::Resume => None,
+        }
+    }
+}
+
+/// What it would take to fill some views again from their sources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refill {
+    Cheap,
+    Dear,
+    /// Some rows have expired, and the views would lose what those gave them.
+    Lossy,
+}
+
+impl Catalog {
+    /// Whether [`Self::start_fill`] has something to do.
+    pub fn can_start_fill(&self) -> bool {
+        let takes_over = |(id, filling): (CohortId, &Filling)| {
+            !self.is_merge(id)
+                && (!filling.truncates.is_empty()
+                    || self.members(id).any(|v| self.home(v).is_some()))
+        };
+        !self.waiting().is_empty() && !self.fillings().any(takes_over)
+    }
+
+    /// The unfilled views and the truncations that no filling cohort has.
+    fn waiting(&self) -> BTreeSet<RelationId> {
+        let mut waiting: BTreeSet<_> =
+            self.unfilled.keys().chain(&self.truncating).copied().collect();
+        for (id, filling) in self.fillings() {
+            for taken in self.members(id).chain(filling.truncates.keys().copied()) {
+                waiting.remove(&taken);
+            }
+        }
+        waiting
+    }
+
+    /// Whether a filling cohort only regroups views, so that no one waits for it.
+    pub fn is_merge(&self, cohort: CohortId) -> bool {
+        self.filling(cohort).is_some_and(|filling| filling.truncates.is_empty())
+            && self.members(cohort).all(|view| !self.unfilled.contains_key(&view))
+    }
+
+    /// Starts a cohort for all that waits. `ends` is where its history ends in each region.
+    ///
+    /// It takes in the newest cohort's views if that is cheap, so that they all share their work.
+    pub fn start_fill(
+        &mut self,
+        since: Timestamp,
+        ends: &[Position],
+        cost: impl Fn(&[RelationId]) -> Refill,
+    ) -> Option<CohortId> {
+        if !self.can_start_fill() {
+            return None;
+        }
+        let merges: Vec<_> =
+            self.fillings().map(|(id, _)| id).filter(|id| self.is_merge(*id)).collect();
+        self.cohorts.retain(|id, _| !merges.contains(id));
+        let mut views = self.gather();
+        let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
+        let filling = Filling { since, truncates };
+        if views.is_empty() {
+            self.remove_truncated_rows(filling, since);
+            return None;
+        }
+        if let Some(&newest) = self.cohorts.keys().next_back().filter(|_| !self.is_filling()) {
+            let joined = self.members(newest).chain(views.iter().copied()).collect();
+            if cost(&self.sources_of(&joined)) == Refill::Cheap {
+                views = joined;
+            }
+        }
+        Some(self.add_cohort(views, filling))
+    }
+
+    /// The views to fill for what waits. A fill that has one of them, or a view that they read,
+    /// starts over as part of the new one.
+    fn gather(&mut self) -> BTreeSet<RelationId> {
+        loop {
+            let mut views = self.with_dependents(self.waiting());
+            views.retain(|id| self.unfilled.contains_key(id) || self.home(*id).is_some());
+            let sources = self.sources_of(&views);
+            let is_needed = |view| views.contains(&view) || sources.contains(&view);
+            let overlap = self.fillings().find(|(id, _)| self.members(*id).any(is_needed));
+            match overlap.map(|(id, _)| id) {
+                Some(id) => self.cohorts.remove(&id),
+                None => return views,
+            };
+        }
+    }
+
+    pub(crate) fn add_cohort(&mut self, views: BTreeSet<RelationId>, filling: Filling) -> CohortId {
+        let (views, departed) = (views.into_iter().collect(), BTreeSet::new());
+        let cohort = Cohort { views, departed, layout: Cohort::LAYOUT, filling: Some(filling) };
+        self.last_cohort = self.last_cohort.next();
+        self.cohorts.insert(self.last_cohort, cohort);
+        self.last_cohort
+    }
+
+    /// Lets a cohort that has all its history serve its views. `now` is the last epoch's.
+    pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
+        for view in self.members(cohort).collect::<Vec<_>>() {
+            self.depart(view, |other| other != cohort);
+            self.suspended.remove(&view);
+            if let Some(old) = self.unfilled.remove(&view).and_then(|purpose| purpose.replaces()) {
+                self.remove(old);
+            }
+        }
+        if let Some(filling) = self.cohorts.get_mut(&cohort).and_then(|it| it.filling.take()) {
+            self.remove_truncated_rows(filling, now);
+        }
+        self.forget_unused();
+    }
+
+    fn remove_truncated_rows(&mut self, filling: Filling, at: Timestamp) {
+        for (stream, ends) in filling.truncates {
+            if self.truncating.remove(&stream) {
+                self.relations
+                    .entry(stream)
+                    .and_modify(|it| Arc::make_mut(it).truncated = Some(Truncation { ends, at }));
+            }
+        }
+    }
+
+    fn depart(&mut self, view: RelationId, from: impl Fn(CohortId) -> bool) {
+        for (_, cohort) in self.cohorts.iter_mut().filter(|(id, _)| from(**id)) {
+            if cohort.views.contains(&view) {
+                cohort.departed.insert(view);
+            }
+        }
+    }
+
+    /// Discards a fill. What it was for waits again.
+    pub fn abandon_fill(&mut self, cohort: CohortId) {
+        self.cohorts.remove(&cohort);
+        self.forget_unused();
+    }
+
+    /// Discards a fill, and stops the views that cannot do without it.
+    pub fn give_up_fill(&mut self, cohort: CohortId, error: &Error) {
+        for view in self.members(cohort).collect::<Vec<_>>() {
+            if self.needs_fill(cohort, view) {
+                self.suspend(view, error.clone());
+            }
+        }
+        self.abandon_fill(cohort);
+    }
+
+    /// Whether a member is in a filling cohort for its own sake, and not only to share work.
+    pub fn needs_fill(&self, cohort: CohortId, view: RelationId) -> bool {
+        let truncated = self.filling(cohort).into_iter().flat_map(|it| it.truncates.keys());
+        self.unfilled.contains_key(&view)
+            || self.with_dependents(truncated.copied().collect()).contains(&view)
+    }
+
+    /// Stops computing a view and those that read it. One that is being created is given up.
+    pub fn suspend(&mut self, view: RelationId, why: Error) {
+        let Some(name) = self.defined().find(|it| it.id == view).map(|it| it.name.clone()) else {
+            return;
+        };
+        for id in self.with_dependents([view].into()) {
+            if let Some(statement) = self.unfilled.get(&id).and_then(Purpose::statement) {
+                let message = format!("materialized view {name} cannot be filled: {why}");
+                if self.failures.len() == REMEMBERED_FAILURES {
+                    self.failures.pop_front();
+                }
+                self.failures.push_back((statement, why.code.error(message)));
+                self.withdraw(id);
+            } else if !self.was_dropped(id) {
+                let message = format!(
+                    "materialized view {name} is suspended: {why}; \
+                     ALTER MATERIALIZED VIEW {name} RESUME fills it again"
+                );
+                self.suspended.insert(id, crate::SUSPENDED.error(message));
+                self.unfilled.remove(&id);
+                self.depart(id, |_| true);
+            }
+        }
+        self.forget_unused();
+    }
+
+    /// Why a view was given up while it was being created, if that was lately.
+    pub fn failure(&self, view: RelationId) -> Option<&Error> {
+        self.failures.iter().find(|(id, _)| *id == view).map(|(_, error)| error)
+    }
+}

@@ -1,0 +1,82 @@
+//! Which cohorts are worth merging.
+//!
+//! Views that were created one by one over a large table have a cohort each, and share nothing. A
+//! merge fills one cohort for them all in the background. It reads their history again, so a dear
+//! cohort joins only a group of at least half its size: each view is refilled O(log n) times.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{CohortId, RelationId, Timestamp};
+
+use crate::{Catalog, Filling, Refill};
+
+/// Some cohorts' views, and what they read.
+#[derive(Clone)]
+struct Group {
+    views: BTreeSet<RelationId>,
+    sources: BTreeSet<RelationId>,
+    /// The views that read these, other than themselves.
+    readers: BTreeSet<RelationId>,
+    is_cheap: bool,
+    /// How many members its cohorts keep state or columns for, and no longer compute.
+    departed: usize,
+}
+
+impl Group {
+    fn can_take(&self, other: &Self) -> bool {
+        (other.is_cheap && self.is_cheap || other.views.len() <= 2 * self.views.len())
+            && !(self.sources.is_disjoint(&other.sources) && self.sources.is_disjoint(&other.views))
+            && other.readers.is_subset(&self.views)
+    }
+
+    fn take(&mut self, other: &Self) {
+        self.views.extend(&other.views);
+        self.sources.extend(&other.sources);
+        self.is_cheap &= other.is_cheap;
+    }
+
+    fn is_worth_shedding(&self) -> bool {
+        self.departed > 0 && (self.is_cheap || self.departed >= self.views.len())
+    }
+}
+
+impl Catalog {
+    /// Starts a cohort that is to take over several, or one that has lost many of its views.
+    pub fn start_merge(
+        &mut self,
+        since: Timestamp,
+        cost: impl Fn(&[RelationId]) -> Refill,
+    ) -> Option<CohortId> {
+        if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
+            return None;
+        }
+        let groups: Vec<_> = self.cohorts.keys().filter_map(|&id| self.group(id, &cost)).collect();
+        let unread = (0..groups.len()).rev().filter(|&first| groups[first].readers.is_empty());
+        let views = unread.into_iter().find_map(|first| grow(&groups, first))?;
+        Some(self.add_cohort(views, Filling { since, ..Filling::default() }))
+    }
+
+    /// A cohort, unless filling it again would lose something.
+    fn group(&self, cohort: CohortId, cost: impl Fn(&[RelationId]) -> Refill) -> Option<Group> {
+        let views: BTreeSet<_> = self.members(cohort).collect();
+        let sources = self.sources_of(&views);
+        let cost = cost(&sources);
+        let mut readers = self.with_dependents(views.clone());
+        readers.retain(|id| !views.contains(id) && !self.suspended.contains_key(id));
+        let departed = self.cohorts[&cohort].views.len() - views.len();
+        let (sources, is_cheap) = (sources.into_iter().collect(), cost == Refill::Cheap);
+        (cost != Refill::Lossy).then_some(Group { views, sources, readers, is_cheap, departed })
+    }
+}
+
+/// The views of the largest group that can grow from one cohort, if filling them gains anything.
+fn grow(groups: &[Group], first: usize) -> Option<BTreeSet<RelationId>> {
+    let mut others: Vec<_> = groups.iter().collect();
+    let mut group = others.remove(first).clone();
+    while let Some(next) = others.iter().rposition(|other| group.can_take(other)) {
+        group.take(others.remove(next));
+    }
+    let (seed, gained) = (groups[first].views.len(), group.views.len() - groups[first].views.len());
+    let is_worth_merging = gained > 0 && (group.is_cheap || seed <= 2 * gained);
+    (is_worth_merging || group.is_worth_shedding()).then_some(group.views)
+}

@@ -1,0 +1,164 @@
+use super::*;
+
+/// A catalog with the streams `t` and `u`.
+struct Script(Catalog);
+
+impl Script {
+    fn new() -> Self {
+        let mut script = Self(Catalog::default());
+        for name in ["t", "u"] {
+            let table = Relation::new(name, vec![], Kind::Stream { shard_by: None });
+            script.alter(Change::Create(table)).unwrap();
+        }
+        script
+    }
+
+    fn id(&self, name: &str) -> RelationId {
+        self.0.find(name).unwrap().id
+    }
+
+    fn view(&self, name: &str, reads: &[&str]) -> Relation {
+        let sources = reads.iter().map(|name| (name.to_string(), self.id(name))).collect();
+        Relation::new(name, vec![], Kind::View { query: String::new(), sources })
+    }
+
+    fn alter(&mut self, change: Change) -> Result<(), Code> {
+        self.0.altered(change).map(|next| self.0 = next).map_err(|error| error.code)
+    }
+
+    fn start(&mut self, cost: Refill) -> Option<CohortId> {
+        self.0.start_fill(Timestamp(0), &[Position(7)], |_| cost)
+    }
+
+    fn fill(&mut self, cost: Refill) {
+        let cohort = self.start(cost).unwrap();
+        self.0.finish_fill(cohort, Timestamp(0));
+    }
+
+    fn create(&mut self, name: &str, reads: &[&str], cost: Refill) {
+        self.alter(Change::Create(self.view(name, reads))).unwrap();
+        self.fill(cost);
+    }
+
+    fn merge(&mut self, cost: Refill) {
+        while let Some(cohort) = self.0.start_merge(Timestamp(0), |_| cost) {
+            self.0.finish_fill(cohort, Timestamp(0));
+        }
+    }
+
+    fn drop(&mut self, name: &str, cascade: bool) -> Result<(), Code> {
+        self.alter(Change::Drop { ids: vec![self.id(name)], cascade })
+    }
+
+    /// Each cohort's views, in brackets while it fills.
+    fn cohorts(&self) -> String {
+        let describe = |(&id, cohort): (&CohortId, &Cohort)| {
+            let names: String = self.0.members(id).map(|v| &*self.0.relations[&v].name).collect();
+            if cohort.filling.is_some() { format!("[{names}]") } else { names }
+        };
+        self.0.cohorts.iter().map(describe).collect::<Vec<_>>().join(" ")
+    }
+}
+
+#[test]
+fn a_new_view_joins_the_newest_cohort_only_while_refilling_is_cheap() {
+    let mut script = Script::new();
+    script.create("a", &["t"], Refill::Cheap);
+    script.alter(Change::Create(script.view("b", &["a"]))).unwrap();
+    let cohort = script.start(Refill::Cheap).unwrap();
+    assert_eq!(script.cohorts(), "a [ab]");
+    assert!(script.0.find("b").is_err());
+    assert_eq!(script.alter(Change::Create(script.view("b", &[]))), Err(Code::DUPLICATE_TABLE));
+    script.alter(Change::Create(script.view("c", &["a"]))).unwrap();
+    assert_eq!(script.start(Refill::Dear), None, "its source is about to move");
+    script.0.finish_fill(cohort, Timestamp(0));
+    script.fill(Refill::Dear);
+    assert_eq!(script.cohorts(), "ab c");
+}
+
+#[test]
+fn cohorts_merge_when_they_share_a_source_and_are_of_like_size() {
+    let mut script = Script::new();
+    for (name, source) in [("a", "t"), ("x", "u"), ("b", "t"), ("c", "a"), ("d", "t")] {
+        script.create(name, &[source], Refill::Dear);
+    }
+    script.merge(Refill::Lossy);
+    assert_eq!(script.cohorts(), "a x b c d");
+    script.merge(Refill::Dear);
+    assert_eq!(script.cohorts(), "x abcd");
+    script.create("e", &["t"], Refill::Dear);
+    script.merge(Refill::Dear);
+    assert_eq!(script.cohorts(), "x abcd e");
+    script.create("f", &["t"], Refill::Dear);
+    script.0.start_merge(Timestamp(0), |_| Refill::Dear).unwrap();
+    assert_eq!(script.cohorts(), "x abcd e f [abcdef]");
+    script.create("g", &["f"], Refill::Dear);
+    assert_eq!(script.cohorts(), "x abcd e f g", "a statement comes before a merge");
+}
+
+#[test]
+fn a_drop_reaches_dependents_only_by_cascade_and_a_merge_sheds_it() {
+    let mut script = Script::new();
+    script.create("a", &["t"], Refill::Cheap);
+    script.create("b", &["a"], Refill::Cheap);
+    assert_eq!(script.drop("t", false), Err(Code::DEPENDENT_OBJECTS));
+    script.drop("b", false).unwrap();
+    assert_eq!(script.0.relations.len(), 4);
+    script.merge(Refill::Cheap);
+    assert_eq!((script.cohorts(), script.0.relations.len()), ("a".into(), 3));
+    script.drop("t", true).unwrap();
+    assert_eq!((script.cohorts(), script.0.relations.len()), (String::new(), 1));
+}
+
+#[test]
+fn a_replacement_and_its_readers_change_places_together_or_not_at_all() {
+    let mut script = Script::new();
+    for (name, source) in [("a", "t"), ("b", "a"), ("c", "t")] {
+        script.create(name, &[source], Refill::Cheap);
+    }
+    let (old, circular) = (script.id("a"), script.view("a", &["b"]));
+    assert_eq!(script.alter(Change::Replace(circular)), Err(Code::INVALID_TABLE_DEFINITION));
+    script.alter(Change::Replace(script.view("a", &["u"]))).unwrap();
+    script.start(Refill::Dear).unwrap();
+    assert_eq!(script.cohorts(), "abc [ab]");
+    assert_eq!(script.alter(Change::Create(script.view("d", &["b"]))), Err(Code::WRONG_STATE));
+    let reader = script.0.find_pending("b").unwrap().id;
+    script.0.suspend(reader, SUSPENDED.error("too dear"));
+    assert_eq!((script.cohorts(), script.id("a")), ("abc".into(), old));
+
+    script.alter(Change::Replace(script.view("a", &["u"]))).unwrap();
+    script.fill(Refill::Dear);
+    assert_eq!(script.cohorts(), "c ab");
+    assert_eq!(script.0.find("b").unwrap().sources(), [script.id("a")]);
+    assert!(script.0.was_dropped(old));
+}
+
+#[test]
+fn a_suspended_view_leaves_its_cohort_with_its_readers_and_resumes_in_another() {
+    let mut script = Script::new();
+    for (name, source) in [("a", "t"), ("b", "a"), ("c", "t")] {
+        script.create(name, &[source], Refill::Cheap);
+    }
+    script.alter(Change::Suspend(script.id("a"))).unwrap();
+    assert_eq!((script.cohorts(), script.0.suspended.len()), ("c".into(), 2));
+    assert_eq!(script.alter(Change::Create(script.view("d", &["b"]))), Err(Code::WRONG_STATE));
+    script.alter(Change::Resume(script.id("b"))).unwrap();
+    script.fill(Refill::Dear);
+    assert_eq!((script.cohorts(), script.0.suspended.len()), ("c ab".into(), 0));
+}
+
+#[test]
+fn a_truncation_takes_effect_with_the_refill_of_all_its_readers() {
+    let mut script = Script::new();
+    script.create("a", &["t"], Refill::Cheap);
+    script.create("x", &["u"], Refill::Cheap);
+    script.alter(Change::Create(script.view("b", &["a"]))).unwrap();
+    script.start(Refill::Dear).unwrap();
+    script.alter(Change::Truncate(vec![script.id("t")])).unwrap();
+    let cohort = script.start(Refill::Dear).unwrap();
+    assert_eq!(script.cohorts(), "ax [ab]");
+    let start = |script: &Script| script.0.find("t").unwrap().start_in(RegionId(0));
+    assert_eq!((script.0.history_of(cohort), start(&script)), (vec![], Position(0)));
+    script.0.finish_fill(cohort, Timestamp(0));
+    assert_eq!((script.cohorts(), start(&script)), ("x ab".into(), Position(7)));
+}

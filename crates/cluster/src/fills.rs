@@ -1,0 +1,47 @@
+//! Asking the meta group how far the fills have come. Epoch records do not say, to stay small.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Attempt, Code, CohortId, Position, RegionId, Result};
+use tidemark_meta::Progress;
+
+use crate::routing::PATIENCE;
+use crate::{Cluster, requests};
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FetchUnread(Attempt, Vec<RegionId>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FetchProgress;
+
+requests! {
+    FetchUnread => Option<Vec<(RegionId, Position)>>, 350, Control;
+    FetchProgress => BTreeMap<CohortId, Progress>, 351, Control;
+}
+
+impl Cluster {
+    /// Those of the regions that have history left for an attempt's slice, and where it ends.
+    pub async fn unread(
+        &self,
+        attempt: Attempt,
+        regions: Vec<RegionId>,
+    ) -> Result<Vec<(RegionId, Position)>> {
+        let unread = self.ask(FetchUnread(attempt, regions), PATIENCE).await?;
+        unread.ok_or_else(|| Code::RETRY.error(format!("attempt {attempt} is superseded")))
+    }
+
+    pub async fn fill_progress(&self) -> Result<BTreeMap<CohortId, Progress>> {
+        self.ask(FetchProgress, PATIENCE).await
+    }
+
+    pub(crate) fn serve_fills(self: &Arc<Self>) {
+        self.answer(|cluster, _, FetchUnread(attempt, regions)| async move {
+            cluster.read_as_leader(|state| state.unread(attempt, &regions))
+        });
+        self.answer(|cluster, _, _: FetchProgress| async move {
+            cluster.read_as_leader(|state| state.fill_progress())
+        });
+    }
+}

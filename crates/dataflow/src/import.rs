@@ -1,0 +1,140 @@
+//! How a cohort gets the rows of a keyed table, or of another cohort's view.
+//!
+//! Once the cohort is filled it takes the source's changes. Until then it also takes the source's
+//! stored rows, a slice an epoch in the order of their keys, and a *cursor* in each partition says
+//! how far that has come. A change is passed on only if it lies before the cursor: the rest of the
+//! source is read as it is when the cursor gets there.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::Expr;
+use tidemark_base::Result;
+use tidemark_state::{KeyRange, Next};
+
+use crate::arrangement::scan_chunks;
+use crate::map::Mapper;
+use crate::read::{Store, Stored};
+use crate::task::Flow;
+use crate::{Batch, ByteRows, Context, Edits, Errors, Graph, Output, codec, col};
+
+/// The most that one partition takes of one source in an epoch.
+const MAX_SLICE_ENTRIES: u64 = 64 << 10;
+const MAX_SLICE_BYTES: usize = 8 << 20;
+/// Holds the first key that has not been read. `DONE` takes its place when there is none.
+const CURSOR: &[u8] = b"cursor";
+const DONE: &[u8] = b"done";
+
+/// A source of a cohort that is filling. Its task's last input is the source's stored vertex.
+#[derive(Debug)]
+pub(crate) struct Import {
+    stored: Arc<Stored>,
+    /// Gives the source's columns, then those that its stored keys are made of.
+    with_keys: Mapper,
+}
+
+impl Import {
+    /// `view` is the source's graph and output, unless it is a table.
+    pub fn new(stored: Arc<Stored>, view: Option<(&Graph, &Output)>) -> Result<Self> {
+        let (types, filter, columns) = match view {
+            Some((graph, output)) => (
+                graph.rows(output.vertex).types.clone(),
+                &output.filter[..],
+                output.columns.clone(),
+            ),
+            None => {
+                let all = stored.mapper.all_columns().into_iter().map(col).collect();
+                (stored.mapper.types(), &[][..], all)
+            }
+        };
+        let keys = match stored.store {
+            Store::Rows(_) => (0..types.len()).collect(),
+            _ => stored.keys.clone(),
+        };
+        let columns: Vec<Expr> = columns.into_iter().chain(keys.into_iter().map(col)).collect();
+        Ok(Self { with_keys: Mapper::new(&types, filter, &columns)?, stored })
+    }
+
+    /// The changes that the cohort must see, and up to `entries` more of the source.
+    pub fn run(
+        &self,
+        context: &mut Context,
+        changes: Option<&Flow>,
+        entries: u64,
+    ) -> Result<Batch> {
+        let (mut cursor, mut batches) = (Some(Vec::new()), Vec::new());
+        context.arrangement(0).get_many(&[CURSOR, DONE], |index, key| {
+            cursor = (index == 0).then(|| key.to_vec());
+        })?;
+        if let Some(changes) = changes {
+            batches.push(self.changes_before(changes, cursor.as_deref())?);
+        }
+        if let Some(start) = cursor.filter(|_| entries > 0) {
+            let mut edits = Edits::default();
+            match self.read(context, start, entries.min(MAX_SLICE_ENTRIES), &mut batches)? {
+                Some(next) => edits.put(CURSOR, &next),
+                None => {
+                    edits.delete(CURSOR);
+                    edits.put(DONE, &[]);
+                }
+            }
+            context.arrangement(0).write(edits);
+        }
+        Ok(Batch::concat(&self.stored.mapper.types(), batches))
+    }
+
+    /// Whether the import whose arrangement this is has given all of its source.
+    pub fn is_done(arrangement: &crate::Arrangement) -> Result<bool> {
+        let mut is_done = false;
+        arrangement.get_many(&[DONE], |_, _| is_done = true).map(|()| is_done)
+    }
+
+    /// The source has raised the errors of the rows that this leaves out.
+    fn changes_before(&self, changes: &Flow, cursor: Option<&[u8]>) -> Result<Batch> {
+        let wanted = self.with_keys.all_columns();
+        let mut rows = changes.map(&self.with_keys, &wanted, &mut Errors::new())?;
+        let keys = rows.columns.split_off(self.stored.mapper.all_columns().len());
+        let Some(cursor) = cursor else { return Ok(rows) };
+        let keys = self.encode(Batch::new(keys, rows.weights.clone()));
+        let before = (0..).zip(keys.iter()).filter(|(_, key)| *key < cursor);
+        Ok(rows.take(&before.map(|(row, _)| row).collect::<Vec<u32>>()))
+    }
+
+    fn encode(&self, keys: Batch) -> ByteRows {
+        match &self.stored.store {
+            Store::Rows(rows) => {
+                rows.layout().encode_keys(&keys).joined_with(&rows.layout().encode_rest(&keys))
+            }
+            _ => codec::encode_keys(&keys.columns, keys.len()),
+        }
+    }
+
+    /// Reads the source from `start` on, as this epoch leaves it. Returns the first key left.
+    fn read(
+        &self,
+        context: &mut Context,
+        start: Vec<u8>,
+        mut entries: u64,
+        batches: &mut Vec<Batch>,
+    ) -> Result<Option<Vec<u8>>> {
+        let (source, columns) =
+            (context.overlay.arrangement(self.stored.state), self.stored.mapper.all_columns());
+        let (mut next, mut bytes) = (None, 0);
+        scan_chunks(
+            |visit| {
+                source.scan(&[KeyRange { start, end: None }], |range, key, value| {
+                    if entries == 0 || bytes >= MAX_SLICE_BYTES {
+                        next = Some(key.to_vec());
+                        return Next::Stop;
+                    }
+                    (entries, bytes) = (entries - 1, bytes + key.len() + value.len());
+                    visit(range, key, value)
+                })
+            },
+            |chunk| {
+                batches.push(self.stored.decode(chunk, &columns, &mut Errors::new())?);
+                Ok(true)
+            },
+        )?;
+        Ok(next)
+    }
+}

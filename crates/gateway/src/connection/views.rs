@@ -1,0 +1,72 @@
+//! The commands that last as long as a view takes to fill, and EXPLAIN of a view.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::Schema;
+use futures::{StreamExt, stream};
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::{Column, ColumnType};
+use tidemark_node::ViewOptions;
+
+use super::define::check_kind;
+use super::{Connection, Output, Reply};
+use crate::statement::{self, Definition, quote};
+
+pub fn plan_column() -> Column {
+    Column::new("QUERY PLAN", ColumnType::Text, false)
+}
+
+impl Connection {
+    pub(super) async fn create_view(
+        &mut self,
+        name: &str,
+        query: &str,
+        options: ViewOptions,
+    ) -> Result<()> {
+        let view = self.shared.node.start_view(name, query, options).await?;
+        self.unfilled_view = Some(view.id);
+        let outcome = self.shared.node.await_view(view).await;
+        self.unfilled_view = None;
+        outcome
+    }
+
+    /// Gives up the view of a CREATE that was cancelled, so that the cancel can be reported as such.
+    /// A view whose creator merely goes away is filled all the same.
+    pub async fn withdraw(&mut self, error: &Error) {
+        if let Some(view) = self.unfilled_view.take().filter(|_| error.code == Code::CANCELED) {
+            self.awaits_outcome = self.shared.node.cancel_view(view).await != Ok(true);
+        }
+    }
+
+    /// A table with a primary key is emptied by a DELETE, which is part of the transaction.
+    pub(super) async fn truncate(&mut self, names: &[String], is_last: bool) -> Result<Reply> {
+        let (catalog, mut streams) = (self.shared.node.catalog().await?, Vec::new());
+        for name in names {
+            let table = check_kind(catalog.find(name)?, false)?;
+            streams.extend(table.is_stream().then_some(table.id));
+        }
+        if streams.len() == names.len() {
+            self.define(&Definition::Truncate(streams)).await?;
+        } else if streams.is_empty() {
+            for name in names {
+                let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);
+                let delete = self.prepare(delete, &[]).await?;
+                self.write(&delete, Vec::new(), is_last && names.len() == 1).await?;
+            }
+        } else {
+            return Err(Error::unsupported(
+                "one TRUNCATE of tables with and without a primary key",
+            ));
+        }
+        Ok(Reply::Done("TRUNCATE TABLE"))
+    }
+
+    pub(super) async fn explain_view(&self, name: &str) -> Result<Output> {
+        let (text, column) = (self.shared.node.explain_view(name).await?, plan_column());
+        let lines = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(vec![column.field()])), vec![lines]);
+        let rows = stream::iter([rows.map_err(Error::internal)]).boxed();
+        Ok(Output { columns: vec![column], rows, tag: Some("EXPLAIN") })
+    }
+}

@@ -1,0 +1,154 @@
+//! How far each filling cohort has come, and how much of its history the next epoch takes.
+//!
+//! A cohort takes every change from its first epoch on. What came before is its *history*, which
+//! readers feed it in slices, from the newest position of each region back to the first. Changes
+//! commute, so once the history is used up the cohort holds what it would have held had it been
+//! there from the start.
+//!
+//! Invariant: a filling cohort has been given exactly the rows of its streams that lie above
+//! `unread`, in each region, and up to the last epoch's end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{CohortId, Error, Pin, Position, RegionId, RelationId};
+use tidemark_catalog::Slice;
+
+/// The rows of a fill's first slice, over all readers. This many are cheap to read again.
+pub(crate) const FIRST_SLICE_ROWS: u64 = 250_000;
+/// The least that a reader is asked for, so that a fill ends however loaded the cluster is.
+const MIN_SLICE_ROWS: u64 = 4096;
+/// Slices stretch an epoch to this share of the interval, within these bounds.
+const INTERVAL_PERCENT: u32 = 70;
+const SHORTEST_TARGET: Duration = Duration::from_millis(200);
+const LONGEST_TARGET: Duration = Duration::from_millis(700);
+/// An epoch that is longer than that without a slice is stretched by this much.
+const STRETCH_PERCENT: u32 = 133;
+/// After this many slices an epoch goes without, to show what the live work takes by now.
+const SLICES_PER_PAUSE: u32 = 15;
+
+/// The history that an epoch's readers took.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fed {
+    /// Each ends where its region's unread history did.
+    pub ranges: Vec<Pin>,
+    pub rows: u64,
+    /// The rows of the reader that took the most.
+    pub most_rows: u64,
+    /// Why a reader took nothing.
+    pub error: Option<Error>,
+}
+
+impl Fed {
+    pub fn merge(&mut self, more: Self) {
+        self.ranges.extend(more.ranges);
+        self.rows += more.rows;
+        self.most_rows = self.most_rows.max(more.most_rows);
+        self.error = self.error.take().or(more.error);
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Fill {
+    /// By region. Empty if the cohort needs the history of no stream.
+    pub unread: Vec<Position>,
+    pub progress: Progress,
+    /// The rows of its views so far.
+    pub view_rows: BTreeMap<RelationId, i64>,
+    /// The rows that each stream that it truncates had at its start.
+    pub truncated_rows: BTreeMap<RelationId, u64>,
+    /// Whether an epoch has committed with the cohort in its plan.
+    pub has_run: bool,
+    /// How many of its slices in a row have failed, or been in an attempt that did.
+    pub failed_slices: u32,
+    pub slice_rows: u64,
+}
+
+/// In rows of streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub fed: u64,
+    /// Counts the rows that have since expired or been deleted, too.
+    pub total: u64,
+}
+
+impl Fill {
+    pub fn new(unread: Vec<Position>, total: u64, readers: usize) -> Self {
+        let slice_rows = (FIRST_SLICE_ROWS / readers.max(1) as u64).max(MIN_SLICE_ROWS);
+        Self { unread, progress: Progress { fed: 0, total }, slice_rows, ..Self::default() }
+    }
+
+    /// The last position of a region that the cohort has not been given.
+    pub fn unread(&self, region: RegionId) -> Position {
+        self.unread.get(region.index()).copied().unwrap_or_default()
+    }
+
+    pub fn has_read_all(&self) -> bool {
+        self.unread.iter().all(|position| *position == Position(0))
+    }
+
+    /// Whether the ranges take up where the last slices left off, each region at most once.
+    pub fn continues_with(&self, fed: &Fed) -> bool {
+        let mut regions: Vec<_> = fed.ranges.iter().map(|range| range.region).collect();
+        regions.sort();
+        regions.windows(2).all(|pair| pair[0] != pair[1])
+            && fed.ranges.iter().all(|it| it.start < it.end && it.end == self.unread(it.region))
+    }
+
+    pub fn advance(&mut self, fed: &Fed) {
+        fed.ranges.iter().for_each(|range| self.unread[range.region.index()] = range.start);
+        self.progress.fed += fed.rows;
+        if !fed.ranges.is_empty() {
+            self.failed_slices = 0;
+        }
+    }
+
+    /// Scales the next slice. What readers cut short, for want of memory, is not scaled up.
+    pub fn resize(&mut self, taken: u64, percent: u64) {
+        let base = if taken == 0 { self.slice_rows } else { self.slice_rows.min(taken) };
+        self.slice_rows =
+            (base.saturating_mul(percent) / 100).clamp(MIN_SLICE_ROWS, u32::MAX.into());
+    }
+}
+
+/// Sizes slices to the time that epochs have to spare.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pace {
+    /// A running mean of what an epoch takes without a slice.
+    calm: Duration,
+    slices_in_a_row: u32,
+}
+
+impl Pace {
+    /// Gives the next slice to the fill that has the least left, so that a small one never waits.
+    pub fn next_slice(
+        &self,
+        fills: &BTreeMap<CohortId, Fill>,
+        skip: Option<CohortId>,
+    ) -> Option<Slice> {
+        let left = |Progress { fed, total }| total.saturating_sub(fed);
+        let turns = fills.iter().filter(|_| self.slices_in_a_row < SLICES_PER_PAUSE);
+        let next = turns.min_by_key(|(id, fill)| (Some(**id) == skip, left(fill.progress)));
+        next.map(|(&cohort, fill)| Slice { cohort, rows: fill.slice_rows })
+    }
+
+    /// A fill has finished, and the next one's first slice need not wait for a pause.
+    pub fn end_run(&mut self) {
+        self.slices_in_a_row = 0;
+    }
+
+    pub fn note_calm(&mut self, took: Duration) {
+        (self.calm, self.slices_in_a_row) = ((self.calm + took) / 2, 0);
+    }
+
+    /// How large the next slice should be, in percent of one that made its epoch take this long.
+    pub fn note_slice(&mut self, took: Duration, interval: Duration) -> u64 {
+        self.slices_in_a_row += 1;
+        self.calm = self.calm.min(took);
+        let target = (interval * INTERVAL_PERCENT / 100).clamp(SHORTEST_TARGET, LONGEST_TARGET);
+        let spare = target.max(self.calm * STRETCH_PERCENT / 100) - self.calm;
+        let used = (took - self.calm).as_micros().max(1);
+        (spare.as_micros() * 100 / used).clamp(50, 150) as u64
+    }
+}

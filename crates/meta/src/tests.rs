@@ -1,0 +1,224 @@
+//! The life of views, as the meta group decides it.
+
+use std::time::Duration;
+
+use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, Timestamp};
+use tidemark_catalog::{Change, Kind, Relation, SUSPENDED, ViewReport};
+
+use crate::*;
+
+const TABLE: RelationId = RelationId(1);
+const REGION: RegionId = RegionId(0);
+const MILLISECOND_US: i64 = 1000;
+const HOUR_US: i64 = 3_600_000_000;
+
+/// A cluster of one region and one partition, with a stream `t` that keeps an hour.
+struct Script {
+    state: MetaState,
+    now: Timestamp,
+    requests: u64,
+}
+
+impl Script {
+    /// It has a view `old`, and `rows` rows at as many positions.
+    fn new(rows: u64) -> Self {
+        let (mut state, now) = (MetaState::default(), Timestamp(9 * HOUR_US));
+        let topology = Topology::found(vec![NodeRecord::new("a:1", "")], 1, 1);
+        state.apply(Command::Found { topology, at: now }).unwrap();
+        let mut script = Self { state, now, requests: 0 };
+        script.alter(table());
+        script.create("old");
+        script.settle();
+        let mut commit = script.begin();
+        write(&mut commit, rows, now);
+        script.commit(commit).unwrap();
+        script
+    }
+
+    fn alter(&mut self, change: Change) -> Reply {
+        self.requests += 1;
+        self.state.apply(Command::Alter { request: self.requests, change }).unwrap()
+    }
+
+    fn create(&mut self, name: &str) -> RelationId {
+        let kind = Kind::View { query: String::new(), sources: [("t".into(), TABLE)].into() };
+        self.alter(Change::Create(Relation::new(name, vec![], kind)));
+        self.state.catalog().find_pending(name).unwrap().id
+    }
+
+    /// Begins an attempt, and returns a right commit in which each row of history takes 1 µs.
+    fn begin(&mut self) -> Commit {
+        let setback = Some(Code::OUT_OF_MEMORY.error("too large"));
+        let Ok(Reply::Begun(open)) = self.state.apply(Command::Begin { now: self.now, setback })
+        else {
+            panic!("no attempt was issued")
+        };
+        let mut fed = Fed::default();
+        if let Some(slice) = open.slice {
+            let end =
+                self.state.unread(open.attempt, &[REGION]).unwrap().pop().unwrap_or_default().1;
+            let rows = slice.rows.min(end.0);
+            let range = Pin { region: REGION, start: Position(end.0 - rows), end };
+            fed = Fed {
+                ranges: (rows > 0).then_some(range).into_iter().collect(),
+                rows,
+                most_rows: rows,
+                error: None,
+            };
+        }
+        self.now.0 += 100 * MILLISECOND_US + fed.rows as i64;
+        let start = self.state.epochs.current().ends[0];
+        Commit {
+            epoch: open.epoch,
+            attempt: open.attempt,
+            pins: vec![Pin { region: REGION, start, end: start }],
+            owners: vec![OwnerReport { consumed: digest([]), ..OwnerReport::default() }],
+            committed_at: self.now,
+            elapsed: Duration::from_secs(1),
+            fed,
+            ..Commit::default()
+        }
+    }
+
+    fn commit(&mut self, commit: Commit) -> Result<Reply> {
+        self.state.apply(Command::Commit(commit))
+    }
+
+    /// Commits an epoch, and returns its rows of history.
+    fn epoch(&mut self) -> u64 {
+        let commit = self.begin();
+        let rows = commit.fed.rows;
+        self.commit(commit).map(|_| rows).unwrap()
+    }
+
+    /// Runs epochs until no fill is left, and returns the rows of each slice.
+    fn settle(&mut self) -> Vec<u64> {
+        std::iter::from_fn(|| self.state.has_fill_work().then(|| self.epoch())).collect()
+    }
+
+    fn cohort_sizes(&self) -> Vec<usize> {
+        let catalog = self.state.catalog();
+        catalog.cohorts.keys().map(|id| catalog.members(*id).count()).collect()
+    }
+}
+
+fn table() -> Change {
+    let table = Relation::new("t", vec![], Kind::Stream { shard_by: None });
+    let retention = Some(Duration::from_micros(HOUR_US as u64));
+    Change::Create(Relation { time_column: Some(0), retention, ..table })
+}
+
+fn write(commit: &mut Commit, rows: u64, oldest: Timestamp) {
+    commit.pins[0].end.0 += rows;
+    commit.owners[0].consumed = digest(commit.pins.clone());
+    commit.intake.insert(TABLE, Intake { rows, oldest: Some(oldest), ..Intake::default() });
+}
+
+#[test]
+fn a_cohort_is_not_refilled_when_the_open_attempt_brings_it_an_expired_row() {
+    for (age_us, sizes) in [(0, vec![2]), (2 * HOUR_US, vec![1, 1])] {
+        let mut script = Script::new(10);
+        let mut open = script.begin();
+        write(&mut open, 1, Timestamp(script.now.0 - age_us));
+        script.create("new");
+        script.commit(open).unwrap();
+        script.settle();
+        (0..10).for_each(|_| _ = script.epoch());
+        assert_eq!(script.cohort_sizes(), sizes);
+    }
+}
+
+#[test]
+fn slices_grow_into_the_spare_time_and_cover_the_history_once() {
+    let mut script = Script::new(30_000_000);
+    script.create("new");
+    let slices = script.settle();
+    assert_eq!(slices.iter().sum::<u64>(), 30_000_000);
+    let largest = slices.iter().max().unwrap();
+    assert!((550_000..=650_000).contains(largest) && slices.len() < 65, "{slices:?}");
+    assert!(script.state.catalog().find("new").is_ok());
+    assert_eq!(script.cohort_sizes(), [1, 1]);
+    script.epoch();
+    script.settle();
+    assert_eq!(script.cohort_sizes(), [2], "the two are merged in the background");
+}
+
+#[test]
+fn a_slice_that_skips_or_repeats_history_cannot_commit() {
+    let faults: [fn(&mut Vec<Pin>); 3] =
+        [|it| it[0].end.0 -= 1, |it| it[0].end.0 += 1, |it| it.push(it[0])];
+    for fault in faults {
+        let mut script = Script::new(1_000_000);
+        script.create("new");
+        let mut commit = script.begin();
+        fault(&mut commit.fed.ranges);
+        assert!(script.commit(commit).is_err());
+    }
+}
+
+#[test]
+fn a_fill_keeps_its_progress_through_failed_attempts() {
+    let mut script = Script::new(1_000_000);
+    script.create("new");
+    let first = script.epoch();
+    (0..100).for_each(|_| _ = script.begin());
+    assert_eq!(first + script.settle().iter().sum::<u64>(), 1_000_000);
+    assert!(script.state.catalog().find("new").is_ok());
+}
+
+#[test]
+fn a_view_whose_plan_or_history_fails_every_attempt_is_given_up_and_says_why() {
+    let plan_fails: fn(&Script, &Commit) -> bool = |script, _| script.state.catalog().is_filling();
+    for fails in [plan_fails, |_, commit| commit.fed.rows > 0] {
+        let mut script = Script::new(10);
+        let (cohorts, view) = (script.state.catalog().cohorts.clone(), script.create("new"));
+        let mut failures_in_a_row = 0;
+        while script.state.catalog().is_pending(view) {
+            let commit = script.begin();
+            failures_in_a_row = if fails(&script, &commit) { failures_in_a_row + 1 } else { 0 };
+            assert!(failures_in_a_row <= 4, "the other views are held back");
+            if failures_in_a_row == 0 {
+                script.commit(commit).unwrap();
+            }
+        }
+        let catalog = script.state.catalog();
+        assert_eq!(catalog.failure(view).unwrap().code, Code::OUT_OF_MEMORY);
+        assert_eq!(catalog.cohorts, cohorts);
+    }
+}
+
+#[test]
+fn a_view_can_be_dropped_while_it_fails_every_attempt() {
+    let mut script = Script::new(10);
+    (0..20).for_each(|_| _ = script.begin());
+    let ids = vec![script.state.catalog().find("old").unwrap().id];
+    script.alter(Change::Drop { ids, cascade: false });
+    script.epoch();
+    let catalog = script.state.catalog_at(script.state.epochs.current().catalog).unwrap();
+    assert!(catalog.cohorts.is_empty());
+}
+
+#[test]
+fn only_a_view_that_stays_too_slow_is_suspended() {
+    let mut script = Script::new(10);
+    let id = script.create("slow");
+    script.settle();
+    let cohort = script.state.catalog().home(id).unwrap();
+    for seconds in [11, 11, 9, 11, 11, 11] {
+        assert!(script.state.catalog().suspended.is_empty());
+        let (mut commit, cpu) = (script.begin(), Duration::from_secs(seconds));
+        commit.owners[0].views.push(ViewReport { id, cohort, cpu, ..ViewReport::default() });
+        script.commit(commit).unwrap();
+    }
+    assert_eq!(script.state.catalog().suspended[&id].code, SUSPENDED);
+    assert_eq!(script.cohort_sizes(), [1]);
+}
+
+#[test]
+fn a_dropped_tables_name_waits_for_the_fence() {
+    let mut script = Script::new(0);
+    script.alter(Change::Drop { ids: vec![TABLE], cascade: true });
+    assert!(matches!(script.alter(table()), Reply::Unfenced(_, TABLE)));
+    script.state.apply(Command::Fenced(vec![TABLE])).unwrap();
+    assert!(matches!(script.alter(table()), Reply::Altered(_)));
+}

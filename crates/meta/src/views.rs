@@ -1,0 +1,312 @@
+//! What becomes of views as attempts begin and commit: fills start, advance, finish or fail, and
+//! views that hold the others back are suspended.
+//!
+//! A fill starts only as an attempt begins. No other attempt can commit from then on, so what the
+//! committed epochs took in is exactly the cohort's history, and whether any of it has expired is
+//! known and not guessed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    Attempt, CatalogVersion, Code, CohortId, Error, Position, RegionId, RelationId, Timestamp,
+};
+use tidemark_catalog::{Catalog, Refill, SUSPENDED, Slice, ViewReport};
+
+use crate::fills::{FIRST_SLICE_ROWS, Fill, Pace, Progress};
+use crate::{Commit, MetaState, Setting};
+
+/// Cohorts that no epoch has run yet are withdrawn once this many attempts in a row have failed.
+const ATTEMPTS_WITH_NEW_COHORTS: u64 = 4;
+/// What they were for is given up once that has happened this often in a row.
+const MAX_FALSE_STARTS: u32 = 3;
+/// A fill is given up once this many of its slices in a row, each half the last, have failed.
+const MAX_FAILED_SLICES: u32 = 16;
+/// Cohorts are merged once no statement has changed the catalog for this long.
+const MERGE_AFTER: Duration = Duration::from_secs(5);
+/// A view is suspended once it has passed `view_time_limit` in this many epochs in a row.
+const MAX_SLOW_EPOCHS: u32 = 3;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Views {
+    /// One for each filling cohort of the newest catalog.
+    fills: BTreeMap<CohortId, Fill>,
+    pace: Pace,
+    /// The open attempt's.
+    slice: Option<Slice>,
+    /// The fill whose last slice found no replica to read from.
+    stalled: Option<CohortId>,
+    false_starts: u32,
+    /// When a statement last changed the catalog, by the epochs' clock.
+    pub altered_at: Duration,
+    /// The last catalog in which there was nothing to merge, or in which a merge failed.
+    unmergeable: CatalogVersion,
+    slow_epochs: BTreeMap<RelationId, u32>,
+}
+
+impl MetaState {
+    /// Those of the regions that have history left for an attempt's slice, and where it ends.
+    /// `None` if the attempt is not the newest.
+    pub fn unread(
+        &self,
+        attempt: Attempt,
+        regions: &[RegionId],
+    ) -> Option<Vec<(RegionId, Position)>> {
+        let fill = self.views.slice.and_then(|slice| self.views.fills.get(&slice.cohort));
+        let unread = regions.iter().filter_map(|&region| Some((region, fill?.unread(region))));
+        let unread = unread.filter(|(_, end)| *end > Position(0));
+        (attempt == self.epochs.last_attempt()).then(|| unread.collect())
+    }
+
+    pub fn fill_progress(&self) -> BTreeMap<CohortId, Progress> {
+        self.views.fills.iter().map(|(id, fill)| (*id, fill.progress)).collect()
+    }
+
+    /// Whether the next epoch would bring a fill forward, and so should not wait for its interval.
+    pub fn has_fill_work(&self) -> bool {
+        self.views.fills.keys().any(|id| Some(*id) != self.views.stalled)
+            || self.catalog().can_start_fill()
+    }
+
+    /// The time by which the oldest fill counts retention. Rows must not be deleted before it ends.
+    pub fn filling_since(&self) -> Option<Timestamp> {
+        self.catalog().fillings().map(|(_, filling)| filling.since).min()
+    }
+
+    /// Makes a change that no statement asked for.
+    fn amend<T>(&mut self, change: impl FnOnce(&mut Catalog, &Self) -> T) -> T {
+        let mut next = self.catalog().successor();
+        let outcome = change(&mut next, self);
+        self.adopt(next);
+        outcome
+    }
+
+    pub(crate) fn adopt(&mut self, catalog: Catalog) {
+        self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
+        self.catalogs.insert(catalog.version, Arc::new(catalog));
+    }
+
+    /// Readies the catalog for an attempt, and chooses its slice. `setback` is why the last failed.
+    ///
+    /// Only an epoch's first attempt takes a slice or starts a cohort. So a fill that cannot work,
+    /// even one that takes down the nodes that try, costs the other views little time.
+    pub(crate) fn prepare(&mut self, now: Timestamp, setback: Option<Error>) -> Option<Slice> {
+        let last = self.epochs.current();
+        let (failed, now) =
+            (self.epochs.last_attempt().0 - last.attempt.0, now.max(last.pinned_at));
+        if failed == 0 {
+            self.start_cohort(now);
+            self.views.slice = self.views.pace.next_slice(&self.views.fills, self.views.stalled);
+            return self.views.slice;
+        }
+        let error = setback.unwrap_or_else(|| Code::RETRY.error("the coordinator was lost"));
+        if let Some(Slice { cohort, .. }) = self.views.slice.take() {
+            self.fail_slice(cohort, &error);
+        }
+        let unproven = self.views.fills.iter().find(|(_, fill)| !fill.has_run);
+        if let Some((&cohort, _)) = unproven.filter(|_| failed >= ATTEMPTS_WITH_NEW_COHORTS) {
+            self.views.false_starts += 1;
+            self.discard(
+                cohort,
+                Some(&error).filter(|_| self.views.false_starts >= MAX_FALSE_STARTS),
+            );
+        }
+        None
+    }
+
+    fn fail_slice(&mut self, cohort: CohortId, error: &Error) {
+        let Some(fill) = self.views.fills.get_mut(&cohort) else { return };
+        fill.resize(0, 50);
+        fill.failed_slices += 1;
+        if fill.failed_slices >= MAX_FAILED_SLICES {
+            self.discard(cohort, Some(error));
+        }
+    }
+
+    /// Discards a fill, for good if there is an error to give.
+    fn discard(&mut self, cohort: CohortId, error: Option<&Error>) {
+        self.amend(|catalog, _| match error {
+            Some(error) => catalog.give_up_fill(cohort, error),
+            None => catalog.abandon_fill(cohort),
+        });
+        self.views.unmergeable = self.catalog().version;
+        if error.is_some() {
+            self.views.false_starts = 0;
+        }
+    }
+
+    fn start_cohort(&mut self, now: Timestamp) {
+        let (last, catalog) = (self.epochs.current().clone(), self.catalog().clone());
+        let started = if catalog.can_start_fill() {
+            // After a false start the new views go alone, in case the fault was another's.
+            let is_alone = self.views.false_starts > 0;
+            self.amend(|next, state| {
+                let cost = |ids: &[_]| if is_alone { Refill::Dear } else { state.cost(ids, now) };
+                next.start_fill(now, &last.ends, cost)
+            })
+        } else if self.views.unmergeable != catalog.version
+            && last.clock >= self.views.altered_at + MERGE_AFTER
+            && !catalog.is_filling()
+        {
+            let mut next = catalog.successor();
+            let started = next.start_merge(now, |sources| self.cost(sources, now));
+            match started {
+                Some(_) => self.adopt(next),
+                None => self.views.unmergeable = catalog.version,
+            }
+            started
+        } else {
+            return;
+        };
+        match started {
+            Some(cohort) => drop(self.views.fills.insert(cohort, self.new_fill(cohort))),
+            // No view reads these streams, so they were truncated at once.
+            None => {
+                let next = self.catalog().clone();
+                self.stats.retain(|id, _| {
+                    next.truncating.contains(id) || !catalog.truncating.contains(id)
+                });
+            }
+        }
+    }
+
+    fn rows_of(&self, relation: RelationId) -> u64 {
+        self.stats.get(&relation).map_or(0, |stats| stats.rows())
+    }
+
+    fn new_fill(&self, cohort: CohortId) -> Fill {
+        let catalog = self.catalog();
+        let mut streams = catalog.history_of(cohort);
+        streams.retain(|id| catalog.relations[id].is_stream());
+        let unread =
+            if streams.is_empty() { Vec::new() } else { self.epochs.current().ends.clone() };
+        let total = streams.iter().map(|id| self.rows_of(*id)).sum();
+        let truncated = catalog.filling(cohort).into_iter().flat_map(|it| it.truncates.keys());
+        let truncated_rows = truncated.map(|id| (*id, self.rows_of(*id))).collect();
+        // A history that is cheap is taken whole, however it is spread over the readers.
+        let readers = if total <= FIRST_SLICE_ROWS { 1 } else { self.topology.nodes.len() };
+        Fill { truncated_rows, ..Fill::new(unread, total, readers) }
+    }
+
+    /// What it takes to fill views again from these sources, counting retention from `now`.
+    fn cost(&self, sources: &[RelationId], now: Timestamp) -> Refill {
+        let has_expired_rows = |id: &RelationId| {
+            let oldest = self.stats.get(id).and_then(|stats| stats.intake.oldest);
+            let retention = self.catalog().relations[id].retention;
+            oldest.zip(retention).is_some_and(|(oldest, kept)| now.since(oldest) >= kept)
+        };
+        if sources.iter().any(has_expired_rows) {
+            Refill::Lossy
+        } else if sources.iter().map(|id| self.rows_of(*id)).sum::<u64>() <= FIRST_SLICE_ROWS {
+            Refill::Cheap
+        } else {
+            Refill::Dear
+        }
+    }
+
+    /// Whether a commit's history follows on from what its cohort has been given.
+    pub(crate) fn continues_history(&self, commit: &Commit) -> bool {
+        match self.views.slice {
+            Some(slice) => self
+                .views
+                .fills
+                .get(&slice.cohort)
+                .is_none_or(|fill| fill.continues_with(&commit.fed)),
+            None => commit.fed.ranges.is_empty(),
+        }
+    }
+
+    /// Takes in what the epoch that has just committed did to the views of its catalog.
+    pub(crate) fn account(&mut self, commit: &Commit, catalog: &Catalog) {
+        let reports = || commit.owners.iter().flat_map(|owner| &owner.views);
+        self.stats.values_mut().for_each(|stats| stats.last_cpu = Duration::ZERO);
+        for report in reports() {
+            let stats = self.stats.entry(report.id).or_default();
+            (stats.cpu, stats.last_cpu) = (stats.cpu + report.cpu, stats.last_cpu + report.cpu);
+            if let Some(fill) = self.views.fills.get_mut(&report.cohort) {
+                *fill.view_rows.entry(report.id).or_default() += report.row_delta;
+            } else if catalog.filling(report.cohort).is_none() {
+                stats.view_rows += report.row_delta;
+            }
+        }
+        let importing = reports().filter(|it| it.is_importing).map(|it| it.cohort).collect();
+        self.advance_fill(commit, &importing);
+        self.suspend_culprits(reports().collect());
+        let mut ran = Vec::new();
+        for (id, fill) in self.views.fills.iter_mut().filter(|it| catalog.filling(*it.0).is_some())
+        {
+            if !std::mem::replace(&mut fill.has_run, true) {
+                self.views.false_starts = 0;
+            }
+            ran.extend((fill.has_read_all() && !importing.contains(id)).then_some(*id));
+        }
+        ran.into_iter().for_each(|cohort| self.finish_fill(cohort));
+    }
+
+    fn advance_fill(&mut self, commit: &Commit, importing: &BTreeSet<CohortId>) {
+        let (record, views) = (self.epochs.current(), &mut self.views);
+        let took = record.committed_at.since(record.pinned_at);
+        let Some(Slice { cohort, .. }) = views.slice.take() else {
+            return views.pace.note_calm(took);
+        };
+        let Some(fill) = views.fills.get_mut(&cohort) else { return };
+        fill.advance(&commit.fed);
+        let is_stalled = commit.fed.ranges.is_empty() && !importing.contains(&cohort);
+        views.stalled = is_stalled.then_some(cohort);
+        if !is_stalled {
+            let percent = views.pace.note_slice(took, self.settings.get(Setting::EpochInterval));
+            fill.resize(commit.fed.most_rows, percent);
+        }
+        if let Some(error) = commit.fed.error.as_ref().filter(|error| error.code != Code::RETRY) {
+            self.fail_slice(cohort, error);
+        }
+    }
+
+    fn finish_fill(&mut self, cohort: CohortId) {
+        let Some(fill) = self.views.fills.remove(&cohort) else { return };
+        for view in self.catalog().clone().members(cohort) {
+            let rows = fill.view_rows.get(&view).copied().unwrap_or(0);
+            self.stats.entry(view).or_default().view_rows = rows;
+        }
+        for (stream, rows) in fill.truncated_rows {
+            self.stats.entry(stream).and_modify(|it| it.intake.rows -= rows.min(it.intake.rows));
+        }
+        self.views.pace.end_run();
+        let now = self.epochs.current().pinned_at;
+        self.amend(|catalog, _| catalog.finish_fill(cohort, now));
+    }
+
+    /// Suspends the views that owners have given up, and the slowest if it has long been too slow.
+    fn suspend_culprits(&mut self, reports: Vec<&ViewReport>) {
+        let limit = self.settings.get(Setting::ViewTimeLimit);
+        let slow = reports.iter().filter(|report| report.cpu > limit);
+        let count = |id| self.views.slow_epochs.get(&id).map_or(1, |epochs| epochs + 1);
+        self.views.slow_epochs = slow.clone().map(|report| (report.id, count(report.id))).collect();
+        let slowest = slow.filter(|report| self.views.slow_epochs[&report.id] >= MAX_SLOW_EPOCHS);
+        let slowest = slowest.max_by_key(|report| report.cpu).map(|report| {
+            let message = format!(
+                "it took longer than view_time_limit ({limit:?}) in {MAX_SLOW_EPOCHS} epochs in a row"
+            );
+            (report, SUSPENDED.error(message))
+        });
+        let given_up = reports.iter().filter_map(|it| Some((it, it.suspension.clone()?)));
+        let mut culprits: Vec<_> = given_up.chain(slowest).collect();
+        // A view comes before its readers, which are suspended in its name.
+        culprits.sort_by_key(|(report, _)| report.id);
+        for (&ViewReport { id, cohort, .. }, error) in culprits.into_iter().map(|(r, e)| (*r, e)) {
+            let catalog = self.catalog();
+            if !catalog.members(cohort).any(|member| member == id) {
+                continue;
+            }
+            if catalog.filling(cohort).is_none() || catalog.needs_fill(cohort, id) {
+                self.amend(|catalog, _| catalog.suspend(id, error));
+            } else {
+                // The view does well enough where it is served.
+                self.views.false_starts += 1;
+                self.discard(cohort, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Feeding a filling cohort one slice of its streams' history, beside an epoch's own rows.
+//!
+//! A reader takes its regions' unread rows in turn, from the newest back, until it has what the
+//! attempt's slice allows. It reports the ranges, and the commit records them as read. The rows are
+//! those of the last epoch; no correction or move changes them while a cohort fills.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tidemark_base::{CohortId, Error, GroupId, Pin, Position, RegionId, Result, Timestamp};
+use tidemark_catalog::{Relation, Slice};
+use tidemark_dataflow::{Expiry, Reader};
+use tidemark_epoch::{Job, Parcel, compute_off_thread};
+use tidemark_meta::Fed;
+use tidemark_storage::{Amount, Filter, Piece, slice_start};
+
+use crate::compute::{Dataflow, into_parcels};
+use crate::reading::divide;
+use crate::reads::cut;
+use crate::replicas::Replicas;
+
+/// A slice decodes to at most this many times the encoded bytes that an epoch may read, which for
+/// usual rows is half as many of them.
+const PLAIN_BYTES_PER_READ_BYTE: usize = 2;
+
+struct Share {
+    region: RegionId,
+    stream: Arc<Relation>,
+    piece: Piece,
+    amount: Amount,
+}
+
+impl Dataflow {
+    /// A failure costs only the slice: the epoch goes on without it.
+    pub async fn read_history(&self, job: &Job, regions: Vec<RegionId>) -> (Fed, Vec<Parcel>) {
+        let Some(slice) = job.open.slice else { return Default::default() };
+        self.read_slice(job, slice, regions).await.unwrap_or_else(|error| {
+            tracing::warn!(cohort = %slice.cohort, %error, "cannot read a slice of history");
+            (Fed { error: Some(error), ..Fed::default() }, Vec::new())
+        })
+    }
+
+    async fn read_slice(
+        &self,
+        job: &Job,
+        slice: Slice,
+        regions: Vec<RegionId>,
+    ) -> Result<(Fed, Vec<Parcel>)> {
+        let unread = self.cluster.unread(job.attempt(), regions).await?;
+        if unread.is_empty() {
+            return Ok(Default::default());
+        }
+        let (planned, cohort) = (self.plan(job).await?, slice.cohort);
+        let filling = planned.catalog.filling(cohort);
+        let since = filling.ok_or_else(|| Error::internal("a filled cohort has a slice"))?.since;
+        let sources = planned.catalog.history_of(cohort).into_iter();
+        let sources = sources.map(|id| planned.catalog.relations[&id].clone());
+        let streams: Vec<_> = sources.filter(|source| source.is_stream()).collect();
+        let (ranges, shares) = self.cut_slice(job, slice, &streams, unread).await?;
+        let threads = divide(shares, |share| share.amount.rows, self.budgets.threads);
+        let threads = threads.into_iter().map(|shares| {
+            let (replicas, reader) = (self.replicas.clone(), Reader::new(planned.step.clone()));
+            compute_off_thread(move || feed(reader, &replicas, (cohort, since), &shares))
+        });
+        let (rows, parcels): (Vec<u64>, Vec<_>) = try_join_all(threads).await?.into_iter().unzip();
+        let rows = rows.iter().sum();
+        Ok((Fed { ranges, rows, most_rows: rows, error: None }, parcels.concat()))
+    }
+
+    async fn cut_slice(
+        &self,
+        job: &Job,
+        slice: Slice,
+        streams: &[Arc<Relation>],
+        unread: Vec<(RegionId, Position)>,
+    ) -> Result<(Vec<Pin>, Vec<Share>)> {
+        let last = self.cluster.held(job.previous.epoch).await?;
+        let plain_bytes = (self.budgets.read_bytes * PLAIN_BYTES_PER_READ_BYTE) as u64;
+        let mut allowed = Amount { rows: slice.rows, plain_bytes };
+        let (mut ranges, mut shares) = (Vec::new(), Vec::new());
+        for (region, end) in unread {
+            let (replica, cut) = (self.replicas.region(region)?, cut(&last.record, region));
+            let pieces = streams.iter().map(|stream| replica.scan(stream, &cut));
+            let pieces = pieces.collect::<Result<Vec<_>>>()?;
+            let start = slice_start(pieces.iter().flatten(), end, allowed);
+            let used = pieces.iter().flatten().map(|piece| piece.amount_within(start, end)).sum();
+            let left = allowed.less(used);
+            if left.is_none() && !shares.is_empty() {
+                break;
+            }
+            ranges.push(Pin { region, start, end });
+            for (stream, pieces) in streams.iter().zip(pieces) {
+                for piece in pieces.into_iter().filter_map(|piece| piece.within(start, end)) {
+                    let amount = piece.amount_within(start, end);
+                    shares.push(Share { region, stream: stream.clone(), piece, amount });
+                }
+            }
+            match left.filter(|_| start == Position(0)) {
+                Some(left) => allowed = left,
+                None => break,
+            }
+        }
+        Ok((ranges, shares))
+    }
+}
+
+/// Returns how many rows were read, expired ones included, and the cohort's parcels.
+fn feed(
+    mut reader: Reader,
+    replicas: &Replicas,
+    (cohort, since): (CohortId, Timestamp),
+    shares: &[Share],
+) -> Result<(u64, Vec<Parcel>)> {
+    let mut count = 0;
+    for Share { region, stream, piece, .. } in shares {
+        let columns: Vec<_> = (0..stream.columns.len()).collect();
+        let expiry = Expiry::of(stream, since);
+        for rows in piece.read(stream, &columns, &Filter::default()) {
+            let mut rows = replicas.watch_for_damage(GroupId::Region(*region), rows)?;
+            count += rows.num_rows() as u64;
+            if let Some(expiry) = expiry {
+                rows = expiry.keep(&rows, expiry.column, columns.len()).map_err(Error::internal)?;
+            }
+            if rows.num_rows() > 0 {
+                reader.push_history(cohort, stream.id, &rows)?;
+            }
+        }
+    }
+    Ok((count, into_parcels(reader.finish()?)))
+}

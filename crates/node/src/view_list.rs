@@ -1,0 +1,73 @@
+//! `system.views`: what each view is doing, and what it costs.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array};
+use tidemark_base::{Error, RelationId, Result};
+use tidemark_catalog::Catalog;
+use tidemark_cluster::Cluster;
+use tidemark_meta::{Progress, RelationStats};
+
+use crate::system::{numbers, texts};
+
+struct Row<'a> {
+    name: &'a str,
+    state: &'static str,
+    error: Option<&'a Error>,
+    stats: RelationStats,
+    cohort: Option<u32>,
+    progress: Option<Progress>,
+}
+
+fn state(catalog: &Catalog, view: RelationId, has_error: bool) -> &'static str {
+    match catalog.unfilled.get(&view) {
+        Some(purpose) if purpose.replaces().is_some() => "replacing",
+        Some(_) => "backfilling",
+        None if catalog.suspended.contains_key(&view) => "suspended",
+        None if has_error => "error",
+        None => "running",
+    }
+}
+
+/// A view that is being replaced has one row, with its replacement's progress.
+pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
+    let (current, stats, progress) =
+        tokio::try_join!(cluster.current(), cluster.relation_stats(), cluster.fill_progress())?;
+    let catalog = &current.catalog;
+    let is_listed = |id| catalog.unfilled.get(&id).is_none_or(|it| it.replaces().is_none());
+    let views = catalog.defined().filter(|view| view.is_view() && is_listed(view.id));
+    let rows: Vec<_> = views
+        .map(|view| {
+            let filled = catalog.replacement_of(view.id).unwrap_or(view.id);
+            let filling =
+                catalog.fillings().find(|(id, _)| catalog.members(*id).any(|it| it == filled));
+            let error =
+                catalog.suspended.get(&view.id).or(current.record.view_errors.get(&view.id));
+            Row {
+                name: &view.name,
+                state: state(catalog, filled, error.is_some()),
+                error,
+                stats: stats.get(&view.id).cloned().unwrap_or_default(),
+                cohort: catalog.home(view.id).map(|cohort| cohort.0),
+                progress: filling.and_then(|(cohort, _)| progress.get(&cohort).copied()),
+            }
+        })
+        .collect();
+    let share = |it: Progress| (it.fed as f64 / it.total.max(1) as f64).min(1.0);
+    Ok(vec![
+        texts(&rows, |row| Some(row.name.into())),
+        numbers(&rows, |_| current.record.epoch.0),
+        texts(&rows, |row| Some(row.state.into())),
+        texts(&rows, |row| row.error.map(Error::to_string)),
+        numbers(&rows, |row| if row.cohort.is_some() { row.stats.rows() } else { 0 }),
+        numbers(&rows, |row| row.stats.cpu.as_millis() as u64),
+        floats(&rows, |row| Some(row.stats.last_cpu.as_secs_f64() * 1000.0)),
+        floats(&rows, |row| row.cohort.map(f64::from)),
+        floats(&rows, |row| row.progress.map(|it| it.fed as f64)),
+        floats(&rows, |row| row.progress.map(share)),
+    ])
+}
+
+fn floats(rows: &[Row], value: impl Fn(&Row) -> Option<f64>) -> ArrayRef {
+    Arc::new(rows.iter().map(value).collect::<Float64Array>())
+}
