@@ -25,6 +25,7 @@ use crate::requests;
 const RESERVED_FOR: Duration = Duration::from_secs(20);
 /// A waiting node that has not asked for this long is taken to be gone.
 const WAITING_FOR: Duration = Duration::from_secs(5);
+const SEEDS_ASKED: usize = 4;
 /// Each is sent the whole topology.
 const ENLISTED_AT_ONCE: usize = 128;
 const GROUPS_PER_NODE: u32 = 4;
@@ -121,8 +122,11 @@ impl Lobby {
         (lobby, admissions)
     }
 
-    pub fn seeds(&self) -> Vec<String> {
-        self.seeds.iter().chain(&self.state.lock().member).cloned().collect()
+    /// Whom to ask next. If every node asked all its seeds, a long list would connect all to all.
+    pub fn seeds(&self, is_overdue: bool) -> Vec<String> {
+        let (first, rest) = self.seeds.split_at(self.seeds.len().min(SEEDS_ASKED));
+        let drawn = rest.get(env::random() as usize % rest.len().max(1)).filter(|_| is_overdue);
+        first.iter().chain(drawn).chain(&self.state.lock().member).cloned().collect()
     }
 
     /// Whether a founder may be about to enlist this node.

@@ -75,7 +75,8 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
         let started = Instant::now();
         let mut complain_at = Some(started + COMPLAIN_AFTER);
         loop {
-            let seeds = if lobby.is_reserved() { Vec::new() } else { lobby.seeds() };
+            let seeds =
+                if lobby.is_reserved() { Vec::new() } else { lobby.seeds(complain_at.is_none()) };
             let hello = |seed| config.net.call_address(seed, Hello::Newcomer(me.clone()));
             let answers = join_all(seeds.iter().map(|seed| hello(seed.as_str()))).await;
             if complain_at.take_if(|at| *at <= Instant::now()).is_some() {
