@@ -1,13 +1,31 @@
 //! What a node reports to Prometheus.
 
 use std::fmt::Write;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use parking_lot::Mutex;
 use tidemark_base::Timestamp;
+use tidemark_node::{Files, Traffic};
 
 use crate::Shared;
+
+/// Counting files takes time, so a scrape reports the last count, and starts another if it is older
+/// than this.
+const RECOUNT_AFTER: Duration = Duration::from_secs(5);
+/// `getrusage` gives KiB, but bytes on macOS.
+const PEAK_UNIT_BYTES: f64 = if cfg!(target_os = "macos") { 1.0 } else { 1024.0 };
+
+#[derive(Default)]
+struct FileCount {
+    ended: Option<Instant>,
+    is_running: bool,
+    stored: Option<Files>,
+    open: Option<usize>,
+}
 
 #[derive(Default)]
 pub struct Counter(AtomicU64);
@@ -20,6 +38,7 @@ pub struct Metrics {
     pub rows_written: Counter,
     pub rows_returned: Counter,
     pub conflict_retries: Counter,
+    files: Mutex<FileCount>,
 }
 
 impl Counter {
@@ -28,8 +47,24 @@ impl Counter {
     }
 }
 
+/// The files in the node's folder, and those that the process has open.
+fn files(shared: &Arc<Shared>) -> (Option<Files>, Option<usize>) {
+    let mut count = shared.metrics.files.lock();
+    if !count.is_running && count.ended.is_none_or(|ended| ended.elapsed() > RECOUNT_AFTER) {
+        count.is_running = true;
+        let shared = shared.clone();
+        tokio::task::spawn_blocking(move || {
+            let stored = Some(shared.node.files());
+            let open = std::fs::read_dir("/dev/fd").ok().map(Iterator::count);
+            let ended = Some(Instant::now());
+            *shared.metrics.files.lock() = FileCount { ended, is_running: false, stored, open };
+        });
+    }
+    (count.stored, count.open)
+}
+
 /// Every metric, in Prometheus's text format.
-pub fn render(shared: &Shared) -> String {
+pub fn render(shared: &Arc<Shared>) -> String {
     let mut page = String::new();
     let mut put = |name: &str, help: &str, value: f64| {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
@@ -65,9 +100,28 @@ pub fn render(shared: &Shared) -> String {
         let age = Timestamp::now().since(pinned_at).as_secs_f64();
         put("tidemark_epoch_age_seconds", "Time since that epoch was pinned", age);
     }
+    put(
+        "tidemark_coordinator",
+        "Whether this node drives the epochs",
+        node.is_coordinator().into(),
+    );
+    let Traffic { sent_bytes, received_bytes, connections } = Traffic::of_process();
+    put("tidemark_peer_sent_bytes_total", "Sent to other nodes", sent_bytes as f64);
+    put("tidemark_peer_received_bytes_total", "Received from other nodes", received_bytes as f64);
+    put("tidemark_peer_connections", "Open connections with other nodes", connections as f64);
+    let (stored, open) = files(shared);
+    if let Some(Files { count, bytes }) = stored {
+        put("tidemark_data_files", "Files in the node's folder", count as f64);
+        put("tidemark_data_bytes", "The size of those files", bytes as f64);
+    }
+    if let Some(open) = open {
+        put("process_open_fds", "Open files and sockets", open as f64);
+    }
     if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
         let micros = (usage.user_time() + usage.system_time()).num_microseconds();
         put("process_cpu_seconds_total", "User and system CPU time", micros as f64 / 1e6);
+        let peak_bytes = usage.max_rss() as f64 * PEAK_UNIT_BYTES;
+        put("process_peak_resident_memory_bytes", "The most resident memory so far", peak_bytes);
     }
     put("process_resident_memory_bytes", "Resident memory", tidemark_node::resident_bytes() as f64);
     page

@@ -20,7 +20,7 @@ use crate::handshake::{self, Hello};
 use crate::link::{Expecting, Link};
 use crate::router::{self, Router, Target};
 use crate::transport::{Listener, Stream};
-use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service};
+use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service, traffic};
 
 const TICK: Duration = Duration::from_millis(250);
 /// A peer that is silent for this many ticks fails its calls.
@@ -226,12 +226,13 @@ async fn pump(
     mut on_bytes: impl FnMut(),
     mut on_frame: impl FnMut(Frame) -> Result<()>,
 ) -> Result<()> {
+    let _open = traffic::Open::new();
     let (reader, writer) = stream.halves();
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
     let read = async {
         loop {
             let frame = frame::read(&mut reader, MAX_PAYLOAD_BYTES, &mut on_bytes).await;
-            if let Err(error) = frame.and_then(&mut on_frame) {
+            if let Err(error) = frame.inspect(traffic::count_received).and_then(&mut on_frame) {
                 break Result::<()>::Err(error);
             }
         }
@@ -247,6 +248,7 @@ async fn write_queue(mut writer: impl AsyncWrite + Unpin, link: &Link) -> Result
             let batch: Vec<_> = due.by_ref().take(MAX_FRAMES_PER_WRITE).collect();
             let frames: Vec<_> = batch.iter().map(|queued| &queued.frame).collect();
             frame::write(&mut writer, &frames).await?;
+            traffic::count_sent(&frames);
         }
     }
 }

@@ -18,6 +18,7 @@ mod handshake;
 mod link;
 mod router;
 pub mod sim;
+mod traffic;
 mod transport;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use tokio::runtime::Handle;
 use frame::{Frame, Kind};
 pub use gather::{Gather, Pace};
 use router::{Router, Target};
+pub use traffic::Traffic;
 use transport::{Dialer, Listener};
 
 /// The most that one message, request or reply may hold.

@@ -16,6 +16,7 @@ mod replicas;
 mod status;
 mod system;
 mod upkeep;
+mod usage;
 mod view_list;
 mod writes;
 
@@ -41,6 +42,7 @@ pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
 pub use tidemark_cluster::Found as Founding;
 pub use tidemark_meta::Setting;
+pub use usage::{Files, Traffic};
 
 use crate::compute::Dataflow;
 use crate::memory::Budgets;

@@ -1,5 +1,6 @@
 //! The system tables that describe the cluster. They are live, not at an epoch.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
@@ -120,14 +121,21 @@ pub(crate) fn texts<T>(rows: &[T], value: impl Fn(&T) -> Option<String>) -> Arra
 }
 
 impl Node {
-    pub async fn system_table(&self, table: SystemTable) -> Result<RecordBatch> {
+    /// The lists of epochs and of pins may leave out the epochs that are not `wanted`.
+    pub async fn system_table(
+        &self,
+        table: SystemTable,
+        wanted: RangeInclusive<u64>,
+    ) -> Result<RecordBatch> {
+        // An epoch's pins start where those of the one before end.
+        let listed = Epoch(wanted.start().saturating_sub(1))..=Epoch(*wanted.end());
         let cluster = self.cluster()?;
         let columns = match table {
             SystemTable::Nodes => nodes(cluster).await?,
             SystemTable::Regions => regions(cluster).await?,
-            SystemTable::Epochs => epochs(cluster).await?,
-            SystemTable::EpochPins => epoch_pins(cluster).await?,
             SystemTable::Views => crate::view_list::views(cluster).await?,
+            SystemTable::Epochs => epochs(cluster, listed).await?,
+            SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::Exchange => self.exchanges().await,
         };
         let schema = table.schema();
@@ -194,8 +202,8 @@ async fn regions(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
 }
 
 /// The oldest record serves only to give the next its starts.
-async fn epochs(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
-    let records = cluster.listed_epochs(Epoch(0)..=Epoch(u64::MAX), false).await?;
+async fn epochs(cluster: &Cluster, listed: RangeInclusive<Epoch>) -> Result<Vec<ArrayRef>> {
+    let records = cluster.listed_epochs(listed, false).await?;
     let rows = records.get(1..).unwrap_or_default();
     Ok(vec![
         numbers(rows, |record| record.epoch.0),
@@ -207,8 +215,8 @@ async fn epochs(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
     ])
 }
 
-async fn epoch_pins(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
-    let records = cluster.listed_epochs(Epoch(0)..=Epoch(u64::MAX), true).await?;
+async fn epoch_pins(cluster: &Cluster, listed: RangeInclusive<Epoch>) -> Result<Vec<ArrayRef>> {
+    let records = cluster.listed_epochs(listed, true).await?;
     let rows: Vec<_> = records
         .array_windows()
         .flat_map(|[last, next]| {

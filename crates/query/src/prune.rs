@@ -30,7 +30,7 @@ pub(crate) fn fixes_shard(relation: &Relation, scan: &TableReference, conjuncts:
 }
 
 /// A test of one column that every row passes for which `condition` is true.
-fn test(condition: &Expr) -> Option<(&Column, Test)> {
+pub(crate) fn test(condition: &Expr) -> Option<(&Column, Test)> {
     match condition {
         Expr::InList(list) if !list.negated => {
             let values = list.list.iter().map(|item| value(item.as_literal()?));

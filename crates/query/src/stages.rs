@@ -244,9 +244,10 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             )
         }
         Source::System(table) => {
+            let epochs = crate::system::wanted_epochs(&scan.filters);
             let open = move || {
-                let context = reader.clone();
-                stream::once(async move { table.read(&context).await }).boxed()
+                let (context, epochs) = (reader.clone(), epochs.clone());
+                stream::once(async move { table.read(&context, epochs).await }).boxed()
             };
             (provider_as_source(Arc::new(Leaf::of(schema, 1000, open))), 1000)
         }

@@ -1,12 +1,16 @@
 //! The tables that describe the cluster, which are live, and the catalog, which is the epoch's.
 
+use std::ops::RangeInclusive;
+
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType::{self, BigInt, Int, Text, TimestampTz};
 use tidemark_catalog::{Catalog, Column, Kind, Relation, UTC};
 use tidemark_node::SystemTable;
 use tidemark_sql::error;
+use tidemark_storage::{Test, Value};
 
 use crate::run::Context;
 use crate::tables::schema_of;
@@ -94,9 +98,13 @@ impl System {
         columns.into_iter().map(|(name, data_type)| Column::new(name, data_type, true)).collect()
     }
 
-    pub(crate) async fn read(self, context: &Context) -> Result<RecordBatch> {
+    pub(crate) async fn read(
+        self,
+        context: &Context,
+        epochs: RangeInclusive<u64>,
+    ) -> Result<RecordBatch> {
         let rows = match self {
-            Self::Node(table) => return context.engine.node.system_table(table).await,
+            Self::Node(table) => return context.engine.node.system_table(table, epochs).await,
             Self::Queries => queries(context).await,
             _ => self.describe(&context.snapshot()?.catalog),
         };
@@ -155,6 +163,22 @@ fn column_row(relation: &Relation, index: usize) -> Row {
     ]));
     row.extend(sizes.map(ScalarValue::Int32));
     row
+}
+
+/// A range that holds the `epoch` of every row that meets the conditions.
+pub(crate) fn wanted_epochs(conjuncts: &[Expr]) -> RangeInclusive<u64> {
+    let number = |value: Option<&Value>| match value {
+        Some(Value::Int(number)) => Some((*number).max(0) as u64),
+        _ => None,
+    };
+    let tests = conjuncts.iter().filter_map(crate::prune::test);
+    let bounds = tests.filter(|(column, _)| column.name == "epoch").map(|(_, test)| match &test {
+        Test::Between { low, high } => (number(low.as_ref()), number(high.as_ref())),
+        Test::OneOf(values) => (number(values.iter().min()), number(values.iter().max())),
+    });
+    let (lows, highs): (Vec<_>, Vec<_>) = bounds.unzip();
+    lows.into_iter().flatten().fold(0, u64::max)
+        ..=highs.into_iter().flatten().fold(u64::MAX, u64::min)
 }
 
 async fn queries(context: &Context) -> Vec<Row> {

@@ -1,0 +1,42 @@
+//! What a node uses of its machine, for its metrics.
+
+use std::fs;
+use std::path::Path;
+
+pub use tidemark_net::Traffic;
+
+use crate::Node;
+
+/// The files in a node's folder.
+#[derive(Clone, Copy, Default)]
+pub struct Files {
+    pub count: u64,
+    pub bytes: u64,
+}
+
+impl Files {
+    /// Files that vanish meanwhile are left out.
+    fn add(&mut self, dir: &Path) {
+        for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+            match entry.metadata() {
+                Ok(file) if file.is_dir() => self.add(&entry.path()),
+                Ok(file) => (self.count, self.bytes) = (self.count + 1, self.bytes + file.len()),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Walks the whole folder, and so blocks.
+    pub fn files(&self) -> Files {
+        let mut files = Files::default();
+        self.scratch_dir().parent().into_iter().for_each(|dir| files.add(dir));
+        files
+    }
+
+    /// Whether this node believes that it drives the epochs.
+    pub fn is_coordinator(&self) -> bool {
+        self.cluster().is_ok_and(|cluster| cluster.meta_term().is_ok())
+    }
+}
