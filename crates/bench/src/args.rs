@@ -1,5 +1,6 @@
 //! The command lines of `tidemark bench` and `tidemark demo`, and the profiles that they name.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,6 +8,10 @@ use anyhow::ensure;
 use serde::Serialize;
 
 use crate::handover::Handover;
+use crate::measure::{Review, ReviewArgs};
+use crate::target::Target;
+use crate::team::Share;
+use crate::workload::SUBSTATIONS;
 
 /// To see what freshness is normal before an outage, and that it comes back.
 const SECONDS_AROUND_OUTAGE: u32 = 12;
@@ -53,9 +58,18 @@ pub enum Writer {
     Flight,
 }
 
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum After {
+    Review(ReviewArgs),
+}
+
 /// Runs the Halvard workload, measures it and checks its answers. Exits with 0 if the run is valid.
 #[derive(Clone, Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+#[command(group = clap::ArgGroup::new("running").conflicts_with_all(["nodes", "regions", "memory", "dir", "fault"]))]
 pub struct Args {
+    #[command(subcommand)]
+    pub after: Option<After>,
     /// The size of the cluster and of the load.
     #[arg(long, value_enum, default_value = "small")]
     pub profile: Profile,
@@ -72,8 +86,20 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
     /// Uses a running cluster, which must not have the workload's tables yet.
-    #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with_all = ["nodes", "regions", "memory", "dir", "fault"])]
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', group = "running")]
     pub connect: Vec<String>,
+    /// In place of --connect, --metrics and --flight: a file with those URLs, a node to a line.
+    #[arg(long, value_name = "FILE", group = "running", conflicts_with_all = ["metrics", "flight"])]
+    pub connect_file: Option<PathBuf>,
+    /// Does one part of the run, such as 2/12. All parts need the same settings, and the first reports.
+    #[arg(long, value_name = "I/N", requires_all = ["meet", "running"], conflicts_with = "mixed")]
+    pub share: Option<Share>,
+    /// Where the first share listens for the others.
+    #[arg(long, value_name = "HOST:PORT", requires = "share")]
+    pub meet: Option<String>,
+    /// Multiplies the profile's rate, producers, analysts, and the fleet's nodes and regions.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    pub scale: f64,
     /// With --connect: every node's HTTP address, for CPU and memory figures.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "connect")]
     pub metrics: Vec<String>,
@@ -83,6 +109,9 @@ pub struct Args {
     /// First loads this much history, such as 10min.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub preload: Option<Duration>,
+    /// Thins that history to one write in N.
+    #[arg(long, value_name = "N", default_value = "1", requires = "preload")]
+    pub preload_one_in: NonZero<u32>,
     /// Updates or deletes one substation's readings of one past minute every 10 s.
     #[arg(long)]
     pub corrections: bool,
@@ -138,6 +167,8 @@ pub struct Args {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub linger: Option<Duration>,
     #[command(flatten)]
+    pub review: Review,
+    #[command(flatten)]
     pub handover: Handover,
 }
 
@@ -170,6 +201,7 @@ pub(crate) struct Settings {
     pub mixed: bool,
     pub corrections: bool,
     pub preload_s: u64,
+    pub preload_one_in: u32,
     pub writer: Writer,
     pub no_readers: bool,
     pub no_changes: bool,
@@ -199,6 +231,7 @@ impl Settings {
             mixed: false,
             corrections: false,
             preload_s: 0,
+            preload_one_in: 1,
             writer: Writer::Copy,
             no_readers: false,
             no_changes: false,
@@ -227,10 +260,7 @@ impl Args {
             !is_outage || self.seconds >= needed,
             "this fault needs --seconds {needed} or more"
         );
-        ensure!(
-            self.writer == Writer::Copy || self.flight.len() == self.connect.len(),
-            "--flight must list one address for each of --connect"
-        );
+        ensure!((0.001..=30.0).contains(&self.scale), "--scale must be from 0.001 to 30");
         let known = crate::workload::views();
         for view in &self.views {
             ensure!(known.iter().any(|(name, _)| name == view), "the workload has no view {view}");
@@ -241,12 +271,21 @@ impl Args {
         Ok(Settings {
             fault: self.fault.map(|kind| Fault { kind, leader_moves, victim, seconds }),
             seed: self.seed,
-            offered_rows_per_s: self.rate.unwrap_or(profile.offered_rows_per_s),
-            producers: self.producers.unwrap_or(profile.producers),
-            analysts: if self.no_readers { 0 } else { self.analysts.unwrap_or(profile.analysts) },
+            offered_rows_per_s: self
+                .rate
+                .unwrap_or(self.scaled(profile.offered_rows_per_s as u32).into()),
+            producers: self
+                .producers
+                .unwrap_or(self.scaled(profile.producers).min(SUBSTATIONS as u32)),
+            analysts: if self.no_readers {
+                0
+            } else {
+                self.analysts.unwrap_or(self.scaled(profile.analysts))
+            },
             mixed: self.mixed,
             corrections: self.corrections,
             preload_s: self.preload.map_or(0, |preload| preload.as_secs()),
+            preload_one_in: self.preload_one_in.get(),
             writer: self.writer,
             no_readers: self.no_readers,
             no_changes: self.no_changes,
@@ -257,6 +296,28 @@ impl Args {
         })
     }
 
+    fn scaled(&self, number: u32) -> u32 {
+        (f64::from(number) * self.scale).round().max(1.0) as u32
+    }
+
+    /// The running cluster to use, if one is named.
+    pub(crate) fn target(&self) -> anyhow::Result<Option<Target>> {
+        let target = match &self.connect_file {
+            Some(path) => Target::listed_in(path)?,
+            None if self.connect.is_empty() => return Ok(None),
+            None => {
+                let [sql, http, flight] =
+                    [&self.connect, &self.metrics, &self.flight].map(Vec::clone);
+                Target { sql, http, flight, local: Vec::new() }
+            }
+        };
+        ensure!(
+            self.writer == Writer::Copy || target.flight.len() == target.sql.len(),
+            "--writer flight needs the Flight address of each node"
+        );
+        Ok(Some(target))
+    }
+
     pub(crate) fn shape(&self) -> Shape {
         let is_fleet = self.profile == Profile::Fleet;
         // A restart moves about two thirds of three nodes' regions, there and back. This many make
@@ -264,8 +325,8 @@ impl Args {
         let is_rolling = self.fault == Some(FaultKind::RollingRestart);
         let for_moves = is_rolling.then_some((self.leader_moves / 4).max(12));
         Shape {
-            nodes: self.nodes.or(is_fleet.then_some(600)),
-            regions: self.regions.or(is_fleet.then_some(12_000)).or(for_moves),
+            nodes: self.nodes.or(is_fleet.then_some(self.scaled(600))),
+            regions: self.regions.or(is_fleet.then_some(self.scaled(12_000))).or(for_moves),
             memory: self.memory.clone(),
             dir: self.dir.clone(),
         }

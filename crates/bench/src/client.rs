@@ -7,6 +7,8 @@
 //! Clients share what a probe finds, as behind a load balancer with health checks: they leave a
 //! node when it stops answering the probe, and avoid it until it answers again.
 
+mod pipe;
+
 use std::fmt;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,18 +16,23 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{join_all, try_join};
 use futures::{SinkExt, TryStreamExt};
 use hashbrown::HashMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Config, NoTls, SimpleQueryMessage, Statement};
 
+pub use self::pipe::{NamedCopy, Pipe};
 use crate::flight::Flight;
 use crate::value::{Row, Value};
 
+/// For URLs without a password, which would show in a list of processes.
+const PASSWORD_VARIABLE: &str = "TIDEMARK_PASSWORD";
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 /// How many nodes one attempt tries to connect to.
 const MAX_CONNECTS: usize = 3;
@@ -33,7 +40,7 @@ const MAX_DOUBLINGS: u32 = 4;
 /// Between two tries of one operation.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Failure {
     /// The server answered with this SQLSTATE.
     Refused { code: String, message: String },
@@ -100,10 +107,21 @@ impl Place {
         let (region, position) = text.split_once('/')?;
         Some(Self { region: region.parse().ok()?, position: position.parse().ok()? })
     }
+
+    /// From the answer to `SHOW last_write`. The write itself has succeeded, so a refusal here must
+    /// not pass for "not saved".
+    fn of(shown: Result<Option<String>, Failure>) -> Result<Self, Failure> {
+        let text = shown.map_err(|failure| match failure.is_transient() {
+            true => Failure::Silent(failure.to_string()),
+            false => Failure::Malformed(failure.to_string()),
+        })?;
+        let place = text.as_deref().and_then(Self::parse);
+        place.ok_or_else(|| Failure::Malformed(format!("SHOW last_write gave {text:?}")))
+    }
 }
 
 /// A whole result.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
     pub columns: Vec<String>,
     pub rows: Vec<Row>,
@@ -112,15 +130,16 @@ pub struct Table {
 /// A value for a statement's parameter, with its declared type.
 pub type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
-struct Address {
+pub struct Address {
     config: Config,
     flight: Option<String>,
     is_silent: watch::Sender<bool>,
+    idle: Mutex<Vec<Pipe>>,
 }
 
 impl Address {
     fn new(config: Config) -> Self {
-        Self { config, flight: None, is_silent: watch::Sender::new(false) }
+        Self { config, flight: None, is_silent: watch::Sender::new(false), idle: Mutex::default() }
     }
 }
 
@@ -135,6 +154,10 @@ impl Nodes {
             let mut config: Config = url.parse().with_context(|| format!("URL {}", index + 1))?;
             if config.get_user().is_none() {
                 config.user("tidemark");
+            }
+            if let (None, Ok(password)) = (config.get_password(), std::env::var(PASSWORD_VARIABLE))
+            {
+                config.password(password);
             }
             Ok(Address::new(config))
         };
@@ -156,6 +179,10 @@ impl Nodes {
 
     /// The `number`th client of its kind, which decides its first node and where it moves to.
     pub fn client(&self, number: usize, limit: Duration) -> Client {
+        self.client_over(number, limit)
+    }
+
+    pub fn client_over<L: Link>(&self, number: usize, limit: Duration) -> Client<L> {
         Client { nodes: self.clone(), number, moves: 0, limit, timeouts: 0, connection: None }
     }
 
@@ -169,19 +196,45 @@ impl Nodes {
         self.0[index]
             .is_silent
             .send_if_modified(|was| std::mem::replace(was, is_silent) != is_silent);
+        if is_silent {
+            self.0[index].idle.lock().clear();
+        }
+    }
+
+    /// Opens this many pipes to each node that will have them, so that a burst finds them ready.
+    pub async fn open_pipes(&self, each: usize) {
+        let fill = async |address: &Address| {
+            while address.idle.lock().len() < each {
+                let Ok(Ok(pipe)) = timeout(CONNECT_LIMIT, Pipe::open(address)).await else { break };
+                address.idle.lock().push(pipe);
+            }
+        };
+        join_all(self.0.iter().map(fill)).await;
     }
 }
 
-pub struct Client {
+/// A kind of connection.
+pub trait Link: Sized + Send {
+    fn open(address: &Address) -> impl Future<Output = Result<Self, Failure>> + Send;
+
+    fn is_closed(&self) -> bool;
+
+    /// Where a node's idle connections wait, if clients hold one only for the time of a request.
+    fn pool(_: &Address) -> Option<&Mutex<Vec<Self>>> {
+        None
+    }
+}
+
+pub struct Client<L = Connection> {
     nodes: Nodes,
     number: usize,
     moves: usize,
     limit: Duration,
     timeouts: u32,
-    connection: Option<Connection>,
+    connection: Option<L>,
 }
 
-impl Client {
+impl<L: Link> Client<L> {
     /// Each client has its own order of the other nodes, so a lost node's clients spread out.
     fn node(&self) -> &Address {
         let count = self.nodes.count();
@@ -192,8 +245,13 @@ impl Client {
         &self.nodes.0[(self.number + away) % count]
     }
 
-    fn leave_node(&mut self) {
+    /// The next request has a new connection, without this one's settings.
+    pub fn disconnect(&mut self) {
         self.connection = None;
+    }
+
+    fn leave_node(&mut self) {
+        self.disconnect();
         self.moves += 1;
     }
 
@@ -207,10 +265,14 @@ impl Client {
                     self.leave_node();
                 }
             }
-            if self.connection.as_ref().is_some_and(|open| !open.client.is_closed()) {
+            self.connection = self.connection.take().filter(|own| !own.is_closed()).or_else(|| {
+                let mut idle = L::pool(self.node())?.lock();
+                std::iter::from_fn(|| idle.pop()).find(|idle| !idle.is_closed())
+            });
+            if self.connection.is_some() {
                 return Ok(());
             }
-            let opened = timeout(CONNECT_LIMIT, Connection::open(self.node())).await;
+            let opened = timeout(CONNECT_LIMIT, L::open(self.node())).await;
             match opened.unwrap_or_else(|_| Err(Failure::Silent("connecting timed out".into()))) {
                 Ok(connection) => {
                     self.connection = Some(connection);
@@ -228,7 +290,7 @@ impl Client {
     }
 
     /// Tries one request, once.
-    pub async fn attempt<R: Request>(&mut self, request: &R) -> Result<R::Reply, Failure> {
+    pub async fn attempt<R: Request<L>>(&mut self, request: &R) -> Result<R::Reply, Failure> {
         self.connect().await?;
         let mut is_silent = self.node().is_silent.subscribe();
         let falls_silent =
@@ -249,12 +311,19 @@ impl Client {
         {
             self.leave_node();
         }
+        if let Some(connection) = self.connection.take() {
+            match L::pool(self.node()) {
+                Some(pool) if result.is_ok() => pool.lock().push(connection),
+                Some(_) => {}
+                None => self.connection = Some(connection),
+            }
+        }
         result
     }
 
     /// Tries a request that is safe to repeat, until it succeeds, cannot succeed, or has been tried
     /// for as long as `patience`.
-    pub async fn insist<R: Request>(
+    pub async fn insist<R: Request<L>>(
         &mut self,
         request: &R,
         patience: Duration,
@@ -284,13 +353,19 @@ impl Drop for Connection {
     }
 }
 
-impl Connection {
+impl Link for Connection {
     async fn open(Address { config, flight, .. }: &Address) -> Result<Self, Failure> {
         let flight = flight.as_ref().map(|url| Flight::new(url, config));
         let (client, driver) = config.connect(NoTls).await?;
         Ok(Self { client, driver: tokio::spawn(driver), prepared: HashMap::new(), flight })
     }
 
+    fn is_closed(&self) -> bool {
+        self.client.is_closed()
+    }
+}
+
+impl Connection {
     async fn prepare(
         &mut self,
         sql: &str,
@@ -309,24 +384,12 @@ impl Connection {
         Ok(self.client.batch_execute(sql).await?)
     }
 
-    async fn show<T>(&self, name: &str, parse: fn(&str) -> Option<T>) -> Result<T, Failure> {
+    async fn show(&self, name: &str) -> Result<Option<String>, Failure> {
         let messages = self.client.simple_query(&format!("SHOW {name}")).await?;
-        let text = messages.iter().find_map(|message| match message {
-            SimpleQueryMessage::Row(row) => row.try_get(0).ok().flatten(),
+        Ok(messages.iter().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.try_get(0).ok().flatten().map(str::to_owned),
             _ => None,
-        });
-        text.and_then(parse).ok_or_else(|| Failure::Malformed(format!("SHOW {name} gave {text:?}")))
-    }
-
-    async fn last_write(&self) -> Result<Place, Failure> {
-        let place = self.show("last_write", Place::parse);
-        // The write itself has succeeded, so a refusal here must not pass for "not saved".
-        place.await.map_err(|failure| match failure {
-            Failure::Refused { .. } if failure.is_transient() => {
-                Failure::Silent(failure.to_string())
-            }
-            failure => failure,
-        })
+        }))
     }
 
     async fn rows(
@@ -351,13 +414,11 @@ impl Connection {
 
 /// One exchange with a node. The futures that are joined below are sent in order, unawaited, which
 /// saves their round trips.
-pub trait Request: Sync {
+pub trait Request<L = Connection>: Sync {
     type Reply;
 
-    fn send(
-        &self,
-        connection: &mut Connection,
-    ) -> impl Future<Output = Result<Self::Reply, Failure>> + Send;
+    fn send(&self, connection: &mut L)
+    -> impl Future<Output = Result<Self::Reply, Failure>> + Send;
 }
 
 /// A statement without a result.
@@ -391,8 +452,11 @@ impl Request for Read<'_> {
 
     async fn send(&self, connection: &mut Connection) -> Result<(Table, u64), Failure> {
         let statement = connection.prepare(self.0, self.1).await?;
-        let epoch = connection.show("last_read_epoch", |text| text.parse().ok());
-        try_join(connection.rows(&statement, self.1), epoch).await
+        let shown = connection.show("last_read_epoch");
+        let (table, text) = try_join(connection.rows(&statement, self.1), shown).await?;
+        let epoch = text.as_ref().and_then(|text| text.parse().ok());
+        let malformed = || Failure::Malformed(format!("SHOW last_read_epoch gave {text:?}"));
+        Ok((table, epoch.ok_or_else(malformed)?))
     }
 }
 
@@ -422,30 +486,18 @@ impl Request for Copy<'_> {
     }
 }
 
-/// A named write in two round trips. Its rows leave only once the name is accepted.
+/// A named statement, which is sent once its name is accepted.
 pub struct Write<'a> {
     pub name: &'a str,
     pub sql: &'a str,
-    /// The data, if the statement is a COPY.
-    pub data: Option<Bytes>,
 }
 
 impl Request for Write<'_> {
     type Reply = Place;
 
     async fn send(&self, connection: &mut Connection) -> Result<Place, Failure> {
-        let set_name = format!("SET write_id = '{}'", self.name);
-        let Some(data) = &self.data else {
-            connection.execute(&set_name).await?;
-            return Ok(try_join(connection.execute(self.sql), connection.last_write()).await?.1);
-        };
-        let statement = connection.prepare(self.sql, &[]).await?;
-        let client = &connection.client;
-        let ((), sink) =
-            try_join(client.batch_execute(&set_name), client.copy_in(&statement)).await?;
-        let mut sink = pin!(sink);
-        sink.feed(data.clone()).await?;
-        let finish = async { Ok(sink.finish().await?) };
-        Ok(try_join(finish, connection.last_write()).await?.1)
+        connection.execute(&format!("SET write_id = '{}'", self.name)).await?;
+        let place = async { Place::of(connection.show("last_write").await) };
+        Ok(try_join(connection.execute(self.sql), place).await?.1)
     }
 }

@@ -1,6 +1,7 @@
 //! One time line for schedules, measurements and the data's timestamps.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
@@ -21,13 +22,25 @@ pub const YEAR_2000: Micros = 946_684_800 * SECOND;
 static ORIGIN: LazyLock<(Instant, Micros)> =
     LazyLock::new(|| (Instant::now(), Utc::now().timestamp_micros()));
 
+/// Puts this process on another machine's time.
+static SHIFT: AtomicI64 = AtomicI64::new(0);
+
+/// Moves the time line. Nothing may be scheduled or measured before this.
+pub fn shift(by: Micros) {
+    SHIFT.fetch_add(by, Ordering::Relaxed);
+}
+
+fn origin() -> (Instant, Micros) {
+    (ORIGIN.0, ORIGIN.1 + SHIFT.load(Ordering::Relaxed))
+}
+
 pub fn now() -> Micros {
-    let (instant, wall) = *ORIGIN;
+    let (instant, wall) = origin();
     wall + instant.elapsed().as_micros() as Micros
 }
 
 pub async fn sleep_until(time: Micros) {
-    let (instant, wall) = *ORIGIN;
+    let (instant, wall) = origin();
     tokio::time::sleep_until(instant + Duration::from_micros((time - wall).max(0) as u64)).await;
 }
 

@@ -6,11 +6,9 @@
 use std::fs::File;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use hashbrown::HashMap;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Command;
@@ -22,11 +20,10 @@ use crate::clock::{self, MINUTE, Micros, SECOND};
 use crate::cluster::Node;
 use crate::http;
 use crate::load::Load;
-use crate::value::Value;
 
 const POLL: Duration = Duration::from_millis(50);
-/// Two moves of one region's leadership within this time are seen as one, or none.
-const LEADER_POLL: Duration = Duration::from_millis(100);
+/// How long after a node is ready its regions' leaders are still moving back to it.
+const SETTLE: Duration = Duration::from_millis(500);
 const QUERY_LIMIT: Duration = Duration::from_secs(2);
 /// How long a node has to exit, or to become ready.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -45,31 +42,21 @@ pub struct Dealt {
 }
 
 pub async fn deal(load: Arc<Load>, fault: Fault, mut nodes: Vec<Node>) -> anyhow::Result<Dealt> {
-    let moves = &AtomicU64::new(0);
-    let act = async {
-        let dealt = match fault.kind {
-            FaultKind::RollingRestart => roll(&load, &mut nodes, fault.leader_moves, moves).await?,
-            FaultKind::Kill | FaultKind::Freeze => outage(&load, &mut nodes, fault).await?,
-        };
-        clock::sleep_until(load.end).await;
-        anyhow::Ok(dealt)
+    let dealt = match fault.kind {
+        FaultKind::RollingRestart => roll(&load, &mut nodes, fault.leader_moves).await?,
+        FaultKind::Kill | FaultKind::Freeze => outage(&load, &mut nodes, fault).await?,
     };
-    let (dealt, ()) = tokio::join!(act, count_moves(&load, moves));
-    Ok(Dealt { leader_moves: moves.load(Ordering::Relaxed), ..dealt? })
+    clock::sleep_until(load.end).await;
+    Ok(Dealt { leader_moves: load.leader_moves(), ..dealt })
 }
 
 /// Restarts the nodes in turn, each as soon as the moves seen fall behind `moves_per_minute`.
-async fn roll(
-    load: &Load,
-    nodes: &mut [Node],
-    moves_per_minute: u32,
-    moves: &AtomicU64,
-) -> anyhow::Result<Dealt> {
+async fn roll(load: &Load, nodes: &mut [Node], moves_per_minute: u32) -> anyhow::Result<Dealt> {
     let mut dealt = Dealt { began: load.start + 3 * SECOND, ..Dealt::default() };
     let micros_per_move = MINUTE as f64 / (f64::from(moves_per_minute) * PACE_MARGIN);
     clock::sleep_until(dealt.began).await;
     while clock::now() < load.end {
-        let earned = moves.load(Ordering::Relaxed) as f64 * micros_per_move;
+        let earned = load.leader_moves() as f64 * micros_per_move;
         if clock::now() < load.start + earned as Micros {
             sleep(POLL).await;
             continue;
@@ -79,7 +66,7 @@ async fn roll(
         node.restart()?;
         dealt.returns.push(node.await_ready().await?);
         // The moves back to the node belong to this restart.
-        sleep(5 * LEADER_POLL).await;
+        sleep(SETTLE).await;
     }
     Ok(dealt)
 }
@@ -106,25 +93,6 @@ async fn outage(load: &Load, nodes: &mut [Node], fault: Fault) -> anyhow::Result
         node.restart()?;
     }
     Ok(Dealt { began, returns: vec![node.await_ready().await?], ..Dealt::default() })
-}
-
-async fn count_moves(load: &Load, moves: &AtomicU64) {
-    let mut client = load.bench.nodes.client(0, QUERY_LIMIT);
-    let mut leaders = HashMap::new();
-    while clock::now() < load.end {
-        let table =
-            client.attempt(&Select("SELECT region_id, leader_id FROM system.regions", &[])).await;
-        for row in table.unwrap_or_default().rows {
-            if let [region, leader @ Value::Number(_)] = row.as_slice() {
-                let last = leaders.insert(region.integer(), leader.integer());
-                moves.fetch_add(
-                    last.is_some_and(|last| last != leader.integer()).into(),
-                    Ordering::Relaxed,
-                );
-            }
-        }
-        sleep(LEADER_POLL).await;
-    }
 }
 
 impl Node {

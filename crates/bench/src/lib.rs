@@ -11,6 +11,7 @@
 //! | `measure` | freshness, cost, and the verdict |
 //! | `check` | a plain model of every view and query |
 //! | `handover` | the same rows for another engine, and the check of its views |
+//! | `team` | the processes that share a run on many machines |
 //! | `run` | the steps of a run, in order |
 
 mod args;
@@ -26,6 +27,8 @@ mod load;
 mod measure;
 mod progress;
 mod run;
+mod target;
+mod team;
 mod value;
 mod workload;
 
@@ -37,38 +40,57 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use args::{Args, DemoArgs, FaultKind, Profile, Victim, Writer};
 
-use crate::args::{Settings, Shape};
+use crate::args::{After, Settings, Shape};
 use crate::cluster::Cluster;
-use crate::measure::{Report, Source};
+use crate::measure::Report;
 use crate::progress::{Progress, grouped};
-use crate::run::Target;
+use crate::target::Target;
+use crate::team::{Share, Team};
 
 /// The demo offers no more than this, so that a small machine stays responsive.
 const DEMO_ROWS_PER_CORE_S: u64 = 6_250;
 
 /// Runs `tidemark bench`. The exit code is success if the run is valid.
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(After::Review(review)) = &args.after {
+        _ = write!(std::io::stdout(), "{}", review.run()?);
+        return Ok(ExitCode::SUCCESS);
+    }
     let settings = args.settings()?;
     if let Some(is_success) = args.handover.run(&settings)? {
         return Ok(exit_code(is_success));
     }
+    let is_first = args.share.is_none_or(Share::is_first);
     // A path that cannot be written is better found before the run than after it.
     let create = |path| std::fs::File::create(path).with_context(|| format!("writing {path:?}"));
-    let json = args.json.as_ref().map(create).transpose()?;
-    let bench = |target| run::run(settings, target, Progress::Bench);
-    let report = if args.connect.is_empty() {
-        Progress::Bench.say("Starting a local cluster.");
-        on_local_cluster(&args.shape(), bench).await?
+    let json = args.json.as_ref().filter(|_| is_first).map(create).transpose()?;
+    let report = if let Some(target) = args.target()? {
+        let team = match args.share.zip(args.meet.as_ref()) {
+            Some((share, address)) => {
+                Progress::Bench.say("Waiting for the other shares.");
+                let terms =
+                    format!("{} on {} nodes", serde_json::to_string(&settings)?, target.sql.len());
+                Team::meet(share, address, &terms).await?
+            }
+            None => Team::alone(),
+        };
+        run::run(settings, target, team, Progress::Bench).await?
     } else {
-        let meters = args.metrics.iter().cloned().map(Source::Metrics).collect();
-        let (urls, flight) = (args.connect.clone(), args.flight.clone());
-        bench(Target { urls, flight, meters, local: Vec::new() }).await?
+        Progress::Bench.say("Starting a local cluster.");
+        let bench = |target| run::run(settings, target, Team::alone(), Progress::Bench);
+        Some(on_local_cluster(&args.shape(), bench).await?)
     };
+    let Some(mut report) = report else {
+        Progress::Bench.say("This share is done. The first has the report.");
+        return Ok(ExitCode::SUCCESS);
+    };
+    report.add_windows(&args.review);
+    _ = writeln!(std::io::stdout(), "{report}");
     if let Some(mut file) = json {
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)
             .context("writing the report")?;
     }
-    _ = writeln!(std::io::stdout(), "{report}");
+    report.draw(&args.review)?;
     Ok(exit_code(report.valid))
 }
 
@@ -83,8 +105,8 @@ pub async fn demo(args: DemoArgs) -> anyhow::Result<ExitCode> {
     say("Starting a cluster of three nodes.");
     let shape = Shape::default();
     let report = on_local_cluster(&shape, |target: Target| {
-        say(&format!("Connect while it runs:  psql {}", target.urls[0]));
-        run::run(settings, target, Progress::for_demo())
+        say(&format!("Connect while it runs:  psql {}", target.sql[0]));
+        run::run(settings, target, Team::alone(), Progress::for_demo())
     });
     let report = report.await?;
     let (views, rows) =
@@ -112,7 +134,7 @@ async fn on_local_cluster<F>(
     work: impl FnOnce(Target) -> F,
 ) -> anyhow::Result<Report>
 where
-    F: Future<Output = anyhow::Result<Report>>,
+    F: Future<Output = anyhow::Result<Option<Report>>>,
 {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -124,6 +146,7 @@ where
             _ = terminate.recv() => bail!("terminated"),
             result = async {
                 let result = work(Target::local(cluster.nodes().await?)).await;
+                let result = result.and_then(|report| report.context("the run has no report"));
                 if !result.as_ref().is_ok_and(|report| report.valid) {
                     cluster.exits().inspect(|exits| eprintln!("{exits}"));
                 }

@@ -2,6 +2,7 @@
 //! redrawn in place.
 
 use std::io::{IsTerminal, Write};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crate::client::{Client, Select, Table};
@@ -15,6 +16,8 @@ const PANEL_VIEWS: [(&str, &str); 3] = [
     ("busiest_substations", "ORDER BY readings DESC, substation_id LIMIT 2"),
     ("work_by_state", "ORDER BY state"),
 ];
+/// The display leaves out writes older than this, so that its cost does not grow with the run.
+const LOOK_BACK: Micros = 60 * SECOND;
 const BAR_WIDTH: i64 = 30;
 
 pub enum Progress {
@@ -80,13 +83,14 @@ impl Progress {
 }
 
 fn status(load: &Load, since: Micros, now: Micros, has_pins: bool) -> String {
-    let saved_by = |time| -> u64 {
-        let saved = load.ledger.entries().filter(|e| e.saved.get().is_some_and(|s| s.at <= time));
-        saved.map(Entry::rows).sum()
-    };
-    let rows = saved_by(now);
-    let rate = (rows - saved_by(since)) as f64 / clock::seconds((now - since).max(1));
-    let ages = freshness::ages(load, now).into_iter().filter(|age| age.at >= since);
+    let recent = || load.ledger.due_in(now - LOOK_BACK..now);
+    let is_new = |entry: &&Entry| entry.saved.get().is_some_and(|s| (since..now).contains(&s.at));
+    let new_rows: u64 = recent().filter(is_new).map(Entry::rows).sum();
+    let rate = new_rows as f64 / clock::seconds((now - since).max(1));
+    let rows = load.rows_saved.load(Ordering::Relaxed);
+    let watched: Vec<_> = load.dashboards.iter().map(|board| board.watched(since..now)).collect();
+    let oldest = load.epochs.lock().oldest(recent());
+    let ages = freshness::ages(oldest, &watched, now).into_iter().filter(|age| age.at >= since);
     let p99 = ages.map(|age| age.age).collect::<Spread>().percentile(99);
     let p99 = p99.filter(|_| has_pins).map_or("unknown".into(), |p99| format!("{p99:.2} s"));
     let (rate, rows, epoch) = (grouped(rate as u64), grouped(rows), load.bench.newest_epoch());

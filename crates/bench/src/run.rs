@@ -8,13 +8,14 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::args::Settings;
 use crate::check::{self, Checked};
-use crate::client::{Client, Copy, Execute, Failure, Nodes};
+use crate::client::{Client, Copy, Execute, Failure, Read};
 use crate::clock::{self, Micros};
-use crate::cluster::Node;
 use crate::fault;
-use crate::load::{self, Bench, Load};
-use crate::measure::{Meter, Report, Source, stored_bytes_per_row};
+use crate::load::{self, Bench, Load, Record};
+use crate::measure::{Measured, Meter, Report, own_cpu_s, stored_bytes_per_row};
 use crate::progress::Progress;
+use crate::target::Target;
+use crate::team::Team;
 use crate::workload;
 
 const STATEMENT_LIMIT: Duration = Duration::from_secs(60);
@@ -23,78 +24,87 @@ const GLANCE_LIMIT: Duration = Duration::from_secs(2);
 /// How long a step before or after the load is retried.
 const PATIENCE: Duration = Duration::from_secs(90);
 
-/// The cluster to run on.
-pub struct Target {
-    pub urls: Vec<String>,
-    /// The Flight address that goes with each of `urls`, if they are known.
-    pub flight: Vec<String>,
-    pub meters: Vec<Source>,
-    /// The nodes, if the benchmark started them.
-    pub local: Vec<Node>,
-}
-
-impl Target {
-    pub fn local(nodes: Vec<Node>) -> Self {
-        Self {
-            urls: nodes.iter().map(|node| node.sql.clone()).collect(),
-            flight: nodes.iter().map(|node| node.flight.clone()).collect(),
-            meters: nodes
-                .iter()
-                .map(|node| Source::Process { pid: node.pid, argv: node.argv.clone() })
-                .collect(),
-            local: nodes,
-        }
-    }
-}
-
+/// Does this share's part of the run. Only the first share has a report.
 pub async fn run(
     settings: Settings,
     target: Target,
+    team: Team,
     mut progress: Progress,
-) -> anyhow::Result<Report> {
-    let bench =
-        Arc::new(Bench::new(settings, Nodes::parse(&target.urls)?.with_flight(&target.flight)));
+) -> anyhow::Result<Option<Report>> {
+    let (share, now) = (team.share, team.announce(async { Ok(clock::now()) }).await?);
+    let bench = Arc::new(Bench::new(settings, target.nodes_of(share)?, team, now));
     let mut client = bench.nodes.client(0, STATEMENT_LIMIT);
-    progress.say("Creating the tables and views.");
-    let views = create(&bench, &mut client).await?;
-    if bench.settings.preload_s > 0 {
-        progress.say("Loading the history.");
-    }
-    let history = load::preload(&bench).await?;
-    client.insist(&Execute("FLUSH"), PATIENCE).await.context("FLUSH before the load")?;
+    let load = prepare(&bench, &mut client, &progress).await?;
 
-    progress.say(&format!(
-        "Streaming readings into {} views for {} s.\n",
-        views.len(),
-        bench.settings.seconds
-    ));
-    let load = Load::new(bench.clone(), history, &views);
+    let (views, seconds) = (load.views.len(), bench.settings.seconds);
+    let unix_s = clock::seconds(load.start);
+    progress.say(&match share.count {
+        1 => format!("Streaming readings into {views} views for {seconds} s.\n"),
+        _ => format!("Streaming share {share} for {seconds} s, from Unix time {unix_s:.3}.\n"),
+    });
     let clients = load.spawn();
     clock::sleep_until(load.start).await;
-    let meter = Meter::start(target.meters);
+    let meter = Meter::start(if share.is_first() { target.http.clone() } else { Vec::new() });
+    let cpu_s = own_cpu_s();
     let deal = async {
         let dealt = fault::deal(load.clone(), bench.settings.fault?, target.local.clone()).await;
         dealt.map_err(|error| bench.note_problem(format!("during the fault: {error:#}"))).ok()
     };
     let (drained, dealt) = tokio::join!(watch(&load, clients, &mut progress), deal);
-    let flushed = client.insist(&Execute("FLUSH"), PATIENCE).await.context("FLUSH after the load");
+    let cpu_s = own_cpu_s() - cpu_s;
+    bench.team.wait().await?;
+    let flush = async { Ok(client.insist(&Execute("FLUSH"), PATIENCE).await) };
+    let flushed = bench.team.announce(flush).await?;
     tokio::time::sleep(Duration::from_millis(bench.settings.linger_ms)).await;
     let usage = meter.finish().await;
 
     progress.say("\nChecking the views against the input.");
-    let checked = async {
-        load.fetch_epochs(&mut client, PATIENCE).await.context("reading the epochs")?;
-        flushed?;
-        check::all(&load).await
+    let began = clock::now();
+    let fetched = bench.team.swap(load.fetch_epochs(&mut client, PATIENCE).await).await?;
+    let record = Record::gather(&load, drained, cpu_s).await?;
+    let mut checked = Checked::default();
+    let check = async {
+        fetched.into_iter().collect::<Result<(), _>>().context("reading the epochs")?;
+        flushed.context("FLUSH after the load")?;
+        check::all(&load, &record, &mut checked).await?;
+        bench.pool_findings().await
     };
-    let checked = checked.await.unwrap_or_else(|error| {
-        bench.note_problem(format!("{error:#}"));
-        Checked::default()
-    });
-    let dirs = target.local.into_iter().map(|node| node.dir).collect();
-    let report =
-        move || Report::new(&load, drained, dealt, checked, usage, stored_bytes_per_row(dirs));
-    Ok(spawn_blocking(report).await?)
+    match check.await {
+        result if !share.is_first() => return result.map(|()| None),
+        Err(error) => bench.note_problem(format!("{error:#}")),
+        Ok(()) => {}
+    }
+    let (nodes, check_s) = (target.sql.len(), clock::seconds(clock::now() - began));
+    let report = move || {
+        let dirs = target.local.into_iter().map(|node| node.dir).collect();
+        let stored_bytes_per_row = stored_bytes_per_row(dirs);
+        let measured =
+            Measured { nodes, record, dealt, usage, stored_bytes_per_row, checked, check_s };
+        Report::new(&load, measured)
+    };
+    Ok(Some(spawn_blocking(report).await?))
+}
+
+/// Fills the cluster with all that comes before the load, and schedules the load.
+async fn prepare(
+    bench: &Arc<Bench>,
+    client: &mut Client,
+    progress: &Progress,
+) -> anyhow::Result<Arc<Load>> {
+    progress.say("Creating the tables and views.");
+    let created = async { Ok((create(bench, client).await?, clock::now())) };
+    let (views, now) = bench.team.announce(created).await?;
+    if bench.settings.preload_s > 0 {
+        progress.say("Loading the history.");
+    }
+    let history = load::preload(bench, now).await?;
+    bench.team.wait().await?;
+    let flush = async {
+        client.insist(&Execute("FLUSH"), PATIENCE).await?;
+        Ok(client.insist(&Read("SELECT count(*) FROM districts", &[]), PATIENCE).await?.1)
+    };
+    let epoch = bench.team.announce(flush).await.context("FLUSH before the load")?;
+    Load::new(bench.clone(), history, views, epoch).await
 }
 
 /// Creates the tables and the views, and fills the keyed tables. Returns the views that exist.
@@ -141,7 +151,7 @@ async fn define(client: &mut Client, sql: &str) -> Result<(), Failure> {
 
 /// Follows the epochs and shows progress until all clients have ended, and says when that was.
 async fn watch(load: &Load, clients: JoinSet<()>, progress: &mut Progress) -> Micros {
-    let mut client = load.bench.nodes.client(0, GLANCE_LIMIT);
+    let mut client = load.bench.nodes.client(2, GLANCE_LIMIT);
     let mut ended = std::pin::pin!(clients.join_all());
     let mut tick = load.start;
     loop {

@@ -5,6 +5,7 @@ use std::error::Error;
 use std::fmt;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tokio_postgres::types::{FromSql, Type};
 
 use crate::clock::{self, Micros, YEAR_2000};
@@ -12,7 +13,7 @@ use crate::clock::{self, Micros, YEAR_2000};
 pub type Row = Vec<Value>;
 
 /// All the workload's integers are below 2^53, so a float holds any of its numbers.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value {
     Null,
     Number(f64),

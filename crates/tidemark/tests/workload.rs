@@ -4,6 +4,7 @@
 mod harness;
 
 use std::fs;
+use std::net::TcpListener;
 use std::time::Duration;
 
 use harness::{Cluster, Process, eventually, tidemark};
@@ -77,6 +78,34 @@ async fn a_short_run_is_valid() {
     let report = bench.finish().await;
     assert_eq!(report["valid"], true);
     assert_eq!(report["rows_saved"], report["rows_offered"]);
+}
+
+#[tokio::test]
+async fn three_shares_give_one_checked_report() {
+    let _turn = TURN.lock().await;
+    let (cluster, dir) = (Cluster::start(&[]).await, TempDir::new().unwrap());
+    let lines = cluster.nodes.iter().map(|node| format!("{} {}\n", node.sql, node.http));
+    let nodes = dir.path().join("nodes");
+    fs::write(&nodes, lines.collect::<String>()).unwrap();
+    let meet = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let share = |share| {
+        let spread = ["--connect-file", nodes.to_str().unwrap(), "--meet", &meet, "--share", share];
+        let run = ["--seconds", "6", "--preload", "1min", "--preload-one-in", "20"];
+        async move { Bench::start(&[&spread[..], &run].concat()).await }
+    };
+    let (first, _second, _third) = tokio::join!(share("1/3"), share("2/3"), share("3/3"));
+    let report = first.finish().await;
+    assert_eq!(report["valid"], true);
+    assert!(report["rows_saved"].as_i64().unwrap().abs_diff(12_000) <= 8);
+    assert!(report["dashboard_answers_checked"].as_u64() > Some(0));
+    assert!(report["per_node"]["sent_bytes_per_s"]["coordinator"].as_f64() > Some(0.0));
+
+    fs::write(dir.path().join("run.json"), report.to_string()).unwrap();
+    let review = ["bench", "review", "run.json", "--json", "--window", "a<b=1..4", "--svg", "plot"];
+    let output = tidemark().args(review).current_dir(&dir).output().unwrap();
+    let windows: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(windows[0]["freshness_p99_s"].as_f64() > Some(0.0));
+    assert!(fs::read_to_string(dir.path().join("plot")).unwrap().contains("a&lt;b"));
 }
 
 #[tokio::test]

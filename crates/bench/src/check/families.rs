@@ -2,14 +2,15 @@
 //! what they compute.
 
 use super::expected::{Cell, Expected, NULL, exact, near};
-use super::model::{Grain, Grouping, Key, Model, QUARTER, Traits};
+use super::model::{Grain, Grouping, Key, QUARTER, Traits};
+use super::pooled::Pooled;
 use super::tally::Measure::{self, *};
 use super::tally::{PER_AMP, PER_HERTZ, PER_KW, PER_VOLT, Stat};
 use crate::clock::{DAY, HOUR, MINUTE};
 use crate::workload::Kind;
 
 struct Rows<'a> {
-    model: &'a Model,
+    model: &'a Pooled<'a>,
     grain: Grain,
     grouping: Grouping,
     filter: fn(&Traits) -> bool,
@@ -29,10 +30,19 @@ impl Rows<'_> {
     }
 }
 
-/// `None` if the view is not of a family.
-pub fn view(model: &Model, name: &str) -> Option<Vec<Expected>> {
+pub fn is_by_substation(name: &str) -> bool {
+    matches!(parts(name), Some(("substation" | "feeder", ..)))
+}
+
+/// The scope, the family and the bucket.
+fn parts(name: &str) -> Option<(&str, &str, &str)> {
     let (rest, bucket) = name.split_once("_by_")?;
-    let (scope, family) = rest.rsplit_once('_')?;
+    rest.rsplit_once('_').map(|(scope, family)| (scope, family, bucket))
+}
+
+/// `None` if the view is not of a family.
+pub fn view(model: &Pooled, name: &str) -> Option<Vec<Expected>> {
+    let (scope, family, bucket) = parts(name)?;
     let width = match bucket {
         "minute" => MINUTE,
         "quarter" => QUARTER,

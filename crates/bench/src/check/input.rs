@@ -1,12 +1,15 @@
 //! The input as it stood at one epoch, made again from the seed.
 
-use rayon::prelude::*;
+use std::sync::Arc;
 
-use super::expected::Expected;
+use hashbrown::HashSet;
+use rayon::prelude::*;
+use tokio::task::spawn_blocking;
+
 use super::model::Model;
 use super::queries::Gathered;
 use crate::clock::Micros;
-use crate::load::{Content, Entry, Load, Presence};
+use crate::load::{Content, Entry, Epochs, Load, Presence};
 use crate::workload::{
     Batch, Change, Correction, Generator, Grid, Query, Question, Reading, Workload,
 };
@@ -14,40 +17,77 @@ use crate::workload::{
 /// About how many readings are in memory at once while a model is made.
 const ROWS_AT_ONCE: u64 = 4_000_000;
 
-pub struct Input<'a> {
+/// Statements, each with the time when it was due. Those of each lane are in order.
+type Changes = Vec<(Micros, Change)>;
+
+/// One share's readings, and all shares' changes.
+pub struct Input {
     pub grid: Grid,
-    generator: &'a Generator,
-    /// In the order in which they were due.
+    generator: Arc<Generator>,
     batches: Vec<Batch>,
     /// Each with the time when it was due.
     corrections: Vec<(Micros, Correction)>,
 }
 
-impl<'a> Input<'a> {
-    /// The entries of each lane must be in order.
-    pub fn new<'e>(workload: &'a Workload, entries: impl Iterator<Item = &'e Entry>) -> Self {
-        let (mut grid, mut batches, mut corrections) = (workload.grid.clone(), vec![], vec![]);
-        for entry in entries {
-            match &entry.content {
-                Content::Readings(batch) => batches.push(*batch),
-                Content::Statement(change) => match &**change {
-                    Change::Correction(correction) => corrections.push((entry.due, *correction)),
-                    change => change.apply(&mut grid),
-                },
+pub fn contents<'e>(entries: impl Iterator<Item = &'e Entry>) -> (Vec<Batch>, Changes) {
+    let (mut batches, mut changes) = (Vec::new(), Vec::new());
+    for entry in entries {
+        match &entry.content {
+            Content::Readings(batch) => batches.push(*batch),
+            Content::Statement(change) => changes.push((entry.due, (**change).clone())),
+        }
+    }
+    (batches, changes)
+}
+
+impl Input {
+    pub fn new(workload: &Workload, (batches, changes): (Vec<Batch>, Changes)) -> Self {
+        let (mut grid, mut corrections) = (workload.grid.clone(), Vec::new());
+        for (due, change) in changes {
+            match change {
+                Change::Correction(correction) => corrections.push((due, correction)),
+                change => change.apply(&mut grid),
             }
         }
-        batches.sort_unstable_by_key(|batch| batch.due);
-        Self { grid, generator: &workload.generator, batches, corrections }
+        Self { grid, generator: workload.generator.clone(), batches, corrections }
+    }
+
+    /// All saved writes. `None` if some share has a write that may or may not be saved.
+    pub async fn saved(load: &Arc<Load>) -> anyhow::Result<Option<Self>> {
+        Self::agreed(load, |_, entry| match entry.saved.get() {
+            Some(_) => Presence::In,
+            None if entry.is_in_doubt() => Presence::Unknown,
+            None => Presence::Out,
+        })
+        .await
     }
 
     /// `None` if some write may or may not be in the epoch, which had committed by `seen_at`.
-    pub fn at(load: &'a Load, epoch: u64, seen_at: Micros) -> Option<Self> {
-        let epochs = load.epochs.lock();
-        let has = |entry: &Entry, presence| epochs.presence(entry, epoch, seen_at) == presence;
-        let is_certain =
-            epoch <= epochs.through && !load.entries().any(|e| has(e, Presence::Unknown));
-        let entries = load.entries().filter(|entry| has(entry, Presence::In));
-        is_certain.then(|| Self::new(&load.bench.workload, entries))
+    pub async fn at(load: &Arc<Load>, epoch: u64, seen_at: Micros) -> anyhow::Result<Option<Self>> {
+        Self::agreed(load, move |epochs, entry| match epoch <= epochs.through {
+            true => epochs.presence(entry, epoch, seen_at),
+            false => Presence::Unknown,
+        })
+        .await
+    }
+
+    async fn agreed(
+        load: &Arc<Load>,
+        presence: impl Fn(&Epochs, &Entry) -> Presence + Send + 'static,
+    ) -> anyhow::Result<Option<Self>> {
+        let owned = load.clone();
+        let own = spawn_blocking(move || {
+            let (epochs, mut is_certain) = (owned.epochs.lock(), true);
+            let (batches, changes) = contents(owned.entries().filter(|entry| {
+                let presence = presence(&epochs, entry);
+                is_certain &= presence != Presence::Unknown;
+                presence == Presence::In
+            }));
+            (batches, is_certain.then_some(changes))
+        });
+        let (batches, changes) = own.await?;
+        let changes: Option<Vec<_>> = load.bench.team.swap(changes).await?.into_iter().collect();
+        Ok(changes.map(|changes| Self::new(&load.bench.workload, (batches, changes.concat()))))
     }
 
     pub fn rows(&self, batch: &Batch) -> impl Iterator<Item = Reading> {
@@ -58,7 +98,9 @@ impl<'a> Input<'a> {
         self.generator.rows(batch).filter_map(corrected)
     }
 
-    pub fn model(&self) -> Model {
+    pub fn model(mut self) -> Model {
+        // Each step then has all substations' rows, and so work for all threads.
+        self.batches.par_sort_unstable_by_key(|batch| batch.due);
         let rows: u64 = self.batches.iter().map(|batch| u64::from(batch.rows)).sum();
         let steps = rows.div_ceil(ROWS_AT_ONCE).max(1) as usize;
         let mut model = Model::new(self.grid.clone());
@@ -68,27 +110,28 @@ impl<'a> Input<'a> {
         model
     }
 
-    /// `None` if ties leave the answer open.
-    pub fn answer(&self, question: &Question) -> Option<Vec<Expected>> {
-        // No reading is newer than its write.
-        let batches =
-            &self.batches[self.batches.partition_point(|batch| batch.due < question.from)..];
-        let is_lookup = matches!(question.query, Query::LoadCurve | Query::VoltageSteps);
-        let matters =
-            |batch: &&Batch| !is_lookup || self.generator.may_hold(batch, question.substation);
-        let batches: Vec<_> = batches.iter().filter(matters).collect();
-        let per_thread = batches.len().div_ceil(rayon::current_num_threads()).max(1);
-        let gathered = batches.par_chunks(per_thread).map(|batches| {
-            let mut gathered = Gathered::default();
-            for batch in batches {
-                self.rows(batch).for_each(|row| gathered.add(question, &self.grid, &row));
+    /// What these readings give to the answer.
+    pub fn gather(&self, question: &Question) -> Gathered {
+        let is_asked = |id: i32| match question.query {
+            Query::LoadCurve | Query::VoltageSteps => id == question.substation,
+            Query::Percentiles | Query::BadReadings => {
+                self.grid.substation(id).district == question.district
             }
-            gathered
-        });
-        let merge = |mut all: Gathered, part| {
-            all.merge(part);
-            all
+            Query::Swings | Query::Coincidences => true,
         };
-        gathered.reduce(Gathered::default, merge).answer(question.query, &self.grid)
+        let asked = self.grid.substations().map(|(id, _)| id).filter(|id| is_asked(*id));
+        let producers: HashSet<_> = asked.map(|id| self.generator.producer_of(id)).collect();
+        let may_hold = |producer| producers.contains(&Some(producer)) || producers.contains(&None);
+        // No reading is newer than its write.
+        let matters = |batch: &&Batch| batch.due >= question.from && may_hold(batch.producer);
+        let add = |mut gathered: Gathered, batch| {
+            self.rows(batch).for_each(|row| gathered.add(question, &self.grid, &row));
+            gathered
+        };
+        let batches: Vec<_> = self.batches.iter().filter(matters).collect();
+        let per_thread = batches.len().div_ceil(rayon::current_num_threads()).max(1);
+        let parts = batches.par_chunks(per_thread);
+        let parts = parts.map(|part| part.iter().copied().fold(Gathered::default(), add));
+        parts.reduce(Gathered::default, Gathered::merge)
     }
 }

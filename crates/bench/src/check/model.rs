@@ -6,9 +6,10 @@
 
 use hashbrown::HashMap;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::expected::{Cell, exact, text, time};
-use super::tally::{Measure, Stat, Tally};
+use super::tally::Tally;
 use crate::clock::{self, HOUR, MINUTE, Micros};
 use crate::workload::{Grid, Kind, Reading, Substation, area_name, area_of, district_name};
 
@@ -17,7 +18,8 @@ pub const QUARTER: Micros = 15 * MINUTE;
 pub const EVER: Micros = Micros::MAX;
 
 /// Substations are dealt to this many parts of the model, which are filled in parallel.
-const SHARDS: usize = 64;
+/// It is prime, so that the ids of one share of a run spread over all parts.
+const SHARDS: usize = 61;
 
 /// What a set of readings has in common. The fields that its grain does not keep are zero.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -110,7 +112,7 @@ impl Key {
 pub struct Grouping(pub Micros, pub &'static [Key]);
 
 /// One group of a [`Grouping`]: its bucket, and its keys' ids.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Group {
     pub bucket: Micros,
     pub ids: [i32; 2],
@@ -134,7 +136,7 @@ impl Grouping {
 pub type Newest = Option<(Micros, i32)>;
 
 /// A substation's newest values.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Latest {
     pub readings: i64,
     pub ts: Micros,
@@ -217,22 +219,11 @@ impl Model {
         tallies.map(|(traits, tally)| (traits, &**tally))
     }
 
-    /// The measures for each group that has a value of the first.
-    pub fn roll_up<const N: usize>(
-        &self,
-        grain: Grain,
-        grouping: Grouping,
-        filter: impl Fn(&Traits) -> bool,
-        measures: [Measure; N],
-    ) -> HashMap<Group, [Stat; N]> {
-        let mut groups = HashMap::new();
-        for (traits, tally) in self.tallies(grain) {
-            if filter(traits) && tally.get(measures[0]).n > 0 {
-                let stats = groups.entry(grouping.group(traits)).or_insert([Stat::default(); N]);
-                stats.iter_mut().zip(measures).for_each(|(stat, of)| stat.merge(tally.get(of)));
-            }
+    /// Takes in the latest values of other shares' substations.
+    pub fn adopt(&mut self, latest: impl Iterator<Item = (i32, Latest)>) {
+        for (id, latest) in latest {
+            self.shards[id as usize % SHARDS].latest.insert(id, latest);
         }
-        groups
     }
 
     /// The substations that have reported.

@@ -3,9 +3,9 @@
 use anyhow::anyhow;
 
 use super::expected::{ROUNDED_OFTEN, compare};
-use super::input::Input;
+use super::input::{Input, contents};
 use super::model::Model;
-use super::view;
+use super::pooled::view;
 use crate::clock::Micros;
 use crate::load::Entry;
 use crate::value::Row;
@@ -18,13 +18,13 @@ pub struct Outside {
 
 impl Outside {
     pub fn new(workload: &Workload, entries: &[Entry], now: Micros) -> Self {
-        Self { model: Input::new(workload, entries.iter()).model(), now }
+        Self { model: Input::new(workload, contents(entries.iter())).model(), now }
     }
 
     /// Returns the number of rows, if they are right. Sums may be rounded at each step.
     pub fn compare(&self, name: &str, rows: Vec<Row>) -> anyhow::Result<usize> {
         let size = rows.len();
-        let compared = compare(view(&self.model, name, self.now), rows, ROUNDED_OFTEN);
+        let compared = compare(view(&self.model, name, self.now, Vec::new()), rows, ROUNDED_OFTEN);
         compared.map(|()| size).map_err(|difference| anyhow!("{difference}"))
     }
 }

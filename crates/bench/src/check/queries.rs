@@ -4,9 +4,10 @@
 //! and then turned into rows.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::{DefaultHashBuilder, HashSet};
+use serde::{Deserialize, Serialize};
 
 use super::expected::{Expected, NULL, count, exact, near, text, time};
 use super::tally::{PER_AMP, PER_KW, PER_VOLT, Stat};
@@ -14,8 +15,8 @@ use crate::clock::{self, MINUTE, SECOND};
 use crate::workload::{Grid, Kind, Query, Question, Reading, area_name, area_of};
 
 /// Two stats for each pair of keys. What they are depends on the query: see [`Gathered::add`].
-#[derive(Default)]
-pub struct Gathered(HashMap<(i64, i64), [Stat; 2]>);
+#[derive(Default, Serialize, Deserialize)]
+pub struct Gathered(HashMap<(i64, i64), [Stat; 2], DefaultHashBuilder>);
 
 impl Gathered {
     pub fn add(&mut self, question: &Question, grid: &Grid, row: &Reading) {
@@ -54,11 +55,12 @@ impl Gathered {
         }
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(mut self, other: Self) -> Self {
         for (keys, stats) in other.0 {
             let own = self.0.entry(keys).or_default();
             own.iter_mut().zip(&stats).for_each(|(own, other)| own.merge(other));
         }
+        self
     }
 
     /// The rows in their order, or `None` if ties leave the answer open.

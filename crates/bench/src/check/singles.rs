@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use hashbrown::{HashMap, HashSet};
 
 use super::expected::{Cell, Expected, NULL, count, exact, text, time};
-use super::model::{EVER, Grain, Group, Grouping, Key, Latest, Model, Newest, QUARTER, Traits};
+use super::model::{EVER, Grain, Group, Grouping, Key, Latest, Newest, QUARTER, Traits};
+use super::pooled::Pooled;
 use super::tally::Measure::{self, *};
 use super::tally::{PER_HERTZ, PER_KW, PER_VOLT, Stat, Tally};
 use crate::clock::{self, DAY, HOUR, MINUTE, Micros, SECOND};
@@ -17,7 +18,7 @@ use crate::workload::{
 type Rows = Vec<Expected>;
 
 /// `None` if the view is none of these.
-pub fn view(model: &Model, name: &str, now: Micros) -> Option<Rows> {
+pub fn view(model: &Pooled, name: &str, now: Micros) -> Option<Rows> {
     distinct_counts(model, name)
         .or_else(|| latest_and_top(model, name))
         .or_else(|| alarms(model, name))
@@ -26,6 +27,22 @@ pub fn view(model: &Model, name: &str, now: Micros) -> Option<Rows> {
         .or_else(|| over_keyed_tables(model, name))
         .or_else(|| over_latest(model, name))
         .or_else(|| over_load(model, name))
+}
+
+/// The views by substation that rest on tallies or rare readings. The first share has all latest
+/// values, so views over those are not among them.
+pub fn is_by_substation(name: &str) -> bool {
+    let is_of_many =
+        ["alarm_district_", "alarm_area_", "alarm_phase_"].map(|p| name.starts_with(p));
+    let others = [
+        "recent_faults",
+        "substation_deepest_sags",
+        "substation_last_faults",
+        "unattended_faults",
+        "voltage_alarms",
+    ];
+    let is_alarm = name.starts_with("alarm_") && !is_of_many.contains(&true);
+    is_alarm || name.starts_with("event_") || others.contains(&name)
 }
 
 fn rows(rows: impl IntoIterator<Item: Into<Expected>>) -> Rows {
@@ -37,32 +54,31 @@ fn volts(decivolts: i32) -> f64 {
 }
 
 /// The sum of the weights for each group, where it is at least `least`.
-fn counts(grouping: Grouping, weights: impl Iterator<Item = (Group, i64)>, least: i64) -> Rows {
-    let mut counts = HashMap::<_, i64>::new();
-    weights.for_each(|(group, weight)| *counts.entry(group).or_default() += weight);
-    rows(
-        counts
-            .iter()
-            .filter(|(_, n)| **n >= least)
-            .map(|(group, n)| grouping.row(group, [count(*n)])),
-    )
+fn counts(
+    model: &Pooled,
+    grouping: Grouping,
+    weights: impl Iterator<Item = (Group, i64)>,
+    least: i64,
+) -> Rows {
+    let counts = model.count(weights).filter(|(_, n)| *n >= least);
+    rows(counts.map(|(group, n)| grouping.row(&group, [count(n)])))
 }
 
 /// The rare readings that pass the test, counted by group.
 fn rare_counts(
-    model: &Model,
+    model: &Pooled,
     grouping: Grouping,
     least: i64,
     test: impl Fn(&Reading) -> bool,
 ) -> Rows {
     let passed = model.rare().filter(|row| test(row));
-    counts(grouping, passed.map(|row| (grouping.group(&model.traits_of(row)), 1)), least)
+    counts(model, grouping, passed.map(|row| (grouping.group(&model.traits_of(row)), 1)), least)
 }
 
-fn distinct_counts(model: &Model, name: &str) -> Option<Rows> {
+fn distinct_counts(model: &Pooled, name: &str) -> Option<Rows> {
     let distinct = |grouping: Grouping, members: &mut dyn Iterator<Item = (Traits, i32)>| {
         let pairs: HashSet<_> = members.map(|(traits, id)| (grouping.group(&traits), id)).collect();
-        counts(grouping, pairs.into_iter().map(|(group, _)| (group, 1)), 1)
+        counts(model, grouping, pairs.into_iter().map(|(group, _)| (group, 1)), 1)
     };
     let substations = |grouping, test: &dyn Fn(&Traits, &Tally) -> bool| {
         let passed = model.tallies(Grain::Substation).filter(|(traits, tally)| test(traits, tally));
@@ -100,7 +116,7 @@ fn distinct_counts(model: &Model, name: &str) -> Option<Rows> {
     })
 }
 
-fn latest_and_top(model: &Model, name: &str) -> Option<Rows> {
+fn latest_and_top(model: &Pooled, name: &str) -> Option<Rows> {
     let per_slot = |first: i32, per_unit: f64, slots: fn(&Latest) -> &[Newest]| {
         rows(model.latest().flat_map(|(id, latest)| {
             (first..).zip(slots(latest)).filter_map(move |(slot, newest)| {
@@ -140,7 +156,7 @@ fn latest_and_top(model: &Model, name: &str) -> Option<Rows> {
 
 /// The substations' buckets for which `values` has columns.
 fn substation_alarm<const N: usize>(
-    model: &Model,
+    model: &Pooled,
     width: Micros,
     measure: Measure,
     values: impl Fn(&Stat, &Substation) -> Option<[Cell; N]>,
@@ -152,7 +168,7 @@ fn substation_alarm<const N: usize>(
     }))
 }
 
-fn alarms(model: &Model, name: &str) -> Option<Rows> {
+fn alarms(model: &Pooled, name: &str) -> Option<Rows> {
     let low = |v: &Stat| (volts(v.min) < 210.0).then(|| v.low(PER_VOLT));
     let high = |v: &Stat| (volts(v.max) > 250.0).then(|| v.high(PER_VOLT));
     let labelled = |label, value: fn(&Stat) -> Option<Cell>| {
@@ -190,14 +206,19 @@ fn alarms(model: &Model, name: &str) -> Option<Rows> {
             let suspect =
                 |t: &Tally| t.get(Power).n - t.get(MeasuredPower).n - t.get(EstimatedPower).n;
             let tallies = model.tallies(Grain::Substation);
-            counts(grouping, tallies.map(|(traits, t)| (grouping.group(traits), suspect(t))), 100)
+            counts(
+                model,
+                grouping,
+                tallies.map(|(traits, t)| (grouping.group(traits), suspect(t))),
+                100,
+            )
         }
         "alarm_phase_drift" => phase_drift(model),
         _ => return None,
     })
 }
 
-fn district_backfeed(model: &Model) -> Rows {
+fn district_backfeed(model: &Pooled) -> Rows {
     let grouping = Grouping(QUARTER, &[Key::DistrictName]);
     let groups = model.roll_up(Grain::Substation, grouping, |t| t.kind == Kind::Solar, [Power]);
     rows(groups.iter().filter(|(_, [p])| p.sum <= 0).map(|(group, [p])| Expected {
@@ -206,7 +227,7 @@ fn district_backfeed(model: &Model) -> Rows {
     }))
 }
 
-fn phase_drift(model: &Model) -> Rows {
+fn phase_drift(model: &Pooled) -> Rows {
     let grouping = Grouping(HOUR, &[Key::District, Key::Phase]);
     let groups = model.roll_up(Grain::District, grouping, |_| true, [Voltage]);
     rows(groups.iter().filter_map(|(group, [v])| {
@@ -216,7 +237,7 @@ fn phase_drift(model: &Model) -> Rows {
     }))
 }
 
-fn events(model: &Model, name: &str) -> Option<Rows> {
+fn events(model: &Pooled, name: &str) -> Option<Rows> {
     let values: fn(&Reading, &Substation) -> Option<Vec<Cell>> = match name {
         "event_deep_sags" => |r, _| (r.voltage() < 210.0).then(|| vec![exact(r.voltage())]),
         "event_spikes" => |r, _| (r.voltage() > 250.0).then(|| vec![exact(r.voltage())]),
@@ -240,7 +261,7 @@ fn events(model: &Model, name: &str) -> Option<Rows> {
     })))
 }
 
-fn sliding(model: &Model, name: &str, now: Micros) -> Option<Rows> {
+fn sliding(model: &Pooled, name: &str, now: Micros) -> Option<Rows> {
     let by_substation = Grouping(EVER, &[Key::Substation]);
     let is_recent_fault = |r: &Reading| r.quality == 3 && r.ts > now - MINUTE;
     Some(match name {
@@ -287,7 +308,7 @@ fn sliding(model: &Model, name: &str, now: Micros) -> Option<Rows> {
 }
 
 /// Each district's substations and their capacities.
-fn capacities(model: &Model) -> BTreeMap<i32, Stat> {
+fn capacities(model: &Pooled) -> BTreeMap<i32, Stat> {
     let mut districts: BTreeMap<_, _> = (1..=DISTRICTS).map(|id| (id, Stat::default())).collect();
     for (_, s) in model.grid.substations() {
         districts.entry(s.district).or_default().add(s.capacity_kw as i64);
@@ -299,7 +320,7 @@ fn sum_or_null(stat: &Stat, per_unit: f64) -> Cell {
     if stat.n == 0 { NULL } else { exact(stat.sum as f64 / per_unit) }
 }
 
-fn over_keyed_tables(model: &Model, name: &str) -> Option<Rows> {
+fn over_keyed_tables(model: &Pooled, name: &str) -> Option<Rows> {
     let orders = &model.grid.work_orders;
     Some(match name {
         "work_by_state" => {
@@ -340,7 +361,7 @@ fn over_keyed_tables(model: &Model, name: &str) -> Option<Rows> {
 }
 
 /// The feeders' latest power, summed by what `key` makes of the substation.
-fn load_now(model: &Model, key: impl Fn(i32) -> i32) -> HashMap<i32, Stat> {
+fn load_now(model: &Pooled, key: impl Fn(i32) -> i32) -> HashMap<i32, Stat> {
     let mut loads = HashMap::<_, Stat>::new();
     for (id, latest) in model.latest() {
         for (_, watts) in latest.watts.iter().flatten() {
@@ -351,7 +372,7 @@ fn load_now(model: &Model, key: impl Fn(i32) -> i32) -> HashMap<i32, Stat> {
 }
 
 /// The substations whose three phases have reported, the worst first.
-fn imbalances(model: &Model) -> impl Iterator<Item = [Cell; 2]> {
+fn imbalances(model: &Pooled) -> impl Iterator<Item = [Cell; 2]> {
     let imbalance = |(id, latest): (i32, &Latest)| {
         let [(_, a), (_, b), (_, c)] =
             [latest.decivolts[0]?, latest.decivolts[1]?, latest.decivolts[2]?];
@@ -362,7 +383,7 @@ fn imbalances(model: &Model) -> impl Iterator<Item = [Cell; 2]> {
     all.into_iter().map(|(id, imbalance)| [exact(id), exact(imbalance)])
 }
 
-fn over_latest(model: &Model, name: &str) -> Option<Rows> {
+fn over_latest(model: &Pooled, name: &str) -> Option<Rows> {
     let by_district = || load_now(model, |id| model.grid.substation(id).district);
     Some(match name {
         "busiest_substations" => {
@@ -391,7 +412,7 @@ fn over_latest(model: &Model, name: &str) -> Option<Rows> {
 }
 
 /// The views over `grid_load_by_minute` and `district_load_by_minute`.
-fn over_load(model: &Model, name: &str) -> Option<Rows> {
+fn over_load(model: &Pooled, name: &str) -> Option<Rows> {
     let grid = || -> BTreeMap<Micros, Stat> {
         let groups = model.roll_up(Grain::Grid, Grouping(MINUTE, &[]), |_| true, [Power]);
         groups.into_iter().map(|(group, [power])| (group.bucket, power)).collect()

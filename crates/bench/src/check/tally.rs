@@ -1,5 +1,7 @@
 //! Counts, sums and extremes of readings, in whole numbers.
 
+use serde::{Deserialize, Serialize};
+
 use super::expected::{Cell, NULL, count, exact, near};
 use crate::workload::Reading;
 
@@ -33,7 +35,7 @@ pub const PER_AMP: f64 = 100.0;
 pub const PER_KW: f64 = 1000.0;
 pub const PER_HERTZ: f64 = 1000.0;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stat {
     pub n: i64,
     pub sum: i64,

@@ -1,13 +1,24 @@
 //! Tests of the checker itself: that it can fail, and that its model agrees with PostgreSQL.
 
-use super::expected::{count, near};
-use super::*;
+use std::time::Duration;
+
+use rayon::prelude::*;
+
+use super::expected::{
+    Expected, ROUNDED_OFTEN, ROUNDED_ONCE, compare, compare_in_order, count, near,
+};
+use super::input::{Input, contents};
+use super::model::Model;
+use super::pooled::{self, is_by_substation};
 use crate::args::{Profile, Settings};
-use crate::client::{Copy, Execute, Nodes};
-use crate::clock::{DAY, MINUTE, SECOND};
-use crate::load::{Bench, Content, Ledger};
+use crate::client::{Copy, Execute, Nodes, Select};
+use crate::clock::{self, DAY, MINUTE, Micros, SECOND};
+use crate::load::{Bench, Content, Ledger, question};
+use crate::team::Team;
 use crate::value::{Row, Value};
-use crate::workload::{self, COPY_READINGS, Question, Reading, encode_copy};
+use crate::workload::{
+    self, COPY_READINGS, Purpose, Query, Question, Reading, encode_copy, random,
+};
 
 /// The load crosses midnight, where every kind of bucket changes.
 const START: Micros = 21_000 * DAY - 40 * SECOND;
@@ -15,7 +26,11 @@ const START: Micros = 21_000 * DAY - 40 * SECOND;
 fn bench(offered_rows_per_s: u64, seconds: u32, url: &str) -> Bench {
     let settings =
         Settings { offered_rows_per_s, corrections: true, ..Settings::of(Profile::Small, seconds) };
-    Bench::new(settings, Nodes::parse(&[url.into()]).unwrap())
+    Bench::new(settings, Nodes::parse(&[url.into()]).unwrap(), Team::alone(), START)
+}
+
+fn view(model: &Model, name: &str, now: Micros) -> Vec<Expected> {
+    pooled::view(model, name, now, Vec::new())
 }
 
 fn result(expected: &[Expected]) -> Vec<Row> {
@@ -89,6 +104,27 @@ fn a_missing_doubled_or_altered_reading_is_caught() {
     }
 }
 
+#[test]
+fn the_shares_of_a_model_give_the_same_views_as_the_whole() {
+    let bench = bench(50_000, 2, "postgresql://127.0.0.1");
+    let ledger = Ledger::live(&bench, START);
+    let model = |is_own: &dyn Fn(u32) -> bool| {
+        let (mut batches, changes) = contents(ledger.entries());
+        batches.retain(|batch| is_own(batch.producer));
+        Input::new(&bench.workload, (batches, changes)).model()
+    };
+    let (whole, mut first, second) = (model(&|_| true), model(&|p| p < 20), model(&|p| p >= 20));
+    first.adopt(second.latest().map(|(id, latest)| (id, latest.clone())));
+    workload::views().into_par_iter().for_each(|(name, _)| {
+        let rows = match is_by_substation(&name) {
+            true => [view(&first, &name, START), view(&second, &name, START)].concat(),
+            false => pooled::view(&first, &name, START, vec![pooled::lend(&second, &name, START)]),
+        };
+        compare(view(&whole, &name, START), result(&rows), 0.0)
+            .unwrap_or_else(|difference| panic!("{name} {difference}"));
+    });
+}
+
 /// Run with `TIDEMARK_TEST_POSTGRES=postgresql://... cargo test -p tidemark-bench -- --ignored`.
 /// It works in temporary tables and takes a few minutes.
 #[tokio::test(flavor = "multi_thread")]
@@ -128,8 +164,8 @@ async fn the_model_agrees_with_postgresql() {
         .await
         .unwrap();
 
-    let input = Input::new(&bench.workload, entries.into_iter());
-    let model = input.model();
+    let input = || Input::new(&bench.workload, contents(entries.iter().copied()));
+    let (model, input) = (input().model(), input());
     for (name, sql) in workload::views() {
         let sql = sql.replace("MATERIALIZED", "TEMPORARY").replace("now()", &clock::literal(now));
         client.attempt(&Execute(&sql)).await.unwrap();
@@ -149,7 +185,11 @@ async fn the_model_agrees_with_postgresql() {
         let sql = sql.replace("$3", &clock::literal(from)).replace("$4", &clock::literal(to));
         let rows = client.attempt(&Select(&sql, &[])).await.unwrap().rows;
         assert!(!rows.is_empty(), "{question:?} has no rows, which proves nothing");
-        compare_in_order(&input.answer(&question).unwrap(), &rows, ROUNDED_OFTEN)
-            .unwrap_or_else(|d| panic!("{question:?} {d}"));
+        compare_in_order(
+            &input.gather(&question).answer(query, &input.grid).unwrap(),
+            &rows,
+            ROUNDED_OFTEN,
+        )
+        .unwrap_or_else(|d| panic!("{question:?} {d}"));
     }
 }

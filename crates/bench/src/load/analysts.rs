@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
 use super::{Bench, Load};
@@ -16,6 +17,7 @@ use crate::workload::{DISTRICTS, Purpose, Query, Question, SUBSTATIONS, random};
 const MEAN_THINK_TIME: Micros = MINUTE;
 const LIMIT: Duration = Duration::from_secs(120);
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Asked {
     pub question: Question,
     pub began: Micros,
@@ -24,9 +26,15 @@ pub struct Asked {
     pub answer: Result<(Table, u64), Failure>,
 }
 
+impl Asked {
+    pub fn epoch(&self) -> Option<u64> {
+        self.answer.as_ref().ok().map(|(_, epoch)| *epoch)
+    }
+}
+
 pub(super) async fn run(load: Arc<Load>, number: u32) {
     let bench = &load.bench;
-    let mut client = bench.nodes.client(number as usize, LIMIT);
+    let mut client = bench.reader(number as usize, LIMIT);
     let mut rng = random(bench.settings.seed, Purpose::Analyst, &[number.into()]);
     let after =
         |time: Micros, think_times: f64| time + (think_times * MEAN_THINK_TIME as f64) as Micros;

@@ -3,29 +3,34 @@
 //! A dashboard finds its view's size by itself. It asks for one row more than it would show. If it
 //! gets that row, it reads one substation or district instead, at once and for the next half minute.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
 use super::{FIRST_LIMIT, Load};
 use crate::client::{Client, Failure, Table};
 use crate::clock::{self, Micros, SECOND};
+use crate::team::Share;
 use crate::value::Value;
 use crate::workload::{DISTRICTS, Purpose, SUBSTATIONS, district_name, random};
 
 const MAX_WHOLE_ROWS: usize = 10_000;
 /// Results of up to this many rows have their own figure for latency.
 const MAX_SMALL_ROWS: usize = 1_000;
-const NARROW_READS: std::ops::Range<u32> = 20..40;
+const NARROW_READS: Range<u32> = 20..40;
 /// The columns that narrow a read to one substation or district, best first.
 const NARROWING: [&str; 3] = ["substation_id", "district_id", "name"];
 /// In percent of the run. A fault can leave the epochs at some of these in doubt.
 const SAMPLED_AT: [i64; 3] = [30, 50, 70];
 
 pub struct Dashboard {
+    /// Among all shares' dashboards.
+    number: usize,
     pub view: String,
     /// The start of its first second. Dashboards take turns evenly.
     pub first_tick: Micros,
@@ -35,7 +40,7 @@ pub struct Dashboard {
 }
 
 /// One read, reduced to what is measured and checked of each.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Glance {
     pub began: Micros,
     pub finished: Micros,
@@ -47,7 +52,17 @@ pub struct Glance {
     pub small_read: Option<Micros>,
 }
 
+/// What a dashboard did, as it is passed between shares.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Watched {
+    pub view: String,
+    pub first_tick: Micros,
+    pub glances: Vec<Glance>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Sample {
+    pub view: String,
     pub epoch: u64,
     pub seen_at: Micros,
     pub table: Table,
@@ -56,14 +71,27 @@ pub struct Sample {
 }
 
 impl Dashboard {
-    pub(super) fn all(views: &[String], start: Micros) -> Vec<Self> {
-        let dashboard = |(number, view): (Micros, &String)| Self {
+    pub(super) fn all_of(share: Share, views: &[String], start: Micros) -> Vec<Self> {
+        let dashboard = |(number, view): (usize, &String)| Self {
+            number,
             view: view.clone(),
-            first_tick: start + number * SECOND / views.len() as Micros,
+            first_tick: start + number as Micros * SECOND / views.len() as Micros,
             glances: Mutex::default(),
             samples: Mutex::default(),
         };
-        (0..).zip(views).map(dashboard).collect()
+        views.iter().enumerate().filter(|(number, _)| share.owns(*number)).map(dashboard).collect()
+    }
+
+    /// With the reads that ended in `times`, from the last good one before.
+    pub fn watched(&self, times: Range<Micros>) -> Watched {
+        let glances = self.glances.lock();
+        let before = |time| glances.partition_point(|glance| glance.finished < time);
+        let good = glances[..before(times.start)].iter().rposition(|glance| glance.epoch.is_some());
+        let first_tick = good.map_or(self.first_tick, |good| {
+            self.first_tick + clock::bucket(glances[good].finished - self.first_tick, SECOND)
+        });
+        let glances = glances[good.unwrap_or(0)..before(times.end)].to_vec();
+        Watched { view: self.view.clone(), first_tick, glances }
     }
 
     /// The sum of the result's `readings`, for the views that count every reading once.
@@ -81,8 +109,8 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
     let mut reader = Reader {
         load: &load,
         view: &dashboard.view,
-        client: load.bench.nodes.client(number, FIRST_LIMIT),
-        rng: random(load.bench.settings.seed, Purpose::Dashboard, &[number as u64]),
+        client: load.bench.reader(dashboard.number, FIRST_LIMIT),
+        rng: random(load.bench.settings.seed, Purpose::Dashboard, &[dashboard.number as u64]),
         narrowing: None,
         narrow_reads_left: 0,
         asked_at: 0,
@@ -129,7 +157,13 @@ struct Reader<'a> {
 impl Reader<'_> {
     async fn read(&mut self) -> Result<Sample, Failure> {
         let (bench, view) = (&self.load.bench, self.view);
-        let whole = |(table, epoch)| Sample { epoch, seen_at: clock::now(), table, narrowed: None };
+        let whole = |(table, epoch)| Sample {
+            view: view.into(),
+            epoch,
+            seen_at: clock::now(),
+            table,
+            narrowed: None,
+        };
         self.asked_at = clock::now();
         if self.narrow_reads_left == 0 {
             let sql = format!("SELECT * FROM {view} LIMIT {}", MAX_WHOLE_ROWS + 1);

@@ -7,25 +7,28 @@ use hashbrown::HashMap;
 use tokio_postgres::types::Type;
 
 use super::{Entry, Load};
-use crate::client::{Client, Failure, Place, Select};
+use crate::client::{Client, Failure, Place, Select, Table};
 use crate::clock::Micros;
-use crate::value::Value;
+use crate::value::{Row, Value};
 
-const RECORDS: &str = "SELECT epoch, attempts, pinned_at, committed_at FROM system.epochs \
-    WHERE epoch > $1 AND committed_at IS NOT NULL";
+const RECORDS: &str = "SELECT epoch, attempts, pinned_at, committed_at, lagging_regions \
+    FROM system.epochs WHERE epoch > $1 AND committed_at IS NOT NULL";
 const PINS: &str = "SELECT epoch, region_id, start_position, end_position FROM system.epoch_pins \
     WHERE epoch > $1 AND epoch <= $2";
+/// The pins of this many epochs are asked for at once, so that a query's time has a bound.
+const EPOCHS_AT_ONCE: usize = 10;
 
 #[derive(Clone, Copy)]
-pub struct Record {
+pub struct Committed {
     pub attempts: u64,
     pub pinned_at: Micros,
     pub committed_at: Micros,
+    pub lagging_regions: u64,
 }
 
 #[derive(Default)]
 pub struct Epochs {
-    pub records: BTreeMap<u64, Record>,
+    pub records: BTreeMap<u64, Committed>,
     /// The last epoch whose pins are known.
     pub through: u64,
     /// For each region, the epochs in which its end moved, with the new end.
@@ -41,6 +44,11 @@ pub enum Presence {
 }
 
 impl Epochs {
+    /// The first epoch after `through` will seem to hold all writes up to it.
+    pub fn after(through: u64) -> Self {
+        Self { through, ..Self::default() }
+    }
+
     /// Adds a region's next pin. Returns whether it starts where the last one ended.
     pub fn pin(&mut self, epoch: u64, region: u32, start: u64, end: u64) -> bool {
         self.through = self.through.max(epoch);
@@ -57,6 +65,17 @@ impl Epochs {
         let Place { region, position } = entry.saved.get()?.place;
         let ends = self.ends.get(&region)?;
         ends.get(ends.partition_point(|(_, end)| *end < position)).map(|(epoch, _)| *epoch)
+    }
+
+    /// For each epoch, when the oldest of the writes that first show in it was due. Those that are
+    /// in no known epoch count for `u64::MAX`.
+    pub fn oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> BTreeMap<u64, Micros> {
+        let mut oldest = BTreeMap::new();
+        for entry in entries {
+            let due = oldest.entry(self.first_with(entry).unwrap_or(u64::MAX)).or_insert(entry.due);
+            *due = entry.due.min(*due);
+        }
+        oldest
     }
 
     /// `seen_at` is a time by which the epoch had committed.
@@ -78,28 +97,37 @@ impl Load {
         client: &mut Client,
         patience: Duration,
     ) -> Result<(), Failure> {
-        let integers = |row: &[Value]| [0, 1, 2, 3].map(|i| row.get(i).map_or(0, Value::integer));
-        let after = self.epochs.lock().through as i64;
+        let mut after = self.epochs.lock().through as i64;
         let records = client.insist(&Select(RECORDS, &[(&after, Type::INT8)]), patience).await?;
-        let records: Vec<_> = records.rows.iter().map(|row| integers(row)).collect();
-        let Some(last) = records.iter().map(|[epoch, ..]| *epoch).max() else { return Ok(()) };
-        let range = [(&after as _, Type::INT8), (&last as _, Type::INT8)];
-        let pins = client.insist(&Select(PINS, &range), patience).await?;
-        let mut pins: Vec<_> =
-            pins.rows.iter().map(|row| integers(row).map(|n| n as u64)).collect();
-        pins.sort_unstable();
+        for records in sorted_integers::<5>(&records).chunks(EPOCHS_AT_ONCE) {
+            let [last, ..] = records[records.len() - 1];
+            let range = [(&after as _, Type::INT8), (&last as _, Type::INT8)];
+            let pins = client.insist(&Select(PINS, &range), patience).await?;
+            self.add_epochs(records, &sorted_integers(&pins));
+            after = last;
+        }
+        Ok(())
+    }
 
+    fn add_epochs(&self, records: &[[i64; 5]], pins: &[[i64; 4]]) {
         let mut epochs = self.epochs.lock();
-        for [epoch, attempts, pinned_at, committed_at] in records {
-            let record = Record { attempts: attempts as u64, pinned_at, committed_at };
+        for &[epoch, attempts, pinned_at, committed_at, lagging] in records {
+            let (attempts, lagging_regions) = (attempts as u64, lagging as u64);
+            let record = Committed { attempts, pinned_at, committed_at, lagging_regions };
             epochs.records.insert(epoch as u64, record);
         }
-        for [epoch, region, start, end] in pins {
+        for [epoch, region, start, end] in pins.iter().map(|pin| pin.map(|n| n as u64)) {
             if !epochs.pin(epoch, region as u32, start, end) {
                 let pin = format!("epoch {epoch} pins region {region} to ({start}, {end}]");
                 self.bench.note_wrong(format!("{pin}, which does not follow its last known pin"));
             }
         }
-        Ok(())
     }
+}
+
+fn sorted_integers<const N: usize>(table: &Table) -> Vec<[i64; N]> {
+    let integers = |row: &Row| std::array::from_fn(|i| row.get(i).map_or(0, Value::integer));
+    let mut rows: Vec<_> = table.rows.iter().map(integers).collect();
+    rows.sort_unstable();
+    rows
 }

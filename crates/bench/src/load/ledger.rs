@@ -1,4 +1,4 @@
-//! Every write that is due, listed before the first is sent, and what became of it.
+//! Every write that is due from one share, listed before the first is sent, and what became of it.
 //!
 //! The list does not depend on the cluster's pace. That is what makes the load open-loop: a write
 //! that waits behind a stalled one is late by the same clock as the stalled one.
@@ -7,8 +7,10 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rayon::prelude::*;
+
 use super::Bench;
-use crate::client::Place;
+use crate::client::{Failure, Place};
 use crate::clock::Micros;
 use crate::workload::{Batch, Change, Scheduled};
 
@@ -23,7 +25,7 @@ pub struct Lane {
     /// The number in the first write's name. It comes from the time, so that no earlier run or
     /// preload on the same cluster has used these names.
     pub first_name: i64,
-    pub entries: Vec<Entry>,
+    pub entries: Box<[Entry]>,
 }
 
 pub enum Content {
@@ -38,6 +40,7 @@ pub struct Entry {
     pub sent: OnceLock<Micros>,
     pub saved: OnceLock<Saved>,
     in_doubt: AtomicBool,
+    has_failed: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +51,14 @@ pub struct Saved {
 
 impl Entry {
     pub fn new(due: Micros, content: Content) -> Self {
-        Self { due, content, sent: OnceLock::new(), saved: OnceLock::new(), in_doubt: false.into() }
+        Self {
+            due,
+            content,
+            sent: OnceLock::new(),
+            saved: OnceLock::new(),
+            in_doubt: false.into(),
+            has_failed: false.into(),
+        }
     }
 
     /// The rows of readings.
@@ -68,8 +78,14 @@ impl Entry {
         self.in_doubt.load(Ordering::Relaxed)
     }
 
-    pub fn doubt(&self) {
-        self.in_doubt.store(true, Ordering::Relaxed);
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
+    }
+
+    /// Notes a failed try.
+    pub fn fail(&self, failure: &Failure) {
+        self.has_failed.store(true, Ordering::Relaxed);
+        self.in_doubt.fetch_or(failure.leaves_doubt(), Ordering::Relaxed);
     }
 
     pub fn save(&self, at: Micros, place: Place) {
@@ -80,11 +96,21 @@ impl Entry {
 impl Ledger {
     /// The history that ends at `end`.
     pub fn history(bench: &Bench, end: Micros) -> Self {
-        Self::of_readings(bench, end, -(bench.settings.preload_s as i64)..0)
+        Self::of_readings(
+            bench,
+            end,
+            -(bench.settings.preload_s as i64)..0,
+            bench.settings.preload_one_in,
+        )
     }
 
     pub fn live(bench: &Bench, start: Micros) -> Self {
-        let mut ledger = Self::of_readings(bench, start, 0..bench.settings.seconds.into());
+        let mut ledger = Self::of_readings(bench, start, 0..bench.settings.seconds.into(), 1);
+        // The first share has other work of its own.
+        let share = bench.team.share;
+        if share.index + 1 < share.count {
+            return ledger;
+        }
         let entry = |Scheduled { offset, change }| {
             Entry::new(start + offset, Content::Statement(Box::new(change)))
         };
@@ -99,7 +125,8 @@ impl Ledger {
         ledger
     }
 
-    fn of_readings(bench: &Bench, start: Micros, seconds: Range<i64>) -> Self {
+    /// Keeps one write of each producer's `one_in`.
+    fn of_readings(bench: &Bench, start: Micros, seconds: Range<i64>, one_in: u32) -> Self {
         let generator = &bench.workload.generator;
         let lane = |producer: u32| Lane {
             // A producer goes by the id of its first substation.
@@ -107,13 +134,23 @@ impl Ledger {
             first_name: start,
             entries: generator
                 .batches(producer, start, seconds.clone())
+                .filter(|batch| (batch.number + i64::from(producer)) % i64::from(one_in) == 0)
                 .map(|batch| Entry::new(batch.due, Content::Readings(batch)))
                 .collect(),
         };
-        Self { lanes: generator.producers().map(lane).collect() }
+        let own =
+            generator.producers().into_par_iter().filter(|p| bench.team.share.owns(*p as usize));
+        Self { lanes: own.map(lane).collect() }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.lanes.iter().flat_map(|lane| &lane.entries)
+    }
+
+    pub fn due_in(&self, times: Range<Micros>) -> impl Iterator<Item = &Entry> {
+        self.lanes.iter().flat_map(move |Lane { entries, .. }| {
+            let before = |time| entries.partition_point(|entry| entry.due < time);
+            &entries[before(times.start)..before(times.end)]
+        })
     }
 }

@@ -7,31 +7,39 @@ mod analysts;
 mod dashboards;
 mod epochs;
 mod ledger;
+mod record;
+mod regions;
 mod writers;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::Serialize;
-use tokio::task::JoinSet;
+use serde::{Deserialize, Serialize};
+use tokio::task::{JoinSet, spawn_blocking};
 
 pub use analysts::{Asked, ask, question};
-pub use dashboards::{Dashboard, Glance, Sample};
+pub use dashboards::{Dashboard, Glance, Sample, Watched};
 pub use epochs::{Epochs, Presence};
 pub use ledger::{Content, Entry, Ledger};
+pub use record::{Record, Writes};
+pub use regions::Census;
 pub use writers::{SAVE_WITHIN, preload};
 
-use crate::args::Settings;
+use crate::args::{Settings, Writer};
 use crate::client::{Client, Execute, Failure, Nodes, Parameter, Read, Table};
 use crate::clock::{self, Micros, SECOND};
+use crate::team::{Share, Team};
 use crate::workload::Workload;
 
 /// How long a writer or a dashboard first waits before it tries another node.
 const FIRST_LIMIT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Micros = SECOND / 2;
+/// One connection is opened ahead for so many producers. More are opened when all are in use.
+const PRODUCERS_PER_PIPE: usize = 4;
 /// How many wrong answers are described. All are counted.
 const MAX_EXAMPLES: usize = 200;
 
@@ -39,12 +47,14 @@ const MAX_EXAMPLES: usize = 200;
 pub struct Bench {
     pub settings: Settings,
     pub workload: Workload,
+    /// The nodes that this share's clients use.
     pub nodes: Nodes,
+    pub team: Team,
     pub findings: Mutex<Findings>,
     newest_epoch: AtomicU64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Findings {
     /// Reasons why the run is not valid.
     pub problems: Vec<String>,
@@ -54,31 +64,72 @@ pub struct Findings {
     pub failures: BTreeMap<String, Failures>,
 }
 
-#[derive(Clone, Serialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Failures {
     pub count: u64,
     pub first: String,
 }
 
+impl Findings {
+    fn add_problem(&mut self, problem: String) {
+        if !self.problems.contains(&problem) && self.problems.len() < MAX_EXAMPLES {
+            self.problems.push(problem);
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        other.problems.into_iter().for_each(|problem| self.add_problem(problem));
+        self.wrong_answers += other.wrong_answers;
+        self.wrong_examples.extend(other.wrong_examples);
+        self.wrong_examples.truncate(MAX_EXAMPLES);
+        for (kind, theirs) in other.failures {
+            self.failures.entry(kind).and_modify(|own| own.count += theirs.count).or_insert(theirs);
+        }
+    }
+}
+
 impl Bench {
-    pub fn new(settings: Settings, nodes: Nodes) -> Self {
-        let workload = Workload::new(&settings, clock::now());
-        Self { settings, workload, nodes, findings: Mutex::default(), newest_epoch: 0.into() }
+    /// All shares must give the same `now`.
+    pub fn new(settings: Settings, nodes: Nodes, team: Team, now: Micros) -> Self {
+        let (workload, findings) = (Workload::new(&settings, now), Mutex::default());
+        Self { settings, workload, nodes, team, findings, newest_epoch: 0.into() }
+    }
+
+    /// The client of the `number`th dashboard or analyst of all shares.
+    fn reader(&self, number: usize, limit: Duration) -> Client {
+        let share = self.team.share;
+        self.nodes.client(number / share.count + share.index, limit)
+    }
+
+    /// Whether this share's producers write the substation's readings. Any number is some share's.
+    pub fn owns_substation(&self, id: i64) -> bool {
+        self.team.share.owns((id.abs_diff(1) % u64::from(self.settings.producers)) as usize)
+    }
+
+    /// The same test in SQL.
+    pub fn own_substations_sql(&self) -> String {
+        let (producers, Share { index, count }) = (self.settings.producers, self.team.share);
+        format!("abs(coalesce(substation_id, 0) - 1) % {producers} % {count} = {index}")
     }
 
     pub fn note_problem(&self, problem: String) {
-        let problems = &mut self.findings.lock().problems;
-        if !problems.contains(&problem) && problems.len() < MAX_EXAMPLES {
-            problems.push(problem);
-        }
+        self.findings.lock().add_problem(problem);
     }
 
     pub fn note_wrong(&self, description: String) {
-        let mut findings = self.findings.lock();
-        findings.wrong_answers += 1;
-        if findings.wrong_examples.len() < MAX_EXAMPLES {
-            findings.wrong_examples.push(description);
+        let wrong =
+            Findings { wrong_answers: 1, wrong_examples: vec![description], ..Findings::default() };
+        self.findings.lock().merge(wrong);
+    }
+
+    /// Moves the other shares' findings to the first.
+    pub async fn pool_findings(&self) -> anyhow::Result<()> {
+        let is_first = self.team.share.is_first();
+        let sent = if is_first { Findings::default() } else { take(&mut *self.findings.lock()) };
+        for theirs in self.team.gather(sent).await? {
+            self.findings.lock().merge(theirs);
         }
+        Ok(())
     }
 
     fn note_failure(&self, client: &str, failure: &Failure) {
@@ -132,49 +183,75 @@ pub struct Load {
     pub asked: Mutex<Vec<Asked>>,
     /// The periods in which some node gave no answer.
     pub faults: Mutex<Vec<(Micros, Micros)>>,
+    /// Taken by the first share.
+    pub censuses: Mutex<Vec<Census>>,
+    pub rows_saved: AtomicU64,
 }
 
 impl Load {
-    /// Schedules the load to start as soon as its clients can be connected.
-    pub fn new(bench: Arc<Bench>, history: Ledger, views: &[String]) -> Arc<Self> {
-        let to_connect = SECOND / 2 + Micros::from(bench.settings.producers) * 1000;
+    /// Schedules the load to start as soon as all shares can. Epochs are followed from `epoch` on.
+    pub async fn new(
+        bench: Arc<Bench>,
+        history: Ledger,
+        views: Vec<String>,
+        epoch: u64,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (settings, team) = (&bench.settings, &bench.team);
+        let producers = (settings.producers as usize).div_ceil(team.share.count);
+        let mut to_connect = SECOND / 2;
+        match settings.writer {
+            Writer::Copy => {
+                let each = producers.div_ceil(PRODUCERS_PER_PIPE * bench.nodes.count());
+                bench.nodes.open_pipes(each).await;
+            }
+            Writer::Flight => to_connect += producers as Micros * 1000,
+        }
+        team.wait().await?;
         let mut to_schedule = SECOND / 4;
         let (start, ledger) = loop {
-            let start = clock::now() + to_schedule + to_connect;
-            let ledger = Ledger::live(&bench, start);
-            if clock::now() + to_connect <= start {
+            let began = team.announce(async { Ok(clock::now()) }).await?;
+            let (start, owned) = (began + to_schedule + to_connect, bench.clone());
+            let ledger = spawn_blocking(move || Ledger::live(&owned, start)).await?;
+            let took = team.swap(clock::now() - began).await?.into_iter().fold(0, Micros::max);
+            if took <= to_schedule {
                 break (start, ledger);
             }
-            to_schedule *= 2;
+            to_schedule = took * 3 / 2;
         };
-        Arc::new(Self {
+        let watched = if settings.no_readers { &[][..] } else { &views };
+        Ok(Arc::new(Self {
             start,
-            end: start + Micros::from(bench.settings.seconds) * SECOND,
-            dashboards: Dashboard::all(if bench.settings.no_readers { &[] } else { views }, start),
+            end: start + Micros::from(settings.seconds) * SECOND,
+            dashboards: Dashboard::all_of(team.share, watched, start),
             bench,
             history,
             ledger,
-            epochs: Mutex::default(),
-            views: views.to_vec(),
+            epochs: Mutex::new(Epochs::after(epoch.saturating_sub(1))),
+            views,
             asked: Mutex::default(),
             faults: Mutex::default(),
-        })
+            censuses: Mutex::default(),
+            rows_saved: 0.into(),
+        }))
     }
 
     /// Starts every client. Each ends by itself, soon after the load does.
     pub fn spawn(self: &Arc<Self>) -> JoinSet<()> {
-        let mut clients = JoinSet::new();
+        let (mut clients, share) = (JoinSet::new(), self.bench.team.share);
         for lane in 0..self.ledger.lanes.len() {
             clients.spawn(writers::run(self.clone(), lane));
         }
         for number in 0..self.dashboards.len() {
             clients.spawn(dashboards::run(self.clone(), number));
         }
-        for number in 0..self.bench.settings.analysts {
+        for number in (0..self.bench.settings.analysts).filter(|n| share.owns(*n as usize)) {
             clients.spawn(analysts::run(self.clone(), number));
         }
         for node in 0..self.bench.nodes.count() {
             clients.spawn(self.clone().probe(node));
+        }
+        if share.is_first() {
+            clients.spawn(regions::run(self.clone()));
         }
         clients
     }

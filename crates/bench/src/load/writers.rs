@@ -1,15 +1,21 @@
 //! Producers: each sends its lane's writes when they are due, named, until they are saved.
+//!
+//! A producer has one write under way at a time, which keeps its order. For a COPY it borrows a
+//! connection to its node, so a stalled write holds up no other producer, and there are only as
+//! many connections as writes under way.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::ledger::{Content, Entry, Lane, Ledger};
 use super::{Bench, FIRST_LIMIT, Load};
 use crate::args::Writer;
-use crate::client::{Client, Failure, Place, RETRY_PAUSE, Request, Write};
+use crate::client::{Client, Failure, Link, NamedCopy, Pipe, Place, RETRY_PAUSE, Request, Write};
 use crate::clock::{self, MINUTE, Micros, SECOND};
 use crate::flight::Ingest;
 use crate::workload::{COPY_READINGS, encode_columns, encode_copy};
@@ -22,15 +28,25 @@ const SETTLE_WITHIN: Micros = MINUTE;
 /// A statement is acknowledged only when its epoch commits, and a retry would make it look later
 /// than it was. So it is left to the probe to notice a frozen node.
 const STATEMENT_LIMIT: Duration = Duration::from_secs(10);
+/// How many producers load their history at once: so many for each node, and in all at least.
+const PRELOADERS_PER_NODE: usize = 4;
+const MIN_PRELOADERS: usize = 48;
+
+struct Producer<'a> {
+    bench: &'a Bench,
+    lane: &'a Lane,
+    copies: Client<Pipe>,
+    /// For statements and for Flight.
+    own: Client,
+}
 
 pub(super) async fn run(load: Arc<Load>, number: usize) {
     let (bench, lane) = (&load.bench, &load.ledger.lanes[number]);
-    let has_rows = lane.entries.iter().any(|entry| entry.rows() > 0);
-    let mut client =
-        bench.nodes.client(number, if has_rows { FIRST_LIMIT } else { STATEMENT_LIMIT });
-    if !lane.entries.is_empty() {
+    let mut producer = Producer::new(bench, lane, number);
+    if lane.entries.first().is_some_and(|e| e.rows() == 0 || bench.settings.writer != Writer::Copy)
+    {
         // A failure here is met again, and counted, by the first write.
-        _ = client.connect().await;
+        _ = producer.own.connect().await;
     }
     let too_late = load.end + SAVE_WITHIN;
     for (index, entry) in lane.entries.iter().enumerate() {
@@ -38,24 +54,25 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
         if clock::now() > too_late {
             return;
         }
-        if let Err(failure) = save(bench, &mut client, lane, index, too_late + SETTLE_WITHIN).await
-        {
-            bench.note_problem(format!("a write was not saved: {failure}"));
+        match producer.save(index, too_late + SETTLE_WITHIN).await {
+            Ok(()) => _ = load.rows_saved.fetch_add(entry.rows(), Ordering::Relaxed),
+            Err(failure) => bench.note_problem(format!("a write was not saved: {failure}")),
         }
     }
 }
 
-/// Sends the history as fast as the cluster takes it.
-pub async fn preload(bench: &Arc<Bench>) -> anyhow::Result<Ledger> {
-    let history = Arc::new(Ledger::history(bench, clock::now()));
-    let mut writers = JoinSet::new();
+/// Sends this share of the history that ends at `end`, as fast as the cluster takes it.
+pub async fn preload(bench: &Arc<Bench>, end: Micros) -> anyhow::Result<Ledger> {
+    let history = Arc::new(Ledger::history(bench, end));
+    let at_once = (PRELOADERS_PER_NODE * bench.nodes.count()).max(MIN_PRELOADERS);
+    let (turns, mut writers) = (Arc::new(Semaphore::new(at_once)), JoinSet::new());
     for number in 0..history.lanes.len() {
-        let (bench, history) = (bench.clone(), history.clone());
+        let (bench, history, turns) = (bench.clone(), history.clone(), turns.clone());
         writers.spawn(async move {
-            let (mut client, lane) =
-                (bench.nodes.client(number, FIRST_LIMIT), &history.lanes[number]);
-            for index in 0..lane.entries.len() {
-                save(&bench, &mut client, lane, index, clock::now() + SETTLE_WITHIN).await?;
+            let _turn = turns.acquire().await?;
+            let mut producer = Producer::new(&bench, &history.lanes[number], number);
+            for index in 0..producer.lane.entries.len() {
+                producer.save(index, clock::now() + SETTLE_WITHIN).await?;
             }
             anyhow::Ok(())
         });
@@ -66,35 +83,40 @@ pub async fn preload(bench: &Arc<Bench>) -> anyhow::Result<Ledger> {
     Arc::into_inner(history).context("the writers have ended")
 }
 
-async fn save(
-    bench: &Bench,
-    client: &mut Client,
-    lane: &Lane,
-    index: usize,
-    give_up: Micros,
-) -> Result<(), Failure> {
-    let entry: &Entry = &lane.entries[index];
-    let name = &format!("{}:{}", lane.producer, lane.first_name + index as i64);
-    let write = match &entry.content {
-        Content::Readings(batch) if bench.settings.writer == Writer::Flight => {
-            let rows = encode_columns(bench.workload.generator.rows(batch));
-            let write = Ingest { name, table: "readings", rows };
-            return insist(bench, client, entry, &write, give_up).await;
+impl<'a> Producer<'a> {
+    fn new(bench: &'a Bench, lane: &'a Lane, number: usize) -> Self {
+        let has_rows = lane.entries.iter().any(|entry| entry.rows() > 0);
+        let own = bench.nodes.client(number, if has_rows { FIRST_LIMIT } else { STATEMENT_LIMIT });
+        Self { bench, lane, copies: bench.nodes.client_over(number, FIRST_LIMIT), own }
+    }
+
+    async fn save(&mut self, index: usize, give_up: Micros) -> Result<(), Failure> {
+        let Self { bench, lane, copies, own } = self;
+        let entry = &lane.entries[index];
+        let name = &format!("{}:{}", lane.producer, lane.first_name + index as i64);
+        let rows = |batch| bench.workload.generator.rows(batch);
+        match &entry.content {
+            Content::Readings(batch) if bench.settings.writer == Writer::Flight => {
+                let write = Ingest { name, table: "readings", rows: encode_columns(rows(batch)) };
+                Box::pin(insist(bench, own, entry, &write, give_up)).await
+            }
+            Content::Readings(batch) => {
+                let write = NamedCopy { name, sql: COPY_READINGS, data: encode_copy(rows(batch)) };
+                insist(bench, copies, entry, &write, give_up).await
+            }
+            Content::Statement(change) => {
+                let write = Write { name, sql: &change.sql() };
+                Box::pin(insist(bench, own, entry, &write, give_up)).await
+            }
         }
-        Content::Readings(batch) => {
-            let data = encode_copy(bench.workload.generator.rows(batch));
-            Write { name, sql: COPY_READINGS, data: Some(data) }
-        }
-        Content::Statement(change) => Write { name, sql: &change.sql(), data: None },
-    };
-    insist(bench, client, entry, &write, give_up).await
+    }
 }
 
-async fn insist(
+async fn insist<L: Link>(
     bench: &Bench,
-    client: &mut Client,
+    client: &mut Client<L>,
     entry: &Entry,
-    write: &impl Request<Reply = Place>,
+    write: &impl Request<L, Reply = Place>,
     give_up: Micros,
 ) -> Result<(), Failure> {
     entry.sent.get_or_init(clock::now);
@@ -107,9 +129,7 @@ async fn insist(
             Err(failure) => failure,
         };
         bench.note_failure("writer", &failure);
-        if failure.leaves_doubt() {
-            entry.doubt();
-        }
+        entry.fail(&failure);
         if !failure.is_transient() || clock::now() > give_up {
             return Err(failure);
         }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::clock::{Micros, SECOND};
-use crate::load::{Entry, Epochs, Glance, Load};
+use crate::load::{Glance, Watched};
 
 /// How stale one dashboard was at one time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,13 +21,7 @@ pub struct Age {
 struct Missing(BTreeMap<u64, Micros>);
 
 impl Missing {
-    fn new<'a>(entries: impl Iterator<Item = &'a Entry>, epochs: &Epochs) -> Self {
-        let mut oldest = BTreeMap::new();
-        for entry in entries {
-            let due =
-                oldest.entry(epochs.first_with(entry).unwrap_or(u64::MAX)).or_insert(entry.due);
-            *due = entry.due.min(*due);
-        }
+    fn new(mut oldest: BTreeMap<u64, Micros>) -> Self {
         let mut later = Micros::MAX;
         for due in oldest.values_mut().rev() {
             later = later.min(*due);
@@ -61,15 +55,10 @@ impl Missing {
     }
 }
 
-/// The ages of all dashboards up to `until`. The pins of the epochs read by then must be fetched.
-pub fn ages(load: &Load, until: Micros) -> Vec<Age> {
-    let missing = Missing::new(load.ledger.entries(), &load.epochs.lock());
-    let mut ages = Vec::new();
-    for dashboard in &load.dashboards {
-        let glances = dashboard.glances.lock();
-        let finished = &glances[..glances.partition_point(|glance| glance.finished <= until)];
-        missing.ages(finished, dashboard.first_tick, until.min(load.end), &mut ages);
-    }
+/// The dashboards' ages up to `until`, given the oldest write that first shows in each epoch.
+pub fn ages(oldest: BTreeMap<u64, Micros>, watched: &[Watched], until: Micros) -> Vec<Age> {
+    let (missing, mut ages) = (Missing::new(oldest), Vec::new());
+    watched.iter().for_each(|one| missing.ages(&one.glances, one.first_tick, until, &mut ages));
     ages
 }
 
@@ -77,7 +66,7 @@ pub fn ages(load: &Load, until: Micros) -> Vec<Age> {
 mod tests {
     use super::*;
     use crate::client::Place;
-    use crate::load::Content;
+    use crate::load::{Content, Entry, Epochs};
     use crate::workload::Change;
 
     const MS: Micros = 1000;
@@ -110,7 +99,7 @@ mod tests {
         };
         let glances: Vec<_> = reads.iter().map(glance).collect();
         let mut ages = Vec::new();
-        Missing::new(entries.iter(), &epochs).ages(&glances, 0, until * MS, &mut ages);
+        Missing::new(epochs.oldest(entries.iter())).ages(&glances, 0, until * MS, &mut ages);
         ages.iter().map(|age| age.age / MS).collect()
     }
 

@@ -5,15 +5,16 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::freshness::{self, Age};
-use super::lag::commit_lags;
 use super::recovery::Recovery;
-use super::{Spread, Usage};
+use super::resources::{Across, Figures, Usage};
+use super::timeline::{self, Second};
+use super::window::Window;
+use super::{Review, Spread, freshness};
 use crate::args::Settings;
 use crate::check::Checked;
 use crate::clock::{self, Micros, SECOND};
 use crate::fault::Dealt;
-use crate::load::{Asked, Entry, Failures, Load, SAVE_WITHIN};
+use crate::load::{Asked, Failures, Load, Record};
 use crate::workload::{self, Query};
 
 const MIN_SAVED_IN_TIME: f64 = 0.99;
@@ -37,6 +38,9 @@ pub struct Report {
     #[serde(flatten)]
     settings: Settings,
     nodes: usize,
+    shares: usize,
+    clock_error_s: f64,
+    check_s: f64,
     started_at_us: Micros,
     rows_offered: u64,
     rows_saved: u64,
@@ -59,6 +63,7 @@ pub struct Report {
     epoch_p99_s: Option<f64>,
     cpu_s_per_million_rows: Option<f64>,
     client_cpu_s_per_million_rows: Option<f64>,
+    busiest_share_cores: f64,
     peak_node_bytes: Option<u64>,
     stored_bytes_per_row: Option<f64>,
     analyst_queries: usize,
@@ -67,17 +72,20 @@ pub struct Report {
     faults_seen: bool,
     fault: Option<Recovery>,
     failures: BTreeMap<String, Failures>,
+    per_node: Figures,
+    windows: Vec<Window>,
     series: Vec<Second>,
 }
 
-#[derive(Serialize)]
-struct Second {
-    second: usize,
-    freshness_p50_s: Option<f64>,
-    freshness_max_s: Option<f64>,
-    rows_saved: u64,
-    /// Due and not saved, at the second's end.
-    backlog_rows: u64,
+/// What the first share knows once the load has ended.
+pub struct Measured {
+    pub nodes: usize,
+    pub record: Record,
+    pub dealt: Option<Dealt>,
+    pub usage: Usage,
+    pub stored_bytes_per_row: Option<f64>,
+    pub checked: Checked,
+    pub check_s: f64,
 }
 
 fn ratio(part: usize, whole: usize) -> Option<f64> {
@@ -85,42 +93,25 @@ fn ratio(part: usize, whole: usize) -> Option<f64> {
 }
 
 impl Report {
-    /// `drained` is when the last client ended.
-    pub fn new(
-        load: &Load,
-        drained: Micros,
-        dealt: Option<Dealt>,
-        checked: Checked,
-        usage: Usage,
-        stored_bytes_per_row: Option<f64>,
-    ) -> Self {
-        let saved_at = |entry: &Entry| entry.saved.get().map(|saved| saved.at);
-        let rows = |test: &dyn Fn(&Entry) -> bool| -> u64 {
-            load.ledger.entries().filter(|entry| test(entry)).map(Entry::rows).sum()
-        };
-        let (rows_offered, rows_saved) =
-            (rows(&|_| true), rows(&|entry| saved_at(entry).is_some()));
-        let in_time =
-            rows(&|entry| saved_at(entry).is_some_and(|at| at - entry.due <= SAVE_WITHIN));
-        let with_rows = load.ledger.entries().filter(|entry| entry.rows() > 0);
-        let last_saved = with_rows.filter_map(saved_at).fold(load.end, Micros::max);
-        let acks = |has_rows: bool| -> Spread {
-            let entries = load.ledger.entries().filter(|entry| (entry.rows() > 0) == has_rows);
-            entries.map(|entry| saved_at(entry).unwrap_or(drained) - entry.due).collect()
-        };
-        let (acks, statement_acks) = (acks(true), acks(false));
-        let ages = freshness::ages(load, Micros::MAX);
+    pub fn new(load: &Load, measured: Measured) -> Self {
+        let Measured { nodes, record, dealt, usage, stored_bytes_per_row, checked, check_s } =
+            measured;
+        let Record { asked, statement_acks, rows_saved, .. } = &record;
+        let rows_offered: u64 = record.writes.iter().map(|second| second.rows_due).sum();
+        let acks: Spread = record.writes.iter().map(|second| &second.acks).sum();
+        let ages = freshness::ages(record.oldest.clone(), &record.watched, load.end);
         let freshness: Spread = ages.iter().map(|age| age.age).collect();
-        let glances = load.dashboards.iter().flat_map(|dashboard| dashboard.glances.lock().clone());
+        let glances = record.watched.iter().flat_map(|watched| &watched.glances);
         let small_reads: Spread = glances.clone().filter_map(|glance| glance.small_read).collect();
-        let lags = commit_lags(load);
         let reads: Spread = glances.map(|glance| glance.finished - glance.began).collect();
+        let lags = commit_lags(load, &record);
         let mut epochs: Vec<_> = load.epochs.lock().records.values().copied().collect();
-        epochs.retain(|epoch| (load.start..=drained).contains(&epoch.committed_at));
+        epochs.retain(|epoch| (load.start..=record.drained).contains(&epoch.committed_at));
         let epoch_times: Spread = epochs.iter().map(|e| e.committed_at - e.pinned_at).collect();
         let per_million_rows =
-            |cpu_s: f64| (rows_saved > 0).then(|| cpu_s * 1e6 / rows_saved as f64);
-        let (asked, findings) = (load.asked.lock(), load.bench.findings.lock().clone());
+            |cpu_s: f64| (*rows_saved > 0).then(|| cpu_s * 1e6 / *rows_saved as f64);
+        let seconds = clock::seconds(record.last_saved.max(load.end) - load.start);
+        let findings = std::mem::take(&mut *load.bench.findings.lock());
         let mut report = Self {
             valid: false,
             problems: findings.problems,
@@ -128,12 +119,16 @@ impl Report {
             wrong_examples: findings.wrong_examples,
             checked,
             settings: load.bench.settings.clone(),
-            nodes: load.bench.nodes.count(),
+            nodes,
+            shares: load.bench.team.share.count,
+            clock_error_s: clock::seconds(record.clock_error),
+            check_s,
             started_at_us: load.start,
             rows_offered,
-            rows_saved,
-            saved_in_time: ratio(in_time as usize, rows_offered as usize).unwrap_or(1.0),
-            rows_per_s: rows_saved as f64 / clock::seconds(last_saved - load.start),
+            rows_saved: *rows_saved,
+            saved_in_time: ratio(record.rows_saved_in_time as usize, rows_offered as usize)
+                .unwrap_or(1.0),
+            rows_per_s: *rows_saved as f64 / seconds,
             freshness_p50_s: freshness.percentile(50),
             freshness_p99_s: freshness.percentile(99),
             freshness_max_s: freshness.percentile(100),
@@ -149,22 +144,33 @@ impl Report {
             epoch_retries: epochs.iter().map(|epoch| epoch.attempts.saturating_sub(1)).sum(),
             epoch_p50_s: epoch_times.percentile(50),
             epoch_p99_s: epoch_times.percentile(99),
-            cpu_s_per_million_rows: usage.cpu_s.and_then(per_million_rows),
-            client_cpu_s_per_million_rows: usage.client_cpu_s.and_then(per_million_rows),
-            peak_node_bytes: usage.peak_node_bytes,
+            cpu_s_per_million_rows: usage.cpu_s().and_then(per_million_rows),
+            client_cpu_s_per_million_rows: per_million_rows(record.cpu_s.iter().sum()),
+            busiest_share_cores: record.cpu_s.iter().copied().fold(0.0, f64::max) / seconds,
+            peak_node_bytes: usage.peak_node_bytes(),
             stored_bytes_per_row,
             analyst_queries: asked.len(),
-            analyst_p95_s: analyst_p95_s(&asked),
+            analyst_p95_s: analyst_p95_s(asked),
             analyst_error_rate: error_rate(asked.iter()),
-            faults_seen: !load.faults.lock().is_empty(),
+            faults_seen: !record.faults.is_empty(),
             fault: dealt
                 .zip(load.bench.settings.fault)
                 .map(|(dealt, fault)| Recovery::new(load, fault, &dealt, &ages)),
             failures: findings.failures,
-            series: series(load, &ages),
+            per_node: usage.figures(load.start..load.end),
+            windows: Vec::new(),
+            series: timeline::series(load, &record, &ages, &usage),
         };
-        report.judge(error_rate(away_from_faults(&asked, &load.faults.lock())), &lags);
+        report.judge(error_rate(away_from_faults(asked, &record.faults)), &lags);
         report
+    }
+
+    pub fn add_windows(&mut self, review: &Review) {
+        self.windows = review.windows(&self.series);
+    }
+
+    pub fn draw(&self, review: &Review) -> anyhow::Result<()> {
+        review.draw(&self.series, &self.windows)
     }
 
     fn judge(&mut self, healthy_error_rate: Option<f64>, commit_lags: &[Micros]) {
@@ -237,28 +243,12 @@ fn away_from_faults<'a>(
     })
 }
 
-fn series(load: &Load, ages: &[Age]) -> Vec<Second> {
-    let second_of = |time: Micros| ((time - load.start) / SECOND) as usize;
-    let mut seconds = vec![(0, 0, Vec::new()); second_of(load.end)];
-    for entry in load.ledger.entries() {
-        seconds[second_of(entry.due)].0 += entry.rows();
-        if let Some((_, saved, _)) =
-            entry.saved.get().and_then(|s| seconds.get_mut(second_of(s.at)))
-        {
-            *saved += entry.rows();
-        }
-    }
-    for age in ages.iter().filter(|age| age.at < load.end) {
-        seconds[second_of(age.at)].2.push(age.age);
-    }
-    let mut backlog_rows = 0;
-    let second = |(second, (rows_due, rows_saved, ages)): (_, (u64, u64, Vec<_>))| {
-        backlog_rows = (backlog_rows + rows_due).saturating_sub(rows_saved);
-        let ages = Spread::from_iter(ages);
-        let (freshness_p50_s, freshness_max_s) = (ages.percentile(50), ages.percentile(100));
-        Second { second, freshness_p50_s, freshness_max_s, rows_saved, backlog_rows }
-    };
-    seconds.into_iter().enumerate().map(second).collect()
+/// For each epoch with new writes, in order: the age of the oldest of them when it committed.
+/// Unlike freshness, this needs no readers.
+fn commit_lags(load: &Load, record: &Record) -> Vec<Micros> {
+    let epochs = &load.epochs.lock().records;
+    let lag = |(epoch, due)| Some(epochs.get(epoch)?.committed_at - due);
+    record.oldest.iter().filter_map(lag).collect()
 }
 
 impl Report {
@@ -302,6 +292,30 @@ pub(super) fn duration(seconds: Option<f64>) -> String {
     }
 }
 
+/// The analysts' classes that have a time, each after a semicolon.
+pub(super) fn classes(p95_s: &BTreeMap<impl fmt::Display, Option<f64>>) -> String {
+    let timed = p95_s.iter().filter(|(_, p95)| p95.is_some());
+    timed.map(|(class, p95)| format!("; {class} p95 {}", duration(*p95))).collect()
+}
+
+fn write_per_node(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
+    let mut line = |label: &str, [a, b, c, d]: [String; 4]| {
+        writeln!(f, "{label:22}{a:>16}{b:>16}{c:>16}{d:>16}")
+    };
+    line("per node", ["total", "median", "busiest", "coordinator"].map(Into::into))?;
+    for (name, Across { total, median, busiest, coordinator }) in figures {
+        let cell = |value| match value {
+            Some(large @ 100.0..) => crate::progress::grouped(large as u64),
+            small => figure(small, 2),
+        };
+        line(
+            &format!("  {name}"),
+            [Some(*total), Some(*median), Some(*busiest), *coordinator].map(cell),
+        )?;
+    }
+    Ok(())
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let pair = |p50, p99| format!("p50 {}, p99 {}", duration(p50), duration(p99));
@@ -314,9 +328,7 @@ impl fmt::Display for Report {
         writeln!(f, "dashboards  {reads}; up to 1,000 rows {small_reads}")?;
         let times = pair(self.epoch_p50_s, self.epoch_p99_s);
         writeln!(f, "epochs      {} with {} retries; {times}", self.epochs, self.epoch_retries)?;
-        let timed = self.analyst_p95_s.iter().filter(|(_, p95)| p95.is_some());
-        let classes: String =
-            timed.map(|(class, p95)| format!("; {class} p95 {}", duration(*p95))).collect();
+        let classes = classes(&self.analyst_p95_s);
         writeln!(f, "analysts    {} queries{classes}", self.analyst_queries)?;
         let (nodes, own) =
             (figure(self.cpu_s_per_million_rows, 2), figure(self.client_cpu_s_per_million_rows, 2));
@@ -332,6 +344,10 @@ impl fmt::Display for Report {
             "checked     {views_checked} views ({view_rows_checked} rows), {dashboard_answers_checked} dashboard \
              answers, {dashboard_totals_checked} totals, {analyst_answers_checked} queries"
         )?;
+        if !self.per_node.is_empty() {
+            write_per_node(f, &self.per_node)?;
+        }
+        self.windows.iter().try_for_each(|window| writeln!(f, "{window}"))?;
         if let Some(fault) = &self.fault {
             writeln!(f, "fault       {fault}")?;
         } else if self.faults_seen {

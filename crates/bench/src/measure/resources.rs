@@ -1,150 +1,191 @@
-//! The nodes' CPU, memory and stored bytes. A figure that cannot be read is `None`.
+//! What the nodes use, from their `/metrics`. A figure that cannot be read is left out.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use futures::future::join_all;
-use nix::unistd::{SysconfVar, sysconf};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use parquet::file::metadata::ParquetMetaDataReader;
-use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
+use crate::clock::{self, Micros, SECOND};
 use crate::http;
 
-/// A node that is killed takes at most this much of its CPU time with it.
-const INTERVAL: Duration = Duration::from_millis(250);
+/// A node that is killed takes with it what it has used since it was last read.
+const MIN_INTERVAL: Micros = SECOND / 4;
+const MAX_READS_PER_S: Micros = 200;
+/// Totals rest on the first reading and the last, so those are tried this often.
+const TRIES_AT_ENDS: usize = 3;
 
-/// Where one node's figures come from.
-pub enum Source {
-    /// A process on this machine. It is found again by its arguments after a restart.
-    Process { pid: u32, argv: Vec<String> },
-    /// The node's HTTP address.
-    Metrics(String),
+/// Each figure's name, and the metric that it comes from. Counters give their rates.
+const FIGURES: [(&str, &str); 11] = [
+    ("cpu_cores", "process_cpu_seconds_total"),
+    ("memory_bytes", "process_resident_memory_bytes"),
+    ("peak_memory_bytes", "process_peak_resident_memory_bytes"),
+    ("sent_bytes_per_s", "tidemark_peer_sent_bytes_total"),
+    ("received_bytes_per_s", "tidemark_peer_received_bytes_total"),
+    ("peer_connections", "tidemark_peer_connections"),
+    ("client_connections", "tidemark_connections"),
+    ("open_files", "process_open_fds"),
+    ("data_files", "tidemark_data_files"),
+    ("data_bytes", "tidemark_data_bytes"),
+    ("coordinates", "tidemark_coordinator"),
+];
+const CPU: usize = 0;
+const PEAK_MEMORY: usize = 2;
+const COORDINATES: usize = 10;
+
+type Values = [Option<f64>; FIGURES.len()];
+
+/// One figure of all nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Across {
+    pub total: f64,
+    pub median: f64,
+    pub busiest: f64,
+    /// Of whichever node coordinated at each time.
+    pub coordinator: Option<f64>,
 }
 
-#[derive(Clone, Copy)]
-struct Gauges {
-    /// Since the process began.
-    cpu_s: f64,
-    resident_bytes: u64,
+pub type Figures = BTreeMap<String, Across>;
+
+/// The time between two readings of a node, with the counters' rates and the gauges' last values.
+struct Span {
+    times: Range<Micros>,
+    values: Values,
 }
 
-impl Source {
-    async fn read(&mut self) -> Option<Gauges> {
-        match self {
-            Self::Process { pid, argv } => {
-                if !runs(*pid, argv) {
-                    *pid = find_process(argv)?;
-                }
-                process_gauges(&pid.to_string())
-            }
-            Self::Metrics(url) => scrape(url).await,
-        }
-    }
-}
-
-fn runs(pid: u32, argv: &[String]) -> bool {
-    let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-    command.split_terminator('\0').eq(argv)
-}
-
-fn find_process(argv: &[String]) -> Option<u32> {
-    let names = fs::read_dir("/proc").ok()?.flatten().map(|entry| entry.file_name());
-    names.filter_map(|name| name.to_str()?.parse().ok()).find(|pid| runs(*pid, argv))
-}
-
-/// The first word after `label`, on the line that it begins.
-fn figure(text: &str, label: &str) -> Option<f64> {
-    text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse().ok())
-}
-
-fn process_gauges(process: &str) -> Option<Gauges> {
-    let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
-    // User and system time are the 12th and 13th fields after the name, which may hold anything.
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks: f64 = times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
-    let peak_kib = figure(&fs::read_to_string(format!("/proc/{process}/status")).ok()?, "VmHWM:")?;
-    let ticks_per_s = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
-    Some(Gauges { cpu_s: ticks / ticks_per_s, resident_bytes: peak_kib as u64 * 1024 })
-}
-
-async fn scrape(url: &str) -> Option<Gauges> {
-    let text = http::get(url, "/metrics").await?;
-    Some(Gauges {
-        cpu_s: figure(&text, "process_cpu_seconds_total ")?,
-        resident_bytes: figure(&text, "process_resident_memory_bytes ")? as u64,
-    })
-}
-
-/// What one node has used since it was first read.
 #[derive(Default)]
 struct Account {
-    last_cpu_s: Option<f64>,
-    cpu_s: f64,
-    peak_bytes: u64,
+    last: Option<(Micros, Values)>,
+    spans: Vec<Span>,
 }
 
 impl Account {
-    fn add(&mut self, gauges: Gauges) {
-        self.cpu_s += match self.last_cpu_s.replace(gauges.cpu_s) {
-            None => 0.0,
-            Some(last) if gauges.cpu_s >= last => gauges.cpu_s - last,
-            // The node has restarted.
-            Some(_) => gauges.cpu_s,
-        };
-        self.peak_bytes = self.peak_bytes.max(gauges.resident_bytes);
+    async fn read(&mut self, url: &str, tries: usize) {
+        for _ in 0..tries {
+            if let Some(page) = http::get(url, "/metrics").await {
+                let metrics: BTreeMap<_, _> =
+                    page.lines().filter_map(|line| line.split_once(' ')).collect();
+                let value = |(_, metric)| metrics.get(metric)?.parse().ok();
+                return self.add(clock::now(), FIGURES.map(value));
+            }
+        }
+    }
+
+    fn add(&mut self, at: Micros, mut values: Values) {
+        let Some((from, before)) = self.last.replace((at, values)) else { return };
+        let has_restarted = values[CPU] < before[CPU];
+        for ((value, before), (_, metric)) in values.iter_mut().zip(before).zip(FIGURES) {
+            if metric.ends_with("_total") {
+                let before = if has_restarted { Some(0.0) } else { before };
+                let seconds = clock::seconds((at - from).max(1));
+                *value = value.zip(before).map(|(now, before)| (now - before).max(0.0) / seconds);
+            }
+        }
+        self.spans.push(Span { times: from..at, values });
+    }
+
+    /// The spans that overlap `times`, each with the seconds that it has there.
+    fn within(&self, times: Range<Micros>) -> impl Iterator<Item = (&Values, f64)> {
+        let first = self.spans.partition_point(|span| span.times.end <= times.start);
+        let spans = self.spans[first..].iter().take_while(move |s| s.times.start < times.end);
+        spans.map(move |Span { times: own, values }| {
+            (values, clock::seconds(own.end.min(times.end) - own.start.max(times.start)))
+        })
     }
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    /// Of all nodes.
-    pub cpu_s: Option<f64>,
-    /// Of the largest node.
-    pub peak_node_bytes: Option<u64>,
-    /// Of the benchmark itself.
-    pub client_cpu_s: Option<f64>,
+fn mean<'a>(spans: impl Iterator<Item = (&'a Values, f64)>, figure: usize) -> Option<f64> {
+    let known = spans.filter_map(|(values, seconds)| Some((values[figure]? * seconds, seconds)));
+    let (sum, seconds) = known.reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
+    Some(sum / seconds)
+}
+
+/// What each node has used, over time.
+#[derive(Default)]
+pub struct Usage(Vec<Account>);
+
+impl Usage {
+    /// Every node's values of one figure, unless some node could not be read.
+    fn all(&self, figure: usize) -> Option<impl Iterator<Item = (f64, f64)>> {
+        let is_whole = !self.0.is_empty() && self.0.iter().all(|node| !node.spans.is_empty());
+        let spans = self.0.iter().flat_map(|node| node.within(0..Micros::MAX));
+        is_whole
+            .then(|| spans.filter_map(move |(values, seconds)| Some((values[figure]?, seconds))))
+    }
+
+    pub fn cpu_s(&self) -> Option<f64> {
+        Some(self.all(CPU)?.map(|(cores, seconds)| cores * seconds).sum())
+    }
+
+    pub fn peak_node_bytes(&self) -> Option<u64> {
+        self.all(PEAK_MEMORY)?.map(|(bytes, _)| bytes as u64).max()
+    }
+
+    /// The figures of each node's mean over `times`.
+    pub fn figures(&self, times: Range<Micros>) -> Figures {
+        let spans: Vec<Vec<_>> = self.0.iter().map(|n| n.within(times.clone()).collect()).collect();
+        let coordinating = spans.iter().flatten().filter(|(v, _)| v[COORDINATES] == Some(1.0));
+        let coordinating: Vec<_> = coordinating.copied().collect();
+        let across = |figure: usize| {
+            let means = spans.iter().filter_map(|spans| mean(spans.iter().copied(), figure));
+            let mut means: Vec<_> = means.collect();
+            means.sort_unstable_by(f64::total_cmp);
+            let rounded = |value: f64| (value * 1000.0).round() / 1000.0;
+            let across = Across {
+                busiest: rounded(*means.last()?),
+                median: rounded(means[means.len() / 2]),
+                total: rounded(means.iter().sum()),
+                coordinator: mean(coordinating.iter().copied(), figure).map(rounded),
+            };
+            Some((FIGURES[figure].0.to_owned(), across))
+        };
+        (0..COORDINATES).filter(|figure| *figure != PEAK_MEMORY).filter_map(across).collect()
+    }
 }
 
 pub struct Meter {
-    stop: oneshot::Sender<()>,
-    task: JoinHandle<Usage>,
+    stop: CancellationToken,
+    nodes: JoinSet<Account>,
 }
 
 impl Meter {
-    pub fn start(mut sources: Vec<Source>) -> Self {
-        let (stop, mut stopped) = oneshot::channel();
-        let task = tokio::spawn(async move {
-            let own_cpu_s = || process_gauges("self").map(|gauges| gauges.cpu_s);
-            let own_at_start = own_cpu_s();
-            let mut accounts: Vec<_> = sources.iter().map(|_| Account::default()).collect();
-            let mut is_last = false;
-            loop {
-                let gauges = join_all(sources.iter_mut().map(Source::read)).await;
-                let read =
-                    accounts.iter_mut().zip(gauges).filter_map(|(a, gauges)| Some((a, gauges?)));
-                read.for_each(|(account, gauges)| account.add(gauges));
-                if is_last {
-                    break;
+    /// Reads all nodes now, then in turn, and all once more at the finish.
+    pub fn start(urls: Vec<String>) -> Self {
+        let (stop, mut nodes) = (CancellationToken::new(), JoinSet::new());
+        let count = urls.len() as Micros;
+        let interval = MIN_INTERVAL.max(count * SECOND / MAX_READS_PER_S);
+        for (turn, url) in (1..).zip(urls) {
+            let (stop, mut account) = (stop.clone(), Account::default());
+            let mut tick = clock::now() + interval * turn / count;
+            nodes.spawn(async move {
+                account.read(&url, TRIES_AT_ENDS).await;
+                while stop.run_until_cancelled(clock::sleep_until(tick)).await.is_some() {
+                    account.read(&url, 1).await;
+                    tick = (tick + interval).max(clock::now());
                 }
-                is_last = timeout(INTERVAL, &mut stopped).await.is_ok();
-            }
-            let is_whole = !accounts.is_empty() && accounts.iter().all(|a| a.last_cpu_s.is_some());
-            Usage {
-                cpu_s: is_whole.then(|| accounts.iter().map(|account| account.cpu_s).sum()),
-                peak_node_bytes: accounts.iter().map(|a| a.peak_bytes).max().filter(|_| is_whole),
-                client_cpu_s: own_cpu_s().zip(own_at_start).map(|(now, then)| now - then),
-            }
-        });
-        Self { stop, task }
+                account.read(&url, TRIES_AT_ENDS).await;
+                account
+            });
+        }
+        Self { stop, nodes }
     }
 
     pub async fn finish(self) -> Usage {
-        _ = self.stop.send(());
-        self.task.await.unwrap_or_default()
+        self.stop.cancel();
+        Usage(self.nodes.join_all().await)
     }
+}
+
+/// The CPU time of this process so far.
+pub fn own_cpu_s() -> f64 {
+    let used = getrusage(UsageWho::RUSAGE_SELF).map(|own| own.user_time() + own.system_time());
+    used.map_or(0.0, |used| clock::seconds(used.num_microseconds()))
 }
 
 /// The size of the Parquet files under `dirs`, over their rows. Replicas add to both alike.
@@ -175,20 +216,31 @@ fn parquet_size(path: &Path) -> Option<(u64, i64)> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn cpu_is_added_up_across_a_restart() {
+    /// A node that is read once a second. Readings are `(CPU time, coordinates)`.
+    fn node(readings: &[(f64, bool)]) -> Account {
         let mut account = Account::default();
-        for (cpu_s, resident_bytes) in [(5.0, 10), (8.0, 30), (1.0, 5), (3.0, 20)] {
-            account.add(Gauges { cpu_s, resident_bytes });
+        for (second, (cpu_s, coordinates)) in (0..).zip(readings) {
+            let mut values = Values::default();
+            (values[CPU], values[COORDINATES]) = (Some(*cpu_s), Some(f64::from(*coordinates)));
+            account.add(second * SECOND, values);
         }
-        assert_eq!((account.cpu_s, account.peak_bytes), (6.0, 30));
+        account
     }
 
-    #[tokio::test]
-    async fn a_node_that_cannot_be_read_leaves_no_figure() {
-        let own = Source::Process { pid: std::process::id(), argv: std::env::args().collect() };
-        let gone = Source::Process { pid: 0, argv: vec!["no such program".into()] };
-        let usage = Meter::start(vec![own, gone]).finish().await;
-        assert_eq!((usage.cpu_s, usage.peak_node_bytes), (None, None));
+    #[test]
+    fn cpu_is_added_up_across_a_restart_and_follows_the_coordinator() {
+        let usage = Usage(vec![
+            node(&[(5.0, true), (8.0, true), (1.0, false)]),
+            node(&[(0.0, false), (1.0, false), (6.0, true)]),
+            node(&[(2.0, false), (2.0, false), (2.0, false)]),
+        ]);
+        assert_eq!(usage.cpu_s(), Some(10.0));
+        let expected = Across { total: 5.0, median: 2.0, busiest: 3.0, coordinator: Some(4.0) };
+        assert_eq!(usage.figures(0..2 * SECOND), [("cpu_cores".into(), expected)].into());
+    }
+
+    #[test]
+    fn a_node_that_cannot_be_read_leaves_no_total() {
+        assert_eq!(Usage(vec![node(&[(0.0, true), (1.0, true)]), node(&[])]).cpu_s(), None);
     }
 }

@@ -3,6 +3,7 @@
 use hashbrown::HashSet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
 
 use super::grid::{CAPACITIES_KW, WORK_ORDERS, WorkOrder, money};
 use super::{DISTRICTS, Generator, Grid, Kind, Purpose, Reading, SUBSTATIONS, State, random};
@@ -25,7 +26,7 @@ pub struct Scheduled {
     pub change: Change,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     Capacity(i32, f64),
     Kind(i32, Kind),
@@ -42,7 +43,7 @@ pub enum Change {
 }
 
 /// Deletes one substation's readings of one minute, or marks them as suspect.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Correction {
     substation: i32,
     minute: Micros,

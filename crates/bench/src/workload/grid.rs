@@ -5,6 +5,7 @@ use std::fmt::Write;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
 
 use super::{Purpose, random};
 use crate::clock::{self, DAY, Micros};
@@ -16,7 +17,7 @@ const AREAS: i32 = 12;
 pub const WORK_ORDERS: i64 = 20_000;
 pub const CAPACITIES_KW: [f64; 4] = [250.0, 630.0, 1000.0, 2500.0];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
     #[default]
     Urban,
@@ -33,7 +34,7 @@ impl Kind {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum State {
     Open,
     Assigned,
@@ -55,7 +56,7 @@ pub struct Substation {
     pub capacity_kw: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkOrder {
     pub substation: i32,
     pub opened_at: Micros,

@@ -9,6 +9,8 @@ mod columns;
 mod grid;
 mod readings;
 
+use std::sync::Arc;
+
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -18,6 +20,7 @@ pub use grid::{
     DISTRICTS, Grid, Kind, SUBSTATIONS, State, Substation, area_name, area_of, district_name,
 };
 pub use readings::{Batch, COPY_READINGS, Generator, Reading, encode_copy};
+use serde::{Deserialize, Serialize};
 
 use crate::args::Settings;
 use crate::clock::Micros;
@@ -26,7 +29,7 @@ use crate::clock::Micros;
 pub struct Workload {
     /// The keyed tables before the first change.
     pub grid: Grid,
-    pub generator: Generator,
+    pub generator: Arc<Generator>,
     seed: u64,
     seconds: u32,
     corrections: bool,
@@ -41,7 +44,7 @@ impl Workload {
         let changing_s = if settings.no_changes { 0 } else { settings.seconds };
         let substation_changes = changes::of_substations(settings.seed, &grid, changing_s);
         Self {
-            generator: Generator::new(settings, &grid, &substation_changes.concat()),
+            generator: Generator::new(settings, &grid, &substation_changes.concat()).into(),
             grid,
             seed: settings.seed,
             seconds: settings.seconds,
@@ -112,7 +115,7 @@ fn statements(file: &str) -> Vec<String> {
 }
 
 /// The queries of `analysts.sql`, in its order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     LoadCurve,
     VoltageSteps,
@@ -147,7 +150,7 @@ impl Query {
 }
 
 /// A query with its four parameters.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Question {
     pub query: Query,
     pub substation: i32,

@@ -161,9 +161,9 @@ impl Generator {
         self.shares[producer as usize % self.shares.len()].as_ref()
     }
 
-    /// Whether the substation is in the share of the batch's producer.
-    pub fn may_hold(&self, batch: &Batch, substation: i32) -> bool {
-        (substation as usize - 1) % self.shares.len() == batch.producer as usize % self.shares.len()
+    /// The one producer that writes for the substation, unless any may.
+    pub fn producer_of(&self, substation: i32) -> Option<u32> {
+        (self.shares.len() > 1).then(|| (substation as u32 - 1) % self.producers)
     }
 
     /// The batch's random numbers, and whether it is a backlog.
