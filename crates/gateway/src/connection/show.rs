@@ -84,6 +84,10 @@ impl Connection {
         Ok(Output { columns, rows: stream::iter([batch]).boxed(), tag: Some("SHOW") })
     }
 
+    pub fn last_write(&self) -> Option<tidemark_base::WriteAt> {
+        self.last_write
+    }
+
     async fn value_of(&mut self, name: &str) -> Result<String> {
         Ok(match name {
             "last_write" if self.has_unsaved_writes() => {

@@ -22,6 +22,10 @@ pub use options::{Columns, Header, Layout, Options};
 pub const MAX_ROW_BYTES: usize = 8 << 20;
 /// How many new bytes are worth decoding before the end.
 const CHUNK_BYTES: usize = 1 << 20;
+/// A piece of binary data of this size is decoded where it lies. Smaller ones are gathered first.
+const DIRECT_BYTES: usize = 16 << 10;
+/// A row that is cut is completed with this much of the next piece.
+const SEAM_BYTES: usize = 1 << 10;
 
 pub struct Decoder {
     options: Arc<Options>,
@@ -30,6 +34,9 @@ pub struct Decoder {
     pending: Vec<u8>,
     /// How many of them were there after the last decoding.
     left_over_bytes: usize,
+    /// What has gone straight into the columns since then, and the error that it met.
+    direct_bytes: usize,
+    failure: Option<Error>,
     progress: Progress,
 }
 
@@ -80,7 +87,8 @@ impl Decoder {
             });
         let target = Target { fields: fields.collect(), table, rows: 0, line: 1, warning: None };
         let progress = Progress::BeforeHeader;
-        Ok(Self { options, target, pending: Vec::new(), left_over_bytes: 0, progress })
+        let (pending, left_over_bytes, direct_bytes, failure) = Default::default();
+        Ok(Self { options, target, pending, left_over_bytes, direct_bytes, failure, progress })
     }
 
     pub fn table(&self) -> &Arc<Relation> {
@@ -101,7 +109,34 @@ impl Decoder {
     }
 
     pub fn feed(&mut self, bytes: &[u8]) {
-        self.pending.extend_from_slice(bytes);
+        let is_direct = matches!(self.options.layout, Layout::Binary)
+            && bytes.len() >= DIRECT_BYTES
+            && self.pending.len() <= SEAM_BYTES
+            && self.failure.is_none();
+        match is_direct {
+            true => self.failure = self.decode_directly(bytes).err(),
+            false => self.pending.extend_from_slice(bytes),
+        }
+    }
+
+    fn decode_directly(&mut self, bytes: &[u8]) -> Result<()> {
+        let Self { target, pending, progress, .. } = self;
+        let (earlier, mut start) = (pending.len(), 0);
+        if earlier > 0 {
+            pending.extend_from_slice(&bytes[..SEAM_BYTES]);
+            let used = binary::decode(pending, false, progress, target)?;
+            let Some(beyond) = used.checked_sub(earlier) else {
+                pending.drain(..used);
+                pending.extend_from_slice(&bytes[SEAM_BYTES..]);
+                return Ok(());
+            };
+            start = beyond;
+        }
+        let end = start + binary::decode(&bytes[start..], false, progress, target)?;
+        pending.clear();
+        pending.extend_from_slice(&bytes[end..]);
+        (self.direct_bytes, self.left_over_bytes) = (self.direct_bytes + end, 0);
+        Ok(())
     }
 
     pub fn pending_bytes(&self) -> usize {
@@ -110,11 +145,14 @@ impl Decoder {
 
     /// Whether [`Self::decode`] should be called before more is fed.
     pub fn is_full(&self) -> bool {
-        self.pending.len() >= self.left_over_bytes + CHUNK_BYTES
+        self.pending.len() + self.direct_bytes >= self.left_over_bytes + CHUNK_BYTES
+            || self.failure.is_some()
     }
 
     /// The whole rows that have been fed, with all the table's columns.
     pub fn decode(&mut self, is_last: bool) -> Result<RecordBatch> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        self.direct_bytes = 0;
         let Self { options, target, pending, progress, .. } = self;
         let used = match options.layout {
             Layout::Binary => binary::decode(pending, is_last, progress, target)?,

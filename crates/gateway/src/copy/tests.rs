@@ -163,3 +163,45 @@ fn an_endless_row_is_refused() {
     decoder.feed(&vec![b'x'; MAX_ROW_BYTES]);
     assert_eq!(decoder.decode(false).unwrap_err().code, Code::LIMIT_EXCEEDED);
 }
+
+#[test]
+fn runs_of_binary_rows_load_as_single_rows_do() {
+    use ColumnType::*;
+    let types = [(TimestampTz, true), (SmallInt, false), (Double, true), (Date, true)];
+    let columns = types.map(|(of, nullable)| Column::new(of.to_string(), of, nullable));
+    let table = Arc::new(Relation::new("t", columns.into(), Kind::Stream { shard_by: None }));
+    let mut sound = [&binary::SIGNATURE[..], &[0; 8]].concat();
+    for row in 0..2000u64 {
+        sound.extend(4i16.to_be_bytes());
+        for (field, width) in [8, 2, 8, 4].into_iter().enumerate() {
+            let is_null = field != 1 && (row + field as u64).is_multiple_of(7);
+            sound.extend(if is_null { -1 } else { width as i32 }.to_be_bytes());
+            sound.extend(&row.to_be_bytes()[if is_null { 8 } else { 8 - width }..]);
+        }
+    }
+    let load = |data: &[u8], piece_bytes: usize| {
+        let (mut decoder, mut batches) = (decoder(&table, "FROM STDIN BINARY")?, Vec::new());
+        for piece in data.chunks(piece_bytes) {
+            decoder.feed(piece);
+            if decoder.is_full() {
+                batches.push(decoder.decode(false)?);
+            }
+        }
+        batches.push(decoder.decode(true)?);
+        Result::<_>::Ok(concat_batches(&table.schema(), &batches).unwrap())
+    };
+    let singly = |data: &[u8]| {
+        let mut decoder = decoder(&table, "FROM STDIN BINARY")?;
+        binary::decode_singly(&data[19..], true, &mut Progress::Rows, &mut decoder.target)?;
+        decoder.target.finish()
+    };
+    assert_eq!(singly(&sound).unwrap().num_rows(), 2000);
+    for case in 0..300 {
+        let mut data = sound.clone();
+        data[19 + case * 7919 % (sound.len() - 19)] ^= [0, 0xff, 0x7f, 1][case % 4];
+        let expected = singly(&data);
+        for piece_bytes in [100, DIRECT_BYTES + case, usize::MAX] {
+            assert_eq!(load(&data, piece_bytes), expected, "case {case} by {piece_bytes}");
+        }
+    }
+}

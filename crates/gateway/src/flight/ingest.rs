@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Schema};
 use arrow_flight::FlightData;
 use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
 use arrow_flight::error::FlightError;
@@ -75,9 +75,12 @@ pub async fn run(
     let table = call.connection().table_to_write(&command.table).await?;
     let (mut batches, mut total) = (stream::iter([Ok(first)]).chain(batches), 0);
     while let Some(batch) = batches.try_next().await? {
+        if is_exact(&batch, &table) {
+            total += call.connection().push(&table, Op::Insert, batch).await?;
+            continue;
+        }
         let (target, zone) = (table.clone(), call.connection().settings().zone);
-        let is_ready =
-            |(array, column): (&ArrayRef, &Column)| fits(array.data_type(), column.data_type);
+        let is_ready = |(array, column): (&ArrayRef, &Column)| fits(array, column.data_type);
         let is_quick = batch.columns().iter().zip(&table.columns).all(is_ready);
         let conform = move || conform(&normalize(&batch)?, &target, zone, total);
         let rows = if is_quick { conform() } else { offload(conform).await }?;
@@ -140,6 +143,18 @@ fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {
         .map_err(|error| Code::OUT_OF_RANGE.error(format!("column {name}: {error}")))
 }
 
+/// Whether [`conform`] would find nothing to change or refuse.
+fn is_exact(batch: &RecordBatch, table: &Relation) -> bool {
+    let mut sent = batch.schema_ref().fields().iter().zip(batch.columns()).zip(&table.columns);
+    batch.num_columns() == table.columns.len()
+        && sent.all(|((field, array), column)| {
+            *field.name() == column.name
+                && *array.data_type() == column.data_type.arrow()
+                && (column.nullable || array.null_count() == 0)
+                && fits(array, column.data_type)
+        })
+}
+
 /// The batch with exactly the table's columns. `earlier_rows` only numbers the rows in errors.
 fn conform(
     batch: &RecordBatch,
@@ -160,7 +175,7 @@ fn conform(
             error.code.error(format!("ingest into {table}, row {row}, column {column}: {error}"))
         };
         let array = match sent.iter().position(|&sent| sent == index).map(|at| batch.column(at)) {
-            Some(array) if fits(array.data_type(), column.data_type) => {
+            Some(array) if fits(array, column.data_type) => {
                 cast(array, &column.data_type.arrow(), &column.name)?
             }
             Some(array) if !array.data_type().is_null() => {
@@ -181,13 +196,31 @@ fn conform(
 }
 
 /// Whether Arrow's own cast, if one is needed at all, checks all that the column demands.
-fn fits(sent: &DataType, column: ColumnType) -> bool {
+fn fits(array: &ArrayRef, column: ColumnType) -> bool {
     use ColumnType::*;
+    let sent = array.data_type();
     match column {
         SmallInt | Int | BigInt => sent.is_integer(),
-        Text | Varchar { .. } | Numeric { .. } | Interval => false,
+        Text | Varchar { max_chars: None } => is_plain_text(array, usize::MAX),
+        Varchar { max_chars: Some(max_chars) } => is_plain_text(array, max_chars as usize),
+        Numeric { precision, .. } => {
+            *sent == column.arrow()
+                && array
+                    .as_primitive::<Decimal128Type>()
+                    .validate_decimal_precision(precision)
+                    .is_ok()
+        }
+        Interval => false,
         _ => ColumnType::holding(sent) == Some(column),
     }
+}
+
+/// Whether it is text with no NUL and no value of more than `max_bytes`.
+fn is_plain_text(array: &ArrayRef, max_bytes: usize) -> bool {
+    array.as_string_opt::<i32>().is_some_and(|text| {
+        memchr::memchr(0, text.value_data()).is_none()
+            && text.offsets().lengths().all(|length| length <= max_bytes)
+    })
 }
 
 fn through_text(array: &ArrayRef, to: ColumnType, zone: Zone) -> Result<ArrayRef, (usize, Error)> {

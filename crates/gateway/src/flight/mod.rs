@@ -5,6 +5,7 @@
 //! only a caller that sends one may keep a transaction block open between calls.
 
 mod ingest;
+mod receipt;
 mod session;
 mod socket;
 
@@ -32,11 +33,14 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::Shared;
 use crate::connection::Output;
+use receipt::WithReceipts;
 use session::{Call, Outcome};
 use socket::Peer;
 
 /// The longest gRPC message, and so the largest record batch that a client may send.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// HTTP/2's own limit of 16 KiB would cut a batch into many frames, each read and copied apart.
+const MAX_FRAME_BYTES: u32 = 1 << 20;
 const MAX_CALLS_PER_SOCKET: u32 = 64;
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -49,11 +53,14 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let service = FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let service = InterceptedService::new(service, |call| Peer::admit(call).map_err(status));
     let closing = shared.closing.clone().cancelled_owned();
-    let mut server =
-        tonic::transport::Server::builder().max_concurrent_streams(MAX_CALLS_PER_SOCKET);
+    let mut server = tonic::transport::Server::builder()
+        .max_concurrent_streams(MAX_CALLS_PER_SOCKET)
+        .max_frame_size(MAX_FRAME_BYTES);
     let sockets = socket::accept(listener, shared);
-    if let Err(error) =
-        server.add_service(service).serve_with_incoming_shutdown(sockets, closing).await
+    if let Err(error) = server
+        .add_service(WithReceipts(service))
+        .serve_with_incoming_shutdown(sockets, closing)
+        .await
     {
         tracing::error!(%error, "the Flight SQL server has stopped");
     }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
 
 use super::ingest::{Incoming, normalize};
+use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;
 use crate::Shared;
@@ -54,6 +55,7 @@ pub struct Call {
     has_token: bool,
     deadline: Option<Instant>,
     has_ended: bool,
+    receipt: Receipt,
 }
 
 impl Session {
@@ -123,12 +125,13 @@ impl Call {
     /// Starts a call that only prepares for another.
     pub fn resume<T>(request: &Request<T>) -> impl Future<Output = Result<Self, Status>> + use<T> {
         let peer = Peer::of(request);
+        let receipt = request.extensions().get::<Receipt>().cloned().unwrap_or_default();
         async move {
             let peer = peer.map_err(status)?;
             let session = peer.session().await;
             let timeout = session.connection.settings().statement_timeout;
             let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-            Ok(Self { session, has_token: peer.has_token, deadline, has_ended: false })
+            Ok(Self { session, has_token: peer.has_token, deadline, has_ended: false, receipt })
         }
     }
 
@@ -145,10 +148,16 @@ impl Call {
 
     /// Ends a call, and commits its transaction unless that is a block.
     pub async fn end<T>(&mut self, outcome: Result<T>) -> Result<T, Status> {
+        let is_saving =
+            self.connection().has_unsaved_writes() && self.connection().block() == Block::None;
         let committed = match outcome {
             Ok(value) => until(self.deadline, self.session.connection.sync()).await.map(|()| value),
             failed => failed,
         };
+        if let Some(at) = self.connection().last_write().filter(|_| is_saving && committed.is_ok())
+        {
+            _ = self.receipt.0.set(at);
+        }
         self.pause(committed)
     }
 

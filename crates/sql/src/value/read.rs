@@ -136,14 +136,10 @@ impl ColumnReader {
             }
             Values::Text(..) => return self.push_text(bytes),
             Values::Date(rows) => {
-                let days = i32::from_be_bytes(exactly(bytes, data_type)?);
-                let days = days.checked_add(time::BINARY_ORIGIN_DAYS);
-                rows.push(days.filter(|d| time::DAYS.contains(d)).ok_or_else(time::out_of_range)?);
+                rows.push(binary_date(exactly(bytes, data_type)?).ok_or_else(time::out_of_range)?);
             }
             Values::Timestamp(rows) => {
-                let micros = i64::from_be_bytes(exactly(bytes, data_type)?);
-                let micros = micros.checked_add(time::BINARY_ORIGIN_MICROS);
-                let micros = micros.filter(|micros| time::MICROS.contains(micros));
+                let micros = binary_timestamp(exactly(bytes, data_type)?);
                 rows.push(micros.ok_or_else(time::out_of_range)?);
             }
             Values::Interval(rows) => {
@@ -156,6 +152,34 @@ impl ColumnReader {
             }
         }
         Ok(())
+    }
+
+    /// The length of every binary value, for the types that [`Self::extend_binary`] takes.
+    pub fn binary_width(&self) -> Option<usize> {
+        match self.values {
+            Values::Boolean(_) => Some(1),
+            Values::SmallInt(_) => Some(2),
+            Values::Int(_) | Values::Real(_) | Values::Date(_) => Some(4),
+            Values::BigInt(_) | Values::Double(_) | Values::Timestamp(_) => Some(8),
+            Values::Numeric(..) | Values::Text(..) | Values::Interval(_) => None,
+        }
+    }
+
+    /// Adds the binary values at these offsets of `input`, and a NULL for each offset of zero.
+    /// Returns false if any is invalid, and the caller must then truncate the column.
+    pub fn extend_binary(&mut self, input: &[u8], starts: &[u32]) -> bool {
+        let run = Run { input, starts, null_rows: &mut self.null_rows };
+        match &mut self.values {
+            Values::Boolean(rows) => run.read(rows, |bytes| Some(bytes != [0])),
+            Values::SmallInt(rows) => run.read(rows, |bytes| Some(i16::from_be_bytes(bytes))),
+            Values::Int(rows) => run.read(rows, |bytes| Some(i32::from_be_bytes(bytes))),
+            Values::BigInt(rows) => run.read(rows, |bytes| Some(i64::from_be_bytes(bytes))),
+            Values::Real(rows) => run.read(rows, |bytes| Some(f32::from_be_bytes(bytes))),
+            Values::Double(rows) => run.read(rows, |bytes| Some(f64::from_be_bytes(bytes))),
+            Values::Date(rows) => run.read(rows, binary_date),
+            Values::Timestamp(rows) => run.read(rows, binary_timestamp),
+            Values::Numeric(..) | Values::Text(..) | Values::Interval(_) => false,
+        }
     }
 
     /// Forgets every value after the first `kept`.
@@ -194,6 +218,53 @@ impl ColumnReader {
             Values::Interval(rows) => primitive::<IntervalMonthDayNanoType>(rows, nulls, of),
         }
     }
+}
+
+/// The arguments of [`ColumnReader::extend_binary`].
+struct Run<'a> {
+    input: &'a [u8],
+    starts: &'a [u32],
+    null_rows: &'a mut Vec<usize>,
+}
+
+impl Run<'_> {
+    fn read<const N: usize, T: Default>(
+        self,
+        rows: &mut Vec<T>,
+        convert: impl Fn([u8; N]) -> Option<T>,
+    ) -> bool {
+        let Self { input, starts, null_rows } = self;
+        let (first, mut is_valid) = (rows.len(), true);
+        rows.extend(starts.iter().map(|&start| {
+            let bytes = input.get(start as usize..start as usize + N);
+            let value = bytes.and_then(|bytes| convert(bytes.try_into().ok()?));
+            is_valid &= value.is_some() | (start == 0);
+            value.unwrap_or_default()
+        }));
+        if starts.contains(&0) {
+            // Every row is written down and only NULLs are kept, which needs no guess at a branch.
+            let mut count = null_rows.len();
+            null_rows.resize(count + starts.len(), 0);
+            let from = count;
+            for (row, &start) in (first..).zip(starts) {
+                null_rows[count] = row;
+                count += usize::from(start == 0);
+            }
+            null_rows.truncate(count);
+            null_rows[from..].iter().for_each(|&row| rows[row] = T::default());
+        }
+        is_valid
+    }
+}
+
+fn binary_date(bytes: [u8; 4]) -> Option<i32> {
+    let days = i32::from_be_bytes(bytes).checked_add(time::BINARY_ORIGIN_DAYS);
+    days.filter(|days| time::DAYS.contains(days))
+}
+
+fn binary_timestamp(bytes: [u8; 8]) -> Option<i64> {
+    let micros = i64::from_be_bytes(bytes).checked_add(time::BINARY_ORIGIN_MICROS);
+    micros.filter(|micros| time::MICROS.contains(micros))
 }
 
 /// Reads a statement's parameter. It keeps all its digits and characters, whatever it is used for.
