@@ -13,6 +13,7 @@ mod reads;
 mod recovery;
 mod repair;
 mod replicas;
+mod shipping;
 mod status;
 mod system;
 mod upkeep;

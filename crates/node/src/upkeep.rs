@@ -1,17 +1,19 @@
 //! Background work on this node's replicas: settling, flushing and merging.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Attempt, Result, Timestamp, env};
-use tidemark_cluster::{Cluster, Committed, News};
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_base::{Attempt, GroupId, Result, Timestamp};
+use tidemark_cluster::Cluster;
 use tidemark_meta::EpochRecord;
-use tidemark_storage::{Decision, decide_entry, settle_entry};
-use tokio::sync::Semaphore;
+use tidemark_storage::{Decision, Flush, decide_entry, settle_entry};
 use tokio::time::{Instant, timeout};
 
 use crate::compute::Dataflow;
 use crate::replicas::{Machine, Replica, Replicas};
+use crate::shipping;
 
 const MAINTAIN_EVERY: Duration = Duration::from_millis(500);
 const MAINTAIN_WHEN_FULL_EVERY: Duration = Duration::from_millis(100);
@@ -21,8 +23,8 @@ const CORES_PER_WORKER: usize = 4;
 pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow: Arc<Dataflow>) {
     let workers = (num_cores() / CORES_PER_WORKER).min(dataflow.budgets.threads).max(2);
     // Flushes may queue for memory, and view state must not wait behind them to spill.
-    let [for_regions, for_state] = [(); 2].map(|()| Arc::new(Semaphore::new(workers)));
-    let busy = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+    let [for_regions, for_state] = [(); 2].map(|()| Crew::new(cluster.clone(), workers));
+    shipping::serve(&cluster, replicas.clone());
     let (mut updates, mut maintained) = (cluster.known(), Instant::now());
     loop {
         let is_full = dataflow.budgets.tails.is_exceeded() || dataflow.budgets.state.is_exceeded();
@@ -35,25 +37,54 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
             continue;
         }
         maintained = Instant::now();
-        for (group, replica) in replicas.all() {
-            if !busy.lock().insert(group) {
-                continue;
-            }
-            let workers = match replica.machine {
-                Machine::Region(..) => &for_regions,
-                Machine::State(..) => &for_state,
-            };
-            let (workers, busy) = (workers.clone(), busy.clone());
-            let (current, news) = (current.clone(), known.news.clone());
-            tokio::spawn(async move {
-                let _worker = workers.acquire().await;
-                let work = move || replica.watch_for_damage(maintain(&replica, &current, &news));
-                if let Err(error) = env::blocking(work).await {
+        let is_region = |(group, _): &(GroupId, Replica)| matches!(group, GroupId::Region(_));
+        let (regions, partitions) = replicas.all().into_iter().partition(is_region);
+        for_regions.visit(regions);
+        for_state.visit(partitions);
+    }
+}
+
+/// Threads that take replicas from one queue, so that a replica with nothing to do wakes none.
+struct Crew {
+    cluster: Arc<Cluster>,
+    max_workers: usize,
+    work: Mutex<Work>,
+}
+
+#[derive(Default)]
+struct Work {
+    waiting: VecDeque<(GroupId, Replica)>,
+    /// The groups that are waiting or being maintained.
+    taken: BTreeSet<GroupId>,
+    workers: usize,
+}
+
+impl Crew {
+    fn new(cluster: Arc<Cluster>, max_workers: usize) -> Arc<Self> {
+        Arc::new(Self { cluster, max_workers, work: Mutex::default() })
+    }
+
+    fn visit(self: &Arc<Self>, replicas: Vec<(GroupId, Replica)>) {
+        let Work { waiting, taken, workers } = &mut *self.work.lock();
+        waiting.extend(replicas.into_iter().filter(|(group, _)| taken.insert(*group)));
+        for _ in 0..waiting.len().min(self.max_workers - *workers) {
+            *workers += 1;
+            let crew = self.clone();
+            tokio::task::spawn_blocking(move || crew.run());
+        }
+    }
+
+    fn run(&self) {
+        let mut work = self.work.lock();
+        while let Some((group, replica)) = work.waiting.pop_front() {
+            MutexGuard::unlocked(&mut work, move || {
+                if let Err(error) = replica.watch_for_damage(maintain(&self.cluster, &replica)) {
                     tracing::warn!(%group, %error, "cannot flush or merge");
                 }
-                busy.lock().remove(&group);
             });
+            work.taken.remove(&group);
         }
+        work.workers -= 1;
     }
 }
 
@@ -63,15 +94,25 @@ pub(crate) fn num_cores() -> usize {
     *CORES
 }
 
-fn maintain(replica: &Replica, current: &Committed, news: &News) -> Result<()> {
+fn maintain(cluster: &Arc<Cluster>, replica: &Replica) -> Result<()> {
     let is_open = replica.life.is_open.lock();
-    let horizon = news.horizon.as_ref();
+    // Read under the lock, so that a replica never sees an older catalog after a newer one.
+    let known = cluster.known().borrow().clone();
+    let Some((current, _)) = &known.current else { return Ok(()) };
+    let horizon = known.news.horizon.as_ref();
     match &replica.machine {
         _ if !*is_open => Ok(()),
         Machine::Region(id, region) => {
             // Rows expire only when both the cluster's clock and this node's say so.
             let oldest = horizon.map_or(Timestamp(0), |h| h.pinned_at.min(Timestamp::now()));
-            region.maintain(current.record.ends[id.index()], &current.catalog, oldest)
+            let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
+            region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
+            let flush =
+                region.maintain(current.record.ends[id.index()], &current.catalog, oldest)?;
+            if let Some(flush) = flush.filter(Flush::is_worth_shipping) {
+                tokio::spawn(shipping::ship(cluster.clone(), *id, flush));
+            }
+            Ok(())
         }
         Machine::State(id, store) => {
             store.maintain(horizon.map_or(Attempt(0), |horizon| horizon.versions[id.index()]))

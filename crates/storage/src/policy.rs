@@ -14,6 +14,10 @@ const FLUSH_ROWS: usize = 1 << 20;
 const FLUSH_BYTES: usize = 32 << 20;
 /// A slow region still checkpoints this often, which bounds its log and the replay after a restart.
 const FLUSH_AGE: Duration = Duration::from_secs(60);
+/// A smaller flush costs less to encode again than to send.
+pub const MIN_SHIPPED_ROWS: usize = 1 << 18;
+/// A follower leaves a flush to its leader until it is this many times overdue, or memory is short.
+const FOLLOWER_PATIENCE: f64 = 2.0;
 /// Small segments are merged once this many are side by side.
 const MERGE_FAN_IN: usize = 8;
 /// A merge makes every input at least this many times larger, which bounds how often a row moves.
@@ -26,11 +30,13 @@ pub struct Schedule {
     /// Scales every threshold, so that regions that fill at one rate still flush at different times.
     jitter: f64,
     waiting_since: Option<Instant>,
+    pub expects_shipments: bool,
 }
 
 impl Schedule {
     pub fn new() -> Self {
-        Self { jitter: 0.75 + (env::random() % 1024) as f64 / 2048.0, waiting_since: None }
+        let jitter = 0.75 + (env::random() % 1024) as f64 / 2048.0;
+        Self { jitter, waiting_since: None, expects_shipments: false }
     }
 
     /// `flushable` is what a flush would free, and `is_dirty` whether a checkpoint would be news.
@@ -47,10 +53,12 @@ impl Schedule {
         }
         // As the budget fills the threshold falls, so the fullest regions go first and make room.
         let headroom = (budget.limit_bytes() / 4 * 3).saturating_sub(budget.used_bytes());
-        let max_bytes = FLUSH_BYTES.min(headroom / 2) as f64 * self.jitter;
+        let is_left = self.expects_shipments && flushable.rows >= MIN_SHIPPED_ROWS;
+        let scale = if is_left { FOLLOWER_PATIENCE } else { self.jitter };
+        let max_bytes = (FLUSH_BYTES as f64 * scale).min((headroom / 2) as f64 * self.jitter);
         flushable.memory_bytes as f64 > max_bytes
-            || flushable.rows as f64 > FLUSH_ROWS as f64 * self.jitter
-            || now - *self.waiting_since.get_or_insert(now) > FLUSH_AGE.mul_f64(self.jitter)
+            || flushable.rows as f64 > FLUSH_ROWS as f64 * scale
+            || now - *self.waiting_since.get_or_insert(now) > FLUSH_AGE.mul_f64(scale)
     }
 }
 
@@ -126,6 +134,9 @@ mod tests {
         assert!(!schedule.is_due(little, true, &budget, now));
         assert!(schedule.is_due(Size { rows: 2 * FLUSH_ROWS, ..little }, true, &budget, now));
         assert!(schedule.is_due(little, true, &budget, now + 2 * FLUSH_AGE));
+        schedule.expects_shipments = true;
+        assert!(!schedule.is_due(Size { rows: 2 * FLUSH_ROWS, ..little }, true, &budget, now));
+        assert!(schedule.is_due(Size { rows: 3 * FLUSH_ROWS, ..little }, true, &budget, now));
         let _pressure = budget.charge(1 << 30);
         assert!(schedule.is_due(little, true, &budget, now));
         assert!(!schedule.is_due(Size::default(), false, &budget, now + 9 * FLUSH_AGE));

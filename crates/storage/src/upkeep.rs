@@ -1,5 +1,5 @@
 //! A replica's background work: flushing the tail, merging small segments, and deleting the
-//! segments of dropped tables and of expired rows. Each replica does it by itself, and no reader
+//! segments of dropped tables and of expired rows. Each replica can do it by itself, and no reader
 //! can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,7 @@ use crate::filter::{Bounds, Value};
 use crate::policy::{Capacity, Schedule};
 use crate::region::{Disk, Region};
 use crate::segment::{Merged, Segment, Source, Unflushed, Workspace, WriteSpan};
+use crate::ship::Flush;
 use crate::tail::SavedWrite;
 
 const MICROS_PER_DAY: i64 = 86_400_000_000;
@@ -45,11 +46,16 @@ impl Tables<'_> {
 
 impl Region {
     /// Flushes, checkpoints, merges and expires whatever is due. Blocks, but costs an idle region
-    /// no I/O. After an error nothing is lost, and the next call tries again.
+    /// no I/O. After an error nothing is lost, and the next call tries again. Returns the flush, if any.
     ///
     /// `pinned` is a committed end. `oldest` is when the oldest readable epoch was pinned:
     /// retention is counted back from it, so that no node's own clock deletes rows.
-    pub fn maintain(&self, pinned: Position, catalog: &Catalog, oldest: Timestamp) -> Result<()> {
+    pub fn maintain(
+        &self,
+        pinned: Position,
+        catalog: &Catalog,
+        oldest: Timestamp,
+    ) -> Result<Option<Flush>> {
         let mut disk = self.disk.lock();
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
@@ -60,13 +66,14 @@ impl Region {
         let flushable = contents.tail.size_through(contents.tail.flushable(pinned));
         drop(contents);
         if disk.schedule.is_due(flushable, is_dirty, &self.budget, Instant::now()) {
-            return self.flush_and_save(&mut disk, pinned, &tables).and(purged);
+            let flush = self.flush_and_save(&mut disk, pinned, &tables)?;
+            return purged.map(|()| Some(flush));
         }
         let merged = self.merge(&tables);
         if self.has_new_segments(&disk) {
             self.save(&mut disk)?;
         }
-        merged.and(purged)
+        merged.and(purged).map(|()| None)
     }
 
     fn purge_all(&self, tables: &Tables, oldest: Timestamp) -> Result<()> {
@@ -85,7 +92,7 @@ impl Region {
     }
 
     /// Flushes what is pinned and settled and saves a checkpoint, whether or not that is due.
-    pub fn flush(&self, pinned: Position, catalog: &Catalog) -> Result<()> {
+    pub fn flush(&self, pinned: Position, catalog: &Catalog) -> Result<Flush> {
         self.flush_and_save(&mut self.disk.lock(), pinned, &self.tables(catalog))
     }
 
@@ -107,8 +114,9 @@ impl Region {
         drop(replaced);
     }
 
-    fn flush_and_save(&self, disk: &mut Disk, pinned: Position, tables: &Tables) -> Result<()> {
+    fn flush_and_save(&self, disk: &mut Disk, pinned: Position, tables: &Tables) -> Result<Flush> {
         let contents = self.contents.lock();
+        let start = contents.tail.flushed;
         let mut end = contents.tail.flushable(pinned);
         let mut writes: Vec<_> = contents.tail.writes_through(end).cloned().collect();
         drop(contents);
@@ -120,33 +128,44 @@ impl Region {
             writes.truncate(index);
         }
 
-        let before = self.segments();
-        let mut segments = Segments::clone(&before);
+        let mut flush = Flush { start, end, segments: Vec::new(), purged: BTreeSet::new() };
         for (id, sources) in self.cut(&writes) {
             match tables.fate(id) {
                 Fate::Live(table) if table.is_stream() => {
                     for source in sources {
                         let _workspace = self.workspace(source.rows(), source.plain_bytes());
-                        segments.push(Segment::write(&self.dir, table, &source)?);
+                        flush.segments.push(Arc::new(Segment::write(&self.dir, table, &source)?));
                     }
                 }
                 // The rows of keyed tables are in view state, now that their epoch has committed.
                 Fate::Live(_) => {}
-                _ => drop(segments.purged.insert(id)),
+                _ => drop(flush.purged.insert(id)),
             }
         }
-        let mut contents = self.contents.lock();
-        let forgotten = contents.tail.forget_through(end);
-        contents.segments = Arc::new(segments);
-        contents.account();
-        drop(contents);
-        drop((forgotten, writes));
+        drop(writes);
+        self.install(disk, &flush);
 
         // A region that flushes at every call must still get to merge.
         let merged = self.merge(tables);
         self.save(disk)?;
+        merged.map(|()| flush)
+    }
+
+    /// Puts a flush's segments in the place of its writes.
+    pub(crate) fn install(&self, disk: &mut Disk, flush: &Flush) {
+        let before = self.segments();
+        let mut segments = Segments::clone(&before);
+        segments.purged.extend(&flush.purged);
+        for segment in &flush.segments {
+            segments.tables.entry(segment.info.table).or_default().push(segment.clone());
+        }
+        let mut contents = self.contents.lock();
+        let forgotten = contents.tail.forget_through(flush.end);
+        contents.segments = Arc::new(segments);
+        contents.account();
+        drop(contents);
+        drop(forgotten);
         disk.schedule = Schedule::new();
-        merged
     }
 
     /// Sorts the parts by table, and cuts each table's into segments.

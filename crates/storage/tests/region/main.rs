@@ -6,6 +6,7 @@ mod encoding;
 mod history;
 mod pruning;
 mod replies;
+mod shipping;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use arrow::array::{AsArray, Int32Array, Int64Array, RecordBatch, TimestampMicros
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use tempfile::TempDir;
-use tidemark_base::machine::StateMachine;
+use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{Budget, Epoch, Position, RegionId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Kind, Op, Relation, UTC};
 use tidemark_storage::{Cut, Filter, Header, Outcome, Region, Token, Write, WriteBuilder};
@@ -161,8 +162,11 @@ fn pairs(batches: &[RecordBatch]) -> Vec<(i64, i64)> {
 }
 
 /// A checkpoint as it arrives at another node, with its files copied into `scratch`.
-fn send(from: &Region, scratch: &TempDir) -> tidemark_base::machine::Checkpoint {
-    let mut checkpoint = from.checkpoint().unwrap();
+fn send(from: &Region, scratch: &TempDir) -> Checkpoint {
+    carry(from.checkpoint().unwrap(), scratch)
+}
+
+fn carry(mut checkpoint: Checkpoint, scratch: &TempDir) -> Checkpoint {
     for path in &mut checkpoint.files {
         let copy = scratch.path().join(path.file_name().unwrap());
         std::fs::copy(&path, &copy).unwrap();

@@ -1,0 +1,64 @@
+//! Adopting another replica's flush.
+
+use tidemark_base::Code;
+
+use super::*;
+
+fn write_to_both(leader: &mut Replica, follower: &mut Replica, ids: std::ops::Range<i64>) {
+    leader.save(numbered(ids), None);
+    follower.apply(leader.log.last().unwrap().clone());
+}
+
+fn ship(leader: &Replica, scratch: &TempDir) -> Checkpoint {
+    let flush = leader.region.flush(leader.applied(), &leader.catalog).unwrap();
+    carry(flush.into_shipment(), scratch)
+}
+
+#[test]
+fn an_adopted_flush_takes_the_place_of_its_writes() {
+    let (mut leader, mut follower, scratch) =
+        (Replica::new(), Replica::new(), TempDir::new().unwrap());
+    write_to_both(&mut leader, &mut follower, 0..100);
+    let shipment = ship(&leader, &scratch);
+    write_to_both(&mut leader, &mut follower, 100..150);
+    follower.region.adopt(&shipment, &follower.catalog).unwrap();
+    follower.restart();
+    assert_eq!(follower.region.stats(), leader.region.stats());
+    assert_eq!(follower.ids(), Vec::from_iter(0..150));
+}
+
+#[test]
+fn a_follower_that_is_out_of_step_refuses_one_flush_and_takes_the_next() {
+    let (mut leader, mut follower, scratch) =
+        (Replica::new(), Replica::new(), TempDir::new().unwrap());
+    write_to_both(&mut leader, &mut follower, 0..100);
+    follower.flush();
+    write_to_both(&mut leader, &mut follower, 100..200);
+    let shipment = ship(&leader, &scratch);
+    assert_eq!(follower.region.adopt(&shipment, &follower.catalog).unwrap_err().code, Code::RETRY);
+    follower.region.get_in_step(shipment.position, &follower.catalog).unwrap();
+    write_to_both(&mut leader, &mut follower, 200..300);
+    follower.region.adopt(&ship(&leader, &scratch), &follower.catalog).unwrap();
+    assert_eq!(follower.ids(), Vec::from_iter(0..300));
+    assert_eq!(follower.files("parquet").len(), 3);
+}
+
+#[test]
+fn a_flush_that_is_damaged_or_ahead_is_refused() {
+    for case in ["damaged", "ahead of the log", "ahead of the catalog"] {
+        let (mut leader, mut follower) = (Replica::new(), Replica::new());
+        write_to_both(&mut leader, &mut follower, 0..100);
+        if case == "ahead of the log" {
+            leader.save(numbered(100..101), None);
+        }
+        let scratch = TempDir::new().unwrap();
+        let shipment = ship(&leader, &scratch);
+        let mut bytes = std::fs::read(&shipment.files[0]).unwrap();
+        bytes[50] ^= u8::from(case == "damaged");
+        std::fs::write(&shipment.files[0], bytes).unwrap();
+        let catalog = if case == "ahead of the catalog" { Catalog::default() } else { catalog() };
+        let refusal = follower.region.adopt(&shipment, &catalog).unwrap_err();
+        assert_eq!(refusal.code, Code::RETRY, "{case}");
+        assert_eq!((follower.ids().len(), follower.files("parquet").len()), (100, 0), "{case}");
+    }
+}
