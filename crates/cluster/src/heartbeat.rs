@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Code, Epoch, GroupId, NodeId, Result, Timestamp};
+use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp};
 use tidemark_meta::{NodeRecord, Settings, Topology};
 use tidemark_replication::Member;
 use tokio::sync::watch;
@@ -30,7 +29,6 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 const SETTLING_REPORTS: u32 = 10;
 /// A node that cannot report says why in its log, this often.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-const DRAIN_POLL: Duration = Duration::from_millis(20);
 
 /// What this node last heard.
 #[derive(Clone, Debug)]
@@ -67,6 +65,7 @@ pub(crate) struct Report {
     pub taken_bytes: BTreeMap<GroupId, u64>,
     pub caught_up: bool,
     pub draining: bool,
+    pub resting: bool,
     pub memory_bytes: u64,
     pub wall_clock: Timestamp,
     /// The oldest epoch that a read on this node still needs.
@@ -109,13 +108,9 @@ struct Survey {
 #[derive(Clone, Serialize, Deserialize)]
 struct FetchTopology(u64);
 
-#[derive(Serialize, Deserialize)]
-struct Drain;
-
 requests! {
     Report => (News, Option<Arc<Topology>>), 320, Control;
     Survey => Overview, 321, Control;
-    Drain => (), 322, Control;
     FetchTopology => Option<Arc<Topology>>, 323, Control;
 }
 
@@ -181,30 +176,6 @@ impl Cluster {
         Overview { coordinator: None, nodes, groups: groups.collect(), trouble: None }
     }
 
-    /// Moves a node's leaderships away, and keeps them away until it restarts.
-    pub async fn drain(&self, node: NodeId) -> Result<()> {
-        self.topology().node(node)?;
-        self.net.call(node, Drain).await
-    }
-
-    /// Hands over this node's leaderships, as far as others can take them within `patience`.
-    pub async fn hand_over(&self, patience: Duration) -> Result<()> {
-        self.draining.store(true, Relaxed);
-        self.host.drain(true);
-        let deadline = Instant::now() + patience;
-        loop {
-            let statuses = self.host.statuses();
-            let mut led = statuses.iter().filter(|(_, status)| status.leader == Some(self.id()));
-            let Some((group, _)) = led.find(|(_, status)| status.members.len() > 1) else {
-                return Ok(());
-            };
-            if Instant::now() >= deadline {
-                return Err(Code::RETRY.error(format!("no other replica can take over {group}")));
-            }
-            sleep(DRAIN_POLL).await;
-        }
-    }
-
     pub(crate) fn serve_reports(self: &Arc<Self>) {
         self.answer(
             |cluster, from, report: Report| async move { cluster.take_report(from, report) },
@@ -217,11 +188,6 @@ impl Cluster {
         });
         self.relay(|cluster, FetchTopology(version)| async move {
             cluster.catch_up_with(version).await.map(|()| Some(cluster.topology()))
-        });
-        let cluster = self.clone();
-        self.net.serve(move |_, _: Drain| {
-            let cluster = cluster.clone();
-            async move { cluster.hand_over(PATIENCE).await }
         });
     }
 
@@ -251,12 +217,14 @@ impl Cluster {
         let led = self.host.statuses().into_iter().filter(|(_, status)| status.leads);
         // A node that has been away must have the topology before it acts on any news.
         let is_relayed = self.squads().is_some() && self.known.borrow().is_in_touch();
+        let draining = *self.draining.lock();
         let report = Report {
             topology_version: (!is_relayed).then(|| self.topology().version),
             led: led.map(|(group, s)| Led { group, term: s.term, members: s.members }).collect(),
             taken_bytes: std::mem::take(&mut self.taken_bytes.lock()),
             caught_up: self.is_caught_up(),
-            draining: self.draining.load(Relaxed),
+            draining: draining.is_for_good,
+            resting: draining.rests > 0,
             memory_bytes: self.replicas.tenant.memory_bytes(),
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),

@@ -5,6 +5,7 @@
 //! changed. What it learns that way ([`Known`]) may be old, and serves only for routing and
 //! housekeeping. Whatever a client sees is confirmed by the meta group's majority first.
 
+mod draining;
 mod fills;
 mod founding;
 mod healer;
@@ -20,7 +21,6 @@ mod routing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tidemark_base::{Budget, GroupId, NodeId, Result, Shelf};
@@ -84,7 +84,7 @@ pub struct Cluster {
     /// Locked while a topology is fetched, so that a relay fetches it once.
     fetching_topology: tokio::sync::Mutex<()>,
     known: watch::Sender<Known>,
-    draining: AtomicBool,
+    draining: Mutex<draining::Draining>,
     /// The node that last answered as each group's leader.
     hints: Mutex<BTreeMap<GroupId, NodeId>>,
     taken_bytes: Mutex<BTreeMap<GroupId, u64>>,
@@ -115,7 +115,7 @@ impl Cluster {
         }
         let cluster = Arc::new(Self {
             known: watch::Sender::new(Known::new(topology.clone())),
-            draining: false.into(),
+            draining: Mutex::default(),
             hints: Mutex::default(),
             taken_bytes: Mutex::default(),
             lookups: lookup::Lookups::default(),
@@ -135,6 +135,7 @@ impl Cluster {
         cluster.serve_lookups();
         cluster.serve_fills();
         cluster.serve_reports();
+        cluster.serve_draining();
         cluster.serve_newcomers();
         tokio::spawn(cluster.clone().keep_reporting());
         tokio::spawn(cluster.clone().keep_following());

@@ -162,6 +162,14 @@ impl Roster {
         }
     }
 
+    /// How many nodes rest, or are not up.
+    pub fn unwell(&self, topology: &Topology) -> usize {
+        let is_unwell = |(id, record): &(&NodeId, &NodeRecord)| {
+            self.state(**id, record) != NodeState::Up || self.reports[id].1.resting
+        };
+        topology.nodes.iter().filter(is_unwell).count()
+    }
+
     /// Each group's leader of the highest term, with its members.
     fn leaders(&self) -> Map<GroupId, (u64, NodeId, &[Member])> {
         let mut leaders = Map::<_, (u64, _, _)>::default();

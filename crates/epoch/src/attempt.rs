@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use tidemark_base::{Code, Error, GroupId, NodeId, Pin, RegionId};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
 use tidemark_cluster::{Cluster, Outlook};
 use tidemark_meta::{Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Reply, Topology};
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
 use crate::assign::{Squads, Suspects};
-use crate::protocol::{Collect, Failure, Own, Read, ReadReply, Source, TaskId};
+use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
+use crate::stragglers::{Role, Stint};
 use crate::{Job, Reading};
 
 /// How often a running attempt checks that its nodes still report.
@@ -47,6 +48,7 @@ pub struct Attempt<'a> {
     cluster: &'a Cluster,
     topology: Arc<Topology>,
     outlook: Outlook,
+    began: Instant,
     last: Arc<EpochRecord>,
     /// No epoch has run its plan yet, so a bug that a reader meets may be that cohort's.
     has_new_cohort: bool,
@@ -59,11 +61,19 @@ struct Readings {
     tasks: Vec<TaskId>,
     all: Reading,
     lagging: u32,
+    timing: Timing,
+}
+
+/// What the nodes say of one phase of an attempt.
+#[derive(Default)]
+struct Timing {
+    longest: Duration,
+    stints: Vec<Stint>,
 }
 
 enum Progress {
     Collecting(Result<(), Setback>),
-    Read(TaskId, Vec<RegionId>, Result<ReadReply, Setback>),
+    Read(TaskId, NodeId, Vec<RegionId>, Result<ReadReply, Setback>),
 }
 
 fn deposed<T>(_: T) -> Error {
@@ -73,7 +83,7 @@ fn deposed<T>(_: T) -> Error {
 impl<'a> Attempt<'a> {
     /// Has the meta group issue an attempt, and chooses its owners.
     pub async fn begin(cluster: &'a Cluster, suspects: &Suspects) -> Result<Self, Error> {
-        let outlook = cluster.outlook().map_err(deposed)?;
+        let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
         let owner = |partition| {
             let group = GroupId::State(partition);
@@ -96,7 +106,7 @@ impl<'a> Attempt<'a> {
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
         let job = Job { open, previous, owners };
-        Ok(Self { cluster, topology, outlook, last, has_new_cohort, job })
+        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -108,15 +118,15 @@ impl<'a> Attempt<'a> {
         &self,
         suspects: &mut Suspects,
         last_commit: Instant,
-    ) -> Result<Summary, Setback> {
+    ) -> Result<(Summary, Vec<Stint>), Setback> {
         let started = Instant::now();
-        let Readings { tasks, all, lagging } = tokio::select! {
+        let Readings { tasks, all, lagging, timing: reading } = tokio::select! {
             biased;
             readings = self.read(suspects) => readings?,
             setback = self.until_down(self.owner_nodes()) => return Err(setback),
         };
         let read = started.elapsed();
-        let owners = self.own(tasks).await?;
+        let (owners, owning) = self.own(tasks).await?;
         let staged = started.elapsed();
         let Reading { mut pins, settled, intake, fed, has_backlog } = all;
         pins.sort();
@@ -136,7 +146,10 @@ impl<'a> Attempt<'a> {
         };
         self.cluster.command_as_leader(&Command::Commit(commit)).await?;
         tracing::debug!(%epoch, rows, ?read, ?staged, total = ?started.elapsed(), "committed");
-        Ok(Summary { has_backlog, is_lagging: lagging > 0 })
+        let took = self.began.elapsed().saturating_sub(reading.longest + owning.longest);
+        let own = Stint { role: Role::Coordinator, node: self.cluster.id(), took };
+        let stints = [vec![own], reading.stints, owning.stints].concat();
+        Ok((Summary { has_backlog, is_lagging: lagging > 0 }, stints))
     }
 
     /// Gives each region to one reader, and to another whenever that one fails.
@@ -167,7 +180,14 @@ impl<'a> Attempt<'a> {
             match running.next().await {
                 None => return Ok(readings),
                 Some(Progress::Collecting(outcome)) => outcome?,
-                Some(Progress::Read(task, regions, Ok(reply))) => {
+                Some(Progress::Read(task, node, regions, Ok(reply))) => {
+                    readings.timing.longest = readings.timing.longest.max(reply.took);
+                    let role = self.cluster.squads().map(|squads| Role::Reader(node.0 % squads));
+                    readings.timing.stints.extend(role.map(|role| Stint {
+                        role,
+                        node,
+                        took: reply.worked,
+                    }));
                     let pinned: BTreeSet<_> =
                         reply.reading.pins.iter().map(|pin| pin.region).collect();
                     for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
@@ -177,7 +197,7 @@ impl<'a> Attempt<'a> {
                     readings.all.merge(reply.reading);
                     readings.lagging += reply.lagging;
                 }
-                Some(Progress::Read(_, regions, Err(setback))) => {
+                Some(Progress::Read(_, _, regions, Err(setback))) => {
                     let reader = setback.node.filter(|node| !self.job.owners.contains(node));
                     let Some(reader) = reader else { return Err(setback) };
                     tracing::warn!(%reader, error = %setback.failure.error, "reassigning regions");
@@ -231,26 +251,28 @@ impl<'a> Attempt<'a> {
         let reads = tasks.into_iter().map(|(task, (node, sources))| {
             let regions = sources.iter().map(|source| source.region).collect();
             let reply = self.delegate(node, Read { job: self.job.clone(), task, sources });
-            reply.map(move |reply| Progress::Read(task, regions, reply)).boxed()
+            reply.map(move |reply| Progress::Read(task, node, regions, reply)).boxed()
         });
         collects.chain(reads).collect()
     }
 
-    async fn own(&self, tasks: Vec<TaskId>) -> Result<Vec<OwnerReport>, Setback> {
+    async fn own(&self, tasks: Vec<TaskId>) -> Result<(Vec<OwnerReport>, Timing), Setback> {
         let of_node = |node| {
-            let mine =
-                self.topology.partition_ids().filter(|id| self.job.owners[id.index()] == node);
-            let bases: Vec<_> = mine.map(|id| (id, self.last.staged[id.index()])).collect();
-            let own = Own { job: self.job.clone(), tasks: tasks.clone(), bases: bases.clone() };
-            async move {
-                let reports = self.delegate(node, own).await?;
-                Ok::<_, Setback>(
-                    bases.into_iter().map(|(id, _)| id).zip(reports).collect::<Vec<_>>(),
-                )
-            }
+            let is_mine = |id: &PartitionId| self.job.owners[id.index()] == node;
+            let mine: Vec<_> = self.topology.partition_ids().filter(is_mine).collect();
+            let bases = mine.iter().map(|id| (*id, self.last.staged[id.index()])).collect();
+            let own = Own { job: self.job.clone(), tasks: tasks.clone(), bases };
+            self.delegate(node, own).map_ok(move |reply| (node, mine, reply))
         };
-        let reports = try_join_all(self.owner_nodes().into_iter().map(of_node)).await?;
-        Ok(reports.into_iter().flatten().collect::<BTreeMap<_, _>>().into_values().collect())
+        let (mut all, mut timing) = (BTreeMap::new(), Timing::default());
+        for (node, mine, OwnReply { reports, took, worked }) in
+            try_join_all(self.owner_nodes().into_iter().map(of_node)).await?
+        {
+            timing.longest = timing.longest.max(took);
+            timing.stints.push(Stint { role: Role::Owner(mine[0]), node, took: worked });
+            all.extend(mine.into_iter().zip(reports));
+        }
+        Ok((all.into_values().collect(), timing))
     }
 
     async fn delegate<T, R>(&self, node: NodeId, request: R) -> Result<T, Setback>

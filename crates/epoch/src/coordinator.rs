@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::assign::Suspects;
 use crate::attempt::{Attempt, SUSPECT_FOR, Setback, Summary};
 use crate::protocol::Ping;
+use crate::stragglers::{RESTS_FOR, Stint, Stragglers};
 
 const POLL: Duration = Duration::from_millis(20);
 /// A new coordinator waits this long to hear who leads the state groups, and so should own them.
@@ -38,9 +39,10 @@ pub async fn run(cluster: Arc<Cluster>) {
 }
 
 struct Coordinator<'a> {
-    cluster: &'a Cluster,
+    cluster: &'a Arc<Cluster>,
     term: u64,
     suspects: Suspects,
+    stragglers: Stragglers,
     last_commit: Instant,
 }
 
@@ -69,8 +71,9 @@ impl Pace {
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(cluster: &'a Cluster, term: u64) -> Self {
-        Self { cluster, term, suspects: Suspects::default(), last_commit: Instant::now() }
+    fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
+        let (suspects, stragglers) = Default::default();
+        Self { cluster, term, suspects, stragglers, last_commit: Instant::now() }
     }
 
     fn leads(&self) -> bool {
@@ -119,11 +122,23 @@ impl<'a> Coordinator<'a> {
         let failure = outcome.as_ref().err().map(|setback| setback.failure.error.clone());
         self.cluster.leader().conclude(failure);
         match outcome {
-            Ok(summary) => Ok(summary),
+            Ok((summary, stints)) => {
+                self.relieve_stragglers(&stints);
+                Ok(summary)
+            }
             Err(setback) => {
                 tracing::warn!(node = ?setback.node, error = %setback.failure.error, "an attempt failed");
                 self.find_culprits(setback, owners).await;
                 Err(())
+            }
+        }
+    }
+
+    fn relieve_stragglers(&mut self, stints: &[Stint]) {
+        for node in self.stragglers.judge(stints) {
+            if self.cluster.rest(node, RESTS_FOR) {
+                tracing::warn!(%node, "this node keeps epochs waiting; moving its work away");
+                self.suspects.add(node, RESTS_FOR);
             }
         }
     }

@@ -175,7 +175,7 @@ impl Participant {
             join_all(starts.into_iter().map(readable)).await.into_iter().flatten().collect();
         let lagging = starts.iter().filter(|(region, _)| !self.is_in_touch(*region)).count() as u32;
         let (reading, parcels) = self.compute.read(job, starts).await?;
-        Ok((ReadReply { reading, lagging, cause: None }, parcels))
+        Ok((ReadReply { reading, lagging, ..ReadReply::default() }, parcels))
     }
 
     fn is_in_touch(&self, region: RegionId) -> bool {

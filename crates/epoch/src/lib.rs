@@ -23,6 +23,7 @@ mod owner;
 mod participant;
 mod protocol;
 mod reader;
+mod stragglers;
 mod transfer;
 
 use std::sync::Arc;

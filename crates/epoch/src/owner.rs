@@ -9,7 +9,7 @@ use tidemark_meta::{OwnerReport, Staged, digest};
 use tokio::time::Instant;
 
 use crate::participant::Participant;
-use crate::protocol::{Failure, Own, PING_EVERY, Ping, while_reachable};
+use crate::protocol::{Failure, Own, OwnReply, PING_EVERY, Ping, while_reachable};
 use crate::transfer::{self, Edge, Received};
 use crate::{Finished, Fragment, Job, Parcel, compute_off_thread};
 
@@ -21,21 +21,21 @@ const LEADERLESS_FOR: Duration = Duration::from_secs(2);
 type Fragments = Vec<(PartitionId, Box<dyn Fragment>)>;
 
 impl Participant {
-    /// Returns a report for each of `bases`, in order.
-    pub async fn own(&self, Own { job, tasks, bases }: Own) -> Result<Vec<OwnerReport>, Failure> {
+    pub async fn own(&self, Own { job, tasks, bases }: Own) -> Result<OwnReply, Failure> {
         let started = Instant::now();
         let received = self.collected(job.attempt(), &tasks).await?;
         let pins = received.trailers.iter().map(|trailer| codec::from_slice::<Vec<Pin>>(trailer));
         let consumed = digest(pins.collect::<Result<Vec<_>>>()?.concat());
         let begin = bases.into_iter().map(|(partition, base)| self.begin(&job, partition, base));
         let stages = self.run_stages(&job, try_join_all(begin).await?, received);
-        let fragments =
+        let (fragments, waited) =
             while_reachable(self.cluster.net(), &job.owner_nodes(), None, stages).await?;
         let computed = started.elapsed();
         let stage = |(partition, fragment)| self.stage(partition, fragment, consumed);
         let reports = try_join_all(fragments.into_iter().map(stage)).await?;
-        tracing::debug!(attempt = %job.attempt(), ?computed, total = ?started.elapsed(), "staged");
-        Ok(reports)
+        let took = started.elapsed();
+        tracing::debug!(attempt = %job.attempt(), ?waited, ?computed, total = ?took, "staged");
+        Ok(OwnReply { reports, took, worked: took - waited })
     }
 
     async fn begin(
@@ -48,29 +48,34 @@ impl Participant {
         Ok((partition, self.compute.begin(job, partition, base).await?))
     }
 
+    /// Also returns how long it waited for the other owners.
     async fn run_stages(
         &self,
         job: &Job,
         mut fragments: Fragments,
         mut received: Received,
-    ) -> Result<Fragments> {
+    ) -> Result<(Fragments, Duration)> {
         let stages = fragments.first().map_or(0, |(_, fragment)| fragment.stages());
         // An input that is open early has already pulled, which saves each stage a round trip.
         let owners = job.owner_nodes();
         let open = |stage| Edge::Stage(stage).input(&self.exchange, job.attempt(), &owners);
         let mut inputs = (0..stages.saturating_sub(1)).map(open).collect::<Vec<_>>().into_iter();
+        let mut waited = Duration::ZERO;
         for stage in 0..stages {
             let running = run_stage(stage, fragments, received);
-            let Some(input) = inputs.next() else { return Ok(running.await?.0) };
+            let Some(input) = inputs.next() else { return Ok((running.await?.0, waited)) };
             let sending = async {
                 let (fragments, parcels) = running.await?;
+                let ran_at = Instant::now();
                 transfer::send(&self.exchange, job, Edge::Stage(stage), parcels, Bytes::new())
                     .await?;
-                Ok(fragments)
+                Ok((fragments, ran_at))
             };
-            (fragments, received) = try_join(sending, Received::from(input)).await?;
+            let ran_at;
+            ((fragments, ran_at), received) = try_join(sending, Received::from(input)).await?;
+            waited += ran_at.elapsed();
         }
-        Ok(fragments)
+        Ok((fragments, waited))
     }
 
     async fn stage(

@@ -62,6 +62,9 @@ pub struct ReadReply {
     pub lagging: u32,
     /// A bug that a source met.
     pub cause: Option<Error>,
+    pub took: Duration,
+    /// The part of that for which it combined rows.
+    pub worked: Duration,
 }
 
 /// Tells an owner to compute and stage its partitions from exactly these tasks' parcels.
@@ -70,6 +73,15 @@ pub struct Own {
     pub job: Job,
     pub tasks: Vec<TaskId>,
     pub bases: Vec<(PartitionId, Staged)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OwnReply {
+    /// One for each base, in order.
+    pub reports: Vec<OwnerReport>,
+    pub took: Duration,
+    /// The part of that for which it did not wait for other owners.
+    pub worked: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,7 +94,7 @@ pub struct IsCollecting(pub Attempt, pub TaskId);
 requests! {
     Collect => (), 400, Control;
     Read => Result<ReadReply, Failure>, 401, Control;
-    Own => Result<Vec<OwnerReport>, Failure>, 402, Control;
+    Own => Result<OwnReply, Failure>, 402, Control;
     Ping => (), 403, Control;
     IsCollecting => bool, 404, Control;
     Fetch => Result<ReadReply, Failure>, 405, Control;

@@ -26,6 +26,6 @@ impl Participant {
         let task = Some(IsCollecting(job.attempt(), task));
         while_reachable(self.cluster.net(), &job.owner_nodes(), task, sending).await?;
         tracing::debug!(attempt = %job.attempt(), bytes, ?gathered, ?combined, total = ?started.elapsed(), "read");
-        Ok(reply)
+        Ok(ReadReply { took: started.elapsed(), worked: combined - gathered, ..reply })
     }
 }

@@ -1,0 +1,97 @@
+//! Keeping leaderships away from a node: until it restarts, or for a rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, NodeId, Result};
+use tidemark_meta::MetaState;
+use tokio::time::{Instant, sleep};
+
+use crate::roster::Roster;
+use crate::routing::PATIENCE;
+use crate::{Cluster, requests};
+
+const DRAIN_POLL: Duration = Duration::from_millis(20);
+/// No more nodes are told to rest while one in this many is unwell. The cause is then wider.
+const NODES_PER_RESTING: usize = 10;
+
+#[derive(Serialize, Deserialize)]
+struct Drain;
+
+#[derive(Serialize, Deserialize)]
+struct Rest(Duration);
+
+requests! {
+    Drain => (), 322, Control;
+    Rest => (), 324, Control;
+}
+
+/// Why this node drains.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Draining {
+    pub is_for_good: bool,
+    pub rests: u32,
+}
+
+impl Cluster {
+    fn change_draining(&self, change: impl FnOnce(&mut Draining)) {
+        let mut draining = self.draining.lock();
+        change(&mut draining);
+        self.host.drain(draining.is_for_good || draining.rests > 0);
+    }
+
+    /// As the meta leader, tells a node to drain for a while, if the others can take its work.
+    pub fn rest(self: &Arc<Self>, node: NodeId, period: Duration) -> bool {
+        let has_room = |state: &MetaState, roster: &mut Roster| {
+            let nodes = state.topology.nodes.len();
+            nodes > 1 && roster.unwell(&state.topology) < nodes.div_ceil(NODES_PER_RESTING)
+        };
+        let can_rest = self.as_leader(has_room).unwrap_or(false);
+        if can_rest {
+            let cluster = self.clone();
+            tokio::spawn(async move { cluster.net.call(node, Rest(period)).await });
+        }
+        can_rest
+    }
+
+    /// Moves a node's leaderships away, and keeps them away until it restarts.
+    pub async fn drain(&self, node: NodeId) -> Result<()> {
+        self.topology().node(node)?;
+        self.net.call(node, Drain).await
+    }
+
+    /// Hands over this node's leaderships, as far as others can take them within `patience`.
+    pub async fn hand_over(&self, patience: Duration) -> Result<()> {
+        self.change_draining(|draining| draining.is_for_good = true);
+        let deadline = Instant::now() + patience;
+        loop {
+            let statuses = self.host.statuses();
+            let mut led = statuses.iter().filter(|(_, status)| status.leader == Some(self.id()));
+            let Some((group, _)) = led.find(|(_, status)| status.members.len() > 1) else {
+                return Ok(());
+            };
+            if Instant::now() >= deadline {
+                return Err(Code::RETRY.error(format!("no other replica can take over {group}")));
+            }
+            sleep(DRAIN_POLL).await;
+        }
+    }
+
+    pub(crate) fn serve_draining(self: &Arc<Self>) {
+        let [a, b] = std::array::from_fn(|_| self.clone());
+        self.net.serve(move |_, _: Drain| {
+            let cluster = a.clone();
+            async move { cluster.hand_over(PATIENCE).await }
+        });
+        self.net.serve(move |_, Rest(period)| {
+            let cluster = b.clone();
+            tokio::spawn(async move {
+                cluster.change_draining(|draining| draining.rests += 1);
+                sleep(period).await;
+                cluster.change_draining(|draining| draining.rests -= 1);
+            });
+            async { Ok(()) }
+        });
+    }
+}
