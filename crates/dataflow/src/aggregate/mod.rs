@@ -17,6 +17,7 @@ mod lanes;
 mod layout;
 mod merge;
 mod ordered;
+mod packed;
 pub(crate) mod rollup;
 mod states;
 mod tally;

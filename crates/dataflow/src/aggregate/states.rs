@@ -7,18 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Error, Result, codec as stored};
+use tidemark_base::Error;
 
 use super::exact::{Sum, Wide};
 use super::layout::{Layout, Mapping, Slot};
-use crate::codec::{malformed, put_varint, take_varint};
 
-/// Encodes a sum of zero. Any other header is `bytes skipped << 4 | bytes kept - 1`.
-const ZERO_SUM: u8 = 0xff;
 const MAX_SPARE_GROUPS: usize = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Rare {
+pub(super) enum Rare {
     Errors(BTreeMap<Error, i64>),
     Wide(Wide),
     Best(Vec<u8>),
@@ -35,6 +32,7 @@ pub(crate) struct States {
     pub sums: Vec<i128>,
     /// Holds nothing that is zero or empty.
     rare: BTreeMap<usize, BTreeMap<Slot, Rare>>,
+    pub(super) scratch: Vec<u8>,
 }
 
 impl States {
@@ -42,7 +40,7 @@ impl States {
         let (words_each, sums_each) = (layout.is_count.len(), layout.sums);
         let (words, sums) = (vec![0; len * words_each], vec![0; len * sums_each]);
         let (layout, rare) = (Arc::clone(layout), BTreeMap::new());
-        Self { layout, len, words_each, sums_each, words, sums, rare }
+        Self { layout, len, words_each, sums_each, words, sums, rare, scratch: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -66,13 +64,24 @@ impl States {
     }
 
     #[inline]
-    fn words_of(&self, group: usize) -> &[u64] {
+    pub(super) fn words_of(&self, group: usize) -> &[u64] {
         &self.words[group * self.words_each..][..self.words_each]
     }
 
     #[inline]
-    fn sums_of(&self, group: usize) -> &[i128] {
+    pub(super) fn sums_of(&self, group: usize) -> &[i128] {
         &self.sums[group * self.sums_each..][..self.sums_each]
+    }
+
+    /// A group's words, and whether each is a count.
+    #[inline]
+    pub(super) fn words_mut(&mut self, group: usize) -> (&mut [u64], &[bool]) {
+        (&mut self.words[group * self.words_each..][..self.words_each], &self.layout.is_count)
+    }
+
+    #[inline]
+    pub(super) fn rare_of(&self, group: usize) -> Option<&BTreeMap<Slot, Rare>> {
+        self.rare.get(&group)
     }
 
     #[inline]
@@ -257,7 +266,7 @@ impl States {
     }
 
     #[cold]
-    fn add_rare(&mut self, group: usize, slot: Slot, rare: &Rare, weight: i64) {
+    pub(super) fn add_rare(&mut self, group: usize, slot: Slot, rare: &Rare, weight: i64) {
         let mut current = || self.rare.get_mut(&group).and_then(|slots| slots.remove(&slot));
         let total = match rare {
             Rare::Best(value) if weight > 0 => return self.offer_long(group, slot, value),
@@ -311,79 +320,4 @@ impl States {
             }
         }
     }
-
-    /// Appends a group, without the zero bytes at either end of its numbers.
-    pub fn encode(&self, group: usize, out: &mut Vec<u8>) {
-        self.encode_as(&self.layout, group, out);
-    }
-
-    /// Appends a group's first parts, which are those of `layout`.
-    pub fn encode_as(&self, layout: &Layout, group: usize, out: &mut Vec<u8>) {
-        out.reserve(10 * self.words_each + 17 * self.sums_each + 1);
-        for (&word, &is_count) in self.words_of(group).iter().zip(&layout.is_count) {
-            if is_count || word == 0 {
-                put_varint(out, word as i64);
-            } else {
-                out.push(1);
-                out.extend_from_slice(&word.to_le_bytes());
-            }
-        }
-        for &sum in &self.sums_of(group)[..layout.sums] {
-            if sum == 0 {
-                out.push(ZERO_SUM);
-                continue;
-            }
-            let skipped = (sum.trailing_zeros() / 8).min(14);
-            let rest = sum >> (8 * skipped);
-            let kept = (128 - (rest ^ (rest >> 127)).leading_zeros()) / 8 + 1;
-            out.push((skipped << 4 | (kept - 1)) as u8);
-            out.extend_from_slice(&rest.to_le_bytes());
-            out.truncate(out.len() - 16 + kept as usize);
-        }
-        let rare = self.rare.get(&group);
-        out.push(rare.is_some().into());
-        if let Some(rare) = rare {
-            let slots = layout.parts.iter().filter_map(|(_, slot)| rare.get_key_value(slot));
-            out.extend(stored::to_vec(&slots.collect::<BTreeMap<_, _>>()));
-        }
-    }
-
-    /// Adds the group that [`Self::encode`] wrote at the front of `bytes`.
-    pub fn add_encoded(&mut self, group: usize, bytes: &mut &[u8]) -> Result<()> {
-        let mut rest = *bytes;
-        let words = &mut self.words[group * self.words_each..][..self.words_each];
-        for (word, &is_count) in words.iter_mut().zip(&self.layout.is_count) {
-            let number = take_varint(&mut rest)? as u64;
-            if is_count {
-                *word = word.wrapping_add(number);
-            } else if number != 0 {
-                let (extreme, after) = rest.split_first_chunk().ok_or_else(malformed)?;
-                (*word, rest) = (u64::from_le_bytes(*extreme).max(*word), after);
-            }
-        }
-        for index in 0..self.sums_each {
-            let header = *rest.split_off_first().ok_or_else(malformed)?;
-            if header != ZERO_SUM {
-                let (skipped, kept) = (usize::from(header >> 4), usize::from(header & 15) + 1);
-                let raw = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
-                rest = rest.get(kept..).ok_or_else(malformed)?;
-                let unused_bits = 128 - 8 * kept;
-                let sum = i128::from_le_bytes(raw) << unused_bits >> unused_bits << (8 * skipped);
-                self.add_fixed(group, index, sum, 1);
-            }
-        }
-        if *rest.split_off_first().ok_or_else(malformed)? != 0 {
-            let rare: BTreeMap<Slot, Rare>;
-            (rare, rest) = stored::split(rest)?;
-            rare.iter().for_each(|(&slot, rare)| self.add_rare(group, slot, rare, 1));
-        }
-        *bytes = rest;
-        Ok(())
-    }
-}
-
-fn padded(bytes: &[u8]) -> [u8; 16] {
-    let mut padded = [0; 16];
-    padded[..bytes.len()].copy_from_slice(bytes);
-    padded
 }
