@@ -1,13 +1,15 @@
 //! A partition's state during an epoch: the committed version, under this epoch's edits.
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Result};
-use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare, same};
+use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
 
 use crate::byte_rows::ByteRows;
+use crate::order::Order;
 
 const CHUNK_ENTRIES: usize = 4096;
 const CHUNK_BYTES: usize = 4 << 20;
@@ -72,16 +74,23 @@ impl Edits {
 
     /// The same edits with distinct, ascending keys. The methods below need that order.
     fn sorted(self) -> Self {
-        if self.keys.iter().is_sorted_by(|a, b| compare(a, b).is_lt()) {
+        let order = Order::of(&self.keys);
+        if order.group_count() == self.len() && order.rows.is_sorted() {
             return self;
         }
         let key = |index: u32| self.keys.get(index as usize);
         let mut sorted = Self::with_room(&self.keys, self.values.size_bytes().div_ceil(self.len()));
-        for equal in self.keys.sorted_order().chunk_by(|&a, &b| same(key(a), key(b))) {
+        for equal in order.groups() {
             let last = equal[equal.len() - 1];
             sorted.push(key(last), self.value(last as usize));
         }
         sorted
+    }
+
+    fn run(&self) -> RunBuilder {
+        let mut run = RunBuilder::with_capacity(self.size_bytes());
+        self.keys.iter().enumerate().for_each(|(index, key)| run.push(key, self.value(index)));
+        run
     }
 
     fn overlaid_by(&self, newer: &Self) -> Self {
@@ -117,29 +126,53 @@ impl Edits {
 /// All of a partition's arrangements.
 pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
-    edits: BTreeMap<ArrangementId, Edits>,
+    written: BTreeMap<ArrangementId, Written>,
+}
+
+/// An arrangement's edits in this epoch. Most are written once, in order, and never read back, so
+/// they go straight into the run that is staged.
+#[derive(Default)]
+struct Written {
+    run: Option<Run>,
+    /// The same edits, if there is a run.
+    edits: OnceCell<Edits>,
+}
+
+impl Written {
+    fn edits(&self) -> &Edits {
+        self.edits.get_or_init(|| {
+            let mut edits = Edits::default();
+            if let Some(run) = &self.run {
+                run.for_each(|key, value| edits.push(key, value)).expect("it was built here");
+            }
+            edits
+        })
+    }
+
+    fn is_empty(&self) -> bool {
+        self.run.is_none() && self.edits.get().is_none_or(Edits::is_empty)
+    }
+
+    fn into_run(self) -> Run {
+        if let Some(run) = self.run {
+            return run;
+        }
+        self.edits().run().finish()
+    }
 }
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        Self { state, edits: BTreeMap::new() }
+        Self { state, written: BTreeMap::new() }
     }
 
     pub(crate) fn arrangement(&mut self, id: ArrangementId) -> Arrangement<'_> {
-        Arrangement { id, state: &*self.state, edits: self.edits.entry(id).or_default() }
+        Arrangement { id, state: &*self.state, written: self.written.entry(id).or_default() }
     }
 
     pub(crate) fn finish(self) -> BTreeMap<ArrangementId, Run> {
-        let run = |(id, edits): (ArrangementId, Edits)| {
-            let mut run = RunBuilder::with_capacity(edits.size_bytes());
-            edits
-                .keys
-                .iter()
-                .enumerate()
-                .for_each(|(index, key)| run.push(key, edits.value(index)));
-            (id, run.finish())
-        };
-        self.edits.into_iter().filter(|(_, edits)| !edits.is_empty()).map(run).collect()
+        let written = self.written.into_iter().filter(|(_, written)| !written.is_empty());
+        written.map(|(id, written)| (id, written.into_run())).collect()
     }
 }
 
@@ -147,33 +180,48 @@ impl Overlay {
 pub struct Arrangement<'a> {
     id: ArrangementId,
     state: &'a dyn StateRead,
-    edits: &'a mut Edits,
+    written: &'a mut Written,
 }
 
 impl Arrangement<'_> {
     /// Applies edits. It copies this epoch's earlier ones, so call it a few times, not for each
     /// key.
     pub fn write(&mut self, edits: Edits) {
-        if self.edits.is_empty() {
-            *self.edits = edits.sorted();
-        } else if !edits.is_empty() {
-            *self.edits = self.edits.overlaid_by(&edits.sorted());
+        if !edits.is_empty() {
+            let edits = match self.written.is_empty() {
+                true => edits.sorted(),
+                false => self.written.edits().overlaid_by(&edits.sorted()),
+            };
+            *self.written = Written { run: None, edits: edits.into() };
+        }
+    }
+
+    /// As [`Self::write`]. It is the quicker way, unless the edits are read in this epoch.
+    pub fn write_run(&mut self, run: RunBuilder) {
+        if !run.is_empty() {
+            let mut written = Written { run: Some(run.finish()), edits: OnceCell::new() };
+            if self.written.is_empty() {
+                *self.written = written;
+            } else {
+                written.edits();
+                self.write(written.edits.take().unwrap_or_default());
+            }
         }
     }
 
     /// Looks up ascending `keys`, and calls `found` with the index and value of each one that is
     /// present, in no particular order.
     pub fn get_many(&self, keys: &[&[u8]], mut found: impl FnMut(usize, &[u8])) -> Result<()> {
-        if self.edits.is_empty() {
+        if self.written.is_empty() {
             return self.state.get_many(self.id, keys, &mut found);
         }
-        let (mut missing, mut at) = (Vec::new(), 0);
+        let (edits, mut missing, mut at) = (self.written.edits(), Vec::new(), 0);
         for (index, key) in keys.iter().enumerate() {
             let is_edited;
-            (at, is_edited) = self.edits.seek(at, key);
+            (at, is_edited) = edits.seek(at, key);
             if !is_edited {
                 missing.push(index);
-            } else if let Some(value) = self.edits.value(at) {
+            } else if let Some(value) = edits.value(at) {
                 found(index, value);
             }
         }
@@ -192,11 +240,16 @@ impl Arrangement<'_> {
         ranges: &[KeyRange],
         mut visit: impl FnMut(usize, &[u8], &[u8]) -> Next,
     ) -> Result<()> {
-        if self.edits.is_empty() {
+        if self.written.is_empty() {
             return self.state.scan(self.id, ranges, &mut visit);
         }
-        let mut scan =
-            MergedScan { edits: self.edits, ranges, visit: &mut visit, range: 0, at: None };
+        let mut scan = MergedScan {
+            edits: self.written.edits(),
+            ranges,
+            visit: &mut visit,
+            range: 0,
+            at: None,
+        };
         let mut stopped = false;
         self.state.scan(self.id, ranges, &mut |range, key, value| {
             let next = scan.stored(range, key, value);
@@ -325,7 +378,10 @@ mod tests {
                         edits.push(&key, value.as_ref().map(std::slice::from_ref));
                         model.insert(key, value);
                     }
-                    arrangement.write(edits);
+                    match limit % 2 {
+                        0 => arrangement.write(edits),
+                        _ => arrangement.write_run(edits.sorted().run()),
+                    }
                 }
                 let mut found = vec![None; keys.len()];
                 let slices: Vec<&[u8]> = keys.iter().map(|key| &key[..]).collect();

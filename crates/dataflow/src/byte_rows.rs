@@ -2,6 +2,8 @@
 
 pub use tidemark_state::{compare, same};
 
+use crate::order::Order;
+
 /// A list of byte strings.
 #[derive(Clone, Debug, Default)]
 pub struct ByteRows {
@@ -49,9 +51,9 @@ impl ByteRows {
         self.iter().collect()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, row: &[u8]) {
-        self.push_with(|bytes| bytes.extend_from_slice(row));
+        self.push_with(|bytes| append(bytes, row));
     }
 
     /// Adds the row that `write` appends.
@@ -67,7 +69,7 @@ impl ByteRows {
         let mut joined =
             ByteRows::with_capacity(self.len(), self.size_bytes() + other.size_bytes());
         for (first, second) in self.iter().zip(other.iter()) {
-            joined.bytes.extend_from_slice(first);
+            append(&mut joined.bytes, first);
             joined.push(second);
         }
         joined
@@ -79,7 +81,7 @@ impl ByteRows {
     }
 
     /// Adds a row, unless it is the same as the last. Returns its position.
-    #[inline]
+    #[inline(always)]
     pub fn push_distinct(&mut self, row: &[u8]) -> u32 {
         if self.is_empty() || !same(self.get(self.len() - 1), row) {
             self.push(row);
@@ -87,42 +89,38 @@ impl ByteRows {
         self.len() as u32 - 1
     }
 
-    /// A row's first 16 bytes, padded with zeros.
-    #[inline]
-    fn head(&self, row: usize) -> u128 {
-        let (length, end) = (self.get(row).len(), self.ends[row]);
-        let mut head = [0; 16];
-        match self.bytes[end - length..].first_chunk() {
-            Some(bytes) => head = *bytes,
-            None => head[..length].copy_from_slice(self.get(row)),
-        }
-        u128::from_be_bytes(head) & !u128::MAX.unbounded_shr(8 * length.min(16) as u32)
-    }
-
     /// The rows' positions in ascending order of their bytes. Equal rows keep their order.
     pub fn sorted_order(&self) -> Vec<u32> {
-        if self.iter().is_sorted_by(|a, b| compare(a, b).is_le()) {
-            return (0..self.len() as u32).collect();
-        }
-        // A row's position takes the place of the last bytes of its head, so that plain numbers are
-        // sorted.
-        let mut order: Vec<u128> =
-            (0..self.len()).map(|row| self.head(row) >> 32 << 32 | row as u128).collect();
-        order.sort_unstable();
-        let bytes = |entry: &u128| self.get(*entry as u32 as usize);
-        for tied in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|tied| tied.len() > 1) {
-            tied.sort_by(|a, b| compare(bytes(a), bytes(b)));
-        }
-        order.into_iter().map(|entry| entry as u32).collect()
+        Order::of(self).rows
     }
 
     /// The distinct rows in ascending order, and each original row's position among them.
     pub fn distinct(&self) -> (ByteRows, Vec<u32>) {
-        let mut distinct = ByteRows::with_capacity(self.len(), self.size_bytes());
-        let mut places = vec![0; self.len()];
-        for row in self.sorted_order() {
-            places[row as usize] = distinct.push_distinct(self.get(row as usize));
+        let (order, mut places) = (Order::of(self), vec![0; self.len()]);
+        for (place, equal) in order.groups().enumerate() {
+            equal.iter().for_each(|&row| places[row as usize] = place as u32);
         }
-        (distinct, places)
+        (order.firsts(self), places)
+    }
+}
+
+/// Appends a few bytes as two words that overlap, which is quicker than a call to `memcpy`.
+#[inline(always)]
+pub(crate) fn append(out: &mut Vec<u8>, bytes: &[u8]) {
+    #[inline(always)]
+    fn overlapping<const N: usize>(out: &mut Vec<u8>, bytes: &[u8]) {
+        let (Some(first), Some(last)) = (bytes.first_chunk::<N>(), bytes.last_chunk::<N>()) else {
+            unreachable!("the caller checked the length")
+        };
+        let last_start = out.len() + bytes.len() - N;
+        out.extend_from_slice(first);
+        out.truncate(last_start);
+        out.extend_from_slice(last);
+    }
+    match bytes.len() {
+        4..8 => overlapping::<4>(out, bytes),
+        8..16 => overlapping::<8>(out, bytes),
+        16..=32 => overlapping::<16>(out, bytes),
+        _ => out.extend_from_slice(bytes),
     }
 }

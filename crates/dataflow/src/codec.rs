@@ -19,6 +19,7 @@ use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalMonthDayNano, IntervalUnit};
 use tidemark_base::{Code, Error, PartitionId, Result, stable_hash};
 
+use crate::byte_rows::append;
 pub use crate::byte_rows::{ByteRows, compare, same};
 
 const NULL_FIRST: u8 = 0;
@@ -158,6 +159,16 @@ pub fn put_varint(bytes: &mut Vec<u8>, value: i64) {
 /// Reads what [`put_varint`] wrote from the front of `bytes`.
 #[inline]
 pub fn take_varint(bytes: &mut &[u8]) -> Result<i64> {
+    match **bytes {
+        [byte @ ..0x80, ref rest @ ..] => {
+            *bytes = rest;
+            Ok(i64::from(byte >> 1) ^ -i64::from(byte & 1))
+        }
+        _ => take_long_varint(bytes),
+    }
+}
+
+fn take_long_varint(bytes: &mut &[u8]) -> Result<i64> {
     let mut value = 0u64;
     for (index, &byte) in bytes.iter().enumerate().take(10) {
         value |= u64::from(byte & 0x7f) << (7 * index);
@@ -173,7 +184,7 @@ pub fn take_varint(bytes: &mut &[u8]) -> Result<i64> {
 #[inline]
 pub fn put_bytes(bytes: &mut Vec<u8>, string: &[u8]) {
     put_varint(bytes, string.len() as i64);
-    bytes.extend_from_slice(string);
+    append(bytes, string);
 }
 
 /// Reads what [`put_bytes`] wrote from the front of `bytes`.
@@ -230,19 +241,25 @@ fn encode(columns: &[ArrayRef], order: &[SortOptions], rows: usize, lossless: bo
         _ => Arc::clone(column),
     };
     let columns: Vec<ArrayRef> = columns.iter().map(plain).collect();
-    let fixed_bytes = columns.iter().map(|c| 1 + Class::checked(c.data_type()).width()).sum();
-    let mut cursors = vec![fixed_bytes; rows];
-    for text in columns.iter().filter_map(|column| column.as_string_opt::<i32>()) {
-        cursors.iter_mut().zip(text).for_each(|(size, text)| *size += text.map_or(0, str::len));
+    let width = |column: &ArrayRef| 1 + Class::checked(column.data_type()).width();
+    let fixed_bytes = columns.iter().map(width).sum();
+    let mut texts = columns.iter().filter_map(|column| column.as_string_opt::<i32>()).peekable();
+    let is_fixed = texts.peek().is_none();
+    let mut ends = vec![fixed_bytes; rows];
+    for text in texts {
+        ends.iter_mut().zip(text).for_each(|(size, text)| *size += text.map_or(0, str::len));
     }
     let mut total_bytes = 0;
-    for cursor in &mut cursors {
-        total_bytes += std::mem::replace(cursor, total_bytes);
+    for end in &mut ends {
+        let start = total_bytes;
+        total_bytes += *end;
+        *end = if is_fixed { total_bytes } else { start };
     }
-    let mut out = ByteRows { bytes: vec![0; total_bytes], ends: cursors };
+    let (mut out, mut offset) = (ByteRows { bytes: vec![0; total_bytes], ends }, 0);
     for (column, &order) in columns.iter().zip(order) {
-        ColumnWriter { out: &mut out, nulls: column.logical_nulls(), order }
-            .write(column, lossless);
+        let (nulls, grid) = (column.logical_nulls(), is_fixed.then_some((fixed_bytes, offset)));
+        ColumnWriter { out: &mut out, grid, nulls, order }.write(column, lossless);
+        offset += width(column);
     }
     out
 }
@@ -250,6 +267,8 @@ fn encode(columns: &[ArrayRef], order: &[SortOptions], rows: usize, lossless: bo
 /// Writes one column at each row's cursor, which `out.ends` holds until the last column is done.
 struct ColumnWriter<'a> {
     out: &'a mut ByteRows,
+    /// If all rows have one size there are no cursors, only that size and the column's offset.
+    grid: Option<(usize, usize)>,
     nulls: Option<NullBuffer>,
     order: SortOptions,
 }
@@ -303,15 +322,29 @@ impl ColumnWriter<'_> {
 
     fn fixed<const WIDTH: usize>(self, values: impl Iterator<Item = [u8; WIDTH]>) {
         let (null_marker, invert) = (self.null_marker(), inversion(self.order));
-        for (row, (cursor, value)) in self.out.ends.iter_mut().zip(values).enumerate() {
-            let field = &mut self.out.bytes[*cursor..*cursor + 1 + WIDTH];
-            if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                field[0] = null_marker;
-            } else {
-                field[0] = PRESENT;
-                field[1..].copy_from_slice(&value.map(|byte| byte ^ invert));
+        let put = |field: &mut [u8], mut value: [u8; WIDTH]| {
+            if invert != 0 {
+                value.iter_mut().for_each(|byte| *byte = !*byte);
             }
-            *cursor += 1 + WIDTH;
+            field[1..=WIDTH].copy_from_slice(&value);
+            field[0] = PRESENT;
+        };
+        let ByteRows { bytes, ends } = self.out;
+        if let Some((row_bytes, offset)) = self.grid {
+            let rows = bytes.chunks_exact_mut(row_bytes).zip(values);
+            rows.for_each(|(row, value)| put(&mut row[offset..], value));
+        } else {
+            for (cursor, value) in ends.iter_mut().zip(values) {
+                put(&mut bytes[*cursor..], value);
+                *cursor += 1 + WIDTH;
+            }
+        }
+        let nulls = self.nulls.filter(|nulls| nulls.null_count() > 0).map(|nulls| !nulls.inner());
+        for row in nulls.iter().flat_map(|nulls| nulls.set_indices()) {
+            let start =
+                self.grid.map_or_else(|| ends[row] - 1 - WIDTH, |(size, at)| row * size + at);
+            bytes[start] = null_marker;
+            bytes[start + 1..][..WIDTH].fill(0);
         }
     }
 
@@ -380,24 +413,28 @@ fn interval(number: i128, lossless: bool) -> IntervalMonthDayNano {
     IntervalMonthDayNano::new((days / 30) as i32, (days % 30) as i32, nanos as i64)
 }
 
-fn decode_fixed<const WIDTH: usize, T: Default>(
+fn decode_fixed<const WIDTH: usize, T: Clone + Default>(
     rows: &mut [&[u8]],
     invert: u8,
     value: impl Fn([u8; WIDTH]) -> T,
 ) -> Result<(Vec<T>, Option<NullBuffer>)> {
-    let mut values = Vec::with_capacity(rows.len());
+    let mut values = vec![T::default(); rows.len()];
     let mut nulls = NullBufferBuilder::new(rows.len());
-    for row in rows {
+    for (index, (row, out)) in rows.iter_mut().zip(&mut values).enumerate() {
         let (&marker, rest) = row.split_first().ok_or_else(malformed)?;
-        let (bytes, rest) = rest.split_first_chunk::<WIDTH>().ok_or_else(malformed)?;
+        let (&(mut bytes), rest) = rest.split_first_chunk::<WIDTH>().ok_or_else(malformed)?;
         *row = rest;
-        nulls.append(marker == PRESENT);
-        values.push(if marker == PRESENT {
-            value(bytes.map(|b| b ^ invert))
+        if marker == PRESENT {
+            if invert != 0 {
+                bytes.iter_mut().for_each(|byte| *byte = !*byte);
+            }
+            *out = value(bytes);
         } else {
-            T::default()
-        });
+            nulls.append_n_non_nulls(index - nulls.len());
+            nulls.append_null();
+        }
     }
+    nulls.append_n_non_nulls(rows.len() - nulls.len());
     Ok((values, nulls.finish()))
 }
 

@@ -58,6 +58,8 @@ pub enum Vertex {
         input: VertexId,
         keys: Vec<usize>,
         partition_keys: usize,
+        /// Whether no two rows ever have the same `keys`.
+        is_unique: bool,
     },
 }
 

@@ -29,6 +29,7 @@ mod map;
 mod multiset;
 mod operator;
 pub mod operators;
+mod order;
 mod owner;
 mod plan;
 mod read;

@@ -190,10 +190,10 @@ impl<'a> Lowering<'a> {
                     shape.placed_by,
                 )
             }
-            Vertex::Arrange { input, keys, partition_keys } => {
+            Vertex::Arrange { input, keys, partition_keys, is_unique } => {
                 let (input, placed_by) = (self.rows_of(*input)?, keys[..*partition_keys].to_vec());
                 let input = self.deliver(input, Need::By(placed_by.clone()));
-                let rows = Multiset::new(&self.graph.rows(id).types, keys);
+                let rows = Multiset::new(&self.graph.rows(id).types, keys, *is_unique);
                 (self.push(Work::Arrange(rows), vec![input], false), Some(placed_by))
             }
             Vertex::Top(top) => return self.combine(TopInput::of(self.graph, top).vertex),
@@ -390,8 +390,8 @@ impl<'a> Lowering<'a> {
     fn store(&self, id: VertexId) -> (Store, Vec<usize>, usize) {
         let types = &self.graph.rows(id).types;
         match self.graph.vertex(id) {
-            Vertex::Arrange { keys, partition_keys, .. } => {
-                (Store::Rows(Multiset::new(types, keys)), keys.clone(), *partition_keys)
+            Vertex::Arrange { keys, partition_keys, is_unique, .. } => {
+                (Store::Rows(Multiset::new(types, keys, *is_unique)), keys.clone(), *partition_keys)
             }
             Vertex::Top(top) => {
                 (Store::Top(Ranking::new(top, types)), top.keys.clone(), top.partition_keys)

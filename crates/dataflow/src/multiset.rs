@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use tidemark_base::Result;
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::{KeyRange, Next, RunBuilder};
 
-use crate::arrangement::{Arrangement, Edits};
+use crate::arrangement::Arrangement;
+use crate::byte_rows::append;
+use crate::order::Order;
 use crate::{Batch, ByteRows, codec};
 
 /// Splits rows into a key and the rest: every column that the key does not give back exactly.
@@ -53,27 +55,29 @@ impl RowLayout {
         };
         let keys = codec::decode_keys(&types(&self.keys), rows)?;
         let rest = codec::decode_values(&types(&self.rest), rows)?;
-        Ok(assemble([(&self.keys, keys), (&self.rest, rest)]))
+        Ok(assemble([(&self.keys[..], keys), (&self.rest, rest)]))
     }
 }
 
 /// Puts columns at their positions. A later one replaces an earlier.
-pub(crate) fn assemble<const N: usize>(parts: [(&Vec<usize>, Vec<ArrayRef>); N]) -> Vec<ArrayRef> {
+pub(crate) fn assemble<const N: usize>(parts: [(&[usize], Vec<ArrayRef>); N]) -> Vec<ArrayRef> {
     let columns = parts.into_iter().flat_map(|(positions, columns)| positions.iter().zip(columns));
     let mut placed = BTreeMap::new();
     placed.extend(columns);
     placed.into_values().collect()
 }
 
-/// A multiset stored as `key | rest -> weight`, so that one key's rows are neighbours.
+/// A multiset stored as `key | rest -> weight`, so that one key's rows are neighbours. If no key
+/// ever has two rows it is `key -> rest | weight`, and a row is replaced without being read.
 #[derive(Clone, Debug)]
 pub struct Multiset {
     layout: RowLayout,
+    is_unique: bool,
 }
 
 impl Multiset {
-    pub fn new(types: &[DataType], keys: &[usize]) -> Self {
-        Self { layout: RowLayout::new(types, keys) }
+    pub fn new(types: &[DataType], keys: &[usize], is_unique: bool) -> Self {
+        Self { layout: RowLayout::new(types, keys), is_unique }
     }
 
     pub fn layout(&self) -> &RowLayout {
@@ -82,13 +86,52 @@ impl Multiset {
 
     /// Applies changes.
     pub fn update(&self, arrangement: &mut Arrangement, changes: &Batch) -> Result<()> {
-        let rows = self.layout.encode_keys(changes).joined_with(&self.layout.encode_rest(changes));
-        add_weights(arrangement, &rows, &changes.weights)
+        let (keys, rests) = (self.layout.encode_keys(changes), self.layout.encode_rest(changes));
+        if !self.is_unique {
+            return add_weights(arrangement, &keys.joined_with(&rests), &changes.weights);
+        }
+        let mut edits = RunBuilder::with_capacity(keys.size_bytes() + rests.size_bytes());
+        let mut totals: Vec<(&[u8], i64)> = Vec::new();
+        for rows in Order::of(&keys).groups() {
+            // Besides the row that goes and the one that comes, a few may do both.
+            totals.clear();
+            for &row in rows {
+                let (rest, weight) = (rests.get(row as usize), changes.weights[row as usize]);
+                match totals.iter().position(|total| codec::same(total.0, rest)) {
+                    Some(at) if totals[at].1 == -weight => drop(totals.swap_remove(at)),
+                    Some(at) => totals[at].1 += weight,
+                    None => totals.extend((weight != 0).then_some((rest, weight))),
+                }
+            }
+            let key = keys.get(rows[0] as usize);
+            match totals.iter().find(|total| total.1 > 0) {
+                Some(&(rest, weight)) => edits.put_with(key, |value| {
+                    append(value, rest);
+                    codec::put_varint(value, weight);
+                }),
+                None if totals.is_empty() => {}
+                None => edits.delete(key),
+            }
+        }
+        arrangement.write_run(edits);
+        Ok(())
     }
 
     /// The rows under each of the ascending, encoded `keys`, and for each row its key's index.
     pub fn lookup(&self, arrangement: &Arrangement, keys: &ByteRows) -> Result<(Batch, Vec<u32>)> {
-        self.scan(arrangement, &keys.iter().map(KeyRange::prefix).collect::<Vec<_>>())
+        if !self.is_unique {
+            return self.scan(arrangement, &keys.iter().map(KeyRange::prefix).collect::<Vec<_>>());
+        }
+        let (mut entries, mut found) = (Entries::default(), Vec::with_capacity(keys.len()));
+        arrangement.get_many(&keys.slices(), |index, value| {
+            found.push((index as u32, found.len() as u32));
+            entries.push(keys.get(index), value);
+        })?;
+        // Each layer's finds are already in order.
+        found.sort();
+        let (indexes, rows): (Vec<u32>, Vec<u32>) = found.into_iter().unzip();
+        let rows = rows.into_iter().map(|row| entries.0.get(row as usize)).collect();
+        Ok((self.decode_rows(rows)?, indexes))
     }
 
     /// The rows in each range, in order, and for each row its range's index.
@@ -107,7 +150,10 @@ impl Multiset {
     }
 
     pub fn decode(&self, entries: &Entries) -> Result<Batch> {
-        let mut rows = entries.0.slices();
+        self.decode_rows(entries.0.slices())
+    }
+
+    fn decode_rows(&self, mut rows: Vec<&[u8]>) -> Result<Batch> {
         let columns = self.layout.decode(&mut rows)?;
         let weights = rows.iter_mut().map(codec::take_varint).collect::<Result<_>>()?;
         Ok(Batch::new(columns, weights))
@@ -119,33 +165,35 @@ impl Multiset {
 pub struct Entries(pub ByteRows);
 
 impl Entries {
+    #[inline]
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         self.0.push_with(|row| {
-            row.extend_from_slice(key);
-            row.extend_from_slice(value);
+            append(row, key);
+            append(row, value);
         });
     }
 }
 
 /// Adds to the weights that are stored, as varints, under `keys`. A key goes when it reaches zero.
 pub fn add_weights(arrangement: &mut Arrangement, keys: &ByteRows, weights: &[i64]) -> Result<()> {
-    let (distinct, places) = keys.distinct();
-    let mut totals = vec![0; distinct.len()];
-    places.iter().zip(weights).for_each(|(&place, weight)| totals[place as usize] += weight);
+    let order = Order::of(keys);
+    let total = |equal: &[u32]| {
+        (keys.get(equal[0] as usize), equal.iter().map(|&row| weights[row as usize]).sum::<i64>())
+    };
     let (keys, mut totals): (Vec<&[u8]>, Vec<i64>) =
-        distinct.iter().zip(totals).filter(|(_, total)| *total != 0).unzip();
+        order.groups().map(total).filter(|(_, total)| *total != 0).unzip();
     let mut outcome = Ok(());
     arrangement.get_many(&keys, |index, mut value| match codec::take_varint(&mut value) {
         Ok(weight) => totals[index] += weight,
         Err(error) => outcome = Err(error),
     })?;
-    let mut edits = Edits::default();
+    let mut edits = RunBuilder::new();
     for (key, total) in keys.into_iter().zip(totals) {
         match total {
             0 => edits.delete(key),
             _ => edits.put_with(key, |value| codec::put_varint(value, total)),
         }
     }
-    arrangement.write(edits);
+    arrangement.write_run(edits);
     outcome
 }

@@ -107,7 +107,7 @@ impl Shortlist {
         let rows = Batch::concat(&types, batches);
         let (order, rest) = rows.columns.split_at(ranking.order.len());
         let order = codec::encode_ordered(order, &ranking.options, rows.len());
-        let rest = codec::encode_values(rest, rows.len());
+        let rest = ranking.encode_rest(rest, rows.len());
         let (keys, count) = (numbering.columns(self.key), numbering.len(self.key));
         let (chains, mut members) = (Chains::new(&groups, count), Vec::new());
         let partitions = outbox.partitions();

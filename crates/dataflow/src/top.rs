@@ -1,15 +1,19 @@
 //! The first rows for each key of an append-only input.
 //!
 //! A row is its key and an *entry*: its ordering columns as a key, then whatever those two do not
-//! give back. Entries compare as bytes, and a key's stored value lists its least ones.
+//! give back. A key gives back nearly every double, so one is repeated only where it must be.
+//! Entries compare as bytes, and a key's stored value lists its least ones.
 
+use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::SortOptions;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Float64Type};
 use tidemark_base::Result;
+use tidemark_state::RunBuilder;
 
 use crate::mail::Letters;
 use crate::multiset::assemble;
-use crate::{Arrangement, Batch, ByteRows, Edits, Entries, Top, codec};
+use crate::order::Order;
+use crate::{Arrangement, Batch, ByteRows, Entries, Top, codec};
 
 #[derive(Debug)]
 pub(crate) struct Ranking {
@@ -18,23 +22,46 @@ pub(crate) struct Ranking {
     pub partition_keys: usize,
     pub order: Vec<usize>,
     pub options: Vec<SortOptions>,
+    /// The columns that are not keys, then the last `repeated`, which keys may not give back.
     pub rest: Vec<usize>,
+    repeated: usize,
     pub limit: usize,
 }
 
 impl Ranking {
     pub fn new(top: &Top, types: &[DataType]) -> Self {
         let (order, options): (Vec<usize>, _) = top.order.iter().copied().unzip();
-        let is_given = |c: &usize| {
-            (top.keys.contains(c) || order.contains(c)) && codec::key_is_lossless(&types[*c])
-        };
-        let rest = (0..types.len()).filter(|column| !is_given(column)).collect();
+        let is_key = |column: &usize| top.keys.contains(column) || order.contains(column);
+        let (mut again, mut rest): (Vec<usize>, Vec<usize>) = (0..types.len()).partition(is_key);
+        again.retain(|&column| !codec::key_is_lossless(&types[column]));
+        let repeated = again.len();
+        rest.extend(again);
         let (keys, partition_keys, limit) = (top.keys.clone(), top.partition_keys, top.limit);
-        Self { types: types.to_vec(), keys, partition_keys, order, options, rest, limit }
+        Self { types: types.to_vec(), keys, partition_keys, order, options, rest, repeated, limit }
     }
 
     fn types_of(&self, columns: &[usize]) -> Vec<DataType> {
         columns.iter().map(|&column| self.types[column].clone()).collect()
+    }
+
+    /// The end of each row's entry, from the columns `rest`.
+    pub fn encode_rest(&self, columns: &[ArrayRef], rows: usize) -> ByteRows {
+        let (own, repeated) = columns.split_at(columns.len() - self.repeated);
+        let mut is_needed = vec![false; rows];
+        for column in repeated {
+            let Some(floats) = column.as_primitive_opt::<Float64Type>() else {
+                return codec::encode_values(columns, rows);
+            };
+            for (is_needed, value) in is_needed.iter_mut().zip(floats) {
+                *is_needed |= value.is_some_and(|v| v.is_nan() || v.to_bits() == (-0f64).to_bits());
+            }
+        }
+        let short = codec::encode_values(own, rows);
+        if !is_needed.contains(&true) {
+            return short;
+        }
+        let long = codec::encode_values(columns, rows);
+        (0..rows).map(|row| if is_needed[row] { long.get(row) } else { short.get(row) }).collect()
     }
 
     /// Merges the shortlists into the stored rows, and returns the rows that came and went.
@@ -44,30 +71,33 @@ impl Ranking {
         letters: &Letters,
     ) -> Result<(Entries, Vec<i64>)> {
         let letters = letters.open()?;
-        let (keys, groups) = letters.iter().map(|letter| letter.0).collect::<ByteRows>().distinct();
-        let offers = Chains::new(&groups, keys.len());
-        let (mut stored, mut places) = (ByteRows::default(), vec![None; keys.len()]);
-        arrangement.get_many(&keys.slices(), |group, value| {
-            places[group] = Some(stored.len());
+        let offers = Order::by(letters.len(), |letter| letters[letter].0);
+        let keys: Vec<&[u8]> = offers.groups().map(|equal| letters[equal[0] as usize].0).collect();
+        let row_bytes = letters.first().map_or(0, |(key, entry)| key.len() + entry.len());
+        let room = |rows: usize| ByteRows::with_capacity(rows, rows * row_bytes);
+        let (mut stored, mut places) = (room(keys.len()), vec![None; keys.len()]);
+        arrangement.get_many(&keys, |group, value| {
+            places[group] = Some(stored.len() as u32);
             stored.push(value);
         })?;
-        let entry_bytes = letters.first().map_or(0, |letter| letter.1.len());
-        let mut edits = Edits::with_room(&keys, entry_bytes + 1);
-        let changes = ByteRows::with_capacity(
-            2 * keys.len(),
-            2 * (keys.size_bytes() + keys.len() * entry_bytes),
-        );
-        let (mut changes, mut weights) = (Entries(changes), Vec::with_capacity(2 * keys.len()));
+        let mut edits = RunBuilder::with_capacity(keys.len() * row_bytes);
+        let (mut changes, mut weights) =
+            (Entries(room(2 * keys.len())), Vec::with_capacity(2 * keys.len()));
         // Each entry, with whether it is new. An old one goes first, so a tie changes nothing.
         let mut entries: Vec<(&[u8], bool)> = Vec::new();
         for (group, key) in keys.iter().enumerate() {
             entries.clear();
-            let mut old = places[group].map_or(&[][..], |place| stored.get(place));
+            let mut old = places[group].map_or(&[][..], |place| stored.get(place as usize));
             while !old.is_empty() {
                 entries.push((codec::take_bytes(&mut old)?, false));
             }
-            entries.extend(offers.of(group).map(|letter| (letters[letter].1, true)));
-            entries.sort_unstable_by(|a, b| codec::compare(a.0, b.0).then(a.1.cmp(&b.1)));
+            for &letter in offers.group(group) {
+                let offer = letters[letter as usize].1;
+                let place = entries.partition_point(|entry| codec::compare(entry.0, offer).is_le());
+                if place < self.limit {
+                    entries.insert(place, (offer, true));
+                }
+            }
             let changes_before = weights.len();
             for (place, &(entry, is_new)) in entries.iter().enumerate() {
                 if is_new == (place < self.limit) {
@@ -82,7 +112,7 @@ impl Ranking {
                 });
             }
         }
-        arrangement.write(edits);
+        arrangement.write_run(edits);
         Ok((changes, weights))
     }
 
@@ -101,11 +131,21 @@ impl Ranking {
         let rows = &mut rows.0.slices();
         let keys = codec::decode_keys(&self.types_of(&self.keys), rows)?;
         let order = codec::decode_ordered(&self.types_of(&self.order), &self.options, rows)?;
-        let rest = codec::decode_values(&self.types_of(&self.rest), rows)?;
-        Ok(Batch::new(
-            assemble([(&self.keys, keys), (&self.order, order), (&self.rest, rest)]),
-            weights,
-        ))
+        let (own, repeated) = self.rest.split_at(self.rest.len() - self.repeated);
+        let rest = codec::decode_values(&self.types_of(own), rows)?;
+        let parts = [(&self.keys[..], keys), (&self.order, order), (own, rest)];
+        let mut changes = Batch::new(assemble(parts), weights);
+        if rows.iter().any(|row| !row.is_empty()) {
+            let given = codec::encode_values(&changes.select(repeated), rows.len());
+            let mut rows: Vec<&[u8]> = rows
+                .iter()
+                .zip(given.iter())
+                .map(|(&row, given)| if row.is_empty() { given } else { row })
+                .collect();
+            let exact = codec::decode_values(&self.types_of(repeated), &mut rows)?;
+            repeated.iter().zip(exact).for_each(|(&at, column)| changes.columns[at] = column);
+        }
+        Ok(changes)
     }
 }
 

@@ -12,24 +12,31 @@ fn word<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
 pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
     let shared = a.len().min(b.len());
     let (a_head, b_head) = (&a[..shared], &b[..shared]);
-    let ends = if shared >= 8 {
-        let at = |at| [a_head, b_head].map(|key| u64::from_be_bytes(word(key, at)));
+    let (a_end, b_end) = if shared >= 8 {
+        let at = |key, at| u64::from_be_bytes(word(key, at));
         let mut start = 0;
         while start + 8 < shared {
-            let [a, b] = at(start);
+            let (a, b) = (at(a_head, start), at(b_head, start));
             if a != b {
                 return a.cmp(&b);
             }
             start += 8;
         }
-        at(shared - 8)
-    } else if shared >= 4 {
-        let half = |key, at| u64::from(u32::from_be_bytes(word(key, at)));
-        [a_head, b_head].map(|key| half(key, 0) << 32 | half(key, shared - 4))
+        (at(a_head, shared - 8), at(b_head, shared - 8))
     } else {
-        [a_head, b_head].map(|key| key.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)))
+        (short_word(a_head), short_word(b_head))
     };
-    ends[0].cmp(&ends[1]).then(a.len().cmp(&b.len()))
+    a_end.cmp(&b_end).then(a.len().cmp(&b.len()))
+}
+
+/// A number that orders keys of one length, under eight bytes.
+#[inline(always)]
+fn short_word(key: &[u8]) -> u64 {
+    let half = |at| u64::from(u32::from_be_bytes(word(key, at)));
+    match key.len().checked_sub(4) {
+        Some(last) => half(0) << 32 | half(last),
+        None => key.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
 }
 
 #[inline(always)]

@@ -107,8 +107,12 @@ impl Builder<'_> {
             return Ok(Output { vertex: flow.vertex, filter: flow.filter, columns });
         }
         let input = self.map(flow.vertex, flow.filter, columns)?;
-        let (keys, partition_keys) = self.stored_order(input);
-        let vertex = self.draft.add(Node::Arrange { input, keys, partition_keys })?;
+        let (mut keys, partition_keys) = self.stored_order(input);
+        // Under a key of its own, a row that changes is one write and no read.
+        let unique_on = self.draft.facts(input).unique_on.clone();
+        let is_unique = unique_on.is_some();
+        keys.extend(Vec::from_iter(unique_on.into_iter().flatten().filter(|c| !keys.contains(c))));
+        let vertex = self.draft.add(Node::Arrange { input, keys, partition_keys, is_unique })?;
         Ok(Output { vertex, filter: Vec::new(), columns: (0..types.len()).map(col).collect() })
     }
 

@@ -42,6 +42,7 @@ pub enum Node {
         input: VertexId,
         keys: Vec<usize>,
         partition_keys: usize,
+        is_unique: bool,
     },
     Join([VertexId; 2], Join),
     TopN(VertexId, TopN),
@@ -320,8 +321,8 @@ fn vertex(node: &Node, graph: &Graph) -> Result<Vertex> {
         Node::Aggregate(aggregate) => Vertex::Aggregate(aggregate),
         Node::Rollup(rollup) => Vertex::Rollup(rollup),
         Node::Top(top) => Vertex::Top(top),
-        Node::Arrange { input, keys, partition_keys } => {
-            Vertex::Arrange { input, keys, partition_keys }
+        Node::Arrange { input, keys, partition_keys, is_unique } => {
+            Vertex::Arrange { input, keys, partition_keys, is_unique }
         }
         Node::Join(_, join) => return operator(&join),
         Node::TopN(_, top) => return operator(&top),

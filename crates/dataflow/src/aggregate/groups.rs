@@ -7,11 +7,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, NullArray};
 use arrow::datatypes::DataType;
 use tidemark_base::Result;
+use tidemark_state::RunBuilder;
 
 use super::call::Finisher;
-use super::layout::{Layout, Slot};
+use super::layout::{Layout, Mapping, Slot};
 use super::states::States;
-use crate::{Arrangement, ByteRows, Context, Edits, Errors, codec, take_rows};
+use crate::{Arrangement, ByteRows, Context, Errors, codec, take_rows};
 
 /// The stored rows of an aggregate or a rollup: `keys -> accumulators`.
 #[derive(Debug)]
@@ -48,10 +49,19 @@ pub(crate) struct Groups {
     pub keys: ByteRows,
     pub versions: States,
     /// What this epoch added to each group, if a rollup needs it.
-    pub added: Option<States>,
+    pub added: Option<Added>,
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
     key_columns: OnceCell<Vec<ArrayRef>>,
+}
+
+/// The partial results that an epoch added to some groups.
+pub(crate) struct Added {
+    pub states: Arc<States>,
+    /// From their layout to the groups'.
+    pub mapping: Arc<Mapping>,
+    /// Each partial result, and the group that it went to. Both ascend.
+    pub targets: Vec<(u32, u32)>,
 }
 
 pub(crate) const fn old(group: usize) -> usize {
@@ -108,7 +118,8 @@ impl Groups {
 
     /// Writes the new versions that differ from the old.
     pub fn save(&mut self, arrangement: &mut Arrangement) {
-        let mut edits = Edits::with_room(&self.keys, self.versions.group_bytes() * 2 / 3);
+        let mut edits =
+            RunBuilder::with_capacity(self.keys.len() * (self.versions.group_bytes() * 2 / 3 + 8));
         for (group, key) in self.keys.iter().enumerate() {
             let (old, new) = (old(group), new(group));
             self.exists[new] = self.is_row(new);
@@ -121,7 +132,7 @@ impl Groups {
                 edits.delete(key);
             }
         }
-        arrangement.write(edits);
+        arrangement.write_run(edits);
     }
 
     pub fn key_columns(&self) -> Result<&[ArrayRef]> {

@@ -114,6 +114,8 @@ pub(crate) struct Mapping {
     pub counts: Vec<(usize, usize)>,
     pub sums: Vec<(usize, usize)>,
     pub words: Vec<(usize, usize)>,
+    /// Whether the sums go to the first, the second and so on.
+    pub fills_first_sums: bool,
 }
 
 impl FromIterator<(Slot, Slot)> for Mapping {
@@ -127,6 +129,7 @@ impl FromIterator<(Slot, Slot)> for Mapping {
                 _ => {}
             }
         }
+        mapping.fills_first_sums = mapping.sums.iter().map(|pair| pair.1).eq(0..mapping.sums.len());
         mapping
     }
 }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use tidemark_base::Result;
 
 use super::combine::{Combine, Keys};
-use super::groups::{self, Groups, Schema};
+use super::groups::{self, Added, Groups, Schema};
 use super::layout::{Layout, Mapping};
 use super::ordered::{self, Change};
 use super::states::States;
 use crate::bucket::Bucket;
+use crate::byte_rows::{append, same};
 use crate::mail::Letters;
+use crate::order::Order;
 use crate::{ByteRows, Context, codec};
 
 /// The size of an encoded timestamp.
@@ -20,7 +22,7 @@ const TIME_KEY_BYTES: usize = 9;
 pub(crate) struct Gathered {
     /// Distinct and ascending.
     pub keys: ByteRows,
-    pub states: States,
+    pub states: Arc<States>,
     /// The values that followed each letter's accumulators, with the letter's group.
     candidates: Vec<u32>,
     values: ByteRows,
@@ -29,17 +31,24 @@ pub(crate) struct Gathered {
 impl Gathered {
     pub fn new(layout: &Arc<Layout>, letters: &Letters) -> Result<Self> {
         let letters = letters.open()?;
-        let (keys, groups) = letters.iter().map(|letter| letter.0).collect::<ByteRows>().distinct();
-        let mut states = States::new(layout, keys.len());
+        let order = Order::by(letters.len(), |letter| letters[letter].0);
+        let key_bytes = letters.first().map_or(0, |letter| letter.0.len());
+        let mut keys =
+            ByteRows::with_capacity(order.group_count(), order.group_count() * key_bytes);
+        let mut states = States::new(layout, order.group_count());
         let (mut candidates, mut values) = (Vec::new(), ByteRows::default());
-        for ((_, mut value), group) in letters.into_iter().zip(groups) {
-            states.add_encoded(group as usize, &mut value)?;
-            if !value.is_empty() {
-                candidates.push(group);
-                values.push(value);
+        for (group, equal) in order.groups().enumerate() {
+            keys.push(letters[equal[0] as usize].0);
+            for &letter in equal {
+                let mut value = letters[letter as usize].1;
+                states.add_encoded(group, &mut value)?;
+                if !value.is_empty() {
+                    candidates.push(group as u32);
+                    values.push(value);
+                }
             }
         }
-        Ok(Self { keys, states, candidates, values })
+        Ok(Self { keys, states: Arc::new(states), candidates, values })
     }
 
     fn changes(&self) -> Result<Vec<Change<'_>>> {
@@ -72,7 +81,7 @@ enum Time {
 #[derive(Debug)]
 pub(crate) struct Merge {
     pub schema: Arc<Schema>,
-    mapping: Mapping,
+    mapping: Arc<Mapping>,
     time: Time,
     is_ordered: bool,
     keeps_added: bool,
@@ -87,7 +96,7 @@ impl Merge {
             Keys { time: Some((_, bucket)), .. } => Time::Coarser(*bucket),
             _ => Time::Dropped,
         };
-        let mapping = member.schema.layout.mapping_from(&family.layout);
+        let mapping = Arc::new(member.schema.layout.mapping_from(&family.layout));
         Self {
             schema: Arc::clone(&member.schema),
             mapping,
@@ -100,21 +109,15 @@ impl Merge {
     pub fn run(&self, context: &mut Context, family: &Gathered) -> Result<Groups> {
         let (keys, targets) = self.coarsen(family)?;
         let mut groups = Groups::load(context, &self.schema, keys)?;
-        let mut added =
-            self.keeps_added.then(|| States::new(&self.schema.layout, groups.keys.len()));
-        for (from, group) in targets {
-            groups.versions.merge(
-                groups::new(group as usize),
-                &family.states,
-                from as usize,
-                &self.mapping,
-                1,
-            );
-            if let Some(added) = &mut added {
-                added.merge(group as usize, &family.states, from as usize, &self.mapping, 1);
-            }
+        for &(from, group) in &targets {
+            let new = groups::new(group as usize);
+            groups.versions.merge(new, &family.states, from as usize, &self.mapping, 1);
         }
-        groups.added = added;
+        groups.added = self.keeps_added.then(|| Added {
+            states: Arc::clone(&family.states),
+            mapping: Arc::clone(&self.mapping),
+            targets,
+        });
         if self.is_ordered {
             ordered::update(context, &mut groups, family.changes()?)?;
         }
@@ -127,26 +130,32 @@ impl Merge {
     fn coarsen(&self, family: &Gathered) -> Result<(ByteRows, Vec<(u32, u32)>)> {
         let mut keys = ByteRows::with_capacity(family.keys.len(), family.keys.size_bytes());
         let mut targets = Vec::with_capacity(family.keys.len());
-        let mut coarser = Vec::new();
+        // Most groups are of the same moment.
+        let mut last_time = None;
         for (from, key) in family.keys.iter().enumerate() {
             if !self.is_ordered && !family.states.contributes(from, &self.mapping) {
                 continue;
             }
             let split = || key.split_last_chunk::<TIME_KEY_BYTES>().ok_or_else(codec::malformed);
-            let key = match self.time {
-                Time::Same => key,
-                Time::Dropped => split()?.0,
+            match self.time {
+                Time::Same => keys.push(key),
+                Time::Dropped => drop(keys.push_distinct(split()?.0)),
                 Time::Coarser(bucket) => {
-                    let (leading, time) = split()?;
-                    coarser.clear();
-                    coarser.extend_from_slice(leading);
-                    coarser.extend_from_slice(&codec::map_time_key(*time, |micros| {
-                        bucket.start(micros)
+                    let (leading, &fine) = split()?;
+                    let known = last_time.filter(|(known, _)| *known == fine);
+                    let (_, coarse) = *last_time.insert(known.unwrap_or_else(|| {
+                        (fine, codec::map_time_key(fine, |micros| bucket.start(micros)))
                     }));
-                    &coarser
+                    let last = keys.iter().next_back().and_then(<[u8]>::split_last_chunk);
+                    if !last.is_some_and(|last| *last.1 == coarse && same(last.0, leading)) {
+                        keys.push_with(|key| {
+                            append(key, leading);
+                            key.extend_from_slice(&coarse);
+                        });
+                    }
                 }
-            };
-            targets.push((from as u32, keys.push_distinct(key)));
+            }
+            targets.push((from as u32, keys.len() as u32 - 1));
         }
         Ok((keys, targets))
     }

@@ -8,12 +8,12 @@
 
 use smallvec::SmallVec;
 use tidemark_base::Result;
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::{KeyRange, Next, RunBuilder};
 
 use super::groups::{self, Groups};
 use super::layout::Slot;
 use crate::codec::{compare, put_bytes, put_varint, take_bytes, take_varint};
-use crate::{ByteRows, Context, Edits, add_weights};
+use crate::{ByteRows, Context, add_weights};
 
 const BAGS: u8 = 1;
 const OVERFLOW: u8 = 2;
@@ -173,7 +173,7 @@ pub(crate) fn update(
     }
     overflow.write(context)?;
 
-    let mut edits = Edits::default();
+    let mut edits = RunBuilder::with_capacity(stored.size_bytes() + 8 * keys.len());
     for (group, bags) in
         bags.chunks(slots.len()).enumerate().filter(|(group, _)| is_changed[*group])
     {
@@ -191,7 +191,7 @@ pub(crate) fn update(
             }
         }
     }
-    context.arrangement(BAGS).write(edits);
+    context.arrangement(BAGS).write_run(edits);
     Ok(())
 }
 

@@ -18,6 +18,7 @@ use tidemark_base::{ArrangementId, Map, Result, Set};
 use tidemark_state::KeyRange;
 
 use super::accumulate::{Partial, route_groups};
+use super::blend::{Blend, Joined, Pair};
 use super::call::compile_filter;
 use super::groups::{self, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
@@ -27,7 +28,7 @@ use crate::arrangement::{Chunk, scan_chunks};
 use crate::bucket::Bucket;
 use crate::frame::{ExprId, Frame, Program, Selection};
 use crate::mail::{Address, Letters, Outbox};
-use crate::{Batch, ByteRows, Context, Multiset, Rollup, codec, position_of, take_rows};
+use crate::{Batch, ByteRows, Context, Multiset, Rollup, codec, position_of};
 
 /// Every rollup of one aggregate and one dimension.
 #[derive(Debug)]
@@ -37,28 +38,21 @@ pub(crate) struct Rollups {
     /// Over the facts' keys, then the dimension's columns.
     program: Program,
     pub members: Vec<Member>,
+    blends: Vec<Blend>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Member {
     pub schema: Arc<Schema>,
-    keys: Vec<ExprId>,
+    pub(super) keys: Vec<ExprId>,
     /// Each distinct filter on the joined row, with the accumulators that it lets through.
-    routes: Vec<(Vec<ExprId>, Mapping)>,
+    pub(super) routes: Vec<(Vec<ExprId>, Mapping)>,
     /// The keys that the dimension's row alone decides.
     dimension_keys: Vec<usize>,
     /// The keys that are the facts' keys after the join key, for as long as each has one.
     fact_keys: Vec<usize>,
     /// A key that is a bucket of the facts' key after those.
     time_key: Option<(usize, Bucket)>,
-}
-
-/// Facts paired with dimension rows.
-struct Joined<'a> {
-    columns: Vec<ArrayRef>,
-    facts: &'a States,
-    /// Each pair's group in `facts`, and its dimension row's weight.
-    pairs: Vec<(u32, i64)>,
 }
 
 /// The ports of a probe.
@@ -74,11 +68,12 @@ impl Rollups {
     ) -> Result<Self> {
         let mut program =
             Program::new(&[&facts.1.key_types, dimension.1.layout().types()].concat());
-        let members = rollups
+        let members: Vec<Member> = rollups
             .iter()
             .map(|rollup| Member::new(rollup, &facts.1, &mut program))
             .collect::<Result<_>>()?;
-        Ok(Self { facts, dimension, program, members })
+        let blends = Blend::all(&members, &program);
+        Ok(Self { facts, dimension, program, members, blends })
     }
 
     pub fn probe(
@@ -95,11 +90,11 @@ impl Rollups {
         let partials = || self.members.iter().map(|member| member.partial()).collect::<Vec<_>>();
         let (mut added, mut removed) = (partials(), partials());
         let add_to = |partials: &mut [Partial], joined: &Joined| {
-            let frame = Frame::new(&self.program, &joined.columns, joined.pairs.len());
-            self.members
-                .iter()
-                .zip(partials)
-                .for_each(|(member, partial)| member.add(&frame, joined, partial));
+            for blend in &self.blends {
+                self.add(blend, joined, |member, frame, cells| {
+                    self.members[member].add(frame, cells, &mut partials[member]);
+                });
+            }
         };
         if let Some(facts) = facts {
             add_to(&mut added, &self.join_added(context, facts)?);
@@ -123,6 +118,13 @@ impl Rollups {
         Ok(())
     }
 
+    /// Blends the joined rows, and gives the cells to each of the blend's members.
+    fn add(&self, blend: &Blend, joined: &Joined, mut add: impl FnMut(usize, &Frame, &States)) {
+        let (columns, cells) = blend.cells(joined, &self.facts.1.layout);
+        let frame = Frame::new(&self.program, &columns, cells.len());
+        blend.members.iter().for_each(|&member| add(member, &frame, &cells));
+    }
+
     /// The dimension's rows that have no NULL in the join key, and every row's join key.
     fn joinable(&self, dimension: &Batch) -> (Vec<u32>, ByteRows) {
         let keys = dimension.select(self.dimension.1.layout().keys());
@@ -141,14 +143,16 @@ impl Rollups {
         let arrangement = context.overlay.arrangement(self.dimension.0);
         let (dimension, owners) = self.dimension.1.lookup(&arrangement, &join_keys)?;
         let rows = self.joinable(&dimension).0;
-        let (mut groups, mut partners, mut first) = (Vec::new(), Vec::new(), 0);
-        for (group, place) in places.into_iter().enumerate() {
-            first += rows[first..].iter().take_while(|&&row| owners[row as usize] < place).count();
-            partners.extend(rows[first..].iter().take_while(|&&row| owners[row as usize] == place));
-            groups.resize(partners.len(), group as u32);
-        }
         let added = facts.added.as_ref().expect("a rollup's facts keep what was added");
-        Ok(Joined::new(take_rows(key_columns, &groups), added, groups, &dimension, &partners))
+        let (mut pairs, mut first) = (Vec::with_capacity(added.targets.len()), 0);
+        for &(state, fact) in &added.targets {
+            let owner = |row: &u32| owners[*row as usize].cmp(&places[fact as usize]);
+            first += rows[first..].iter().take_while(|row| owner(row).is_lt()).count();
+            let partners = rows[first..].iter().take_while(|row| owner(row).is_eq());
+            pairs.extend(partners.map(|&partner| Pair { fact, state, partner }));
+        }
+        let (keys, mapping) = (key_columns.to_vec(), Some(&*added.mapping));
+        Ok(Joined { keys, states: &added.states, mapping, dimension, pairs })
     }
 
     /// Joins each range of stored facts with one row of `dimension`.
@@ -177,15 +181,15 @@ impl Rollups {
                 for (group, mut value) in values.iter().enumerate() {
                     states.add_encoded(group, &mut value)?;
                 }
-                let key_columns = codec::decode_keys(&schema.key_types, &mut keys.slices())?;
-                let partners: Vec<u32> = ranges.iter().map(|&range| rows[range as usize]).collect();
-                emit(&Joined::new(
-                    key_columns,
-                    &states,
-                    0..keys.len() as u32,
-                    dimension,
-                    &partners,
-                ));
+                let keys = codec::decode_keys(&schema.key_types, &mut keys.slices())?;
+                // Only the rows that these facts meet, of which each has a stretch of them.
+                let (mut met, mut pairs) = (Vec::new(), Vec::new());
+                for (&range, fact) in ranges.iter().zip(0..) {
+                    met.extend(Some(rows[range as usize]).filter(|row| met.last() != Some(row)));
+                    pairs.push(Pair { fact, state: fact, partner: met.len() as u32 - 1 });
+                }
+                let dimension = dimension.take(&met);
+                emit(&Joined { keys, states: &states, mapping: None, dimension, pairs });
                 Ok(true)
             },
         )
@@ -215,36 +219,14 @@ impl Rollups {
                 continue;
             }
             let ranges = member.ranges_of(&lost, &frame, &rows, &join_keys)?;
-            let mut partial = member.partial();
+            let (mut partial, blend) = (member.partial(), Blend::of(index, member, &self.program));
             self.join_stored(context, &dimension, ranges, false, &mut |joined| {
-                member.add(
-                    &Frame::new(&self.program, &joined.columns, joined.pairs.len()),
-                    joined,
-                    &mut partial,
-                );
+                self.add(&blend, joined, |_, frame, cells| member.add(frame, cells, &mut partial));
             })?;
             let lost: Set<&[u8]> = lost.into_iter().collect();
             member.send(partial, Address::new(task, index), outbox, |key| lost.contains(key));
         }
         Ok(())
-    }
-}
-
-impl<'a> Joined<'a> {
-    fn new(
-        mut columns: Vec<ArrayRef>,
-        facts: &'a States,
-        groups: impl IntoIterator<Item = u32>,
-        dimension: &Batch,
-        partners: &[u32],
-    ) -> Self {
-        let dimension = dimension.take(partners);
-        columns.extend(dimension.columns);
-        Self {
-            columns,
-            facts,
-            pairs: groups.into_iter().zip(dimension.weights.iter().map(|w| w.abs())).collect(),
-        }
     }
 }
 
@@ -311,43 +293,30 @@ impl Member {
         Partial::new(&self.schema.key_types, &self.schema.layout)
     }
 
-    fn add(&self, frame: &Frame, joined: &Joined, partial: &mut Partial) {
+    fn add(&self, frame: &Frame, cells: &States, partial: &mut Partial) {
         let select = |(filter, mapping): &(Vec<ExprId>, Mapping)| {
-            let contributes =
-                |row: usize| joined.facts.contributes(joined.pairs[row].0 as usize, mapping);
+            let contributes = |cell: usize| cells.contributes(cell, mapping);
             let mut passed = frame.select(filter);
-            passed.errors.retain(|(row, _)| contributes(*row as usize));
-            let mask = BooleanBuffer::collect_bool(frame.rows, |row| {
-                passed.mask().value(row) && contributes(row)
+            passed.errors.retain(|(cell, _)| contributes(*cell as usize));
+            let mask = BooleanBuffer::collect_bool(frame.rows, |cell| {
+                passed.mask().value(cell) && contributes(cell)
             });
             Selection::new(mask, passed.errors)
         };
         let selections: Vec<Selection> = self.routes.iter().map(select).collect();
         let wanted = Selection::union(frame.rows, selections.iter());
         let (groups, key_errors) = partial.assign(frame, &self.keys, &wanted);
+        let group = |cell: u32| groups[cell as usize] as usize;
         for ((_, mapping), selection) in self.routes.iter().zip(&selections) {
-            for &row in selection.rows() {
-                let (fact, weight) = joined.pairs[row as usize];
-                partial.states.merge(
-                    groups[row as usize] as usize,
-                    joined.facts,
-                    fact as usize,
-                    mapping,
-                    weight,
-                );
+            for &cell in selection.rows() {
+                partial.states.merge(group(cell), cells, cell as usize, mapping, 1);
             }
             let key_errors =
-                key_errors.iter().filter(|(row, _)| selection.mask().value(*row as usize));
-            for (row, error) in selection.errors.iter().chain(key_errors) {
-                let (fact, weight) = joined.pairs[*row as usize];
+                key_errors.iter().filter(|(cell, _)| selection.mask().value(*cell as usize));
+            for (cell, error) in selection.errors.iter().chain(key_errors) {
                 for &(from, to) in &mapping.counts {
-                    let rows = joined.facts.count(fact as usize, Slot::Count(from)) * weight;
-                    partial.states.add_error(
-                        groups[*row as usize] as usize,
-                        Slot::Count(to),
-                        error,
-                        rows,
-                    );
+                    let rows = cells.count(*cell as usize, Slot::Count(from));
+                    partial.states.add_error(group(*cell), Slot::Count(to), error, rows);
                 }
             }
         }

@@ -43,6 +43,10 @@ impl States {
         Self { layout, len, words_each, sums_each, words, sums, rare, scratch: Vec::new() }
     }
 
+    pub(super) fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -150,6 +154,7 @@ impl States {
     pub fn contributes(&self, group: usize, mapping: &Mapping) -> bool {
         let (words, sums) = (self.words_of(group), self.sums_of(group));
         mapping.counts.iter().any(|&(from, _)| words[from] != 0)
+            || mapping.words.iter().any(|&(from, _)| words[from] != 0)
             || mapping.sums.iter().any(|&(from, _)| sums[from] != 0)
             || self
                 .rare
@@ -198,6 +203,21 @@ impl States {
         match total {
             Some(total) => *sum = total,
             None => self.spill(group, index, term, weight),
+        }
+    }
+
+    /// Adds one term to each of a group's first sums.
+    #[inline(always)]
+    pub(super) fn add_sums(&mut self, group: usize, mut terms: impl Iterator<Item = i128>) {
+        let mut added = 0;
+        loop {
+            let sums = &mut self.sums[group * self.sums_each..][added..self.sums_each];
+            let overflowing = sums.iter_mut().zip(terms.by_ref()).find_map(|(sum, term)| {
+                added += 1;
+                sum.checked_add(term).map(|total| *sum = total).is_none().then_some(term)
+            });
+            let Some(term) = overflowing else { return };
+            self.spill(group, added - 1, term, 1);
         }
     }
 
@@ -311,8 +331,12 @@ impl States {
         if weight > 0 {
             mapping.words.iter().for_each(|&(from, to)| totals[to] = totals[to].max(words[from]));
         }
-        for &(from, index) in &mapping.sums {
-            self.add_fixed(to, index, sums[from], weight);
+        if weight == 1 && mapping.fills_first_sums {
+            self.add_sums(to, mapping.sums.iter().map(|&(from, _)| sums[from]));
+        } else {
+            for &(from, index) in &mapping.sums {
+                self.add_fixed(to, index, sums[from], weight);
+            }
         }
         if let Some(rare) = source.rare.get(&from) {
             for (from, slot) in &mapping.slots {

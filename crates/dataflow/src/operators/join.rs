@@ -21,8 +21,9 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
-use super::sorted::joined;
 use super::{Describe, passing, reweighted};
+use crate::byte_rows::{append, same};
+use crate::order::Order;
 use crate::{
     Arrangement, Batch, ByteRows, Context, Edits, Entries, Need, Operator, RowLayout, Rows, Scalar,
     Shape, codec, take_rows,
@@ -335,11 +336,12 @@ impl Side {
     /// The distinct rows that change, ascending, with their keys and their keys and rests.
     fn consolidate(&self, changes: &Batch) -> (Batch, ByteRows, ByteRows) {
         let keys = self.layout.encode_keys(changes);
-        let entries = joined(&keys, &self.layout.encode_rest(changes));
+        let entries = keys.joined_with(&self.layout.encode_rest(changes));
         let entry = |row: u32| entries.get(row as usize);
+        let like = |rows: &ByteRows| ByteRows::with_capacity(rows.len(), rows.size_bytes());
         let (mut picks, mut kept_keys, mut kept) =
-            (Vec::new(), ByteRows::default(), ByteRows::default());
-        for same in entries.sorted_order().chunk_by(|&a, &b| entry(a) == entry(b)) {
+            (Vec::with_capacity(keys.len()), like(&keys), like(&entries));
+        for same in Order::of(&entries).groups() {
             let weight: i64 = same.iter().map(|&row| changes.weights[row as usize]).sum();
             if weight != 0 {
                 picks.push((same[0], weight));
@@ -386,7 +388,7 @@ impl Side {
             return edits.delete(key);
         }
         edits.put_with(key, |value| {
-            value.extend_from_slice(rest);
+            append(value, rest);
             codec::put_varint(value, weight);
             if self.is_tracked {
                 codec::put_varint(value, matches);
@@ -399,7 +401,7 @@ impl Side {
             (0..).zip(gained).filter(|(_, n)| **n != 0).map(|(row, _)| row).collect();
         let rows = stored.rows.take(&places);
         let keys = self.layout.encode_keys(&rows);
-        let entries = joined(&keys, &self.layout.encode_rest(&rows));
+        let entries = keys.joined_with(&self.layout.encode_rest(&rows));
         let mut edits = Edits::default();
         for (row, &place) in places.iter().enumerate() {
             let matches = stored.matches[place as usize] + gained[place as usize];
@@ -427,7 +429,7 @@ impl Side {
         }
         let mut edits = Edits::default();
         for (row, &weight) in weights.iter().enumerate() {
-            let has_key = |other: usize| other < keys.len() && keys.get(other) == keys.get(row);
+            let has_key = |other: usize| other < keys.len() && same(keys.get(other), keys.get(row));
             // A unique side's old row needs no delete where a new one takes its place.
             if self.is_unique && weight < 0 && (has_key(row + 1) || has_key(row.wrapping_sub(1))) {
                 continue;

@@ -7,6 +7,7 @@ use itertools::{EitherOrBoth, Itertools};
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
+use crate::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, add_weights, codec};
 
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
@@ -56,7 +57,7 @@ impl Sorted {
     /// Each row's entry key.
     pub fn encode(&self, rows: &Batch) -> ByteRows {
         let keys = codec::encode_ordered(&rows.select(&self.keys), &self.options, rows.len());
-        joined(&keys, &codec::encode_values(&rows.select(&self.rest), rows.len()))
+        keys.joined_with(&codec::encode_values(&rows.select(&self.rest), rows.len()))
     }
 
     pub fn update(&self, arrangement: &mut Arrangement, changes: &Batch) -> Result<()> {
@@ -74,7 +75,7 @@ impl Sorted {
             return add_weights(arrangement, keys, weights);
         }
         let (key, mut edits) = (|row: u32| keys.get(row as usize), Edits::default());
-        for same in keys.sorted_order().chunk_by(|&a, &b| key(a) == key(b)) {
+        for same in Order::of(keys).groups() {
             match same.iter().map(|&row| weights[row as usize]).sum() {
                 0 => {}
                 ..0 => edits.delete(key(same[0])),
@@ -179,16 +180,4 @@ impl Sorted {
         }
         Ok(columns.into_iter().flatten().collect())
     }
-}
-
-/// Each of `heads` followed by its tail.
-pub(super) fn joined(heads: &ByteRows, tails: &ByteRows) -> ByteRows {
-    let mut rows = ByteRows::default();
-    for (head, tail) in heads.iter().zip(tails.iter()) {
-        rows.push_with(|row| {
-            row.extend_from_slice(head);
-            row.extend_from_slice(tail);
-        });
-    }
-    rows
 }

@@ -184,7 +184,12 @@ fn rollups_follow_their_dimension() {
         // The second dimension has several rows for a key, and NULL keys.
         for key in [ID, PARENT] {
             let dimension = graph
-                .add(Vertex::Arrange { input: keyed, keys: vec![key], partition_keys: 1 })
+                .add(Vertex::Arrange {
+                    input: keyed,
+                    keys: vec![key],
+                    partition_keys: 1,
+                    is_unique: false,
+                })
                 .unwrap();
             let keys = [
                 vec![],
@@ -244,7 +249,17 @@ fn views_rest_on_views_of_earlier_cohorts() {
                 (vec![col(LEVEL).gt(lit(0.0))], vec![col(SIDE), col(LEVEL) * lit(0.0)]);
             let input = graph.add(Vertex::Map { input: both, filter, columns }).unwrap();
             views.push(
-                cluster.view(graph, Vertex::Arrange { input, keys: vec![1], partition_keys: 1 }).1,
+                cluster
+                    .view(
+                        graph,
+                        Vertex::Arrange {
+                            input,
+                            keys: vec![1],
+                            partition_keys: 1,
+                            is_unique: false,
+                        },
+                    )
+                    .1,
             );
             let groups =
                 graph.add(aggregate(both, vec![col(PARENT), col(SIDE)], calls(&[]))).unwrap();
@@ -262,7 +277,10 @@ fn views_rest_on_views_of_earlier_cohorts() {
                 .map(|view| graph.add(Vertex::Source(Arc::clone(view))).unwrap())
                 .collect();
             let input = graph.add(Vertex::Union(inputs)).unwrap();
-            cluster.view(graph, Vertex::Arrange { input, keys: Vec::new(), partition_keys: 0 });
+            cluster.view(
+                graph,
+                Vertex::Arrange { input, keys: Vec::new(), partition_keys: 0, is_unique: false },
+            );
         });
         world.run(6, 25);
     }

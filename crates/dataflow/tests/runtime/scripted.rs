@@ -169,7 +169,12 @@ fn an_error_fails_only_the_views_that_use_it_and_goes_with_its_row() {
         .add(Vertex::Map { input: source, filter: Vec::new(), columns: vec![inverse] })
         .unwrap();
     views.push(
-        cluster.view(&mut graph, Vertex::Arrange { input, keys: vec![0], partition_keys: 1 }).1,
+        cluster
+            .view(
+                &mut graph,
+                Vertex::Arrange { input, keys: vec![0], partition_keys: 1, is_unique: false },
+            )
+            .1,
     );
     views.push(cluster.publish(
         &mut graph,
@@ -208,7 +213,9 @@ fn an_error_below_a_join_counts_only_while_its_row_joins() {
         }))
         .unwrap();
     let input = graph.add(Vertex::Source(Arc::clone(&table))).unwrap();
-    let dimension = graph.add(Vertex::Arrange { input, keys: vec![0], partition_keys: 1 }).unwrap();
+    let dimension = graph
+        .add(Vertex::Arrange { input, keys: vec![0], partition_keys: 1, is_unique: false })
+        .unwrap();
     let calls = vec![RollupCall { call: 0, filter: vec![(lit(1i64) / col(2)).gt(lit(0i64))] }];
     let rollup = Rollup { facts, dimension, keys: Vec::new(), partition_keys: 0, calls };
     let joined = cluster.view(&mut graph, Vertex::Rollup(rollup)).1;
@@ -217,7 +224,12 @@ fn an_error_below_a_join_counts_only_while_its_row_joins() {
         .unwrap();
     let views = [
         joined,
-        cluster.view(&mut graph, Vertex::Arrange { input, keys: vec![0], partition_keys: 1 }).1,
+        cluster
+            .view(
+                &mut graph,
+                Vertex::Arrange { input, keys: vec![0], partition_keys: 1, is_unique: false },
+            )
+            .1,
     ];
     cluster.graphs.push(Arc::new(graph));
     insert(&mut cluster, &stream, &[(1, 0i64), (2, 5)]);

@@ -259,7 +259,9 @@ impl Builder<'_> {
         for &(id, column) in rows.columns.iter().filter(|(id, _)| needed.contains(id)) {
             found(id, self.draft.add_dimension_column(input, column));
         }
-        self.draft.add(Node::Arrange { input, keys: (0..keys).collect(), partition_keys: keys })
+        let (partition_keys, keys) = (keys, Vec::from_iter(0..keys));
+        let is_unique = self.draft.facts(input).is_unique_on(&keys);
+        self.draft.add(Node::Arrange { input, keys, partition_keys, is_unique })
     }
 }
 
