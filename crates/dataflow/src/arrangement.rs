@@ -9,6 +9,7 @@ use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
 
 use crate::byte_rows::ByteRows;
+use crate::correct::Corrections;
 use crate::order::Order;
 
 const CHUNK_ENTRIES: usize = 4096;
@@ -127,6 +128,7 @@ impl Edits {
 pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
     written: BTreeMap<ArrangementId, Written>,
+    pub corrections: Corrections,
 }
 
 /// An arrangement's edits in this epoch. Most are written once, in order, and never read back, so
@@ -163,7 +165,7 @@ impl Written {
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        Self { state, written: BTreeMap::new() }
+        Self { state, written: BTreeMap::new(), corrections: Corrections::default() }
     }
 
     pub(crate) fn arrangement(&mut self, id: ArrangementId) -> Arrangement<'_> {

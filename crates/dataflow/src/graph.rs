@@ -166,7 +166,7 @@ pub struct Output {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rows {
     pub types: Vec<DataType>,
-    /// No weight is ever negative.
+    /// They are a stream's, at the readers. Only a [correction](crate::correct) retracts one.
     pub append_only: bool,
 }
 
@@ -229,7 +229,7 @@ impl Graph {
                 relation.columns.iter().map(|c| c.data_type.arrow()).collect(),
                 relation.is_stream(),
             ),
-            Vertex::Values(rows) => (rows.types(), true),
+            Vertex::Values(rows) => (rows.types(), false),
             Vertex::Map { filter, columns, .. } => {
                 types_of(filter, &inputs[0].types)?;
                 (types_of(columns, &inputs[0].types)?, append_only)
@@ -250,7 +250,7 @@ impl Graph {
             }
             Vertex::Arrange { keys, partition_keys, .. } => {
                 require(*partition_keys <= keys.len(), "partition keys are keys")?;
-                (inputs[0].types.clone(), append_only)
+                (inputs[0].types.clone(), false)
             }
         };
         Ok(Rows { types, append_only })

@@ -16,6 +16,7 @@ mod bucket;
 mod byte_rows;
 pub mod codec;
 mod comparison;
+pub mod correct;
 mod dictionary;
 mod errors;
 mod expiry;

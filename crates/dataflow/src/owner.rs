@@ -15,6 +15,7 @@ use tidemark_state::{Changes, StateRead};
 
 use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
+use crate::correct::{Corrections, mend_top};
 use crate::mail::{Address, Inbox, Outbox, Parcel};
 use crate::plan::errors_of;
 use crate::report::Tally;
@@ -27,6 +28,9 @@ pub struct Outcome {
     pub changes: Changes,
     /// All of the epoch's rejected writes in partition 0, and none in the others.
     pub rejected: Vec<WriteAt>,
+    /// Likewise, the intents of the accepted writes, and those that their regions have logged.
+    pub enacted: Vec<WriteAt>,
+    pub decided: Vec<WriteAt>,
     pub views: Vec<ViewReport>,
     /// All partitions' together are the views that are now in error.
     pub errors: Vec<(RelationId, Error)>,
@@ -85,11 +89,14 @@ impl Owner {
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         let (views, errors) = run.tally.reports(&run.step.plan, &mut run.overlay)?;
+        let Corrections { enacted, decided, .. } = Corrections::finish(&mut run.overlay);
         let runs = run.overlay.finish();
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
             changes: Changes { runs, dropped: run.step.dropped() },
             rejected,
+            enacted,
+            decided,
             views,
             errors,
         })
@@ -118,6 +125,8 @@ impl Run {
             let letters = self.inbox.peek(Address::new(id, 0));
             table.judge(&self.overlay.arrangement(task.state), &letters, &mut self.rejected)?;
         }
+        let mail = (&mut self.inbox, &mut self.outbox);
+        Corrections::judge(&self.step, &mut self.overlay, mail, &mut self.rejected)?;
         // Tables come first in a plan, so any rejection can be sent in the name of the first task.
         for at in &self.rejected {
             self.outbox.broadcast(Address::new(0, FAILURES), &stored::to_vec(at), &[]);
@@ -130,6 +139,8 @@ impl Run {
         for (at, _) in self.inbox.take(Address::new(0, FAILURES)).open()? {
             self.rejected.insert(stored::from_slice(at)?);
         }
+        let Self { step, partition, overlay, inbox, rejected, .. } = self;
+        Corrections::admit(step, *partition, overlay, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         let plan = Arc::clone(&self.step.plan);
         for &id in
@@ -274,9 +285,13 @@ impl Turn<'_> {
                 input.rows().clone()
             }
             (Work::Top(ranking, port), _) => {
-                let Some(letters) = letters(*port) else { return Ok(None) };
+                let letters = letters(*port).unwrap_or_default();
+                let mended = mend_top(context, &letters)?;
                 let (rows, weights) = ranking.update(&mut context.arrangement(0), &letters)?;
-                ranking.decode(&rows, weights)?
+                Batch::concat(
+                    types,
+                    mended.into_iter().chain([ranking.decode(&rows, weights)?]).collect(),
+                )
             }
             _ => return self.aggregate(),
         };

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 
+use crate::correct::Site;
 use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
@@ -18,6 +19,10 @@ use crate::{Context, Graph, RowLayout, VertexId};
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
 const TABLE_BIT: u64 = 1 << 63;
 const VERTEX_ARRANGEMENTS: u64 = Context::ARRANGEMENTS as u64;
+
+/// Corrections keep their state where a table numbered zero would.
+pub(crate) const CLAIMS: ArrangementId = ArrangementId(TABLE_BIT);
+pub(crate) const WATCHES: ArrangementId = ArrangementId(TABLE_BIT + 1);
 
 /// Where a cohort's errors are stored.
 pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
@@ -31,6 +36,9 @@ pub(crate) fn state_of(cohort: CohortId, vertex: VertexId) -> ArrangementId {
 /// What every node computes under one catalog. The default is that of an empty catalog.
 #[derive(Debug, Default)]
 pub struct Plan {
+    graphs: Vec<Arc<Graph>>,
+    /// Worked out for the first correction.
+    sites: OnceLock<Result<BTreeMap<ArrangementId, Arc<Site>>>>,
     pub(crate) tasks: Vec<Task>,
     /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,
@@ -49,7 +57,7 @@ pub struct Plan {
 impl Plan {
     /// `cohorts` are in ascending order. Views that `catalog` has dropped are not computed.
     pub fn new(catalog: &Catalog, cohorts: &[Arc<Graph>]) -> Result<Self> {
-        let mut plan = Self::default();
+        let mut plan = Self { graphs: cohorts.to_vec(), ..Self::default() };
         for relation in catalog.live() {
             if let Kind::Keyed { primary_key } = &relation.kind {
                 plan.add_table(relation, primary_key)?;
@@ -94,7 +102,8 @@ impl Plan {
 
     fn index(&mut self) {
         let last_stage = self.tasks.iter().map(|task| task.stage).max().unwrap_or(READERS);
-        self.stages = vec![Vec::new(); last_stage + 1];
+        // Guarded writes take two stages, even if no task does.
+        self.stages = vec![Vec::new(); last_stage.max(READERS + 1) + 1];
         (self.sharers, self.consumers) = (vec![0; self.tasks.len()], vec![0; self.tasks.len()]);
         for (id, task) in self.tasks.iter().enumerate() {
             self.stages[task.stage].push(id);
@@ -114,6 +123,11 @@ impl Plan {
             }
         }
         self.views.values().flatten().for_each(|&task| self.sharers[task] += 1);
+    }
+
+    pub(crate) fn sites(&self) -> Result<&BTreeMap<ArrangementId, Arc<Site>>> {
+        let find = || Site::all(self, &self.graphs);
+        self.sites.get_or_init(find).as_ref().map_err(Clone::clone)
     }
 
     fn upstream(&self, task: TaskId) -> Vec<TaskId> {

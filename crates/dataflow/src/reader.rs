@@ -49,14 +49,11 @@ impl Reader {
             keyed.post((at, op), &mut self.sequence, &rows, Address::new(id, 0), &mut self.outbox);
             return Ok(());
         }
-        if op != Op::Insert && plan.routes.contains_key(&table) {
-            return Err(Error::unsupported("UPDATE or DELETE on a stream"));
-        }
         if !guarded {
             return self.live.push(&self.step, table, rows, &mut self.outbox);
         }
         // The write may yet be rejected, so its rows are combined with no others.
-        let mut alone = Lane::default();
+        let mut alone = Lane { deletes: op != Op::Insert, ..Lane::default() };
         self.outbox.set_guard(Some(at));
         let outcome = alone.push(&self.step, table, rows, &mut self.outbox);
         alone.finish(&self.step, &mut self.outbox);
@@ -98,6 +95,7 @@ fn checked(step: &Step, task: TaskId, rows: &RecordBatch) -> Result<Batch> {
 #[derive(Default)]
 struct Lane {
     only: Option<CohortId>,
+    deletes: bool,
     /// Small pushes wait here until they make a batch, with their rows and bytes.
     waiting: BTreeMap<RelationId, (Vec<Batch>, usize, usize)>,
     senders: BTreeMap<TaskId, Sending>,
@@ -115,6 +113,7 @@ impl Lane {
         let Some(route) = step.plan.routes.get(&stream) else { return Ok(()) };
         let bytes = rows.get_array_memory_size();
         let rows = checked(step, route[0], rows)?;
+        let rows = if self.deletes { rows.negated() } else { rows };
         let (batches, waiting_rows, waiting_bytes) = self.waiting.entry(stream).or_default();
         *waiting_rows += rows.len();
         *waiting_bytes += bytes;

@@ -44,6 +44,12 @@ impl Ranking {
         columns.iter().map(|&column| self.types[column].clone()).collect()
     }
 
+    /// Each row's entry.
+    pub fn entries(&self, rows: &Batch) -> ByteRows {
+        codec::encode_ordered(&rows.select(&self.order), &self.options, rows.len())
+            .joined_with(&self.encode_rest(&rows.select(&self.rest), rows.len()))
+    }
+
     /// The end of each row's entry, from the columns `rest`.
     pub fn encode_rest(&self, columns: &[ArrayRef], rows: usize) -> ByteRows {
         let (own, repeated) = columns.split_at(columns.len() - self.repeated);

@@ -136,13 +136,14 @@ impl Fragment for Partition {
 
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
-        let Outcome { changes, rejected, views, errors } = outcome?;
+        let Outcome { changes, rejected, enacted, decided, views, errors } = outcome?;
         let entries = match changes.is_empty() {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),
         };
-        let views = views.into_iter().filter(ViewReport::has_news);
-        let report = OwnerReport { rejected, views: views.collect(), errors, ..Default::default() };
+        let views = views.into_iter().filter(ViewReport::has_news).collect();
+        let report =
+            OwnerReport { rejected, enacted, decided, views, errors, ..Default::default() };
         Ok(Finished { entries, report })
     }
 }

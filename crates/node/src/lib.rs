@@ -4,6 +4,7 @@
 //! store the machines of their Raft groups, and the dataflow the computation of an epoch.
 
 mod compute;
+mod corrections;
 mod definitions;
 mod history;
 mod memory;
@@ -16,6 +17,7 @@ mod replicas;
 mod shipping;
 mod status;
 mod system;
+mod turns;
 mod upkeep;
 mod usage;
 mod view_list;
@@ -35,6 +37,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+pub use corrections::Deletions;
 pub use definitions::{NewView, ViewOptions};
 pub use memory::resident_bytes;
 pub use reads::{Placement, Snapshot};
@@ -43,6 +46,7 @@ pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
 pub use tidemark_cluster::Found as Founding;
 pub use tidemark_meta::Setting;
+pub use turns::{Renewal, Turn};
 pub use usage::{Files, Traffic};
 
 use crate::compute::Dataflow;
@@ -131,6 +135,8 @@ impl Node {
         });
         node.serve_status();
         node.serve_recovery();
+        node.serve_rescans();
+        node.serve_turns();
         node.serve_exchange_stats();
         let is_member = dir.join("identity").exists();
         let mut joining = Box::pin(node.clone().join(tidemark_cluster::Config {

@@ -17,6 +17,7 @@ use tidemark_meta::Intake;
 use tidemark_storage::{Part, Range, SavedWrite, all_at_home};
 
 use crate::compute::{Dataflow, Planned, into_parcels};
+use crate::corrections::read_note;
 use crate::replicas::Replicas;
 
 /// Each thread combines on its own, so another is started only for this many more rows.
@@ -153,6 +154,8 @@ struct Feed {
     reader: Reader,
     intake: BTreeMap<RelationId, Intake>,
     regions: u32,
+    /// What the notes of corrections call for.
+    noted: Vec<tidemark_dataflow::Parcel>,
 }
 
 /// Plain appends to one stream that wait to be decoded together.
@@ -166,7 +169,7 @@ struct Appends<'a> {
 impl Feed {
     fn new(planned: Planned, regions: u32) -> Self {
         let reader = Reader::new(planned.step.clone());
-        Self { reader, planned, intake: BTreeMap::new(), regions }
+        Self { reader, planned, intake: BTreeMap::new(), regions, noted: Vec::new() }
     }
 
     fn run(
@@ -178,7 +181,7 @@ impl Feed {
             let fed = self.writes(*region, writes);
             replicas.watch_for_damage(GroupId::Region(*region), fed)?;
         }
-        Ok((self.intake, into_parcels(self.reader.finish()?)))
+        Ok((self.intake, into_parcels([self.reader.finish()?, self.noted].concat())))
     }
 
     fn writes(&mut self, region: RegionId, writes: &[SavedWrite]) -> Result<()> {
@@ -186,6 +189,7 @@ impl Feed {
         let mut waiting = BTreeMap::new();
         for write in writes {
             let at = WriteAt { region, position: write.position };
+            self.noted.extend(read_note(&self.planned, region, write)?);
             for part in &write.parts {
                 // Gateways write only to tables of committed epochs, so a missing one was dropped.
                 let Ok(table) = catalog.get(part.table) else { continue };

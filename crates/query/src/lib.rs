@@ -105,10 +105,11 @@ impl Engine {
             explain.adapt(&mut bound)?;
         }
         let fields: Vec<Field> = match &bound.action {
-            Action::Read => bound.columns.iter().map(|it| it.field().with_nullable(true)).collect(),
-            Action::Insert(table) | Action::Update(table) | Action::Delete(table) => {
+            Action::Insert(table) => table.columns.iter().map(Column::field).collect(),
+            Action::Update(table) | Action::Delete(table) if !table.is_stream() => {
                 table.columns.iter().map(Column::field).collect()
             }
+            _ => bound.columns.iter().map(|it| it.field().with_nullable(true)).collect(),
         };
         let (reads, reads_catalog) = tables::read_by(&bound.plan);
         Ok(Arc::new(Prepared {

@@ -52,7 +52,11 @@ pub(crate) fn schema_of(columns: &[Column]) -> SchemaRef {
 
 /// A relation's columns, and after them a stream's hidden ones.
 pub(crate) fn scan_schema(relation: &Relation) -> SchemaRef {
-    let hidden = [("_region", ColumnType::Int), ("_position", ColumnType::BigInt)];
+    let hidden = [
+        ("_region", ColumnType::Int),
+        ("_position", ColumnType::BigInt),
+        ("_ordinal", ColumnType::Int),
+    ];
     let hidden = hidden.into_iter().filter(|_| relation.is_stream());
     let hidden = hidden.map(|(name, data_type)| Column::new(name, data_type, false).field());
     Arc::new(Schema::new(

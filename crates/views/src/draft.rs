@@ -187,7 +187,7 @@ impl Draft {
             Node::Source(relation) => source(relation),
             Node::Values(types, rows) => Facts {
                 types: types.iter().cloned().collect(),
-                append_only: true,
+                append_only: false,
                 placed_by: None,
                 unique_on: (rows.len() <= 1).then(Vec::new),
             },
@@ -297,7 +297,7 @@ fn joined(left: Facts, right: &Facts, join: &Join) -> Facts {
     let keys = &join.sides[0].keys;
     Facts {
         types: left.types.iter().cloned().chain(added).collect(),
-        append_only: join.kind == JoinKind::Inner && left.append_only && right.append_only,
+        append_only: false,
         placed_by: (join.kind != JoinKind::Full && !keys.is_empty()).then(|| keys.clone()),
         unique_on: left.unique_on.filter(|_| keeps_rows_apart),
     }

@@ -50,6 +50,8 @@ pub(crate) struct Groups {
     pub versions: States,
     /// What this epoch added to each group, if a rollup needs it.
     pub added: Option<Added>,
+    /// What the groups that lost an extreme to a correction were.
+    pub mended: Option<Added>,
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
     key_columns: OnceCell<Vec<ArrayRef>>,
@@ -81,7 +83,15 @@ impl Groups {
     fn empty(schema: &Arc<Schema>, groups: usize) -> Self {
         let (versions, exists) = (States::new(&schema.layout, 2 * groups), vec![false; 2 * groups]);
         let (schema, keys) = (Arc::clone(schema), ByteRows::default());
-        Self { schema, keys, versions, added: None, exists, key_columns: OnceCell::new() }
+        Self {
+            schema,
+            keys,
+            versions,
+            added: None,
+            mended: None,
+            exists,
+            key_columns: OnceCell::new(),
+        }
     }
 
     /// Stored groups, as if they had just been created.

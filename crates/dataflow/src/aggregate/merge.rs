@@ -11,6 +11,7 @@ use super::ordered::{self, Change};
 use super::states::States;
 use crate::bucket::Bucket;
 use crate::byte_rows::{append, same};
+use crate::correct::mend_groups;
 use crate::mail::Letters;
 use crate::order::Order;
 use crate::{ByteRows, Context, codec};
@@ -107,17 +108,20 @@ impl Merge {
     }
 
     pub fn run(&self, context: &mut Context, family: &Gathered) -> Result<Groups> {
-        let (keys, targets) = self.coarsen(family)?;
+        let is_mending = context.is_mending();
+        let (keys, targets) = self.coarsen(family, self.is_ordered || is_mending)?;
         let mut groups = Groups::load(context, &self.schema, keys)?;
         for &(from, group) in &targets {
             let new = groups::new(group as usize);
             groups.versions.merge(new, &family.states, from as usize, &self.mapping, 1);
         }
-        groups.added = self.keeps_added.then(|| Added {
+        let added = Added {
             states: Arc::clone(&family.states),
             mapping: Arc::clone(&self.mapping),
             targets,
-        });
+        };
+        groups.mended = mend_groups(context, &mut groups, &added);
+        groups.added = self.keeps_added.then_some(added);
         if self.is_ordered {
             ordered::update(context, &mut groups, family.changes()?)?;
         }
@@ -127,13 +131,13 @@ impl Merge {
 
     /// This aggregate's keys, and which of them each of the family's groups feeds. Coarsening the
     /// last key keeps the order, so equal keys are neighbours.
-    fn coarsen(&self, family: &Gathered) -> Result<(ByteRows, Vec<(u32, u32)>)> {
+    fn coarsen(&self, family: &Gathered, keeps_all: bool) -> Result<(ByteRows, Vec<(u32, u32)>)> {
         let mut keys = ByteRows::with_capacity(family.keys.len(), family.keys.size_bytes());
         let mut targets = Vec::with_capacity(family.keys.len());
         // Most groups are of the same moment.
         let mut last_time = None;
         for (from, key) in family.keys.iter().enumerate() {
-            if !self.is_ordered && !family.states.contributes(from, &self.mapping) {
+            if !keeps_all && !family.states.contributes(from, &self.mapping) {
                 continue;
             }
             let split = || key.split_last_chunk::<TIME_KEY_BYTES>().ok_or_else(codec::malformed);

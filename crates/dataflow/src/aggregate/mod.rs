@@ -29,6 +29,7 @@ pub(crate) use combine::Combine;
 pub(crate) use combiner::Combiner;
 pub(crate) use feeds::Feeds;
 pub(crate) use groups::{Groups, Schema};
-pub(crate) use layout::Layout;
+pub(crate) use layout::{Layout, Slot};
 pub(crate) use merge::{Gathered, Merge};
 pub(crate) use rollup::Rollups;
+pub(crate) use states::States;

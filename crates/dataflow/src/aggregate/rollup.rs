@@ -7,6 +7,7 @@
 //!    added and what was removed.
 //! 2. *Merge*, at that owner, applies them. Counts and sums subtract, but an extreme that may have
 //!    been removed, and was not matched by an addition, is *lost*. All partitions are told.
+//!    So is one that came from facts whose own extreme a correction has removed.
 //! 3. *Rescan* reads the facts of the groups that lost one, and sends their extremes.
 //! 4. *Repair* puts those in place.
 
@@ -20,7 +21,7 @@ use tidemark_state::KeyRange;
 use super::accumulate::{Partial, route_groups};
 use super::blend::{Blend, Joined, Pair};
 use super::call::compile_filter;
-use super::groups::{self, Groups, Schema};
+use super::groups::{self, Added, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
 use super::merge::Gathered;
 use super::states::States;
@@ -56,8 +57,8 @@ pub(crate) struct Member {
 }
 
 /// The ports of a probe.
-pub(crate) fn probe_ports(member: usize) -> [usize; 2] {
-    [2 * member, 2 * member + 1]
+pub(crate) fn probe_ports(member: usize) -> [usize; 3] {
+    [3 * member, 3 * member + 1, 3 * member + 2]
 }
 
 impl Rollups {
@@ -88,7 +89,7 @@ impl Rollups {
             return Ok(());
         }
         let partials = || self.members.iter().map(|member| member.partial()).collect::<Vec<_>>();
-        let (mut added, mut removed) = (partials(), partials());
+        let (mut added, mut removed, mut mended) = (partials(), partials(), partials());
         let add_to = |partials: &mut [Partial], joined: &Joined| {
             for blend in &self.blends {
                 self.add(blend, joined, |member, frame, cells| {
@@ -97,7 +98,11 @@ impl Rollups {
             }
         };
         if let Some(facts) = facts {
-            add_to(&mut added, &self.join_added(context, facts)?);
+            let states = facts.added.as_ref().expect("a rollup's facts keep what was added");
+            add_to(&mut added, &self.join_added(context, facts, states)?);
+            if let Some(states) = &facts.mended {
+                add_to(&mut mended, &self.join_added(context, facts, states)?);
+            }
         }
         let changes = changes.filter(|_| context.previous_now().is_some()).map(Batch::consolidated);
         for (sign, partials) in [(1, &mut added), (-1, &mut removed)] {
@@ -110,8 +115,10 @@ impl Rollups {
                 add_to(partials, joined)
             })?;
         }
-        for (index, (added, removed)) in added.into_iter().zip(removed).enumerate() {
-            for (partial, port) in [added, removed].into_iter().zip(probe_ports(index)) {
+        for (index, ((added, removed), mended)) in
+            added.into_iter().zip(removed).zip(mended).enumerate()
+        {
+            for (partial, port) in [added, removed, mended].into_iter().zip(probe_ports(index)) {
                 self.members[index].send(partial, Address::new(task, port), outbox, |_| true);
             }
         }
@@ -135,7 +142,12 @@ impl Rollups {
     }
 
     /// `ΔF ⋈ D(new)`.
-    fn join_added<'a>(&self, context: &mut Context, facts: &'a Groups) -> Result<Joined<'a>> {
+    fn join_added<'a>(
+        &self,
+        context: &mut Context,
+        facts: &Groups,
+        added: &'a Added,
+    ) -> Result<Joined<'a>> {
         let key_columns = facts.key_columns()?;
         let join_keys =
             codec::encode_keys(&key_columns[..facts.schema.partition_keys], facts.keys.len());
@@ -143,7 +155,6 @@ impl Rollups {
         let arrangement = context.overlay.arrangement(self.dimension.0);
         let (dimension, owners) = self.dimension.1.lookup(&arrangement, &join_keys)?;
         let rows = self.joinable(&dimension).0;
-        let added = facts.added.as_ref().expect("a rollup's facts keep what was added");
         let (mut pairs, mut first) = (Vec::with_capacity(added.targets.len()), 0);
         for &(state, fact) in &added.targets {
             let owner = |row: &u32| owners[*row as usize].cmp(&places[fact as usize]);
@@ -394,16 +405,18 @@ impl Member {
     pub fn merge(
         &self,
         context: &mut Context,
-        letters: &[Letters; 2],
+        letters: &[Letters; 3],
         requests: Address,
         outbox: &mut Outbox,
     ) -> Result<Groups> {
         let layout = &self.schema.layout;
         let added = Gathered::new(layout, &letters[0])?;
         let removed = Gathered::new(layout, &letters[1])?;
-        let (keys, places) =
-            added.keys.iter().chain(removed.keys.iter()).collect::<ByteRows>().distinct();
-        let (additions, removals) = places.split_at(added.keys.len());
+        let mended = Gathered::new(layout, &letters[2])?;
+        let keys = added.keys.iter().chain(removed.keys.iter()).chain(mended.keys.iter());
+        let (keys, places) = keys.collect::<ByteRows>().distinct();
+        let (additions, others) = places.split_at(added.keys.len());
+        let (removals, mends) = others.split_at(removed.keys.len());
         let (mut groups, whole) =
             (Groups::load(context, &self.schema, keys)?, layout.mapping_from(layout));
         let (versions, extremes) = (&mut groups.versions, layout.extremes().collect::<Vec<_>>());
@@ -429,6 +442,18 @@ impl Member {
             versions.count(new, count) != 0
                 && !versions.reaches(new, versions, groups::old(group), slot)
         });
+        for (from, group) in mends.iter().map(|&group| group as usize).enumerate() {
+            for &(_, slot, count) in &extremes {
+                let new = groups::new(group);
+                if mended.states.count(from, count) != 0
+                    && mended.states.reaches(from, versions, new, slot)
+                {
+                    versions.set_extreme(new, slot, None);
+                    cleared
+                        .extend((versions.count(new, count) != 0).then_some((group, slot, count)));
+                }
+            }
+        }
         cleared.dedup_by_key(|lost| lost.0);
         cleared.iter().for_each(|lost| outbox.broadcast(requests, groups.keys.get(lost.0), &[]));
         if !self.has_extremes() {

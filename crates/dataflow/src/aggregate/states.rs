@@ -156,6 +156,8 @@ impl States {
         mapping.counts.iter().any(|&(from, _)| words[from] != 0)
             || mapping.words.iter().any(|&(from, _)| words[from] != 0)
             || mapping.sums.iter().any(|&(from, _)| sums[from] != 0)
+            // A correction can leave the counts as they were, and yet bring a new extreme.
+            || mapping.words.iter().any(|&(from, _)| words[from] != 0)
             || self
                 .rare
                 .get(&group)

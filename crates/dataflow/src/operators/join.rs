@@ -134,8 +134,7 @@ impl Describe for Join {
 
 impl Operator for Joiner {
     fn shape(&self, inputs: &[Rows]) -> Result<Shape> {
-        let append_only = self.kind == JoinKind::Inner && inputs.iter().all(|i| i.append_only);
-        let rows = Rows { types: self.types.clone(), append_only };
+        let rows = Rows { types: self.types.clone(), append_only: false };
         let [left, right] = self.sides.each_ref().map(|side| side.layout.keys().to_vec());
         if self.kind == JoinKind::Full {
             return Ok(Shape {

@@ -9,6 +9,7 @@
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
+mod contention;
 mod define;
 mod plan;
 mod settings;
@@ -30,6 +31,7 @@ use tokio::time::timeout;
 use crate::Shared;
 use crate::copy::{Decoder, Options};
 use crate::statement::{self, Statement};
+use contention::Contention;
 pub use define::hear_of_drops;
 pub use plan::Prepared;
 pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
@@ -52,6 +54,7 @@ pub struct Connection {
     /// What RESET returns to.
     initial_settings: Settings,
     transaction: Transaction,
+    contention: Contention,
     /// The newest saved write in each region, until a read has covered it.
     unread_writes: BTreeMap<RegionId, Position>,
     last_write: Option<WriteAt>,
@@ -97,6 +100,7 @@ impl Connection {
             initial_settings: Settings { write_id: None, ..settings.clone() },
             settings,
             shared,
+            contention: Contention::default(),
             unread_writes: BTreeMap::new(),
             last_write: None,
             last_read_epoch: None,

@@ -27,6 +27,16 @@ pub struct Prepared {
     bound: Mutex<Option<Bound>>,
 }
 
+impl Prepared {
+    /// The table of an UPDATE or DELETE.
+    pub(super) fn table_to_correct(&self) -> Option<RelationId> {
+        match &self.bound.lock().as_ref()?.plan.action {
+            Action::Update(table) | Action::Delete(table) => Some(table.id),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone)]
 struct Bound {
     plan: Arc<Plan>,

@@ -1,6 +1,6 @@
 //! Gathering a transaction's rows, and saving them as one write.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
 use tidemark_catalog::{Op, Relation};
+use tidemark_node::{Deletions, Snapshot};
 use tidemark_query::Action;
 use tidemark_storage::WriteBuilder;
 use tokio::time::Instant;
@@ -19,25 +20,29 @@ use crate::copy::Decoder;
 
 /// More than this is decoded and encoded off the threads that serve sockets.
 const MAX_INLINE_BYTES: usize = 256 << 10;
-/// How long an UPDATE or DELETE that is a whole transaction is tried again after conflicts.
+/// How long an UPDATE or DELETE that is a whole transaction is tried again once it has its turn.
 const CONFLICT_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
+/// The columns that say which row of a stream a row is.
+const IDENTITY_COLUMNS: usize = 3;
 
 /// A transaction's rows, encoded.
 pub struct Unsaved {
     builder: WriteBuilder,
-    tables: BTreeSet<RelationId>,
+    /// Each table, and whether it is keyed.
+    tables: BTreeMap<RelationId, bool>,
+    deletions: Deletions,
     memory: Reservation,
 }
 
 impl Unsaved {
     pub fn has_rows_of(&self, table: RelationId) -> bool {
-        self.tables.contains(&table)
+        self.tables.contains_key(&table)
     }
 
     fn push(mut self, table: &Relation, op: Op, rows: &RecordBatch) -> Result<Self> {
         self.builder.push(table, op, rows)?;
-        self.tables.insert(table.id);
+        self.tables.insert(table.id, !table.is_stream());
         self.memory.try_grow(self.builder.memory_bytes().saturating_sub(self.memory.bytes()))?;
         Ok(self)
     }
@@ -101,12 +106,15 @@ impl Connection {
         if !is_last || self.block() != Block::None || self.transaction.has_begun {
             return self.gather(prepared, parameters).await.map(|(reply, _)| reply);
         }
-        let (deadline, mut pause) = (Instant::now() + CONFLICT_PATIENCE, Duration::from_millis(2));
+        let (mut deadline, mut pause) = (None, Duration::from_millis(2));
         loop {
             let (reply, is_guarded) = self.gather(prepared, parameters.clone()).await?;
+            if self.contention.has_turn() {
+                deadline.get_or_insert(Instant::now() + CONFLICT_PATIENCE);
+            }
+            let is_patient = || deadline.is_none_or(|deadline| Instant::now() < deadline);
             match self.save().await {
-                Err(error)
-                    if error.code == Code::RETRY && is_guarded && Instant::now() < deadline => {}
+                Err(error) if error.code == Code::RETRY && is_guarded && is_patient() => {}
                 saved => return saved.map(|()| reply),
             }
             self.shared.metrics.conflict_retries.add(1);
@@ -124,23 +132,47 @@ impl Connection {
         parameters: Vec<ScalarValue>,
     ) -> Result<(Reply, bool)> {
         self.begin_write()?;
+        let _turn = match prepared.table_to_correct() {
+            Some(table) => self.contention.await_turn(&self.shared.node, table).await,
+            None => None,
+        };
         let Running { plan, snapshot, mut rows } = self.start(prepared, parameters).await?;
-        let (tag, table, op) = match (&plan.action, snapshot.map(|snapshot| snapshot.epoch)) {
+        let (tag, table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
             (Action::Insert(table), _) => ("INSERT 0", table, Op::Insert),
-            (Action::Update(table) | Action::Delete(table), _) if table.is_stream() => {
-                return Err(Error::unsupported(
-                    "UPDATE or DELETE on a table without a primary key",
-                ));
-            }
             (Action::Update(table), Some(read_at)) => ("UPDATE", table, Op::Replace { read_at }),
             (Action::Delete(table), Some(read_at)) => ("DELETE", table, Op::Delete { read_at }),
             _ => return Err(Error::internal("a write was planned as a read")),
         };
         let mut count = 0;
         while let Some(batch) = rows.try_next().await? {
-            count += self.push(table, op, batch).await?;
+            count += match snapshot.as_ref().filter(|_| op != Op::Insert && table.is_stream()) {
+                Some(snapshot) => self.correct(table, snapshot, batch).await?,
+                None => self.push(table, op, batch).await?,
+            };
         }
         Ok((Reply::Wrote(tag, count), op != Op::Insert))
+    }
+
+    /// Deletes a stream's rows, given their columns and identities. Any further columns are the
+    /// rows that take their place.
+    async fn correct(
+        &mut self,
+        stream: &Arc<Relation>,
+        snapshot: &Arc<Snapshot>,
+        rows: RecordBatch,
+    ) -> Result<u64> {
+        let width = stream.columns.len();
+        let columns = |range: std::ops::Range<usize>| {
+            rows.project(&range.collect::<Vec<_>>()).map_err(Error::internal)
+        };
+        let mut unsaved = self.take_unsaved();
+        unsaved.deletions.add(snapshot, stream, &rows.columns()[width..][..IDENTITY_COLUMNS]);
+        self.transaction.unsaved = Some(unsaved);
+        if rows.num_columns() > width + IDENTITY_COLUMNS {
+            self.push(stream, Op::Insert, columns(width + IDENTITY_COLUMNS..rows.num_columns())?)
+                .await?;
+        }
+        self.push(stream, Op::Delete { read_at: snapshot.epoch }, columns(0..width)?).await
     }
 
     /// Makes the transaction one that has a write to save, even if no rows follow: its name counts.
@@ -154,22 +186,37 @@ impl Connection {
     fn take_unsaved(&mut self) -> Unsaved {
         self.transaction.unsaved.take().unwrap_or_else(|| Unsaved {
             builder: WriteBuilder::new(),
-            tables: BTreeSet::new(),
+            tables: BTreeMap::new(),
+            deletions: Deletions::default(),
             memory: self.shared.node.write_budget().charge(0),
         })
     }
 
     pub(super) async fn save(&mut self) -> Result<()> {
-        let Some(Unsaved { builder, memory: _memory, .. }) = self.transaction.unsaved.take() else {
+        let Some(Unsaved { builder, tables, deletions, memory: _memory }) =
+            self.transaction.unsaved.take()
+        else {
             return Ok(());
         };
         let (rows, name) = (builder.rows(), self.settings.write_id.clone());
         if rows == 0 && name.is_none() {
+            self.contention.conclude(false);
             return Ok(());
         }
+        let (write, node) = (builder.finish(), &self.shared.node);
+        let (is_guarded, _turn) = (write.is_guarded(), self.contention.keep_turn());
+        // Plain writes never conflict, but could keep an UPDATE of their keys from ever succeeding.
+        for (table, _) in tables.into_iter().filter(|(_, is_keyed)| *is_keyed && !is_guarded) {
+            self.contention.await_turn(node, table).await;
+        }
         self.awaits_outcome = true;
-        let outcome = self.shared.node.save(builder.finish(), name, &self.producer).await;
+        let outcome = match deletions.is_empty() {
+            true => node.save(write, name, &self.producer).await,
+            false => node.save_correction(write, deletions, name, &self.producer).await,
+        };
         self.awaits_outcome = false;
+        self.contention
+            .conclude(is_guarded && outcome.as_ref().is_err_and(|e| e.code == Code::RETRY));
         let at @ WriteAt { region, position } = outcome?;
         let newest = self.unread_writes.entry(region).or_default();
         *newest = position.max(*newest);

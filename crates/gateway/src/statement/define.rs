@@ -17,7 +17,7 @@ use crate::value::{excerpt, parse_duration};
 
 pub const MAX_COLUMNS: usize = 1600;
 pub const MAX_NAME_BYTES: usize = 63;
-const HIDDEN_COLUMNS: [&str; 2] = ["_region", "_position"];
+const HIDDEN_COLUMNS: [&str; 3] = ["_region", "_position", "_ordinal"];
 
 /// What follows WITH.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::{Distinct, DistinctOn, Expr, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, Expr as Sql, SetExpr, TableFactor};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, Relation};
+use tidemark_catalog::{Column, ColumnType, Relation};
 
 use super::coerce::null_of;
 use super::from::{Source, aliased};
@@ -22,6 +22,8 @@ struct Targets {
     /// The old values, by column.
     old: Vec<Expr>,
     key: Vec<usize>,
+    /// A stream's hidden columns, which stand in for a key.
+    identity: Vec<(Output, Expr)>,
     joined: bool,
 }
 
@@ -133,7 +135,7 @@ impl Binder<'_> {
                 targets.source.1.at("UPDATE"),
             )?;
         }
-        Ok((Action::Update(targets.relation.clone()), self.once_each(targets, row)?))
+        Ok((Action::Update(targets.relation.clone()), self.once_each(targets, Some(row))?))
     }
 
     pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<(Action, Rows)> {
@@ -146,8 +148,7 @@ impl Binder<'_> {
         ])?;
         let others = delete.using.as_deref().unwrap_or_default();
         let targets = self.targets("DELETE", &tables[0], others, delete.selection.as_ref())?;
-        let row = targets.old.clone();
-        Ok((Action::Delete(targets.relation.clone()), self.once_each(targets, row)?))
+        Ok((Action::Delete(targets.relation.clone()), self.once_each(targets, None)?))
     }
 
     fn targets(
@@ -164,9 +165,14 @@ impl Binder<'_> {
         };
         let table = self.table(name)?;
         let relation = writable(&table, name)?;
-        refuse(&[(relation.is_stream(), &format!("{verb} on a table without a primary key"))])?;
         let rows = self.scan(&table, &relation.name)?;
         let old = rows.values().into_iter().map(|value| value.expr).collect();
+        let hidden = rows.plan.schema().iter().skip(rows.outputs.len()).filter_map(|column| {
+            let (name, data_type) =
+                (column.1.name().clone(), ColumnType::holding(column.1.data_type())?);
+            Some((Output { name, data_type, untyped: None }, Expr::from(column)))
+        });
+        let identity = hidden.collect();
         let mut source = aliased(rows, Some(relation.name.clone()), alias.as_ref())?;
         if !others.is_empty() {
             let others = self.from(others)?;
@@ -180,16 +186,28 @@ impl Binder<'_> {
             source,
             old,
             key: table.primary_key().to_vec(),
+            identity,
             joined: !others.is_empty(),
         })
     }
 
     /// A row that joins several others is changed once, by any one of them.
-    fn once_each(&mut self, targets: Targets, row: Vec<Expr>) -> Result<Rows> {
-        let mut rows = self.whole_rows(targets.source.0, &targets.relation, row)?;
-        if targets.joined {
+    fn once_each(&mut self, targets: Targets, new: Option<Vec<Expr>>) -> Result<Rows> {
+        let Targets { relation, source, old, mut key, identity, joined } = targets;
+        let mut rows = match relation.is_stream() {
+            false => self.whole_rows(source.0, &relation, new.unwrap_or(old))?,
+            true => {
+                key = (old.len()..old.len() + identity.len()).collect();
+                let named = |row| outputs(&relation).into_iter().zip(row);
+                let all = named(old).chain(identity).chain(named(new.unwrap_or_default()));
+                let (outputs, row): (Vec<_>, Vec<_>) = all.unzip();
+                let names = outputs.iter().map(|output| output.name.as_str());
+                Rows { plan: self.project(source.0, names.zip(row).collect())?, outputs }
+            }
+        };
+        if joined {
             let columns: Vec<_> = rows.values().into_iter().map(|value| value.expr).collect();
-            let key = targets.key.iter().map(|&index| columns[index].clone()).collect();
+            let key = key.iter().map(|&index| columns[index].clone()).collect();
             let first =
                 DistinctOn::try_new(key, columns, None, Arc::new(rows.plan)).map_err(error)?;
             rows.plan = LogicalPlan::Distinct(Distinct::On(first));

@@ -83,9 +83,9 @@ pub enum Action {
     Read,
     /// Whole rows, to write with `Op::Insert`.
     Insert(Arc<Relation>),
-    /// Whole new rows, to write with `Op::Replace`.
+    /// Whole new rows, to write with `Op::Replace`. Of a stream, they follow what `Delete` gives.
     Update(Arc<Relation>),
-    /// Whole old rows, to write with `Op::Delete`.
+    /// Whole old rows, to write with `Op::Delete`. Of a stream, with their hidden columns.
     Delete(Arc<Relation>),
 }
 

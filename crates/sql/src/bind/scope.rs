@@ -109,7 +109,7 @@ impl Binder<'_> {
         }
         Err(match table {
             Some(table) => missing_table(table),
-            None if matches!(name, "_region" | "_position") && self.for_view => {
+            None if matches!(name, "_region" | "_position" | "_ordinal") && self.for_view => {
                 Error::unsupported(format!("{name} in a view"))
             }
             None => Code::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),

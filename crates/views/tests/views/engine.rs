@@ -25,6 +25,10 @@ pub struct Engine {
     /// The views that the last epoch left in error.
     pub errors: BTreeMap<RelationId, Error>,
     pub row_counts: BTreeMap<RelationId, i64>,
+    /// The writes that the last epoch rejected.
+    pub rejected: Vec<WriteAt>,
+    /// Reads the next epoch's corrections.
+    pub corrections: Option<Box<MoreParcels>>,
     pub costs: Costs,
     random: fastrand::Rng,
     readers: usize,
@@ -35,6 +39,8 @@ pub struct Engine {
     /// The streams' rows, for views that are created later. `None` keeps none.
     pub history: Option<Vec<(RelationId, RecordBatch)>>,
 }
+
+type MoreParcels = dyn FnOnce(&Arc<Step>) -> Vec<Parcel>;
 
 /// What the last epoch took.
 #[derive(Debug, Default)]
@@ -60,6 +66,8 @@ impl Engine {
             is_unruly: true,
             errors: BTreeMap::new(),
             row_counts: BTreeMap::new(),
+            rejected: Vec::new(),
+            corrections: None,
             costs: Costs::default(),
             random: fastrand::Rng::with_seed(seed),
             readers,
@@ -108,6 +116,8 @@ impl Engine {
             Step::new(plan, previous, self.epoch, self.now, then, partitions, Duties::default());
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
+        parcels.extend(self.corrections.take().into_iter().flat_map(|read| read(&step)));
+        self.rejected.clear();
         for (owner, state) in &mut self.partitions {
             owner.begin(Arc::clone(&step), Arc::clone(state) as Arc<dyn StateRead>);
         }
@@ -212,7 +222,7 @@ impl Engine {
     }
 
     fn apply(&mut self, partition: usize, outcome: Outcome) {
-        assert_eq!(outcome.rejected, [], "no write of these tests conflicts");
+        self.rejected.extend(outcome.rejected);
         self.costs.change_bytes += outcome.changes.encoded_bytes();
         Arc::make_mut(&mut self.partitions[partition].1).apply(&outcome.changes);
         self.errors.extend(outcome.errors);
@@ -238,6 +248,11 @@ impl Engine {
             })?;
         }
         Ok(batches)
+    }
+
+    /// The last epoch's plan, and each partition's state.
+    pub fn state(&self) -> (Arc<Plan>, Vec<Arc<MemoryState>>) {
+        (self.plan.clone(), self.partitions.iter().map(|(_, state)| state.clone()).collect())
     }
 
     /// How many entries all partitions store.

@@ -67,7 +67,7 @@ fn reading(random: &mut Rng, now: Timestamp) -> Row {
     ]
 }
 
-fn change_tables(world: &mut World, readings: usize) {
+pub fn change_tables(world: &mut World, readings: usize) {
     let (mut random, now) = (world.random.fork(), world.engine.now);
     for (table, one_in) in [("districts", 20), ("substations", 16), ("work_orders", 5)] {
         world.delete(table, |_| random.u8(..one_in) == 0);
@@ -86,7 +86,7 @@ fn change_tables(world: &mut World, readings: usize) {
     }
 }
 
-fn halvard(seed: u64) -> World {
+pub fn halvard(seed: u64) -> World {
     let mut world = World::new(seed);
     schema::tables(HALVARD_TABLES).into_iter().for_each(|table| world.create_table(table));
     world

@@ -5,6 +5,7 @@
 //! `TIDEMARK_POSTGRES=postgresql://...` has that server run the queries, instead of DataFusion.
 
 mod cases;
+mod corrections;
 mod engine;
 mod halvard;
 mod postgres;

@@ -27,7 +27,7 @@ fn value(random: &mut Rng, column: &Column, now: Timestamp) -> ScalarValue {
     }
 }
 
-fn change_tables(world: &mut World) {
+pub fn change_tables(world: &mut World) {
     let (mut random, now) = (world.random.fork(), world.engine.now);
     let is_first = world.engine.epoch.0 == 0;
     for table in world.engine.catalog.live().filter(|table| !table.is_view()).cloned().collect_vec()
@@ -57,9 +57,8 @@ pub fn world(seed: u64) -> World {
     world
 }
 
-/// Runs the views, created in this many groups with an epoch before each but the first.
-fn run(seed: u64, groups: usize) -> World {
-    let mut world = world(seed);
+/// The views to test, whose equivalents the world is told.
+fn views(world: &mut World) -> Vec<(&'static str, &'static str)> {
     for (view, next) in SCRIPT.lines().tuple_windows() {
         if let Some(query) = next.strip_prefix("-- Means:") {
             world.equivalents.insert(schema::views(view)[0].0.into(), query.into());
@@ -68,6 +67,19 @@ fn run(seed: u64, groups: usize) -> World {
     let only = std::env::var("TIDEMARK_VIEW").ok();
     let mut views = schema::views(SCRIPT);
     views.retain(|(name, _)| only.as_ref().is_none_or(|only| only.split(',').contains(name)));
+    views
+}
+
+pub fn with_views(seed: u64) -> World {
+    let mut world = world(seed);
+    views(&mut world).iter().for_each(|(name, query)| world.create_view(name, query));
+    world
+}
+
+/// Runs the views, created in this many groups with an epoch before each but the first.
+fn run(seed: u64, groups: usize) -> World {
+    let mut world = world(seed);
+    let views = views(&mut world);
     for group in views.chunks(views.len().div_ceil(groups)) {
         for (name, query) in group {
             world.engine.shares_cohort = groups == 1 || world.random.u8(..4) > 0;

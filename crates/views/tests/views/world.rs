@@ -116,6 +116,11 @@ impl World {
     /// Commits an epoch, and compares every view with its query.
     pub fn commit_and_check(&mut self, elapsed: Duration) {
         self.engine.commit(elapsed);
+        assert_eq!(self.engine.rejected, [], "no write of these tests conflicts");
+        self.check();
+    }
+
+    pub fn check(&mut self) {
         let mut contents = Contents(BTreeMap::new());
         for relation in self.engine.catalog.live().cloned().collect_vec() {
             let name = &relation.name;
@@ -218,7 +223,7 @@ impl World {
     }
 }
 
-fn batch_of(relation: &Relation, rows: &[Row]) -> RecordBatch {
+pub fn batch_of(relation: &Relation, rows: &[Row]) -> RecordBatch {
     let column = |(at, column): (usize, &tidemark_catalog::Column)| {
         let data_type = column.data_type.arrow();
         let cells = rows.iter().map(|row| row[at].cast_to(&data_type).unwrap());

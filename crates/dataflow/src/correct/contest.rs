@@ -1,0 +1,371 @@
+//! The vertices that keep only the best of a stream's rows, in one form.
+//!
+//! Such a vertex is a *site*. Each of its groups holds *contests*: one for each minimum or maximum
+//! of an aggregate, or the one of a top. A row enters a contest as an *entry*, and the least
+//! `limit` entries are kept. Entries are worked out here from the stream's rows, a row at a time,
+//! so that the readers' combining need not know of corrections.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::Array;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{ArrangementId, Map, PartitionId, RelationId, Result};
+use tidemark_catalog::Relation;
+
+use crate::aggregate::{Schema, Slot, States, extreme};
+use crate::frame::{ExprId, Frame, Program};
+use crate::map::Mapper;
+use crate::plan::{Plan, state_of};
+use crate::task::Work;
+use crate::top::Ranking;
+use crate::{
+    Aggregate, Batch, ByteRows, Errors, Function, Graph, Vertex, VertexId, codec, col, position_of,
+};
+
+/// Less is better.
+pub(super) type Entry = Vec<u8>;
+
+/// Some rows of one contest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tally {
+    /// A top does not store how many it has.
+    pub rows: u64,
+    /// Ascending.
+    pub best: Vec<Entry>,
+}
+
+/// Keeps `entry` if it is among the least `limit`.
+pub(super) fn offer(best: &mut Vec<Entry>, entry: &[u8], limit: usize) {
+    if best.len() < limit || entry < &best[limit - 1][..] {
+        best.insert(best.partition_point(|other| &other[..] <= entry), entry.to_vec());
+        best.truncate(limit);
+    }
+}
+
+impl Tally {
+    pub fn add(&mut self, more: &Self, limit: usize) {
+        self.rows += more.rows;
+        more.best.iter().for_each(|entry| offer(&mut self.best, entry, limit));
+    }
+
+    /// Forgets a removed extreme if the same write adds one that is as good.
+    pub fn offset(&mut self, added: &Self) {
+        if added.best.first().is_some_and(|added| Some(added) <= self.best.first()) {
+            self.best.clear();
+        }
+    }
+}
+
+/// The tallies of some groups of one site.
+#[derive(Default)]
+pub(super) struct Standings {
+    places: Map<Vec<u8>, usize>,
+    groups: Vec<(PartitionId, Vec<Tally>)>,
+    /// Whether rows of other groups are ignored.
+    is_closed: bool,
+}
+
+impl Standings {
+    /// For these groups alone, which keep their order.
+    pub fn of<'a>(site: &Site, keys: impl Iterator<Item = &'a Vec<u8>>) -> Self {
+        let places: Map<_, _> = keys.cloned().zip(0..).collect();
+        let groups = vec![(PartitionId(0), vec![Tally::default(); site.contests()]); places.len()];
+        Self { places, groups, is_closed: true }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[Tally]> {
+        Some(&self.groups[*self.places.get(key)?].1)
+    }
+
+    pub fn into_tallies(self) -> Vec<Vec<Tally>> {
+        self.groups.into_iter().map(|(_, tallies)| tallies).collect()
+    }
+
+    pub fn into_groups(self) -> impl Iterator<Item = (Vec<u8>, PartitionId, Vec<Tally>)> {
+        let Self { places, mut groups, .. } = self;
+        places.into_iter().map(move |(key, place)| {
+            let (owner, tallies) = std::mem::take(&mut groups[place]);
+            (key, owner, tallies)
+        })
+    }
+}
+
+/// One way in which a stream's rows reach a site.
+#[derive(Debug)]
+pub(super) struct Path {
+    pub stream: Arc<Relation>,
+    maps: Vec<Mapper>,
+}
+
+impl Path {
+    fn all_to(graph: &Graph, vertex: VertexId) -> Result<Vec<Self>> {
+        let mut paths = Vec::new();
+        for input in graph.vertex(vertex).inputs() {
+            paths.extend(Self::all_to(graph, input)?);
+        }
+        match graph.vertex(vertex) {
+            Vertex::Source(stream) => paths.push(Self { stream: stream.clone(), maps: Vec::new() }),
+            Vertex::Map { input, filter, columns } => {
+                for path in &mut paths {
+                    path.maps.push(Mapper::new(&graph.rows(*input).types, filter, columns)?);
+                }
+            }
+            _ => {}
+        }
+        Ok(paths)
+    }
+
+    /// The stream's column that a column of the site's input copies.
+    pub fn origin(&self, column: usize) -> Option<usize> {
+        self.maps.iter().rev().try_fold(column, |column, map| map.copies[column])
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Extreme {
+    filter: Vec<ExprId>,
+    argument: ExprId,
+    is_max: bool,
+    pub slot: Slot,
+    count: Slot,
+}
+
+#[derive(Debug)]
+pub(super) enum Form {
+    Groups(Arc<Schema>, Vec<Extreme>),
+    Top(Arc<Ranking>),
+}
+
+#[derive(Debug)]
+pub(crate) struct Site {
+    pub(super) vertex: ArrangementId,
+    pub(super) paths: Vec<Path>,
+    pub(super) program: Program,
+    pub(super) keys: Vec<ExprId>,
+    /// For each key, the input's column that it copies.
+    pub(super) copies: Vec<Option<usize>>,
+    partition_keys: usize,
+    pub(super) form: Form,
+    /// For each contest, the input's column whose greatest values win, if there is one.
+    pub(super) greatest_of: Vec<Option<usize>>,
+}
+
+impl Site {
+    /// The sites that the plan runs.
+    pub fn all(plan: &Plan, graphs: &[Arc<Graph>]) -> Result<BTreeMap<ArrangementId, Arc<Self>>> {
+        let sites = graphs.iter().map(|graph| Self::all_in(plan, graph)).flatten_ok();
+        sites.map_ok(|site| (site.vertex, Arc::new(site))).collect()
+    }
+
+    fn all_in(plan: &Plan, graph: &Graph) -> Result<Vec<Self>> {
+        let mut sites = Vec::new();
+        for (id, vertex) in graph.vertices() {
+            let state = state_of(graph.cohort, id);
+            for task in plan.tasks.iter().filter(|task| task.state == state) {
+                sites.extend(match (vertex, &task.work) {
+                    (Vertex::Aggregate(aggregate), Work::Merge(merge))
+                        if graph.rows(aggregate.input).append_only =>
+                    {
+                        Self::of_aggregate(graph, state, aggregate, &merge.schema)?
+                    }
+                    (Vertex::Top(top), Work::Top(ranking, ..)) => {
+                        let keys: Vec<_> = top.keys.iter().copied().map(col).collect();
+                        let form = Form::Top(Arc::clone(ranking));
+                        let site =
+                            Self::new(graph, state, top.input, (&keys, top.partition_keys), form)?;
+                        let first = top.order.first().filter(|(_, order)| order.descending);
+                        Some(Self { greatest_of: vec![first.map(|first| first.0)], ..site })
+                    }
+                    _ => None,
+                });
+            }
+        }
+        Ok(sites)
+    }
+
+    fn new(
+        graph: &Graph,
+        vertex: ArrangementId,
+        input: VertexId,
+        (keys, partition_keys): (&[datafusion::logical_expr::Expr], usize),
+        form: Form,
+    ) -> Result<Self> {
+        let mut program = Program::new(&graph.rows(input).types);
+        let (copies, keys) = (keys.iter().map(position_of).collect(), program.add_all(keys)?);
+        let (paths, greatest_of) = (Path::all_to(graph, input)?, Vec::new());
+        Ok(Self { vertex, paths, program, keys, copies, partition_keys, form, greatest_of })
+    }
+
+    fn of_aggregate(
+        graph: &Graph,
+        vertex: ArrangementId,
+        aggregate: &Aggregate,
+        schema: &Arc<Schema>,
+    ) -> Result<Option<Self>> {
+        let form = |extremes| Form::Groups(Arc::clone(schema), extremes);
+        let keys = (&aggregate.keys[..], aggregate.partition_keys);
+        let mut site = Self::new(graph, vertex, aggregate.input, keys, form(Vec::new()))?;
+        let mut extremes = Vec::<Extreme>::new();
+        for (call, finisher) in aggregate.calls.iter().zip(&schema.calls) {
+            let (Function::Min | Function::Max, Some(expr)) = (call.function, &call.argument)
+            else {
+                continue;
+            };
+            let (count, slot, is_max) =
+                (finisher.slots[1], finisher.slots[2], call.function == Function::Max);
+            if extremes.iter().all(|known| known.slot != slot) {
+                let (filter, argument) =
+                    (site.program.add_all(&call.filter)?, site.program.add(expr)?);
+                extremes.push(Extreme { filter, argument, is_max, slot, count });
+                site.greatest_of.push(position_of(expr).filter(|_| is_max));
+            }
+        }
+        Ok((!extremes.is_empty()).then(|| Self { form: form(extremes), ..site }))
+    }
+
+    pub(super) fn is_aggregate(&self) -> bool {
+        matches!(self.form, Form::Groups(..))
+    }
+
+    pub(super) fn contests(&self) -> usize {
+        self.greatest_of.len()
+    }
+
+    pub(super) fn limit(&self) -> usize {
+        match &self.form {
+            Form::Groups(..) => 1,
+            Form::Top(ranking) => ranking.limit,
+        }
+    }
+
+    /// Adds a stream's rows to their groups' tallies. Rows that fail enter no contest.
+    pub(super) fn enter(
+        &self,
+        stream: RelationId,
+        rows: &Batch,
+        partitions: u32,
+        standings: &mut Standings,
+    ) {
+        for path in self.paths.iter().filter(|path| path.stream.id == stream) {
+            let map =
+                |rows, map: &Mapper| map.map_rows(&rows, &map.all_columns(), &mut Errors::new());
+            let rows = path.maps.iter().fold(rows.clone(), map);
+            let places = self.place(&rows, partitions, standings);
+            let wanted: Vec<u32> =
+                (0..rows.len() as u32).filter(|&row| places[row as usize].is_some()).collect();
+            if wanted.is_empty() {
+                continue;
+            }
+            let (places, limit): (Vec<usize>, _) =
+                (places.into_iter().flatten().collect(), self.limit());
+            self.visit_entries(&rows.take(&wanted), &mut |contest, row, entry| {
+                let tally = &mut standings.groups[places[row]].1[contest];
+                tally.rows += 1;
+                offer(&mut tally.best, entry, limit);
+            });
+        }
+    }
+
+    /// Each row's group among the standings.
+    fn place(
+        &self,
+        rows: &Batch,
+        partitions: u32,
+        standings: &mut Standings,
+    ) -> Vec<Option<usize>> {
+        let frame = Frame::new(&self.program, &rows.columns, rows.len());
+        let all = frame.select(&[]);
+        let columns: Vec<_> = self.keys.iter().map(|&key| frame.values(key, &all).values).collect();
+        let keys = codec::encode_keys(&columns, rows.len());
+        if standings.is_closed {
+            return keys.iter().map(|key| standings.places.get(key).copied()).collect();
+        }
+        let owners = codec::partitions_of(&columns[..self.partition_keys], rows.len(), partitions);
+        let place = |(key, owner): (&[u8], PartitionId)| {
+            standings.places.get(key).copied().or_else(|| {
+                standings.places.insert(key.to_vec(), standings.groups.len());
+                standings.groups.push((owner, vec![Tally::default(); self.contests()]));
+                Some(standings.groups.len() - 1)
+            })
+        };
+        keys.iter().zip(owners).map(place).collect()
+    }
+
+    /// Gives `visit` each contest's number, with each of its rows and that row's entry.
+    fn visit_entries(&self, rows: &Batch, visit: &mut dyn FnMut(usize, usize, &[u8])) {
+        let extremes = match &self.form {
+            Form::Groups(_, extremes) => extremes,
+            Form::Top(ranking) => {
+                return ranking
+                    .entries(rows)
+                    .iter()
+                    .enumerate()
+                    .for_each(|(row, entry)| visit(0, row, entry));
+            }
+        };
+        let frame = Frame::new(&self.program, &rows.columns, rows.len());
+        for (contest, extreme) in extremes.iter().enumerate() {
+            let passed = frame.select(&extreme.filter);
+            let values = frame.values(extreme.argument, &passed).values;
+            let entries: ByteRows = match extreme.slot {
+                Slot::Word(_) => {
+                    let words = extreme::words(&values, extreme.is_max);
+                    let entries: Vec<_> = words.into_iter().map(entry_of_word).collect();
+                    entries.iter().map(|entry| &entry[..]).collect()
+                }
+                _ => extreme::bytes(&values, extreme.is_max),
+            };
+            let nulls = values.logical_nulls();
+            for row in passed.rows().iter().map(|&row| row as usize) {
+                if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                    visit(contest, row, entries.get(row));
+                }
+            }
+        }
+    }
+
+    /// The tallies of the groups with these ascending keys. One that is not stored has no rows.
+    pub(super) fn stored(
+        &self,
+        keys: &[&[u8]],
+        get_many: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<()>,
+    ) -> Result<Vec<Vec<Tally>>> {
+        let mut found = vec![Ok(vec![Tally::default(); self.contests()]); keys.len()];
+        get_many(keys, &mut |index, value| found[index] = self.decode(value))?;
+        found.into_iter().collect()
+    }
+
+    fn decode(&self, mut value: &[u8]) -> Result<Vec<Tally>> {
+        let Form::Groups(schema, extremes) = &self.form else {
+            let mut tally = Tally::default();
+            while !value.is_empty() {
+                tally.best.push(codec::take_bytes(&mut value)?.to_vec());
+            }
+            return Ok(vec![tally]);
+        };
+        let mut states = States::new(&schema.layout, 1);
+        states.add_encoded(0, &mut value)?;
+        let tally = |extreme: &Extreme| match states.count(0, extreme.count) as u64 {
+            0 => Tally::default(),
+            rows => Tally { rows, best: entry_in(&states, 0, extreme.slot).into_iter().collect() },
+        };
+        Ok(extremes.iter().map(tally).collect())
+    }
+}
+
+/// The form that [`States::set_extreme`] takes.
+fn entry_of_word(word: u64) -> [u8; 9] {
+    let mut entry = [codec::PRESENT; 9];
+    entry[1..].copy_from_slice(&(!word).to_be_bytes());
+    entry
+}
+
+/// A group's extreme. A word of no rows is that of the worst value, which beats nothing.
+pub(super) fn entry_in(states: &States, group: usize, slot: Slot) -> Option<Entry> {
+    match slot {
+        Slot::Word(_) => Some(entry_of_word(states.word(group, slot)).into()),
+        _ => states.long(group, slot).map(Vec::from),
+    }
+}

@@ -1,0 +1,187 @@
+//! Corrections: writes that delete rows of a stream.
+//!
+//! The deleted rows travel like any others, with a weight of -1, which is all that counts, sums and
+//! the operators that store their input need. Two things are added.
+//!
+//! **A row is deleted once.** Each correction *claims* its rows by identity, and is rejected if
+//! another has claimed one of them since it read them ([`claims`]).
+//!
+//! **Extremes are mended.** Over a stream, `min`, `max` and top-N keep only the winners of their
+//! *contests* ([`contest`]). If a correction deletes one, only the stream's rows can tell who is
+//! next, and no epoch waits for that scan:
+//!
+//! 1. The epoch *postpones* the correction: it rejects the write, and starts a *watch* on each such
+//!    group, which notes the best rows that come and go from then on ([`judge`], [`watch`]).
+//! 2. The writer scans those groups' rows at that epoch, without its own ([`rescan`]).
+//! 3. It sends the write again with the runners-up. Together with the watch they give the group's
+//!    extremes at any later epoch, unless one of them has been deleted, which postpones it again.
+
+mod claims;
+mod contest;
+mod judge;
+mod rescan;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    ArrangementId, Epoch, PartitionId, RelationId, Result, RowSet, Timestamp, WriteAt,
+    codec as stored,
+};
+use tidemark_catalog::Op;
+
+pub use claims::LONGEST_CORRECTION;
+pub(crate) use contest::Site;
+use contest::{Entry, Standings, Tally};
+pub(crate) use judge::Corrections;
+pub use rescan::{Findings, Inquiry, KeyValues, Postponement, Rescan};
+pub(crate) use watch::{mend_groups, mend_top};
+
+use crate::mail::{Address, Outbox, Parcel};
+use crate::{Batch, Step};
+
+/// What the epoch needs to know of a correction, besides its rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Note {
+    /// Random, and the same each time that the write is sent.
+    pub id: u64,
+    /// When the oldest epoch that it read was pinned.
+    pub read_at: Timestamp,
+    /// An epoch that is pinned after this rejects it, because its intents may be abandoned.
+    pub deadline: Timestamp,
+    pub intents: Vec<WriteAt>,
+    pub claims: BTreeMap<RelationId, Arc<RowSet>>,
+    pub mends: Vec<Mend>,
+}
+
+/// The runners-up of one group, as of the epoch that began to watch it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mend {
+    vertex: ArrangementId,
+    key: Vec<u8>,
+    since: Epoch,
+    /// By contest. Absent for those that were not lost.
+    best: Vec<Option<Vec<Entry>>>,
+}
+
+/// What a reader can tell of a correction by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Objection {
+    /// It can never be accepted.
+    Conflict,
+    /// It may be sent again.
+    NotNow,
+}
+
+/// The letters of corrections are sent in the name of the first task, from ports of their own.
+#[derive(Clone, Copy)]
+enum Port {
+    Submissions,
+    Intents,
+    Decided,
+    Claims,
+    Losses,
+    Postponed,
+}
+
+impl From<Port> for Address {
+    fn from(port: Port) -> Self {
+        Self::new(0, (1 << 20) + port as usize)
+    }
+}
+
+fn post(outbox: &mut Outbox, port: Port, to: PartitionId, key: &[u8], value: &impl Serialize) {
+    outbox.post(port.into(), to, key, |bytes| bytes.extend(stored::to_vec(value)));
+}
+
+/// Tells every partition of a correction.
+#[derive(Serialize, Deserialize)]
+struct Submission {
+    at: WriteAt,
+    id: u64,
+    objection: Option<Objection>,
+}
+
+/// What a correction takes from one group's contests. Its letter's key is the group's.
+#[derive(Serialize, Deserialize)]
+struct Loss {
+    at: WriteAt,
+    vertex: ArrangementId,
+    removed: Vec<Tally>,
+    mend: Option<Mend>,
+}
+
+/// A reader's work on one correction, beside giving its rows to a [`Reader`](crate::Reader).
+pub struct Correction<'a> {
+    step: &'a Step,
+    at: WriteAt,
+    /// For each of the plan's sites, the rows that are deleted and those that are inserted.
+    standings: Vec<(&'a Site, [Standings; 2])>,
+}
+
+impl<'a> Correction<'a> {
+    pub fn new(step: &'a Step, at: WriteAt) -> Result<Self> {
+        let standings = step.plan.sites()?.values().map(|site| (&**site, Default::default()));
+        Ok(Self { step, at, standings: standings.collect() })
+    }
+
+    /// Takes one part of the write.
+    pub fn push(&mut self, table: RelationId, op: Op, rows: &RecordBatch) {
+        let rows = Batch::inserting(rows);
+        for (site, standings) in &mut self.standings {
+            site.enter(
+                table,
+                &rows,
+                self.step.partitions,
+                &mut standings[usize::from(op == Op::Insert)],
+            );
+        }
+    }
+
+    pub fn finish(self, note: Note, objection: Option<Objection>) -> Vec<Parcel> {
+        let Self { step, at, standings } = self;
+        let mut outbox = Outbox::new(step.partitions);
+        let is_late = step.now > note.deadline || step.now.since(note.read_at) > LONGEST_CORRECTION;
+        let objection = if is_late { Some(Objection::Conflict) } else { objection };
+        let submission = stored::to_vec(&Submission { at, id: note.id, objection });
+        outbox.broadcast(Port::Submissions.into(), &[], &submission);
+        if objection.is_some() {
+            return outbox.take_all();
+        }
+        post(&mut outbox, Port::Intents, PartitionId(0), &[], &(at, &note.intents));
+        claims::post(at, &note, &mut outbox);
+        let mut mends: BTreeMap<_, _> =
+            note.mends.into_iter().map(|mend| ((mend.vertex, mend.key.clone()), mend)).collect();
+        for (site, [removed, added]) in standings {
+            for (key, owner, mut removed) in removed.into_groups() {
+                if let Some(added) = added.get(&key).filter(|_| site.is_aggregate()) {
+                    removed
+                        .iter_mut()
+                        .zip(added)
+                        .for_each(|(removed, added)| removed.offset(added));
+                }
+                if removed.iter().any(|tally| !tally.best.is_empty()) {
+                    let (vertex, mend) = (site.vertex, mends.remove(&(site.vertex, key.clone())));
+                    post(
+                        &mut outbox,
+                        Port::Losses,
+                        owner,
+                        &key,
+                        &Loss { at, vertex, removed, mend },
+                    );
+                }
+            }
+        }
+        outbox.take_all()
+    }
+}
+
+/// Passes on to the epoch's record that a region has logged these intents as enacted.
+pub fn report_decided(step: &Step, intents: &[WriteAt]) -> Vec<Parcel> {
+    let mut outbox = Outbox::new(step.partitions);
+    post(&mut outbox, Port::Decided, PartitionId(0), &[], &intents);
+    outbox.take_all()
+}

@@ -1,0 +1,212 @@
+//! The writer's part in mending extremes: which groups to scan, and what their rows prove.
+//!
+//! A view keeps what expired rows gave it. Those may be gone from the disk, or be there although
+//! they had expired before the view was created. So a scan tallies them apart, and its result is
+//! used only if it is certain. Otherwise the correction is refused.
+
+use arrow::array::{ArrayRef, RecordBatch};
+use serde::{Deserialize, Serialize};
+use tidemark_base::{ArrangementId, Code, Epoch, Error, RelationId, Result};
+use tidemark_state::{KeyRange, StateRead};
+
+use super::Mend;
+use super::contest::{Entry, Site, Standings, Tally};
+use super::watch::{self, MARKER};
+use crate::plan::WATCHES;
+use crate::{Batch, Plan, codec};
+
+/// What one partition holds of a postponed correction.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Postponement {
+    /// The epoch that postponed it, which only partition 0 is sure to know. Absent after a conflict.
+    pub since: Option<Epoch>,
+    /// They are valid if the state is that epoch's.
+    pub inquiries: Vec<Inquiry>,
+}
+
+/// Groups of one site whose winners a correction removes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    vertex: ArrangementId,
+    since: Epoch,
+    keys: Vec<Vec<u8>>,
+    /// By group and contest: the winners of a lost contest, and how many rows will be left in it.
+    lost: Vec<Vec<Option<Tally>>>,
+}
+
+/// Every wanted row has in `column` one of `values`, or up to `spread` more than one.
+pub struct KeyValues {
+    pub column: usize,
+    pub values: ArrayRef,
+    pub spread: i64,
+}
+
+/// What some of the stream's rows hold for an inquiry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// By group and contest.
+    live: Vec<Vec<Tally>>,
+    expired: Vec<Vec<Tally>>,
+    /// Retention may have deleted rows of these groups.
+    pub has_gaps: bool,
+}
+
+impl Plan {
+    pub fn postponement(&self, state: &dyn StateRead, id: u64) -> Result<Postponement> {
+        let scan = |ranges: &[KeyRange], visit: &mut tidemark_state::Visit| {
+            state.scan(WATCHES, ranges, visit)
+        };
+        let watches = watch::read(scan, KeyRange::prefix(&id.to_be_bytes()))?;
+        let since = watches.first().map(|(.., watch)| watch.since);
+        let mut inquiries = Vec::new();
+        for own in watches.chunk_by(|a, b| a.1.0 == b.1.0).filter(|own| own[0].1.0 != MARKER) {
+            let (vertex, since) = (own[0].1.0, own[0].2.since);
+            let Some(site) = self.sites()?.get(&vertex) else { continue };
+            let keys: Vec<&[u8]> = own.iter().map(|(_, group, _)| &group.1[..]).collect();
+            let stored = site.stored(&keys, |keys, found| state.get_many(vertex, keys, found))?;
+            let lost = own.iter().zip(stored).map(|((.., watch), stored)| {
+                let left = |(watched, stored): (&watch::Watched, Tally)| {
+                    Some(Tally { rows: stored.rows.saturating_sub(watched.losing?), ..stored })
+                };
+                watch.contests.iter().zip(stored).map(left).collect()
+            });
+            let keys = keys.into_iter().map(Vec::from).collect();
+            inquiries.push(Inquiry { vertex, since, keys, lost: lost.collect() });
+        }
+        Ok(Postponement { since, inquiries })
+    }
+
+    fn site_of(&self, inquiry: &Inquiry) -> Result<&Site> {
+        let site = self.sites()?.get(&inquiry.vertex);
+        site.map(|site| &**site).ok_or_else(|| Error::internal("an inquiry is of another plan"))
+    }
+
+    /// Turns what all of the streams' rows hold into mends, or fails with `55000`.
+    pub fn mends(&self, inquiry: Inquiry, findings: Vec<Findings>) -> Result<Vec<Mend>> {
+        let (site, Inquiry { vertex, since, keys, lost }) = (self.site_of(&inquiry)?, inquiry);
+        let has_gaps = findings.iter().any(|found| found.has_gaps);
+        let mend = |(group, (key, lost)): (usize, (Vec<u8>, Vec<Option<Tally>>))| {
+            let winners = |(contest, stored): (usize, Option<Tally>)| {
+                let (mut live, mut expired) = (Tally::default(), Tally::default());
+                for found in &findings {
+                    live.add(&found.live[group][contest], site.limit());
+                    expired.add(&found.expired[group][contest], site.limit());
+                }
+                let evidence = |stored| Evidence { stored, live, expired, has_gaps };
+                let proven =
+                    |stored| evidence(stored).winners(site, contest).ok_or_else(unprovable);
+                stored.map(proven).transpose()
+            };
+            let best = lost.into_iter().enumerate().map(winners).collect::<Result<_>>()?;
+            Ok(Mend { vertex, key, since, best })
+        };
+        keys.into_iter().zip(lost).enumerate().map(mend).collect()
+    }
+}
+
+fn unprovable() -> Error {
+    Code::WRONG_STATE.error(
+        "this would remove a minimum, maximum or top row from a materialized view, and the next one \
+         may be among rows that have expired; create the view again, then repeat the statement",
+    )
+}
+
+/// All that is known of one lost contest.
+struct Evidence {
+    stored: Tally,
+    live: Tally,
+    expired: Tally,
+    has_gaps: bool,
+}
+
+impl Evidence {
+    /// The view has every live row, and of the expired ones any number.
+    fn winners(self, site: &Site, contest: usize) -> Option<Vec<Entry>> {
+        let Self { stored, live, expired, has_gaps } = self;
+        let mut all = live.clone();
+        all.add(&expired, site.limit());
+        let favours_recent = site.paths.iter().all(|path| {
+            let column = site.greatest_of[contest].and_then(|column| path.origin(column));
+            let (own, first) = (&path.stream, &site.paths[0].stream);
+            column.is_some() && column == own.time_column && own.retention == first.retention
+        });
+        let live_rows_win = live.best == stored.best
+            || !has_gaps && all.best == live.best
+            || favours_recent && live.best.len() == site.limit()
+            || site.is_aggregate() && live.rows == stored.rows;
+        if live_rows_win {
+            return Some(live.best);
+        }
+        (site.is_aggregate() && !has_gaps && all.rows == stored.rows).then_some(all.best)
+    }
+}
+
+impl Inquiry {
+    /// Joins the inquiries of each site, then cuts them into ones of at most `groups`.
+    pub fn regroup(mut inquiries: Vec<Self>, groups: usize) -> Vec<Self> {
+        inquiries.sort_by_key(|inquiry| inquiry.vertex);
+        let mut regrouped = Vec::new();
+        for own in inquiries.chunk_by(|a, b| a.vertex == b.vertex) {
+            let mut all: Vec<_> = own.iter().flat_map(|it| it.keys.iter().zip(&it.lost)).collect();
+            all.sort_by_key(|(key, _)| *key);
+            for some in all.chunks(groups) {
+                let (keys, lost) =
+                    some.iter().map(|(key, lost)| (key.to_vec(), lost.to_vec())).unzip();
+                regrouped.push(Self { vertex: own[0].vertex, since: own[0].since, keys, lost });
+            }
+        }
+        regrouped
+    }
+}
+
+/// Tallies some of the streams' rows for an inquiry.
+pub struct Rescan<'a> {
+    site: &'a Site,
+    inquiry: &'a Inquiry,
+    live: Standings,
+    expired: Standings,
+}
+
+impl<'a> Rescan<'a> {
+    pub fn new(plan: &'a Plan, inquiry: &'a Inquiry) -> Result<Self> {
+        let site = plan.site_of(inquiry)?;
+        let [live, expired] = [(); 2].map(|()| Standings::of(site, inquiry.keys.iter()));
+        Ok(Self { site, inquiry, live, expired })
+    }
+
+    /// The streams to scan, each with what the groups' keys say of its wanted rows.
+    pub fn streams(&self) -> Result<Vec<(RelationId, Vec<KeyValues>)>> {
+        let site = self.site;
+        let mut keys: Vec<&[u8]> = self.inquiry.keys.iter().map(Vec::as_slice).collect();
+        let columns = codec::decode_keys(&site.program.types_of(&site.keys), &mut keys)?;
+        let mut streams = Vec::<(RelationId, Vec<KeyValues>)>::new();
+        for path in &site.paths {
+            let of_key = |(index, values): (usize, &ArrayRef)| {
+                let (column, spread) = match site.program.scalar(site.keys[index]).bucket() {
+                    Some(bucket) => (bucket.column, bucket.width_micros - 1),
+                    None => (site.copies[index]?, 0),
+                };
+                Some(KeyValues { column: path.origin(column)?, values: values.clone(), spread })
+            };
+            match streams.iter_mut().find(|(known, _)| *known == path.stream.id) {
+                // One scan feeds both paths.
+                Some((_, known)) => known.clear(),
+                None => streams.push((
+                    path.stream.id,
+                    columns.iter().enumerate().filter_map(of_key).collect(),
+                )),
+            }
+        }
+        Ok(streams)
+    }
+
+    pub fn push(&mut self, stream: RelationId, rows: &RecordBatch, have_expired: bool) {
+        let standings = if have_expired { &mut self.expired } else { &mut self.live };
+        self.site.enter(stream, &Batch::inserting(rows), 1, standings);
+    }
+
+    pub fn finish(self) -> Findings {
+        let (live, expired) = (self.live.into_tallies(), self.expired.into_tallies());
+        Findings { live, expired, has_gaps: false }
+    }
+}

@@ -1,0 +1,187 @@
+//! Saving a write that deletes rows of streams.
+//!
+//! ```text
+//! intents ─► the regions that hold the rows       invisible so far
+//! write   ─► the producer's region ─► its epoch   rejects, postpones or accepts it
+//! ```
+//! The write names its intents, so the one record that accepts it changes every region's scans and
+//! every view together. Whoever stops halfway leaves only intents, which run out. A postponed write
+//! is sent again, with what a [`rescan`] has found.
+
+mod reading;
+mod rescan;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{Int32Type, Int64Type};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    Code, Epoch, GroupId, Map, Ordinals, Position, RegionId, RelationId, Result, RowSet, Timestamp,
+    WriteAt, codec, env, stable_hash,
+};
+use tidemark_catalog::{Catalog, Relation};
+use tidemark_dataflow::correct::Note;
+use tidemark_storage::{Intent, Write, intend_entry};
+use tokio::time::{Instant, sleep};
+
+pub(crate) use reading::read_note;
+
+use crate::{Node, Snapshot};
+
+/// How long an intent waits for its write. It is logged again when half of that has passed.
+const INTENT_LIFE: Duration = Duration::from_secs(60);
+/// One intent lists at most this many runs of rows, which keeps its entry under a MiB.
+const RUNS_AN_INTENT: usize = 32_768;
+const INTENTS_AT_ONCE: usize = 256;
+/// A correction whose rescans others keep overtaking counts as a conflict after this many.
+const MAX_RESCANS: u32 = 3;
+/// How often, and how long, a correction is sent again while a view of its stream is being filled.
+const FILL_PAUSE: Duration = Duration::from_millis(250);
+const FILL_PATIENCE: Duration = Duration::from_secs(300);
+
+/// The rows of streams that a transaction deletes.
+#[derive(Default)]
+pub struct Deletions {
+    /// The first epoch that was read. Holding it keeps the later ones readable too.
+    read: Option<Arc<Snapshot>>,
+    definitions: BTreeMap<RelationId, u64>,
+    rows: BTreeMap<RelationId, Map<WriteAt, Vec<u32>>>,
+}
+
+/// A write's note as it is logged.
+#[derive(Clone, Serialize, Deserialize)]
+struct Envelope {
+    note: Note,
+    /// The [`fingerprint`] that each stream had when it was read.
+    definitions: BTreeMap<RelationId, u64>,
+}
+
+/// Changes whenever a row that was read may no longer be in the stream's views as it was read.
+fn fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
+    // A new view leaves out the rows that have expired by then.
+    let newest_cohort = catalog.cohorts.keys().next_back().filter(|_| stream.retention.is_some());
+    stable_hash(&codec::to_vec(&(stream, newest_cohort)))
+}
+
+impl Deletions {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// Adds rows that were read at `snapshot`, given their `_region`, `_position` and `_ordinal`.
+    pub fn add(&mut self, snapshot: &Arc<Snapshot>, stream: &Relation, identities: &[ArrayRef]) {
+        self.read.get_or_insert_with(|| snapshot.clone());
+        self.definitions.entry(stream.id).or_insert_with(|| fingerprint(&snapshot.catalog, stream));
+        let [regions, ordinals] = [0, 2].map(|index| identities[index].as_primitive::<Int32Type>());
+        let positions = identities[1].as_primitive::<Int64Type>().values();
+        for (row, &position) in positions.iter().enumerate() {
+            let (region, position) =
+                (RegionId(regions.value(row) as u32), Position(position as u64));
+            let own = self.rows.entry(stream.id).or_default();
+            own.entry(WriteAt { region, position }).or_default().push(ordinals.value(row) as u32);
+        }
+    }
+
+    fn into_envelope(self) -> Envelope {
+        let set = |(stream, rows): (RelationId, Map<WriteAt, Vec<u32>>)| {
+            let rows = rows.into_iter().map(|(at, ordinals)| (at, ordinals.into_iter().collect()));
+            (stream, Arc::new(rows.collect()))
+        };
+        let note = Note {
+            id: env::random(),
+            read_at: self.read.map(|snapshot| snapshot.pinned_at).unwrap_or_default(),
+            claims: self.rows.into_iter().map(set).collect(),
+            ..Note::default()
+        };
+        Envelope { note, definitions: self.definitions }
+    }
+}
+
+/// Cuts a set of rows into the shares that go into one entry of one region.
+fn shares(rows: &RowSet) -> Vec<(RegionId, RowSet)> {
+    let (mut shares, mut runs) = (Vec::<(RegionId, RowSet)>::new(), 0);
+    for (at, ordinals) in rows {
+        for some in ordinals.runs().chunks(RUNS_AN_INTENT) {
+            runs += some.len();
+            if runs > RUNS_AN_INTENT || shares.last().is_none_or(|last| last.0 != at.region) {
+                shares.push((at.region, RowSet::new()));
+                runs = some.len();
+            }
+            let last = shares.len() - 1;
+            shares[last].1.insert(*at, Ordinals::of_runs(some.iter().cloned()));
+        }
+    }
+    shares
+}
+
+impl Node {
+    /// As [`Node::save`], for a write whose parts of `Op::Delete` for streams are these rows.
+    pub async fn save_correction(
+        &self,
+        write: Write,
+        deletions: Deletions,
+        name: Option<String>,
+        connection_producer: &str,
+    ) -> Result<WriteAt> {
+        let (_held, mut envelope) = (deletions.read.clone(), deletions.into_envelope());
+        let (started, mut intended, mut postponed_in, mut rescans) =
+            (Instant::now(), None, Epoch(0), 0);
+        loop {
+            if intended.is_none_or(|at: Instant| at.elapsed() > INTENT_LIFE / 2) {
+                intended = Some(Instant::now());
+                self.intend(&mut envelope.note).await?;
+            }
+            let noted = write.with_note(codec::to_vec(&envelope).into())?;
+            let refusal = match self.save(noted, name.clone(), connection_producer).await {
+                Err(error) if error.code == Code::RETRY => error,
+                outcome => return outcome,
+            };
+            let postponement = self.postponement(envelope.note.id).await?;
+            let Some((snapshot, inquiries)) = postponement.filter(|it| it.0.epoch > postponed_in)
+            else {
+                return Err(refusal);
+            };
+            postponed_in = snapshot.epoch;
+            if inquiries.is_empty() && started.elapsed() > FILL_PATIENCE {
+                return Err(Code::RETRY.error("a view of this table is still being filled"));
+            } else if inquiries.is_empty() {
+                sleep(FILL_PAUSE.min(started.elapsed())).await;
+                continue;
+            } else if rescans == MAX_RESCANS {
+                return Err(refusal);
+            }
+            rescans += 1;
+            envelope.note.mends = self.rescan(&snapshot, inquiries, &envelope.note.claims).await?;
+        }
+    }
+
+    /// Logs a note's intents, and lists them in it.
+    async fn intend(&self, note: &mut Note) -> Result<()> {
+        let now = Timestamp::now().max(self.known_epoch().unwrap_or_default().1);
+        let deadline = Timestamp(now.0.saturating_add(INTENT_LIFE.as_micros() as i64));
+        let mut intents = Vec::new();
+        for (&table, rows) in &note.claims {
+            let intent =
+                |(region, rows)| (region, Intent { table, rows: Arc::new(rows), deadline });
+            intents.extend(shares(rows).into_iter().map(intent));
+        }
+        (note.intents, note.deadline) = (self.log_intents(intents).await?, deadline);
+        Ok(())
+    }
+
+    /// An intent that is logged twice, or in spite of an error, runs out unused.
+    async fn log_intents(&self, intents: Vec<(RegionId, Intent)>) -> Result<Vec<WriteAt>> {
+        let cluster = self.cluster()?;
+        let log = |(region, intent)| async move {
+            match cluster.propose(GroupId::Region(region), &[intend_entry(intent)]).await {
+                Ok(applied) => Ok(WriteAt { region, position: applied.position }),
+                Err(why) => Err(tidemark_cluster::Unanswered { in_doubt: false, ..why }.of_write()),
+            }
+        };
+        stream::iter(intents).map(log).buffer_unordered(INTENTS_AT_ONCE).try_collect().await
+    }
+}

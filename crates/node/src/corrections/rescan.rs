@@ -1,0 +1,266 @@
+//! Finding the next minima, maxima and top rows for a postponed correction.
+//!
+//! The writer's node asks the partitions which groups lose their winners, and has one replica of
+//! each region scan for those groups. Nothing here is on an epoch's path.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::{cast, filter_record_batch};
+use arrow::datatypes::{DataType, Int64Type};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    Code, Epoch, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, RowSet,
+};
+use tidemark_catalog::Relation;
+use tidemark_cluster::requests;
+use tidemark_dataflow::correct::{Findings, Inquiry, KeyValues, Mend, Postponement, Rescan};
+use tidemark_dataflow::{Expiry, Plan};
+use tidemark_epoch::compute_off_thread;
+use tidemark_net::Request;
+use tidemark_storage::{Condition, Filter, Piece, Test, Value};
+
+use crate::upkeep::num_cores;
+use crate::{Node, Snapshot};
+
+/// One scan looks for at most this many groups, which bounds its messages.
+const GROUPS_A_SCAN: usize = 16_384;
+const SCANS_AT_ONCE: usize = 4;
+/// A scan takes one core in this many on each node.
+const CORES_PER_THREAD: usize = 8;
+/// More values than this prune by their range alone.
+const MAX_LISTED_VALUES: usize = 256;
+
+type Deleted = BTreeMap<RelationId, Arc<RowSet>>;
+
+#[derive(Serialize, Deserialize)]
+struct AskPostponement {
+    epoch: Epoch,
+    partitions: Vec<PartitionId>,
+    id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Scan {
+    epoch: Epoch,
+    regions: Vec<RegionId>,
+    inquiry: Arc<Inquiry>,
+    deleted: Deleted,
+}
+
+requests! {
+    AskPostponement => Vec<Postponement>, 540, Bulk;
+    Scan => Vec<Findings>, 541, Bulk;
+}
+
+impl Node {
+    pub(crate) fn serve_rescans(self: &Arc<Self>) {
+        let node = self.clone();
+        self.net.serve(move |_, ask| node.clone().answer_postponement(ask));
+        let node = self.clone();
+        self.net.serve(move |_, scan| node.clone().answer_scan(scan));
+    }
+
+    /// Asks one replica of each unit's group, and the next whenever a node fails.
+    pub(crate) async fn ask_replicas<U: Copy, R: Request>(
+        &self,
+        units: impl IntoIterator<Item = U>,
+        group: impl Fn(U) -> GroupId,
+        request: impl Fn(Vec<U>) -> R,
+    ) -> Result<Vec<R::Reply>> {
+        let (mut left, mut replies): (Vec<U>, _) = (units.into_iter().collect(), Vec::new());
+        let (mut failed, mut cause) = (Vec::new(), Code::RETRY.error("no replica can be read"));
+        while !left.is_empty() {
+            let mut shares = BTreeMap::<NodeId, Vec<U>>::new();
+            for unit in left.drain(..) {
+                let node =
+                    self.replicas(group(unit)).into_iter().find(|node| !failed.contains(node));
+                shares.entry(node.ok_or_else(|| cause.clone())?).or_default().push(unit);
+            }
+            let calls =
+                shares.iter().map(|(node, units)| self.net.call(*node, request(units.clone())));
+            let answers = join_all(calls.collect::<Vec<_>>()).await;
+            for ((node, units), answer) in shares.into_iter().zip(answers) {
+                match answer {
+                    Ok(reply) => replies.push(reply),
+                    Err(error) => {
+                        cause = error;
+                        failed.push(node);
+                        left.extend(units);
+                    }
+                }
+            }
+        }
+        Ok(replies)
+    }
+
+    /// The last epoch that postponed a correction, and the groups that it began to watch.
+    pub(super) async fn postponement(
+        &self,
+        id: u64,
+    ) -> Result<Option<(Arc<Snapshot>, Vec<Inquiry>)>> {
+        let mut snapshot = self.snapshot(&[]).await?;
+        loop {
+            let (epoch, all) = (snapshot.epoch, (0..self.partitions()).map(PartitionId));
+            let ask = |partitions| AskPostponement { epoch, partitions, id };
+            let found = self.ask_replicas(all, GroupId::State, ask).await?.into_iter().flatten();
+            let (epochs, inquiries): (Vec<_>, Vec<_>) =
+                found.map(|it| (it.since, it.inquiries)).unzip();
+            match epochs.into_iter().flatten().max() {
+                None => return Ok(None),
+                Some(since) if since == epoch => return Ok(Some((snapshot, inquiries.concat()))),
+                Some(since) => snapshot = self.snapshot_held(since).await?,
+            }
+        }
+    }
+
+    async fn answer_postponement(
+        self: Arc<Self>,
+        ask: AskPostponement,
+    ) -> Result<Vec<Postponement>> {
+        let (snapshot, mut states) = (self.snapshot_held(ask.epoch).await?, Vec::new());
+        for partition in ask.partitions {
+            states.push(self.read_partition(&snapshot, partition).await?);
+        }
+        compute_off_thread(move || {
+            let plan = self.plan(&snapshot)?;
+            states.iter().map(|state| plan.postponement(&**state, ask.id)).collect()
+        })
+        .await
+    }
+
+    pub(super) async fn rescan(
+        &self,
+        snapshot: &Snapshot,
+        inquiries: Vec<Inquiry>,
+        deleted: &Deleted,
+    ) -> Result<Vec<Mend>> {
+        let (plan, epoch) = (&self.plan(snapshot)?, snapshot.epoch);
+        let mend = |inquiry: Inquiry| async move {
+            let (inquiry, plan) = (Arc::new(inquiry), plan.clone());
+            let scan = |regions: Vec<RegionId>| {
+                let deleted =
+                    deleted.iter().map(|(id, rows)| (*id, Arc::new(rows_in(rows, &regions))));
+                Scan { epoch, deleted: deleted.collect(), regions, inquiry: inquiry.clone() }
+            };
+            let found =
+                self.ask_replicas((0..self.regions()).map(RegionId), GroupId::Region, scan).await?;
+            compute_off_thread(move || plan.mends(Arc::unwrap_or_clone(inquiry), found.concat()))
+                .await
+        };
+        let inquiries = stream::iter(Inquiry::regroup(inquiries, GROUPS_A_SCAN));
+        inquiries.map(mend).buffer_unordered(SCANS_AT_ONCE).try_concat().await
+    }
+
+    async fn answer_scan(self: Arc<Self>, scan: Scan) -> Result<Vec<Findings>> {
+        let snapshot = self.snapshot_held(scan.epoch).await?;
+        let (plan, mut pieces, mut has_gaps) = (self.plan(&snapshot)?, Vec::new(), false);
+        for (id, keys) in Rescan::new(&plan, &scan.inquiry)?.streams()? {
+            let stream = snapshot.catalog.get(id)?.clone();
+            let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
+            let expiry = Expiry::of(&stream, snapshot.pinned_at);
+            let source = Arc::new(Source { stream, filter, expiry });
+            let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
+            for &region in &scan.regions {
+                let all = self.scan_region(&snapshot, region, &source.stream).await?.into_iter();
+                let wanted = all.filter(|piece| piece.may_match(&source.stream, &source.filter));
+                pieces.extend(wanted.map(|piece| (source.clone(), piece.without(deleted.clone()))));
+                let gone = self.replicas.region(region)?.expired_through(id);
+                has_gaps |= gone.is_some_and(|newest| source.reaches_back_to(newest));
+            }
+        }
+        let threads = (num_cores() / CORES_PER_THREAD).clamp(1, pieces.len().max(1));
+        let tally = |thread| {
+            let share: Vec<_> = pieces.iter().skip(thread).step_by(threads).cloned().collect();
+            let (plan, inquiry) = (plan.clone(), scan.inquiry.clone());
+            compute_off_thread(move || tally(&plan, &inquiry, &share))
+        };
+        let mut found = futures::future::try_join_all((0..threads).map(tally)).await?;
+        found[0].has_gaps = has_gaps;
+        Ok(found)
+    }
+}
+
+fn rows_in(rows: &RowSet, regions: &[RegionId]) -> RowSet {
+    let own = rows.iter().filter(|(at, _)| regions.contains(&at.region));
+    own.map(|(at, ordinals)| (*at, ordinals.clone())).collect()
+}
+
+struct Source {
+    stream: Arc<Relation>,
+    filter: Filter,
+    expiry: Option<Expiry>,
+}
+
+impl Source {
+    /// Whether a wanted row can have this time, or an earlier one.
+    fn reaches_back_to(&self, time: i64) -> bool {
+        let is_later = |Condition { column, test }: &Condition| {
+            let least = match test {
+                Test::Between { low, .. } => low.as_ref(),
+                Test::OneOf(values) => values.iter().min(),
+            };
+            Some(*column) == self.stream.time_column && least > Some(&Value::Int(time))
+        };
+        !self.filter.conditions.iter().any(is_later)
+    }
+
+    /// The live rows and the expired ones.
+    fn split(&self, rows: RecordBatch) -> arrow::error::Result<[RecordBatch; 2]> {
+        let Some(Expiry { column, oldest_kept }) = self.expiry else {
+            return Ok([rows.clone(), rows.slice(0, 0)]);
+        };
+        let times = cast(rows.column(column), &DataType::Int64)?;
+        let those = |have_expired| {
+            let times = times.as_primitive::<Int64Type>().iter();
+            let mask =
+                times.map(|time| Some(time.is_some_and(|time| time < oldest_kept) == have_expired));
+            filter_record_batch(&rows, &mask.collect::<BooleanArray>())
+        };
+        Ok([those(false)?, those(true)?])
+    }
+}
+
+fn tally(plan: &Plan, inquiry: &Inquiry, pieces: &[(Arc<Source>, Piece)]) -> Result<Findings> {
+    let mut rescan = Rescan::new(plan, inquiry)?;
+    for (source, piece) in pieces {
+        let columns: Vec<_> = (0..source.stream.columns.len()).collect();
+        for rows in piece.read(&source.stream, &columns, &source.filter) {
+            let halves =
+                source.split(rows?).map_err(Error::internal)?.into_iter().zip([false, true]);
+            for (rows, have_expired) in halves.filter(|(rows, _)| rows.num_rows() > 0) {
+                rescan.push(source.stream.id, &rows, have_expired);
+            }
+        }
+    }
+    Ok(rescan.finish())
+}
+
+/// A test that every row of the wanted groups passes. NULL would pass none.
+fn condition(KeyValues { column, values, spread }: &KeyValues) -> Option<Condition> {
+    let data_type = Some(values.data_type()).filter(|_| values.null_count() == 0)?;
+    let values: Vec<Value> = match values.as_string_opt::<i32>() {
+        Some(text) => text.iter().flatten().map(|text| Value::Text(text.into())).collect(),
+        None if data_type.is_integer()
+            || matches!(data_type, DataType::Date32 | DataType::Timestamp(..)) =>
+        {
+            let integers = cast(values, &DataType::Int64).ok()?;
+            integers.as_primitive::<Int64Type>().values().iter().copied().map(Value::Int).collect()
+        }
+        None => return None,
+    };
+    let values: Vec<Value> = values.into_iter().sorted().dedup().collect();
+    let test = match values.last()?.clone() {
+        _ if *spread == 0 && values.len() <= MAX_LISTED_VALUES => Test::OneOf(values),
+        Value::Int(last) => Test::Between {
+            low: values.first().cloned(),
+            high: Some(Value::Int(last.saturating_add(*spread))),
+        },
+        last => Test::Between { low: values.first().cloned(), high: Some(last) },
+    };
+    Some(Condition { column: *column, test })
+}

@@ -1,0 +1,201 @@
+//! Corrections of streams that race each other and other writes, with every view checked against
+//! its query at every epoch. Each takes the steps of a real writer, with pauses between them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use itertools::Itertools;
+use tidemark_base::{Position, RegionId, RowSet, Timestamp, WriteAt};
+use tidemark_catalog::{Op, Relation};
+use tidemark_dataflow::correct::{Correction, Inquiry, Note, Rescan};
+use tidemark_dataflow::{Parcel, Reader, Step};
+
+use crate::world::{Row, World, batch_of};
+use crate::{halvard, schema, shapes};
+
+/// All of a stream's rows count as one write's, and are numbered as they come.
+const ORIGIN: WriteAt = WriteAt { region: RegionId(0), position: Position(1) };
+
+#[derive(Clone)]
+struct Writer {
+    stream: Arc<Relation>,
+    note: Note,
+    ordinals: Vec<u32>,
+    old: Vec<Row>,
+    new: Vec<Row>,
+    /// Where its write stands, in the epoch that it is sent to.
+    at: Option<WriteAt>,
+}
+
+impl Writer {
+    fn read(&self, step: &Arc<Step>) -> Vec<Parcel> {
+        let Some(at) = self.at else { return Vec::new() };
+        let (mut reader, mut correction) =
+            (Reader::new(step.clone()), Correction::new(step, at).unwrap());
+        let delete = Op::Delete { read_at: Default::default() };
+        for (op, rows) in [(delete, &self.old), (Op::Insert, &self.new)] {
+            let rows = batch_of(&self.stream, rows);
+            reader.push(at, true, self.stream.id, op, &rows).unwrap();
+            correction.push(self.stream.id, op, &rows);
+        }
+        [reader.finish().unwrap(), correction.finish(self.note.clone(), None)].concat()
+    }
+}
+
+struct Race {
+    world: World,
+    random: Rng,
+    writers: Vec<Writer>,
+    /// The ordinal of each row of each stream, in the order of the world's.
+    ordinals: std::collections::BTreeMap<String, Vec<u32>>,
+    last_ordinal: u32,
+    accepted: usize,
+    mended: usize,
+    conflicts: usize,
+}
+
+impl Race {
+    fn new(mut world: World) -> Self {
+        let (random, (writers, ordinals)) = (world.random.fork(), Default::default());
+        Self {
+            world,
+            random,
+            writers,
+            ordinals,
+            last_ordinal: 0,
+            accepted: 0,
+            mended: 0,
+            conflicts: 0,
+        }
+    }
+
+    fn rows(&mut self, stream: &str) -> Vec<(u32, Row)> {
+        let (rows, ordinals) =
+            (&self.world.tables[stream], self.ordinals.entry(stream.into()).or_default());
+        ordinals.resize_with(rows.len(), || (self.last_ordinal += 1, self.last_ordinal).1);
+        ordinals.iter().copied().zip(rows.iter().cloned()).collect()
+    }
+
+    /// Reads some rows, to delete them or to give one column the values of other rows.
+    fn begin(&mut self) {
+        let streams = self.world.engine.catalog.live().filter(|it| it.is_stream()).collect_vec();
+        let stream = self.random.choice(streams).unwrap().clone();
+        let (all, one_in) = (self.rows(&stream.name), [2, 6, 20, 60][self.random.usize(..4)]);
+        let (ordinals, old): (Vec<u32>, Vec<Row>) =
+            all.iter().filter(|_| self.random.u8(..one_in) == 0).cloned().unzip();
+        let (column, mut new) = (self.random.usize(..stream.columns.len()), old.clone());
+        new.iter_mut()
+            .for_each(|row| row[column] = self.random.choice(&all).unwrap().1[column].clone());
+        new.truncate(if self.random.bool() { 0 } else { usize::MAX });
+        let claimed = RowSet::from([(ORIGIN, ordinals.iter().copied().collect())]);
+        let note = Note {
+            id: self.random.u64(..),
+            read_at: self.world.engine.now,
+            deadline: Timestamp(i64::MAX),
+            claims: [(stream.id, Arc::new(claimed))].into(),
+            ..Note::default()
+        };
+        self.writers.push(Writer { stream, note, ordinals, old, new, at: None });
+    }
+
+    fn epoch(&mut self, write: impl Fn(&mut World)) {
+        while self.writers.len() < 3 {
+            self.begin();
+        }
+        write(&mut self.world);
+        for (writer, region) in self.writers.iter_mut().zip(100..) {
+            let at =
+                WriteAt { region: RegionId(region), position: Position(self.world.engine.epoch.0) };
+            writer.at = self.random.bool().then_some(at);
+        }
+        let writers = self.writers.clone();
+        let read = move |step: &Arc<Step>| writers.iter().flat_map(|it| it.read(step)).collect();
+        self.world.engine.corrections = Some(Box::new(read));
+        self.world.engine.commit(Duration::from_secs(self.random.u64(0..25)));
+        let rejected = self.world.engine.rejected.clone();
+        let (sent, waiting): (Vec<_>, _) = self.writers.drain(..).partition(|it| it.at.is_some());
+        self.writers = waiting;
+        let (refused, accepted): (Vec<_>, Vec<_>) =
+            sent.iter().partition(|it| rejected.contains(&it.at.unwrap()));
+        accepted.into_iter().for_each(|writer| self.apply(writer));
+        refused.into_iter().for_each(|writer| self.rescan(writer.clone(), &sent));
+        self.world.check();
+    }
+
+    fn apply(&mut self, writer: &Writer) {
+        let name = &writer.stream.name;
+        let (gone, left): (Vec<_>, Vec<_>) =
+            self.rows(name).into_iter().partition(|row| writer.ordinals.contains(&row.0));
+        assert_eq!(gone.len(), writer.ordinals.len(), "a row was deleted twice");
+        let (ordinals, rows): (_, Vec<_>) = left.into_iter().unzip();
+        self.ordinals.insert(name.clone(), ordinals);
+        self.world.tables.insert(name.clone(), [rows, writer.new.clone()].concat());
+        self.accepted += 1;
+        self.mended += writer.note.mends.len();
+    }
+
+    fn rescan(&mut self, mut writer: Writer, sent: &[Writer]) {
+        let (plan, states) = self.world.engine.state();
+        let found = states.iter().map(|state| plan.postponement(&**state, writer.note.id).unwrap());
+        let (epochs, inquiries): (Vec<_>, Vec<_>) =
+            found.map(|it| (it.since, it.inquiries)).unzip();
+        if epochs[0].is_none() {
+            let left = self.rows(&writer.stream.name).into_iter().map(|row| row.0).collect_vec();
+            let mut earlier =
+                sent.iter().filter(|it| it.at < writer.at).flat_map(|it| &it.ordinals);
+            let is_stale = !writer.ordinals.iter().all(|own| left.contains(own));
+            assert!(is_stale || earlier.any(|it| writer.ordinals.contains(it)), "a false conflict");
+            self.conflicts += 1;
+            return;
+        }
+        writer.note.mends.clear();
+        for inquiry in Inquiry::regroup(inquiries.concat(), 7) {
+            let mut rescan = Rescan::new(&plan, &inquiry).unwrap();
+            for (id, _) in rescan.streams().unwrap() {
+                let stream = self.world.engine.catalog.get(id).unwrap().clone();
+                let others = self
+                    .rows(&stream.name)
+                    .into_iter()
+                    .filter(|row| !writer.ordinals.contains(&row.0));
+                rescan.push(id, &batch_of(&stream, &others.map(|row| row.1).collect_vec()), false);
+            }
+            let findings = vec![rescan.finish()];
+            writer.note.mends.extend(plan.mends(inquiry, findings).unwrap());
+        }
+        self.writers.push(writer);
+    }
+
+    fn run(mut world: World, epochs: usize, write: impl Fn(&mut World)) {
+        write(&mut world);
+        world.commit_and_check(Duration::from_secs(1));
+        let mut race = Self::new(world);
+        (0..epochs).for_each(|_| race.epoch(&write));
+        while race.accepted == 0 || race.mended == 0 {
+            assert!(race.world.engine.epoch.0 < 60, "no correction was mended");
+            race.epoch(&write);
+        }
+        println!(
+            "{} accepted, {} groups mended, {} conflicts",
+            race.accepted, race.mended, race.conflicts
+        );
+    }
+}
+
+#[test]
+fn corrections_reach_views_of_many_shapes() {
+    for seed in crate::seeds(1) {
+        Race::run(shapes::with_views(seed), 14, shapes::change_tables);
+    }
+}
+
+#[test]
+fn corrections_reach_halvards_views() {
+    for seed in crate::seeds(1) {
+        let mut world = halvard::halvard(seed);
+        schema::views(schema::HALVARD_VIEWS)
+            .iter()
+            .for_each(|(name, query)| world.create_view(name, query));
+        Race::run(world, 10, |world| halvard::change_tables(world, 40));
+    }
+}
