@@ -57,9 +57,10 @@ and the checker reported 70 wrong answers. The ten that it printed were totals, 
 
 Making and encoding a row takes 149 ns on one thread, so 3 million rows a second cost 0.45 of a core.
 
-A write takes two round trips with an ordinary driver: `SET write_id` with the start of the `COPY`, then
-the data with `SHOW last_write`. One would need a protocol client of our own, and would send the rows
-before the name is accepted.
+A write takes two round trips with an ordinary driver, which waits for the `COPY` to be accepted before
+it sends rows. We first kept that, for fear of rows being saved after their name was refused. Sending
+`SET write_id` and the `COPY` as one query removes the fear: if the first fails, the second never runs.
+The driver now only logs in, and a hundred lines of our own send the write in one round trip.
 
 A keyed write is acknowledged when its epoch commits, so one connection could send about one a second
 under load, not five. Work orders go over 50 connections that own disjoint ids, which makes their final
@@ -68,6 +69,41 @@ state independent of how they interleave.
 A write that is retried after a silence learns only a position at or after its real one. Freshness uses
 that position, which can only look worse. The checks of mid-run epochs treat the write as unknown
 between its first try and that position.
+
+## Spreading it over machines
+
+The fleet is 48,000 writes a second. Eleven minutes of it are 32 million writes and 2 billion rows, and
+the load machines have 4 cores and 16 GiB each.
+
+**Freshness.** Sending all ledgers to one process would take about 3 GB. It is not needed: freshness
+depends on the writes only through the oldest one that first shows in each epoch, and minima merge. So
+each share keeps its ledger and sends one time for each epoch. The figure is still exact, but for the
+machines' clocks, which the shares compare before and after.
+
+**The check.**
+
+| option | outcome |
+|---|---|
+| One process makes the whole model. | Not built. One twelfth of the rows took 39 CPU-seconds and 0.9 GiB, so the whole would take two minutes on 4 cores and 10 GiB before any view was compared. |
+| Shares make models, and one merges them. | Not built. Most of a model is tallies by substation, which do not shrink by merging. |
+| Shares check their own substations, and lend sums for the other views. | Chosen. For one share of 143 million rows, on 4 threads: 11.0 s for the model, 1.2 s for 15.5 MB of lent sums, 1.9 s for its 1.9 million rows of views by substation, and 1.3 GiB. |
+
+Lending needed no second description of the views. Every share works a view out with the same code, and
+the two helpers that sum by group either record their result or add the others' to it. Which views are
+by substation is a list of names, and a test compares two shares with the whole for all 150. The price is
+that the cluster scans each view by substation once for each share.
+
+**Connections.** A node serves one statement of a connection at a time. Had we pipelined many producers
+on one connection, a region without a leader would have held up healthy regions' writes, and the
+benchmark would have measured itself. A producer borrows a whole connection for one write instead. With
+one opened ahead for every four producers, a run of 3,840 producers through an 8 s freeze had 1,273
+client connections on average, readers included.
+
+**Watching.** `system.epoch_pins` built every listed pin for each query, 8 million rows at 12,000
+regions. Exact freshness needs each region's end in each epoch, so no summary would do. Bounds on `epoch`
+now reach the lookup instead. Twelve shares that each probed all 600 nodes would have sent 14,400 probes
+a second, so shares split the nodes too. The split is shuffled: with four nodes to a machine and three
+zones in turn, every twelfth node is in the same zone.
 
 ## What the first runs on the cluster taught us
 
