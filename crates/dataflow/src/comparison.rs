@@ -10,6 +10,7 @@ use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use multiversion::multiversion;
 
 use crate::codec::natives;
 use crate::position_of;
@@ -76,16 +77,24 @@ impl Comparison {
     }
 }
 
-fn test<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
-    let mut bytes: Vec<u8> = Vec::with_capacity(values.len() + 8);
-    bytes.extend(values.iter().map(|&value| u8::from(passes(value))));
-    bytes.resize(values.len().next_multiple_of(8), 0);
-    // The multiplication moves the low bit of each of eight bytes into the top byte.
-    let pack = |bytes: &[u8; 8]| {
-        (u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
-    };
-    let bits: Vec<u8> = bytes.as_chunks().0.iter().map(pack).collect();
-    BooleanBuffer::new(Buffer::from_vec(bits), 0, values.len())
+#[multiversion(targets("x86_64+avx2"))]
+fn test<T: Copy, P: Fn(T) -> bool>(values: &[T], passes: P) -> BooleanBuffer {
+    let mut words = Vec::with_capacity(values.len() / 64 + 1);
+    let (whole, rest) = values.as_chunks::<64>();
+    for values in whole {
+        words.push(pack(values, &passes));
+    }
+    words.push(pack(rest, &passes));
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+}
+
+#[inline(always)]
+fn pack<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> u64 {
+    let mut word = 0;
+    for (bit, &value) in values.iter().enumerate() {
+        word |= u64::from(passes(value)) << bit;
+    }
+    word.to_le()
 }
 
 #[cfg(test)]

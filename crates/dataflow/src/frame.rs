@@ -52,6 +52,15 @@ impl Program {
         ids.iter().map(|&id| self.scalars[id].data_type().clone()).collect()
     }
 
+    /// The column that an expression is, if it is nothing more.
+    pub fn column_of(&self, id: ExprId) -> Option<usize> {
+        self.scalars[id].column()
+    }
+
+    pub fn all_reads(&self) -> Vec<usize> {
+        self.reads(&(0..self.scalars.len()).collect::<Vec<_>>())
+    }
+
     /// The columns that these expressions read, ascending.
     pub fn reads(&self, ids: &[ExprId]) -> Vec<usize> {
         let mut reads: Vec<usize> =

@@ -20,6 +20,7 @@ pub mod correct;
 mod dictionary;
 mod errors;
 mod expiry;
+mod forward;
 mod frame;
 mod graph;
 mod grouper;

@@ -10,7 +10,8 @@ use tidemark_base::{Map, PartitionId, Position, RegionId, Result, WriteAt};
 use crate::codec::{malformed, put_bytes, put_varint, take_bytes, take_varint};
 
 /// A parcel is closed once it is this large.
-const FULL_PARCEL_BYTES: usize = 2 << 20;
+const FULL_PARCEL_BYTES: usize = 1 << 20;
+const LARGE_PARCEL_BYTES: usize = FULL_PARCEL_BYTES / 8;
 
 /// Work for one partition's next stage.
 #[derive(Clone, Debug)]
@@ -96,6 +97,10 @@ impl Outbox {
         self.drafts.len() as u32
     }
 
+    pub fn is_guarded(&self) -> bool {
+        self.guard.is_some()
+    }
+
     pub fn set_guard(&mut self, guard: Option<WriteAt>) {
         self.drafts.iter_mut().for_each(Draft::close_section);
         self.guard = guard;
@@ -113,6 +118,10 @@ impl Outbox {
         let draft = &mut self.drafts[to.index()];
         if draft.section.is_none_or(|(open, _)| open != from) {
             draft.open_section(from, self.guard);
+        }
+        // A large parcel is given its full size at once, which saves copying it at each doubling.
+        if (LARGE_PARCEL_BYTES..FULL_PARCEL_BYTES).contains(&draft.bytes.capacity()) {
+            draft.bytes.reserve_exact((FULL_PARCEL_BYTES + LARGE_PARCEL_BYTES) - draft.bytes.len());
         }
         put_bytes(&mut draft.bytes, key);
         let start = open_length(&mut draft.bytes);

@@ -17,7 +17,7 @@ pub(crate) struct Mapper {
     /// For each column, the input's column that it copies, if that is all it does.
     pub copies: Vec<Option<usize>>,
     /// Every input column that is read.
-    reads: Vec<usize>,
+    pub reads: Vec<usize>,
 }
 
 impl Mapper {

@@ -1,8 +1,9 @@
 //! An owner's part of an epoch: it runs one partition's tasks, a stage at a time.
 //!
-//! Stage 0 judges guarded writes and tells every partition which are rejected. Stage 1 discards
-//! what those sent, and from there on each stage runs its tasks in order. A letter to the owner's
-//! own partition is delivered at once, so a task whose rows are already in place costs no stage.
+//! Stage 0 combines the rows that readers forwarded. It also judges guarded writes, and tells
+//! every partition which are rejected. Stage 1 discards what those sent, and from there on each
+//! stage runs its tasks in order. A letter to the owner's own partition is delivered at once, so a
+//! task whose rows are already in place costs no stage.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use crate::arrangement::Overlay;
 use crate::correct::{Corrections, mend_top};
 use crate::mail::{Address, Inbox, Outbox, Parcel};
 use crate::plan::errors_of;
+use crate::reader::combine_forwarded;
 use crate::report::Tally;
 use crate::task::{BATCH_ROWS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
 use crate::{Batch, Context, Errors, Step, errors};
@@ -74,6 +76,10 @@ impl Owner {
         let plan = Arc::clone(&run.step.plan);
         if stage == READERS {
             run.judge()?;
+            combine_forwarded(&run.step, &mut run.inbox, &mut run.outbox)?;
+            for parcel in run.outbox.take_for(run.partition) {
+                run.inbox.receive(&parcel.bytes)?;
+            }
         } else {
             if stage == READERS + 1 {
                 run.admit()?;

@@ -9,7 +9,8 @@ use arrow::array::RecordBatch;
 use tidemark_base::{CohortId, Error, RelationId, Result, WriteAt};
 use tidemark_catalog::Op;
 
-use crate::mail::{Address, Outbox, Parcel};
+use crate::forward::{self, Forwarder};
+use crate::mail::{Address, Inbox, Outbox, Parcel};
 use crate::task::{BATCH_ROWS, FAILURES, Sending, TaskId, Work};
 use crate::{Batch, Errors, Step, errors};
 
@@ -84,6 +85,19 @@ impl Reader {
     }
 }
 
+/// Does a reader's work, at an owner, on the rows that readers forwarded to it.
+pub(crate) fn combine_forwarded(step: &Step, inbox: &mut Inbox, outbox: &mut Outbox) -> Result<()> {
+    let mut lane = Lane::default();
+    for (&stream, route) in &step.plan.routes {
+        let letters = inbox.take(Address::new(route[0], 0));
+        forward::receive(&step.plan, route, &letters, |rows| {
+            lane.keep(step, stream, rows, outbox)
+        })?;
+    }
+    lane.finish(step, outbox);
+    Ok(())
+}
+
 fn checked(step: &Step, task: TaskId, rows: &RecordBatch) -> Result<Batch> {
     match rows.columns().iter().map(|column| column.data_type()).eq(&step.plan.tasks[task].types) {
         true => Ok(Batch::inserting(rows)),
@@ -98,6 +112,7 @@ struct Lane {
     deletes: bool,
     /// Small pushes wait here until they make a batch, with their rows and bytes.
     waiting: BTreeMap<RelationId, (Vec<Batch>, usize, usize)>,
+    forwarders: BTreeMap<RelationId, Forwarder>,
     senders: BTreeMap<TaskId, Sending>,
     errors: BTreeMap<TaskId, Errors>,
 }
@@ -111,17 +126,27 @@ impl Lane {
         outbox: &mut Outbox,
     ) -> Result<()> {
         let Some(route) = step.plan.routes.get(&stream) else { return Ok(()) };
-        let bytes = rows.get_array_memory_size();
         let rows = checked(step, route[0], rows)?;
         let rows = if self.deletes { rows.negated() } else { rows };
+        let kept = match self.only.is_some() || outbox.is_guarded() {
+            true => vec![rows],
+            false => {
+                self.forwarders.entry(stream).or_default().push(&step.plan, route, rows, outbox)
+            }
+        };
+        kept.into_iter().for_each(|rows| self.keep(step, stream, rows, outbox));
+        Ok(())
+    }
+
+    /// Takes rows that are to be combined here.
+    fn keep(&mut self, step: &Step, stream: RelationId, rows: Batch, outbox: &mut Outbox) {
         let (batches, waiting_rows, waiting_bytes) = self.waiting.entry(stream).or_default();
         *waiting_rows += rows.len();
-        *waiting_bytes += bytes;
+        *waiting_bytes += forward::bytes_of(&rows.columns);
         batches.push(rows);
         if *waiting_rows >= BATCH_ROWS * 3 / 4 || *waiting_bytes >= MAX_WAITING_BYTES {
             self.flush(step, stream, outbox);
         }
-        Ok(())
     }
 
     fn flush(&mut self, step: &Step, stream: RelationId, outbox: &mut Outbox) {
@@ -170,6 +195,10 @@ impl Lane {
     }
 
     fn finish(mut self, step: &Step, outbox: &mut Outbox) {
+        for (stream, mut forwarder) in std::mem::take(&mut self.forwarders) {
+            let kept = forwarder.flush(&step.plan, &step.plan.routes[&stream], outbox);
+            kept.into_iter().for_each(|rows| self.keep(step, stream, rows, outbox));
+        }
         while let Some(&stream) = self.waiting.keys().next() {
             self.flush(step, stream, outbox);
         }

@@ -53,6 +53,7 @@ pub struct Scalar {
     reads: Vec<usize>,
     schema: SchemaRef,
     data_type: DataType,
+    column: Option<usize>,
     bucket: Option<Bucket>,
     comparison: Option<Comparison>,
 }
@@ -81,7 +82,20 @@ impl Scalar {
         let data_type = physical.data_type(schema.as_arrow()).map_err(tidemark_sql::error)?;
         let bucket = Bucket::of(expr, types).filter(|bucket| types[bucket.column] == data_type);
         let (schema, comparison) = (Arc::clone(schema.inner()), Comparison::of(expr, types));
-        Ok(Self { physical, reads, schema, data_type, bucket, comparison })
+        Ok(Self {
+            physical,
+            reads,
+            schema,
+            data_type,
+            column: position_of(expr),
+            bucket,
+            comparison,
+        })
+    }
+
+    /// The column that it is, if it is nothing more.
+    pub(crate) fn column(&self) -> Option<usize> {
+        self.column
     }
 
     /// The time bucket that it is, if it is one. Those cannot fail.
@@ -120,13 +134,20 @@ impl Scalar {
         if rows == 0 {
             return Ok(new_null_array(&self.data_type, 0));
         }
+        let part = |column: usize| match &columns[column] {
+            whole if whole.len() == rows => Arc::clone(whole),
+            longer => longer.slice(start, rows),
+        };
+        if let Some(column) = self.column.filter(|&c| *columns[c].data_type() == self.data_type) {
+            return Ok(part(column));
+        }
         if let Some(bucket) = self.bucket {
-            return Ok(bucket.starts(&columns[bucket.column].slice(start, rows)));
+            return Ok(bucket.starts(&part(bucket.column)));
         }
         if let Some(comparison) = &self.comparison {
-            return Ok(comparison.evaluate(&columns[comparison.column].slice(start, rows)));
+            return Ok(comparison.evaluate(&part(comparison.column)));
         }
-        let columns = self.reads.iter().map(|&column| columns[column].slice(start, rows)).collect();
+        let columns = self.reads.iter().map(|&column| part(column)).collect();
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options)
             .map_err(Error::internal)?;

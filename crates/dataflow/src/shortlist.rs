@@ -34,25 +34,26 @@ impl FilteredTop {
 pub(crate) struct Shortlist {
     top: FilteredTop,
     key: KeyId,
-    /// Each group's `limit` greatest ranks, descending.
-    ranks: Vec<u128>,
+    /// The first words of ranks, which weed out most rows for less.
+    firsts: Leaders<u64>,
+    ranks: Leaders<u128>,
     /// The ordering columns of the listed rows, then the rest.
     batches: Vec<Batch>,
     /// The group and rank of each row of `batches`.
-    groups: Vec<u32>,
-    listed_ranks: Vec<u128>,
+    listed: Vec<(u32, u128)>,
     listed_bytes: usize,
 }
 
 impl Shortlist {
     pub fn new(top: &FilteredTop, program: &Program, numbering: &mut Numbering) -> Self {
         let key = numbering.key(&top.keys(), &program.types_of(&top.keys()));
-        let (ranks, batches, groups, listed_ranks) = Default::default();
-        Self { top: top.clone(), key, ranks, batches, groups, listed_ranks, listed_bytes: 0 }
+        let (firsts, ranks) = (Leaders::new(top.ranking.limit), Leaders::new(top.ranking.limit));
+        let (batches, listed) = Default::default();
+        Self { top: top.clone(), key, firsts, ranks, batches, listed, listed_bytes: 0 }
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.ranks[..]) + self.listed_bytes
+        size_of_val(&self.firsts.best[..]) + size_of_val(&self.ranks.best[..]) + self.listed_bytes
     }
 
     pub fn push(&mut self, feeds: &mut Feeds) {
@@ -67,27 +68,41 @@ impl Shortlist {
         };
         let columns: Vec<ArrayRef> =
             ranking.order.iter().chain(&ranking.rest).map(column).collect();
-        let [firsts, seconds] = rank_words(feeds, &columns, &ranking.options);
         let groups = &grouped.groups[..];
-        let (firsts, seconds) = (&firsts[..groups.len()], &seconds[..groups.len()]);
-        // NULL shares its word with a real value, and the second column must not order those two.
-        let rank = |row: u32| {
-            let (first, second) = (firsts[row as usize], seconds[row as usize]);
-            u128::from(first) << 64
-                | u128::from(if first.wrapping_add(1) <= 1 { 0 } else { second })
+        let order = columns.iter().zip(&ranking.options);
+        let mut order = order.take_while(|it| extreme::fits_word(it.0.data_type())).fuse();
+        let firsts = match order.next() {
+            Some((values, order)) => {
+                with_nulls(feeds.words(values, order.descending), values, order)
+            }
+            None => Rc::new(vec![0; groups.len()]),
         };
-        let limit = ranking.limit;
-        self.ranks.resize(grouped.count * limit, 0);
-        raise(&mut self.ranks, limit, passed.rows().iter().map(|&r| (groups[r as usize], rank(r))));
-        let rows = keep(passed.rows().iter().copied(), |row| {
-            is_contender(&self.ranks, limit, groups[row as usize], rank(row))
-        });
-        self.groups.extend(rows.iter().map(|&row| groups[row as usize]));
-        self.listed_ranks.extend(rows.iter().map(|&row| rank(row)));
+        let offer = |row: u32| (groups[row as usize], firsts[row as usize]);
+        self.firsts.offer(grouped.count, passed.rows().iter().copied().map(offer));
+        let rows = keep(passed.rows().iter().copied(), |row| self.firsts.admits(offer(row)));
+
+        let seconds = match order.next() {
+            Some((values, order)) => {
+                let values = take_rows(std::slice::from_ref(values), &rows).remove(0);
+                with_nulls(Rc::new(extreme::words(&values, order.descending)), &values, order)
+            }
+            None => Rc::new(vec![0; rows.len()]),
+        };
+        // NULL shares its word with a real value, and the second column must not order those two.
+        let rank = |(&row, &second): (&u32, &u64)| {
+            let (group, first) = offer(row);
+            let second = if first.wrapping_add(1) <= 1 { 0 } else { second };
+            (group, u128::from(first) << 64 | u128::from(second))
+        };
+        let offers: Vec<_> = rows.iter().zip(seconds.iter()).map(rank).collect();
+        self.ranks.offer(grouped.count, offers.iter().copied());
+        let kept = keep(0..rows.len() as u32, |at| self.ranks.admits(offers[at as usize]));
+        self.listed.extend(kept.iter().map(|&at| offers[at as usize]));
+        let rows: Vec<u32> = kept.into_iter().map(|at| rows[at as usize]).collect();
         let weights = rows.iter().map(|&row| feeds.weight(row as usize)).collect();
         let listed = Batch::new(take_rows(&columns, &rows), weights);
         let bytes = listed.columns.iter().map(|column| column.get_buffer_memory_size());
-        self.listed_bytes += bytes.sum::<usize>() + 32 * rows.len();
+        self.listed_bytes += bytes.sum::<usize>() + 40 * rows.len();
         self.batches.push(listed);
     }
 
@@ -95,11 +110,9 @@ impl Shortlist {
         let ranking = &*self.top.ranking;
         let (mut groups, mut batches, mut first) = (Vec::new(), Vec::new(), 0);
         for batch in self.batches {
-            let (listed, ranks) = (&self.groups[first..], &self.listed_ranks[first..]);
-            let rows = keep(0..batch.len() as u32, |row| {
-                is_contender(&self.ranks, ranking.limit, listed[row as usize], ranks[row as usize])
-            });
-            groups.extend(rows.iter().map(|&row| listed[row as usize]));
+            let listed = &self.listed[first..];
+            let rows = keep(0..batch.len() as u32, |row| self.ranks.admits(listed[row as usize]));
+            groups.extend(rows.iter().map(|&row| listed[row as usize].0));
             batches.push(batch.take(&rows));
             first += batch.len();
         }
@@ -126,49 +139,51 @@ impl Shortlist {
     }
 }
 
-/// The first two ordering columns as words, or zeros from the first that has none.
-fn rank_words(
-    feeds: &mut Feeds,
-    columns: &[ArrayRef],
-    options: &[SortOptions],
-) -> [Rc<Vec<u64>>; 2] {
-    let rows = feeds.frame.rows;
-    let columns = columns.iter().zip(options);
-    let mut words = columns.take_while(|(values, _)| extreme::fits_word(values.data_type())).map(
-        |(values, order)| {
-            let mut words = feeds.words(values, order.descending);
-            if let Some(nulls) = values.nulls().filter(|nulls| nulls.null_count() > 0) {
-                let null = if order.nulls_first { u64::MAX } else { 0 };
-                let words = Rc::make_mut(&mut words);
-                (!nulls.inner()).set_indices().for_each(|row| words[row] = null);
-            }
-            words
-        },
-    );
-    std::array::from_fn(|_| words.next().unwrap_or_else(|| Rc::new(vec![0; rows])))
+/// Gives the NULLs among `values` their words.
+fn with_nulls(mut words: Rc<Vec<u64>>, values: &ArrayRef, order: &SortOptions) -> Rc<Vec<u64>> {
+    if let Some(nulls) = values.nulls().filter(|nulls| nulls.null_count() > 0) {
+        let (words, null) =
+            (Rc::make_mut(&mut words), if order.nulls_first { u64::MAX } else { 0 });
+        (!nulls.inner()).set_indices().for_each(|row| words[row] = null);
+    }
+    words
 }
 
-/// Offers ranks to their groups.
-fn raise(ranks: &mut [u128], limit: usize, offers: impl Iterator<Item = (u32, u128)>) {
-    if limit == 1 {
-        return offers.for_each(|(group, rank)| {
-            let best = &mut ranks[group as usize];
-            *best = std::hint::select_unpredictable(rank > *best, rank, *best);
-        });
+/// Each group's `limit` greatest numbers, descending.
+struct Leaders<T> {
+    limit: usize,
+    best: Vec<T>,
+}
+
+impl<T: Copy + Default + Ord> Leaders<T> {
+    fn new(limit: usize) -> Self {
+        Self { limit, best: Vec::new() }
     }
-    for (group, rank) in offers {
-        let best = &mut ranks[group as usize * limit..][..limit];
-        if rank > best[limit - 1] {
-            let place = best.partition_point(|&better| better >= rank);
-            best.copy_within(place..limit - 1, place + 1);
-            best[place] = rank;
+
+    fn offer(&mut self, groups: usize, offers: impl Iterator<Item = (u32, T)>) {
+        self.best.resize(groups * self.limit, T::default());
+        let (all, limit) = (&mut self.best[..], self.limit);
+        if limit == 1 {
+            for (group, number) in offers {
+                let best = &mut all[group as usize];
+                *best = std::hint::select_unpredictable(number > *best, number, *best);
+            }
+            return;
+        }
+        for (group, number) in offers {
+            let best = &mut all[group as usize * limit..][..limit];
+            if number > best[limit - 1] {
+                let place = best.partition_point(|&better| better >= number);
+                best.copy_within(place..limit - 1, place + 1);
+                best[place] = number;
+            }
         }
     }
-}
 
-#[inline]
-fn is_contender(ranks: &[u128], limit: usize, group: u32, rank: u128) -> bool {
-    rank >= ranks[(group as usize + 1) * limit - 1]
+    #[inline]
+    fn admits(&self, (group, number): (u32, T)) -> bool {
+        number >= self.best[(group as usize + 1) * self.limit - 1]
+    }
 }
 
 /// Filters without a branch, since which rows pass cannot be predicted.

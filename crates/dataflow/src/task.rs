@@ -15,7 +15,7 @@ use crate::top::Ranking;
 use crate::{Batch, Errors, Multiset, Need, Operator, codec};
 
 /// Rows are combined this many at a time, so that their columns and groups stay in cache.
-pub(crate) const BATCH_ROWS: usize = 4096;
+pub(crate) const BATCH_ROWS: usize = 8192;
 
 /// The stage of the tasks that readers run. Owners spend theirs judging guarded writes.
 pub(crate) const READERS: usize = 0;

@@ -187,6 +187,9 @@ impl Feed {
     fn writes(&mut self, region: RegionId, writes: &[SavedWrite]) -> Result<()> {
         let catalog = self.planned.catalog.clone();
         let mut waiting = BTreeMap::new();
+        // Taking each producer's writes together keeps their groups in cache.
+        let mut writes: Vec<_> = writes.iter().collect();
+        writes.sort_by_key(|write| write.producer);
         for write in writes {
             let at = WriteAt { region, position: write.position };
             self.noted.extend(read_note(&self.planned, region, write)?);

@@ -78,7 +78,7 @@ fn main() {
             costs.readers,
             costs.stages,
             costs.finish,
-            costs.parcel_bytes >> 10,
+            costs.parcel_bytes.iter().sum::<usize>() >> 10,
             costs.change_bytes >> 10,
             costs.critical_path,
         );
@@ -134,14 +134,16 @@ fn traffic_shares(random: &mut Rng) -> Vec<Vec<(i32, f64)>> {
     shares
 }
 
-/// Each reader gets its own producers' writes, in the order in which they were made.
+/// Each reader gets its own producers' writes, a producer at a time.
 fn write_readings(engine: &mut Engine, random: &mut Rng, shares: &[Vec<(i32, f64)>]) {
     let (readers, writes) = (number("readers", 12), number("writes", 5));
     let rows_per_round = (number("rate", 3_000_000) / writes) as f64;
     let period_micros = 1_000_000 / writes as i64;
     let (mut times, mut ids) = (Vec::new(), Vec::new());
-    for (reader, round) in (0..readers).cartesian_product(1..=writes as i64) {
-        for producer in shares.iter().skip(reader).step_by(readers) {
+    let mut ends = vec![0];
+    for reader in 0..readers {
+        let producers = shares.iter().skip(reader).step_by(readers);
+        for (producer, round) in producers.cartesian_product(1..=writes as i64) {
             let first = ids.len();
             for &(id, share) in producer {
                 ids.resize(ids.len() + (share * rows_per_round + random.f64()) as usize, id);
@@ -152,12 +154,17 @@ fn write_readings(engine: &mut Engine, random: &mut Rng, shares: &[Vec<(i32, f64
             times.resize_with(ids.len(), || due - random.i64(0..span_micros));
             times[first..].sort_unstable();
         }
+        ends.push(ids.len());
     }
     if number("mixed", 0) == 1 {
         random.shuffle(&mut ids);
     }
-    for rows in times.into_iter().zip(ids).collect_vec().chunks(BATCH_ROWS) {
-        write(engine, "readings", readings(random, rows));
+    // The engine gives every reader the same number of writes.
+    let (rows, pieces) =
+        (times.into_iter().zip(ids).collect_vec(), ends[readers] / readers / BATCH_ROWS + 1);
+    for ((start, end), piece) in ends.into_iter().tuple_windows().cartesian_product(0..pieces) {
+        let [from, to] = [piece, piece + 1].map(|piece| start + (end - start) * piece / pieces);
+        write(engine, "readings", readings(random, &rows[from..to]));
     }
 }
 

@@ -67,8 +67,16 @@ pub(crate) fn route_groups(
     partitions: u32,
     mut post: impl FnMut(usize, &[u8], PartitionId),
 ) {
-    let owners = codec::partitions_of(&keys[..partition_keys], groups, partitions);
-    for (group, key) in codec::encode_keys(keys, groups).iter().enumerate() {
-        post(group, key, owners[group]);
+    let (encoded, leading) = (codec::encode_keys(keys, groups), &keys[..partition_keys]);
+    // Leading columns of fixed width need not be encoded again by themselves.
+    let widths = leading.iter().map(|column| Some(1 + column.data_type().primitive_width()?));
+    let owners = match widths.sum::<Option<usize>>() {
+        Some(bytes) => {
+            encoded.iter().map(|key| codec::partition_of(&key[..bytes], partitions)).collect()
+        }
+        None => codec::partitions_of(leading, groups, partitions),
+    };
+    for (group, (key, owner)) in encoded.iter().zip(owners).enumerate() {
+        post(group, key, owner);
     }
 }

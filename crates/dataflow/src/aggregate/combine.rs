@@ -7,16 +7,22 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::Expr;
+use itertools::Itertools;
 use tidemark_base::Result;
 
 use super::call::{Finisher, compile_filter};
 use super::groups::Schema;
 use super::layout::{Kind, Layout, Part};
 use crate::bucket::Bucket;
-use crate::frame::{ExprId, Program};
+use crate::frame::{ExprId, Frame, Program};
 use crate::shortlist::FilteredTop;
 use crate::top::Ranking;
-use crate::{Aggregate, Rows};
+use crate::{Aggregate, Batch, Rows};
+
+/// What a letter costs, as bytes, besides its parts and for each of them.
+const LETTER_OVERHEAD_BYTES: usize = 48;
+const PART_BYTES: usize = 8;
+const FILTER_SAMPLE_ROWS: usize = 1024;
 
 /// Keys whose last may be a time bucket.
 #[derive(Clone, Debug, PartialEq)]
@@ -147,5 +153,37 @@ impl Combine {
 
     pub fn port_of_top(&self, top: usize) -> usize {
         self.families.len() + top
+    }
+
+    /// Each list of plain columns by which some of its letters are addressed.
+    pub fn partition_columns(&self) -> impl Iterator<Item = Vec<usize>> {
+        let families = self.families.iter().map(|it| (it.keys.all(), it.partition_keys));
+        let tops = self.tops.iter().map(|top| (top.keys(), top.ranking.partition_keys));
+        let columns = |(keys, count): (Vec<ExprId>, usize)| -> Option<Vec<usize>> {
+            keys[..count].iter().map(|&key| self.program.column_of(key)).collect()
+        };
+        families.chain(tops).filter_map(columns).filter(|columns| !columns.is_empty())
+    }
+
+    /// Roughly what a sample would become in letters whose keys have `columns`, if those have this
+    /// many `values` in it. Filters are judged by the sample's first rows.
+    pub fn letter_bytes(&self, columns: &[usize], values: usize, sample: &Batch) -> usize {
+        let frame =
+            Frame::new(&self.program, &sample.columns, sample.len().min(FILTER_SAMPLE_ROWS));
+        let passing = |filter: &[ExprId]| frame.select(filter).count() * sample.len() / frame.rows;
+        let has_columns = |keys: &[ExprId]| {
+            columns.iter().all(|&c| keys.iter().any(|&key| self.program.column_of(key) == Some(c)))
+        };
+        let family = |Family { layout, .. }: &Family| {
+            let filters = layout.parts.iter().map(|(part, _)| &part.filter).unique();
+            let rows: usize = filters.map(|filter| passing(filter)).sum();
+            rows.min(values) * (LETTER_OVERHEAD_BYTES + PART_BYTES * layout.parts.len())
+        };
+        let top = |top: &FilteredTop| {
+            passing(&top.filter).min(values)
+                * (LETTER_OVERHEAD_BYTES + PART_BYTES * top.columns.len())
+        };
+        let families = self.families.iter().filter(|it| has_columns(&it.keys.leading)).map(family);
+        families.chain(self.tops.iter().filter(|it| has_columns(&it.keys())).map(top)).sum()
     }
 }

@@ -8,6 +8,7 @@ use arrow::array::{Array, ArrayRef};
 use arrow::buffer::NullBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
+use multiversion::multiversion;
 use tidemark_base::Result;
 
 use crate::ByteRows;
@@ -46,14 +47,25 @@ pub(crate) fn word_of(bytes: &[u8]) -> u64 {
 pub(crate) fn words(values: &ArrayRef, is_max: bool) -> Vec<u64> {
     let invert = if is_max { 0 } else { u64::MAX };
     match Class::of(values.data_type()) {
-        Some(Class::Float(8)) => {
-            natives::<f64>(values).iter().map(|v| float_order(v + 0.0) ^ invert).collect()
-        }
+        Some(Class::Float(8)) => double_words(&natives(values), invert),
         Some(Class::Signed(8)) => {
             natives::<u64>(values).iter().map(|v| v ^ (1 << 63) ^ invert).collect()
         }
+        Some(Class::Signed(4)) => {
+            let word = |v: &u32| u64::from(v ^ (1 << 31) ^ invert as u32) << 32 | u64::MAX >> 32;
+            natives(values).iter().map(word).collect()
+        }
         _ => bytes(values, is_max).iter().map(word_of).collect(),
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn double_words(values: &[f64], invert: u64) -> Vec<u64> {
+    let mut words = vec![0; values.len()];
+    for (word, value) in words.iter_mut().zip(values) {
+        *word = float_order(value + 0.0) ^ invert;
+    }
+    words
 }
 
 /// Turns words back into values.

@@ -8,6 +8,7 @@
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano};
+use multiversion::multiversion;
 
 use super::exact::{self, FRACTION_BITS, Wide, power_of_two};
 use super::layout::{Slot, Term};
@@ -142,10 +143,10 @@ impl Terms {
         Self { scale: Scale::default(), lanes, outliers }
     }
 
-    fn of_floats(values: impl Iterator<Item = f64> + Clone, scale: Scale) -> Self {
-        let (cut, mut flaws) = (scale.cutter(), 0);
-        let lanes = values.clone().map(&cut).inspect(|(_, flaw)| flaws |= flaw).map(|cut| cut.0);
-        let mut terms = Self { scale, lanes: lanes.collect(), outliers: Vec::new() };
+    fn of_floats(values: impl ExactSizeIterator<Item = f64> + Clone, scale: Scale) -> Self {
+        let (cut, mut lanes) = (scale.cutter(), vec![[0; 2]; values.len()]);
+        let flaws = cut_all(values.clone(), &cut, &mut lanes);
+        let mut terms = Self { scale, lanes, outliers: Vec::new() };
         if flaws == 0 {
             return terms;
         }
@@ -173,6 +174,22 @@ impl Terms {
         let [high, low] = self.lanes[row].map(i128::from);
         Outlier::Fixed(((high << LANE_BITS) + low) << self.scale.0)
     }
+}
+
+/// Gives zero if the lanes hold every value exactly.
+#[multiversion(targets("x86_64+avx2"))]
+fn cut_all<V: Iterator<Item = f64>, C: Fn(f64) -> (Lanes, u64)>(
+    values: V,
+    cut: &C,
+    lanes: &mut [Lanes],
+) -> u64 {
+    let mut flaws = 0;
+    for (lanes, value) in lanes.iter_mut().zip(values) {
+        let flaw;
+        (*lanes, flaw) = cut(value);
+        flaws |= flaw;
+    }
+    flaws
 }
 
 #[inline]
@@ -213,7 +230,7 @@ mod tests {
 
     #[test]
     fn the_scale_follows_common_values_and_not_rare_ones() {
-        let values = (1..1000).map(|n| f64::from(n) * 1234.567).chain([1e14]);
+        let values = (1..1001).map(|n| if n < 1000 { f64::from(n) * 1234.567 } else { 1e14 });
         let terms = Terms::of_floats(values, Scale::default());
         assert_eq!(terms.outliers.iter().map(|outlier| outlier.0).collect::<Vec<_>>(), [999]);
     }

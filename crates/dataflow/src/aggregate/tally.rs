@@ -22,6 +22,7 @@ use crate::{ByteRows, codec};
 
 /// Columns are drained this many groups at a time, so that those groups' states stay in cache.
 const DRAIN_GROUPS: usize = 64;
+const MAX_SPARE_CELLS: usize = 1 << 15;
 
 /// Values that arrive in or leave the extremes of groups whose input can be retracted.
 #[derive(Default)]
@@ -349,6 +350,11 @@ impl Target {
         values: &[V],
         apply: impl Fn(&mut C, V),
     ) {
+        // Growing copies every cell, so it is done in few, large steps.
+        if all_cells.capacity() <= self.count {
+            all_cells
+                .reserve((3 * self.count).min(MAX_SPARE_CELLS) + self.count + 1 - all_cells.len());
+        }
         all_cells.resize(self.count + 1, C::default());
         let (cells, groups) = (&mut all_cells[..], &self.groups[..]);
         let values = &values[..groups.len()];

@@ -50,7 +50,8 @@ pub struct Costs {
     pub finish: Duration,
     /// With a core for each reader and owner: the readers' mean, then each step's slowest owner.
     pub critical_path: Duration,
-    pub parcel_bytes: usize,
+    /// What each stage was sent.
+    pub parcel_bytes: Vec<usize>,
     pub change_bytes: usize,
     pub views: BTreeMap<RelationId, Duration>,
 }
@@ -188,16 +189,16 @@ impl Engine {
         }
         self.run_stage(0, parcels);
         self.writes = writes;
-        (self.costs.readers + self.costs.stages[0], self.costs.parcel_bytes)
+        (self.costs.readers + self.costs.stages[0], self.costs.parcel_bytes[0])
     }
 
     fn run_stage(&mut self, stage: usize, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
         if self.is_unruly {
             self.random.shuffle(&mut parcels);
         }
+        self.costs.parcel_bytes.push(parcels.iter().map(|parcel| parcel.bytes.len()).sum());
         let mut inputs = vec![Vec::new(); self.partitions.len()];
         for parcel in parcels {
-            self.costs.parcel_bytes += parcel.bytes.len();
             inputs[parcel.partition.index()].push(parcel.bytes);
         }
         let (mut sent, mut times) = (Vec::new(), Vec::new());
