@@ -1,6 +1,10 @@
 //! Bit packing, from the low bit up, as both the log's lanes and Parquet's pages have it.
+//!
+//! Loops that are also compiled for AVX2 are written with `for`. An iterator's `fold` is compiled
+//! without it, and then cannot inline the closure.
 
 use bitpacking::{BitPacker, BitPacker1x};
+use multiversion::multiversion;
 
 /// Values are packed in groups of this many, so that a group fills whole bytes.
 pub const GROUP: usize = BitPacker1x::BLOCK_LEN;
@@ -13,6 +17,35 @@ pub fn width_of(value: u64) -> u8 {
 
 pub fn packed_bytes(count: usize, width: u8) -> usize {
     (count * usize::from(width)).div_ceil(8)
+}
+
+/// The least and the greatest value.
+#[multiversion(targets("x86_64+avx2+bmi2"))]
+pub fn bounds<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
+    let (mut least, mut greatest) = (*values.first()?, *values.first()?);
+    for &value in values {
+        (least, greatest) = (least.min(value), greatest.max(value));
+    }
+    Some((least, greatest))
+}
+
+/// Appends values, of any number, that all fit in `width` bits once converted. So does `filler`.
+#[multiversion(targets("x86_64+avx2+bmi2"))]
+pub fn pack_all<T: Copy, F: Fn(T) -> u64>(
+    values: &[T],
+    filler: T,
+    convert: F,
+    width: u8,
+    out: &mut Vec<u8>,
+) {
+    let end = out.len() + packed_bytes(values.len(), width);
+    let (groups, rest) = values.as_chunks();
+    let mut last = [filler; GROUP];
+    last[..rest.len()].copy_from_slice(rest);
+    for group in groups.iter().chain([&last]) {
+        pack(group, &convert, width, out);
+    }
+    out.truncate(end);
 }
 
 /// Appends a group whose converted values all fit in `width` bits.
@@ -43,13 +76,13 @@ fn pack_wide(group: &[u64; GROUP], width: u8, out: &mut Vec<u8>) {
 }
 
 /// Appends `count` converted values of up to 64 bits from `packed`, whose last group may be cut.
-#[inline]
-pub fn unpack<T>(
+#[multiversion(targets("x86_64+avx2+bmi2"))]
+pub fn unpack<T, F: Fn(u64) -> T>(
     packed: &[u8],
     count: usize,
     width: u8,
     out: &mut Vec<T>,
-    convert: impl Fn(u64) -> T,
+    convert: F,
 ) {
     if width > 32 {
         return out.extend((0..count).map(|index| convert(unpack_wide(packed, index, width))));

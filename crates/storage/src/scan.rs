@@ -10,12 +10,12 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidemark_base::{Error, Position, RegionId, Result, RowSet, WriteAt};
-use tidemark_catalog::{ColumnType, Relation};
+use tidemark_catalog::Relation;
 
 use crate::filter::{Bounds, Condition, Filter, Probe};
 use crate::intents::Deleted;
 use crate::rows::{Part, batch_of, decode_column};
-use crate::segment::{Segment, WriteSpan};
+use crate::segment::{Segment, WriteSpan, ranks_in_part};
 use crate::slice::Amount;
 
 /// The usual size of the batches that a piece gives.
@@ -212,6 +212,11 @@ impl Output {
         self.deleted.is_some() || self.projection.iter().any(|&index| index > self.width)
     }
 
+    /// Whether it also matters which of its write's rows each is.
+    pub fn needs_ordinals(&self) -> bool {
+        self.deleted.is_some() || self.projection.contains(&(self.width + 2))
+    }
+
     /// Whether each row of these spans is left. Absent if they all are.
     pub fn survivors(&self, spans: &[WriteSpan]) -> Option<BooleanBuffer> {
         self.deleted.as_ref()?.survivors(self.region, spans)
@@ -242,7 +247,7 @@ impl Output {
 struct TailScan {
     parts: Arc<[(WriteSpan, Part)]>,
     next: usize,
-    types: Vec<ColumnType>,
+    table: Relation,
     probes: Vec<(usize, Probe)>,
     output: Output,
 }
@@ -254,16 +259,17 @@ impl TailScan {
         output: Output,
         filter: &Filter,
     ) -> Self {
-        let types: Vec<_> = table.columns.iter().map(|column| column.data_type).collect();
         let mut conditions: Vec<_> = filter.conditions.iter().collect();
-        conditions.retain(|condition| condition.column < types.len());
+        conditions.retain(|condition| condition.column < table.columns.len());
         conditions.sort_by_key(|condition| condition.test.values().is_none());
         let probes = conditions.iter().map(|c| (c.column, Probe::new(&c.test))).collect();
-        Self { parts: parts.clone(), next: 0, types, probes, output }
+        Self { parts: parts.clone(), next: 0, table: table.clone(), probes, output }
     }
 
     fn decode(&self, parts: &[(WriteSpan, Part)], rows: usize) -> Result<Option<RecordBatch>> {
-        let decode = |index| decode_column(parts.iter().map(|p| &p.1), index, self.types[index]);
+        let decode = |index: usize| {
+            decode_column(parts.iter().map(|p| &p.1), index, self.table.columns[index].data_type)
+        };
         let mut probed = Vec::new();
         for (index, probe) in &self.probes {
             let array = decode(*index)?;
@@ -279,11 +285,20 @@ impl TailScan {
         let spans: Vec<_> = parts.iter().map(|(span, _)| *span).collect();
         let repeat =
             |span: &WriteSpan| std::iter::repeat_n(span.position.0 as i64, span.rows as usize);
-        let count = |span: &WriteSpan| (span.first_ordinal as i32..).take(span.rows as usize);
+        let survivors = self.output.survivors(&spans);
+        // Each row's ordinal, and its place among these rows if they were in the order of those.
+        let (mut ordinals, mut numbers) = (Vec::new(), Vec::new());
+        if survivors.is_some() || self.output.projection.contains(&(self.output.width + 2)) {
+            for (span, part) in parts {
+                let (ranks, first) = (ranks_in_part(&self.table, part)?, numbers.len());
+                ordinals.extend(ranks.iter().map(|rank| (span.first_ordinal + rank) as i32));
+                numbers.extend(ranks.iter().map(|&rank| first + rank as usize));
+            }
+        }
         let positions = || Int64Array::from_iter_values(spans.iter().flat_map(repeat));
-        let ordinals = || Int32Array::from_iter_values(spans.iter().flat_map(count));
-        let batch = self.output.batch(rows, column, positions, ordinals)?;
-        let Some(survivors) = self.output.survivors(&spans) else { return Ok(Some(batch)) };
+        let batch = self.output.batch(rows, column, positions, || ordinals.clone().into())?;
+        let Some(survivors) = survivors else { return Ok(Some(batch)) };
+        let survivors = BooleanBuffer::collect_bool(rows, |row| survivors.value(numbers[row]));
         filter_record_batch(&batch, &survivors.into()).map(Some).map_err(Error::internal)
     }
 }

@@ -3,6 +3,7 @@
 //! A NULL row keeps its place in the lanes, filled with a neighbour's value so that it widens
 //! nothing. Decoding is then one straight loop.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -14,6 +15,7 @@ use arrow::datatypes::{
     Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Result, codec};
 use tidemark_catalog::ColumnType;
@@ -61,65 +63,97 @@ pub fn encode(array: &dyn Array, data_type: ColumnType, out: &mut Vec<u8>) {
     }
     let (form, lanes) = to_lanes(array, data_type);
     begin(form, out);
-    lanes.iter().for_each(|values| lane::encode(values, out));
+    match lanes {
+        Lanes::Short(values) => lane::encode(&values, out),
+        Lanes::Medium(values) => lane::encode(&values, out),
+        Lanes::Long(values) => lane::encode(&values, out),
+        Lanes::Halves(halves) => halves.iter().for_each(|values| lane::encode(values, out)),
+    }
 }
 
-fn to_lanes(array: &dyn Array, data_type: ColumnType) -> (Form, Vec<Vec<i64>>) {
-    let narrow = |values| (Form::Narrow, vec![values]);
+/// Integers stay as narrow as they came, and are not copied unless some are NULL.
+enum Lanes<'a> {
+    Short(Cow<'a, [i16]>),
+    Medium(Cow<'a, [i32]>),
+    Long(Cow<'a, [i64]>),
+    Halves([Vec<i64>; 2]),
+}
+
+fn to_lanes(array: &dyn Array, data_type: ColumnType) -> (Form, Lanes<'_>) {
+    fn lane<T: Copy>(values: &[T], convert: impl Fn(T) -> i64) -> Vec<i64> {
+        values.iter().map(|&value| convert(value)).collect()
+    }
+    let long = |values: Vec<i64>| (Form::Narrow, Lanes::Long(values.into()));
     match data_type {
-        ColumnType::Boolean => narrow(array.as_boolean().values().iter().map(i64::from).collect()),
-        ColumnType::SmallInt => narrow(filled::<Int16Type, _>(array, i64::from)),
-        ColumnType::Int => narrow(filled::<Int32Type, _>(array, i64::from)),
-        ColumnType::BigInt => narrow(filled::<Int64Type, _>(array, i64::from)),
-        ColumnType::Date => narrow(filled::<Date32Type, _>(array, i64::from)),
+        ColumnType::Boolean => long(array.as_boolean().values().iter().map(i64::from).collect()),
+        ColumnType::SmallInt => (Form::Narrow, Lanes::Short(filled::<Int16Type>(array))),
+        ColumnType::Int => (Form::Narrow, Lanes::Medium(filled::<Int32Type>(array))),
+        ColumnType::BigInt => (Form::Narrow, Lanes::Long(filled::<Int64Type>(array))),
+        ColumnType::Date => (Form::Narrow, Lanes::Medium(filled::<Date32Type>(array))),
         ColumnType::Timestamp | ColumnType::TimestampTz => {
-            narrow(filled::<TimestampMicrosecondType, _>(array, i64::from))
+            (Form::Narrow, Lanes::Long(filled::<TimestampMicrosecondType>(array)))
         }
-        ColumnType::Real => scaled(filled::<Float32Type, _>(array, f64::from), |v| v as f32 as f64)
-            .unwrap_or_else(|| narrow(filled::<Float32Type, _>(array, |v| v.to_bits().into()))),
-        ColumnType::Double => scaled(filled::<Float64Type, _>(array, |v| v), |v| v)
-            .unwrap_or_else(|| narrow(filled::<Float64Type, _>(array, |v| v.to_bits() as i64))),
+        ColumnType::Real => {
+            let values = filled::<Float32Type>(array);
+            let doubles: Vec<_> = values.iter().map(|&value| f64::from(value)).collect();
+            scaled(&doubles, |v| v as f32 as f64)
+                .unwrap_or_else(|| long(lane(&values, |v| v.to_bits().into())))
+        }
+        ColumnType::Double => {
+            let values = filled::<Float64Type>(array);
+            scaled(&values, |v| v).unwrap_or_else(|| long(lane(&values, |v| v.to_bits() as i64)))
+        }
         ColumnType::Numeric { .. } => {
-            let values = filled::<Decimal128Type, _>(array, |v| v);
-            let low = values.iter().map(|&v| v as i64).collect();
+            let values = filled::<Decimal128Type>(array);
+            let low = lane(&values, |v| v as i64);
             if values.iter().all(|&v| i64::try_from(v).is_ok()) {
-                return narrow(low);
+                return long(low);
             }
-            (Form::Wide, vec![values.iter().map(|v| (v >> 64) as i64).collect(), low])
+            (Form::Wide, Lanes::Halves([lane(&values, |v| (v >> 64) as i64), low]))
         }
         ColumnType::Interval => {
-            let calendar = |v: IntervalMonthDayNano| (v.months as i64) << 32 | v.days as u32 as i64;
-            let high = filled::<IntervalMonthDayNanoType, _>(array, calendar);
-            let low = filled::<IntervalMonthDayNanoType, _>(array, |v| v.nanoseconds);
-            (Form::Wide, vec![high, low])
+            let values = filled::<IntervalMonthDayNanoType>(array);
+            let high = lane(&values, |v| (v.months as i64) << 32 | v.days as u32 as i64);
+            (Form::Wide, Lanes::Halves([high, lane(&values, |v| v.nanoseconds)]))
         }
         ColumnType::Text | ColumnType::Varchar { .. } => unreachable!("text has its own encoder"),
     }
 }
 
-/// The converted values, with the first that is not NULL in the place of every NULL.
-fn filled<T: ArrowPrimitiveType, V: Copy + Default>(
-    array: &dyn Array,
-    convert: impl Fn(T::Native) -> V,
-) -> Vec<V> {
-    let mut values: Vec<V> =
-        array.as_primitive::<T>().values().iter().map(|&v| convert(v)).collect();
-    if let Some(nulls) = array.nulls() {
-        let filler = nulls.valid_indices().next().map_or_else(V::default, |row| values[row]);
-        (!nulls.inner()).set_indices().for_each(|row| values[row] = filler);
-    }
-    values
+/// The values, with the first that is not NULL in the place of every NULL.
+fn filled<T: ArrowPrimitiveType>(array: &dyn Array) -> Cow<'_, [T::Native]> {
+    let values = array.as_primitive::<T>().values();
+    let Some(nulls) = array.nulls() else { return Cow::Borrowed(values) };
+    let filler = nulls.valid_indices().next().map_or_else(Default::default, |row| values[row]);
+    let mut values = values.to_vec();
+    (!nulls.inner()).set_indices().for_each(|row| values[row] = filler);
+    values.into()
 }
 
-fn scaled(values: Vec<f64>, narrow: impl Fn(f64) -> f64) -> Option<(Form, Vec<Vec<i64>>)> {
-    let fixed = Fixed::find(&values, &narrow)?;
+#[multiversion(targets("x86_64+avx2+bmi2"))]
+fn scaled<F: Fn(f64) -> f64>(values: &[f64], narrow: F) -> Option<(Form, Lanes<'static>)> {
+    let fixed = Fixed::find(values, &narrow)?;
     let (to_integer, to_float) = (fixed.to_integer(), fixed.to_float());
     // A real has several integers at a long scale, so the early blocks' test does not carry over.
     let is_real = narrow(0.1) != 0.1;
     if is_real && values.iter().any(|&v| narrow(to_float(to_integer(v))) != v) {
         return None;
     }
-    Some((Form::Scaled(fixed), vec![values.into_iter().map(to_integer).collect()]))
+    let lanes = match fixed.arrow() {
+        DataType::Decimal32(..) => {
+            Lanes::Medium(convert_all(values, |v| to_integer(v) as i32).into())
+        }
+        _ => Lanes::Long(convert_all(values, to_integer).into()),
+    };
+    Some((Form::Scaled(fixed), lanes))
+}
+
+/// A plain loop, because `collect` is not compiled for its caller's instruction set.
+#[inline(always)]
+fn convert_all<T: Copy + Default>(values: &[f64], convert: impl Fn(f64) -> T) -> Vec<T> {
+    let mut converted = vec![T::default(); values.len()];
+    converted.iter_mut().zip(values).for_each(|(to, &from)| *to = convert(from));
+    converted
 }
 
 fn encode_text(text: &StringArray, begin: impl Fn(Form, &mut Vec<u8>), out: &mut Vec<u8>) {

@@ -14,6 +14,9 @@ const POWERS: [f64; MAX_DIGITS as usize + 1] =
 /// Adding this to a number below 2^51 leaves the nearest integer in the low bits of the sum.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 
+/// A scale is tried on this many values at a time.
+const BLOCK: usize = 64;
+
 /// A decimal shape that holds every value of a column exactly.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fixed {
@@ -25,24 +28,24 @@ pub struct Fixed {
 
 impl Fixed {
     /// The shortest shape for `values`. `narrow` rounds a double to the column's own precision.
+    #[inline(always)]
     pub fn find(values: &[f64], narrow: impl Fn(f64) -> f64) -> Option<Self> {
         let mut fixed = Self::default();
         let mut factor = 1.0;
-        let mut magnitude = 0.0;
         let fits = |value: f64, factor: f64| {
             // Adding and subtracting the rounder also turns -0 into 0, so -0 never fits.
             let rounded = (value * factor + ROUNDER) - ROUNDER;
             (narrow(rounded / factor).to_bits() == value.to_bits()) & !value.is_nan()
         };
-        for block in values.chunks(16) {
+        for block in values.chunks(BLOCK) {
             while !block.iter().fold(true, |all, &value| all & fits(value, factor)) {
                 fixed.scale += 1;
                 factor = *POWERS.get(usize::from(fixed.scale))?;
             }
-            let larger =
-                |high: f64, value: &f64| if value.abs() > high { value.abs() } else { high };
-            magnitude = block.iter().fold(magnitude, larger);
         }
+        // No value is NaN, so magnitudes order as their bits do, and integers vectorize.
+        let greatest = values.iter().fold(0, |high, value| high.max(value.abs().to_bits() as i64));
+        let magnitude = f64::from_bits(greatest as u64);
         fixed.whole = POWERS.iter().position(|&power| magnitude < power)? as u8;
         fixed.is_valid().then_some(fixed)
     }

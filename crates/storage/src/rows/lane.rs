@@ -5,23 +5,14 @@
 use tidemark_base::{Result, codec};
 
 use super::malformed;
-use crate::bits::{self, GROUP};
+use crate::bits;
 
-pub fn encode(values: &[i64], out: &mut Vec<u8>) {
-    let first = values.first().copied().unwrap_or(0);
-    let (least, greatest) =
-        values.iter().fold((first, first), |(low, high), &v| (low.min(v), high.max(v)));
-    let width = bits::width_of(greatest.abs_diff(least));
+pub fn encode<T: Copy + Ord + Default + Into<i64>>(values: &[T], out: &mut Vec<u8>) {
+    let (filler, greatest) = bits::bounds(values).unwrap_or_default();
+    let least: i64 = filler.into();
+    let width = bits::width_of(greatest.into().abs_diff(least));
     super::append(&(least, width), out);
-
-    let end = out.len() + bits::packed_bytes(values.len(), width);
-    let (groups, rest) = values.as_chunks();
-    let mut last = [least; GROUP];
-    last[..rest.len()].copy_from_slice(rest);
-    for group in groups.iter().chain([&last]) {
-        bits::pack(group, |value| value.wrapping_sub(least) as u64, width, out);
-    }
-    out.truncate(end);
+    bits::pack_all(values, filler, |value| value.into().wrapping_sub(least) as u64, width, out);
 }
 
 /// Appends `count` converted values to `out`, and returns the bytes that follow the lane.

@@ -16,7 +16,7 @@ use super::ZONE_ROWS;
 use crate::rows::fixed::Fixed;
 
 /// A lookup reads a column's whole dictionary, so it is kept small.
-const MAX_DICTIONARY_BYTES: usize = 128 << 10;
+pub const MAX_DICTIONARY_BYTES: usize = 128 << 10;
 
 fn stored_type(data_type: ColumnType, fixed: Option<Fixed>) -> DataType {
     match (data_type, fixed) {
@@ -33,7 +33,7 @@ fn stored_type(data_type: ColumnType, fixed: Option<Fixed>) -> DataType {
     }
 }
 
-/// The file's columns: the table's, then the row numbers.
+/// The file's columns: the table's, then the one that identifies the rows.
 pub fn schema(table: &Relation, fixed: impl Fn(usize) -> Option<Fixed>) -> SchemaRef {
     let mut fields: Vec<_> = (table.columns.iter().enumerate())
         .map(|(index, c)| Field::new(&c.name, stored_type(c.data_type, fixed(index)), c.nullable))
@@ -65,7 +65,7 @@ pub fn properties(schema: &Schema) -> WriterProperties {
     properties.build()
 }
 
-/// Whether a stored type is written as [`IntegerPages`](super::pages::IntegerPages).
+/// Whether a stored type is written by [`pages`](super::pages).
 pub fn is_integer(stored: &DataType) -> bool {
     use DataType::*;
     matches!(stored, Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal32(..) | Decimal64(..))

@@ -7,10 +7,14 @@
 //! the checksum of every section, the footer's too, and the first section holds those of the row
 //! group. So no byte reaches a decoder unchecked, and a lookup checks only what it reads.
 //!
-//! A last column numbers the rows in log order. With the list of writes it gives each row's
-//! identity, (position, ordinal), and a scan at an older end keeps the numbers below some limit.
+//! Rows are numbered in log order. With the list of writes that gives each row's identity, (position,
+//! ordinal), and a scan at an older end keeps the numbers below some limit. Within one part of a
+//! write, ordinals are defined to follow the segments' own order. So the last column need only say
+//! which span each row is from, which comes in long runs, and counting gives the rest. Where a
+//! span's rows are in some other order, the column holds the numbers themselves.
 
 mod checked;
+mod encodings;
 mod keys;
 mod layout;
 mod numbering;
@@ -26,6 +30,7 @@ use std::sync::atomic::AtomicBool;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Position, RelationId};
 
+pub use sort::ranks_in_part;
 pub use source::{Merged, Source, Unflushed};
 pub use workspace::Workspace;
 
@@ -63,6 +68,8 @@ pub struct Info {
     pub first: Position,
     pub last: Position,
     pub columns: Vec<ColumnInfo>,
+    /// Whether the last column has each row's span, and not its number.
+    has_spans: bool,
     checksums: Section,
     writes: Section,
     keys: Option<Section>,
@@ -99,7 +106,8 @@ impl Section {
     }
 }
 
-/// Consecutive rows of one write. An ordinal counts the write's rows of this table from zero.
+/// Consecutive rows of one write. An ordinal counts the write's rows of this table from zero,
+/// part after part, and within a part by `(shard_by, time)` and then in the order of arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteSpan {
     pub position: Position,

@@ -39,6 +39,11 @@ impl Numbering {
         Self { survivors: output.survivors(&spans), spans, ends, visible }
     }
 
+    /// The first number in each of these spans, which serves wherever only the write matters.
+    pub fn firsts(&self, spans: &Int32Array) -> Int32Array {
+        spans.unary(|span| self.ends[span as usize] - self.spans[span as usize].rows as i32)
+    }
+
     fn span_of(&self, number: i32) -> usize {
         self.ends.partition_point(|&end| end <= number)
     }

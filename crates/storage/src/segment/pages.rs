@@ -1,168 +1,203 @@
-//! Parquet pages of integers, in the standard `DELTA_BINARY_PACKED` encoding.
+//! A column of integers as Parquet pages, one for each zone.
 //!
-//! The library's encoder packs one value at a time, and was more than half of a flush. This one
-//! packs whole groups. The library still frames the pages, and reads them.
+//! The library's encoders take one value at a time, and were more than half of a flush. Ours take
+//! whole groups. The library still frames the pages, and reads them.
+//!
+//! A column is stored as deltas, or as indexes into a dictionary that lists every integer from its
+//! least to its greatest. Such a dictionary needs no hashing, and is Parquet's only way to plain
+//! bit packing and to run lengths. Whichever is smaller for a zone in the middle is used for all.
 
-use arrow::array::{Array, PrimitiveArray};
-use arrow::buffer::NullBuffer;
-use arrow::datatypes::{ArrowNativeTypeOp, ArrowPrimitiveType};
+use std::ops::Range;
+
+use arrow::array::{Array, BooleanBufferBuilder, PrimitiveArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::ArrowPrimitiveType;
 use bytes::Bytes;
 use parquet::basic::{Encoding, Type};
-use parquet::column::page::{CompressedPage, Page, PageWriter};
+use parquet::column::page::{CompressedPage, Page, PageWriteSpec, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, OffsetIndexBuilder};
 use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
-use crate::bits::{self, GROUP};
-use crate::filter::{OnIntegers, with_integers};
+use super::ZONE_ROWS;
+use super::encodings::{Integer, put_deltas, put_indexes, put_levels};
+use super::layout::MAX_DICTIONARY_BYTES;
+use crate::bits;
+use crate::filter::{Bounds, OnIntegers, with_integers};
 
-/// A block shares one least delta, and each of its groups has its own width.
-const BLOCK_GROUPS: usize = 4;
-const BLOCK: usize = BLOCK_GROUPS * GROUP;
+pub type RowGroup<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
 
-/// One column of a row group.
-pub struct IntegerPages {
-    column: ColumnDescPtr,
-    chunk: TrackedWrite<Vec<u8>>,
-    offsets: OffsetIndexBuilder,
-    rows: usize,
+/// Writes a column, with each row at its place. Returns the bounds of each zone.
+pub fn write(
+    column: &ColumnDescPtr,
+    values: &dyn Array,
+    places: &[u32],
+    group: &mut RowGroup,
+) -> Result<Vec<Bounds>> {
+    with_integers(values, Writing { column, places, group })
+        .unwrap_or_else(|| Err(ParquetError::General("the column is not of integers".into())))
 }
 
-impl IntegerPages {
-    pub fn new(column: ColumnDescPtr) -> Self {
-        Self {
-            column,
-            chunk: TrackedWrite::new(Vec::new()),
-            offsets: OffsetIndexBuilder::new(),
-            rows: 0,
+struct Writing<'a, 'b> {
+    column: &'a ColumnDescPtr,
+    places: &'a [u32],
+    group: &'a mut RowGroup<'b>,
+}
+
+impl OnIntegers for Writing<'_, '_> {
+    type Output = Result<Vec<Bounds>>;
+
+    fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(
+        self,
+        array: &PrimitiveArray<T>,
+    ) -> Self::Output {
+        let Self { column, places, group } = self;
+        match column.physical_type() {
+            Type::INT64 => Placed::new(array, places, |v| v).write(column, group),
+            _ => Placed::new(array, places, |v| v as i32).write(column, group),
         }
     }
+}
 
-    /// Adds one page.
-    pub fn write(&mut self, values: &dyn Array) -> Result<()> {
-        let mut body = Vec::with_capacity(4 * values.len());
-        if self.column.max_def_level() > 0 {
-            put_levels(values.nulls(), values.len(), &mut body);
+/// A column in its stored order, and in Parquet's own type.
+struct Placed<P> {
+    /// Each zone's values that are not NULL are at its start.
+    values: Vec<P>,
+    zones: Vec<Zone<P>>,
+}
+
+struct Zone<P> {
+    rows: usize,
+    validity: Option<BooleanBuffer>,
+    present: Range<usize>,
+    bounds: Option<(P, P)>,
+}
+
+impl<P: Integer> Placed<P> {
+    /// Scatters and does not gather: a write's rows go to few places, which stay in the cache.
+    fn new<T: ArrowPrimitiveType<Native: Into<i64>>>(
+        array: &PrimitiveArray<T>,
+        places: &[u32],
+        convert: impl Fn(i64) -> P,
+    ) -> Self {
+        let mut values = vec![P::ZERO; places.len()];
+        for (&place, &value) in places.iter().zip(array.values()) {
+            values[place as usize] = convert(value.into());
         }
-        let is_long = self.column.physical_type() == Type::INT64;
-        with_integers(values, PutValues { is_long, out: &mut body })
-            .ok_or_else(|| ParquetError::General("the column is not of integers".into()))?;
-        let bytes = body.len();
-        let page = Page::DataPage {
-            buf: body.into(),
-            num_values: values.len() as u32,
-            encoding: Encoding::DELTA_BINARY_PACKED,
-            def_level_encoding: Encoding::RLE,
-            rep_level_encoding: Encoding::RLE,
-            statistics: None,
+        let validity = array.nulls().map(|nulls| place_validity(nulls, places));
+        let zone = |(start, zone): (usize, &mut [P])| {
+            let validity = validity.as_ref().map(|all| all.slice(start, zone.len()));
+            let count = validity.as_ref().map_or(zone.len(), |validity| compact(zone, validity));
+            let (present, bounds) = (start..start + count, bits::bounds(&zone[..count]));
+            Zone { rows: zone.len(), validity, present, bounds }
         };
-        let written = SerializedPageWriter::new(&mut self.chunk)
-            .write_page(CompressedPage::new(page, bytes))?;
-        self.offsets.append_offset_and_size(written.offset as i64, written.compressed_size as i32);
-        self.offsets.append_row_count(values.len() as i64);
-        self.rows += values.len();
-        Ok(())
+        let zones = (0..).step_by(ZONE_ROWS).zip(values.chunks_mut(ZONE_ROWS)).map(zone).collect();
+        Self { values, zones }
     }
 
-    pub fn append_to(self, group: &mut SerializedRowGroupWriter<'_, Vec<u8>>) -> Result<()> {
-        let chunk = Bytes::from(self.chunk.into_inner()?);
-        let metadata = ColumnChunkMetaData::builder(self.column)
-            .set_encodings(vec![Encoding::RLE, Encoding::DELTA_BINARY_PACKED])
-            .set_num_values(self.rows as i64)
+    /// The least and the greatest entry of a dictionary, if one is better than deltas.
+    fn dictionary(&self) -> Option<(P, P)> {
+        let bounds = self.zones.iter().filter_map(|zone| zone.bounds);
+        let (least, greatest) = bounds.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+        let distance = greatest.into().abs_diff(least.into());
+        (distance < (MAX_DICTIONARY_BYTES / size_of::<P>()) as u64).then_some(())?;
+        let sample = &self.values[self.zones[(self.zones.len() - 1) / 2].present.clone()];
+        let (mut deltas, mut indexes) = (Vec::new(), Vec::new());
+        put_deltas(sample, &mut deltas);
+        put_indexes(sample, least, greatest, &mut indexes);
+        let saved_bytes = deltas.len().saturating_sub(indexes.len()) * self.zones.len();
+        // Every read pays for the dictionary, so it must save well over its own size.
+        (saved_bytes > 2 * (distance as usize + 1) * size_of::<P>()).then_some((least, greatest))
+    }
+
+    fn write(self, column: &ColumnDescPtr, group: &mut RowGroup) -> Result<Vec<Bounds>> {
+        let (mut chunk, mut offsets) = (TrackedWrite::new(Vec::new()), OffsetIndexBuilder::new());
+        let dictionary = self.dictionary();
+        if let Some((least, greatest)) = dictionary {
+            put_page(dictionary_page(least, greatest), &mut chunk)?;
+        }
+        let data_offset = chunk.bytes_written() as i64;
+        let encoding =
+            dictionary.map_or(Encoding::DELTA_BINARY_PACKED, |_| Encoding::RLE_DICTIONARY);
+        for Zone { rows, validity, present, bounds } in &self.zones {
+            let (values, mut body) = (&self.values[present.clone()], Vec::with_capacity(4 * rows));
+            if column.max_def_level() > 0 {
+                put_levels(validity.as_ref().filter(|_| values.len() < *rows), *rows, &mut body);
+            }
+            match dictionary {
+                Some((least, _)) => {
+                    put_indexes(values, least, bounds.map_or(least, |it| it.1), &mut body)
+                }
+                None => put_deltas(values, &mut body),
+            }
+            let written = put_page(data_page(body, *rows, encoding), &mut chunk)?;
+            offsets.append_offset_and_size(written.offset as i64, written.compressed_size as i32);
+            offsets.append_row_count(*rows as i64);
+        }
+        let chunk = Bytes::from(chunk.into_inner()?);
+        let encodings =
+            dictionary.map(|_| Encoding::PLAIN).into_iter().chain([Encoding::RLE, encoding]);
+        let metadata = ColumnChunkMetaData::builder(column.clone())
+            .set_encodings(encodings.collect())
+            .set_num_values(self.values.len() as i64)
             .set_total_compressed_size(chunk.len() as i64)
             .set_total_uncompressed_size(chunk.len() as i64)
-            .set_data_page_offset(0)
+            .set_dictionary_page_offset(dictionary.map(|_| 0))
+            .set_data_page_offset(data_offset)
             .build()?;
         let close = ColumnCloseResult {
             bytes_written: chunk.len() as u64,
-            rows_written: self.rows as u64,
+            rows_written: self.values.len() as u64,
             metadata,
             bloom_filter: None,
             column_index: None,
-            offset_index: Some(self.offsets.build()),
+            offset_index: Some(offsets.build()),
         };
-        group.append_column(&chunk, close)
+        group.append_column(&chunk, close)?;
+        let between = |(least, greatest): (P, P)| Bounds::integers(least.into(), greatest.into());
+        Ok(self.zones.iter().map(|zone| zone.bounds.map_or(Bounds::Empty, between)).collect())
     }
 }
 
-/// Definition levels: one run if no row is NULL, and otherwise the validity bits as they are.
-fn put_levels(nulls: Option<&NullBuffer>, rows: usize, out: &mut Vec<u8>) {
-    let mut levels = Vec::new();
-    if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) {
-        put_unsigned((rows.div_ceil(8) as u64) << 1 | 1, &mut levels);
-        levels.extend_from_slice(&nulls.inner().sliced()[..rows.div_ceil(8)]);
-    } else {
-        put_unsigned((rows as u64) << 1, &mut levels);
-        levels.push(1);
+fn place_validity(nulls: &NullBuffer, places: &[u32]) -> BooleanBuffer {
+    let mut validity = BooleanBufferBuilder::new(places.len());
+    validity.append_n(places.len(), true);
+    (!nulls.inner()).set_indices().for_each(|row| validity.set_bit(places[row] as usize, false));
+    validity.finish()
+}
+
+/// Moves the valid values to the front, and counts them.
+fn compact<P: Copy>(values: &mut [P], validity: &BooleanBuffer) -> usize {
+    let mut count = 0;
+    for row in validity.set_indices() {
+        values[count] = values[row];
+        count += 1;
     }
-    out.extend((levels.len() as u32).to_le_bytes());
-    out.extend(levels);
+    count
 }
 
-struct PutValues<'a> {
-    is_long: bool,
-    out: &'a mut Vec<u8>,
+fn dictionary_page<P: Integer>(least: P, greatest: P) -> Page {
+    let entries = least.into()..=greatest.into();
+    let plain = |entry: i64| entry.to_le_bytes().into_iter().take(size_of::<P>());
+    let buf: Bytes = entries.flat_map(plain).collect();
+    let num_values = (buf.len() / size_of::<P>()) as u32;
+    Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false }
 }
 
-impl OnIntegers for PutValues<'_> {
-    type Output = ();
-
-    fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(self, array: &PrimitiveArray<T>) {
-        // Deltas wrap at the width of Parquet's own type, which is never below 32 bits.
-        match self.is_long {
-            true => put_deltas(&present(array, |v| v), u64::MAX, self.out),
-            false => put_deltas(&present(array, |v| v as i32), u32::MAX.into(), self.out),
-        }
-    }
-}
-
-/// The values that are not NULL.
-fn present<T: ArrowPrimitiveType<Native: Into<i64>>, P>(
-    array: &PrimitiveArray<T>,
-    convert: impl Fn(i64) -> P,
-) -> Vec<P> {
-    let values = array.values();
-    let Some(nulls) = array.nulls() else {
-        return values.iter().map(|&value| convert(value.into())).collect();
-    };
-    let mut present = Vec::with_capacity(values.len());
-    nulls.valid_indices().for_each(|row| present.push(convert(values[row].into())));
-    present
-}
-
-fn put_deltas<P: ArrowNativeTypeOp + Ord + Into<i64>>(values: &[P], mask: u64, out: &mut Vec<u8>) {
-    [BLOCK, BLOCK_GROUPS, values.len()].into_iter().for_each(|n| put_unsigned(n as u64, out));
-    put_signed(values.first().map_or(0, |&first| first.into()), out);
-    let later = values.get(1..).unwrap_or_default();
-    for (block, before) in later.chunks(BLOCK).zip(values.chunks(BLOCK)) {
-        let mut deltas = [block[0].sub_wrapping(before[0]); BLOCK];
-        for ((delta, value), before) in deltas.iter_mut().zip(block).zip(before) {
-            *delta = value.sub_wrapping(*before);
-        }
-        let least = deltas.iter().fold(deltas[0], |least, &delta| least.min(delta));
-        put_signed(least.into(), out);
-        let widths = out.len();
-        out.extend([0; BLOCK_GROUPS]);
-        let groups = deltas.as_chunks::<GROUP>().0.iter().take(block.len().div_ceil(GROUP));
-        for (index, group) in groups.enumerate() {
-            let distance = |delta: P| delta.sub_wrapping(least).into() as u64 & mask;
-            let width = bits::width_of(group.iter().fold(0, |all, &delta| all | distance(delta)));
-            out[widths + index] = width;
-            bits::pack(group, distance, width, out);
-        }
+fn data_page(body: Vec<u8>, rows: usize, encoding: Encoding) -> Page {
+    Page::DataPage {
+        buf: body.into(),
+        num_values: rows as u32,
+        encoding,
+        def_level_encoding: Encoding::RLE,
+        rep_level_encoding: Encoding::RLE,
+        statistics: None,
     }
 }
 
-fn put_unsigned(mut value: u64, out: &mut Vec<u8>) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
-}
-
-fn put_signed(value: i64, out: &mut Vec<u8>) {
-    put_unsigned((value << 1 ^ value >> 63) as u64, out);
+fn put_page(page: Page, chunk: &mut TrackedWrite<Vec<u8>>) -> Result<PageWriteSpec> {
+    let bytes = page.buffer().len();
+    SerializedPageWriter::new(chunk).write_page(CompressedPage::new(page, bytes))
 }

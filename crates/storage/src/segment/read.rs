@@ -4,8 +4,8 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray, Int32Array};
+use arrow::datatypes::{DataType, Int32Type};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
@@ -45,11 +45,17 @@ impl Segment {
             return Ok(Box::new(std::iter::empty()));
         }
         let mut columns = output.visible_columns();
-        let mut numbering = None;
+        let (mut numbering, mut counted) = (None, None);
         let is_whole = [self.info.first, self.info.last].iter().all(|at| positions.contains(at));
         if !is_whole || output.needs_identities() {
             numbering = Some(Numbering::new(opened.decode(self.info.writes)?, positions, &output));
             columns.push(table.columns.len());
+        }
+        let has_spans = self.info.has_spans;
+        if has_spans && output.needs_ordinals() {
+            let all = self.read_numbers(table)?;
+            let selected = ranges.iter().flat_map(|range| &all[range.clone()]);
+            counted = Some(selected.copied().collect::<Vec<_>>().into_iter());
         }
         let reader = Reader::new(self, opened, table, &columns, ranges)?;
         Ok(Box::new(reader.map(move |batch| {
@@ -58,14 +64,18 @@ impl Segment {
             let Some((numbering, numbers)) = numbering.as_ref().zip(arrays.last()) else {
                 return output.batch(rows, find, || unreachable!(), || unreachable!());
             };
-            let numbers = numbers.as_primitive();
+            let numbers = &match &mut counted {
+                Some(counted) => Int32Array::from(counted.take(rows).collect::<Vec<_>>()),
+                None if has_spans => numbering.firsts(numbers.as_primitive()),
+                None => numbers.as_primitive().clone(),
+            };
             let (positions, ordinals) =
                 (|| numbering.positions(numbers), || numbering.ordinals(numbers));
             numbering.keep_visible(output.batch(rows, find, positions, ordinals)?, numbers)
         })))
     }
 
-    /// A whole column, in stored order. The index after the table's last gives the row numbers.
+    /// A whole column, in stored order.
     pub(super) fn read_column(
         self: &Arc<Self>,
         table: &Relation,
@@ -74,6 +84,25 @@ impl Segment {
         let all = std::iter::once(0..self.info.rows).collect();
         let reader = Reader::new(self, Opened::new(self)?, table, &[index], all)?;
         reader.map(|batch| batch.map(|(mut arrays, _)| arrays.remove(0))).collect()
+    }
+
+    /// Every row's number in log order, in stored order.
+    pub(super) fn read_numbers(self: &Arc<Self>, table: &Relation) -> Result<Vec<i32>> {
+        let mut numbers = Vec::with_capacity(self.info.rows);
+        for array in self.read_column(table, table.columns.len())? {
+            numbers.extend_from_slice(array.as_primitive::<Int32Type>().values());
+        }
+        if self.info.has_spans {
+            let start = |next: &mut i32, span: WriteSpan| {
+                Some(std::mem::replace(next, *next + span.rows as i32))
+            };
+            let mut next: Vec<_> = self.read_writes()?.into_iter().scan(0, start).collect();
+            for number in &mut numbers {
+                let next = &mut next[*number as usize];
+                (*number, *next) = (*next, *next + 1);
+            }
+        }
+        Ok(numbers)
     }
 
     pub fn read_writes(self: &Arc<Self>) -> Result<Vec<WriteSpan>> {

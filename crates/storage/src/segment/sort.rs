@@ -8,16 +8,20 @@ use arrow::compute::{max, min};
 use arrow::datatypes::ArrowPrimitiveType;
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
-use tidemark_base::Map;
+use tidemark_base::{Error, Map};
+use tidemark_catalog::{Kind, Relation};
 
 use super::MAX_ROWS;
 use crate::filter::{OnIntegers, with_integers};
+use crate::rows::{Part, decode_column};
 
 const ROW_BITS: u32 = MAX_ROWS.ilog2();
 
 pub struct Order {
     /// The rows' numbers, sorted.
     pub rows: UInt32Array,
+    /// The inverse: where each row goes.
+    pub places: Vec<u32>,
     /// One row for each distinct key.
     pub distinct: UInt32Array,
 }
@@ -55,10 +59,19 @@ pub fn sort(
         bucket.sort_unstable();
         distinct.extend(bucket.first().map(row_of));
     }
-    Ok(Order {
-        rows: slots.iter().map(row_of).collect::<Vec<_>>().into(),
-        distinct: distinct.into(),
-    })
+    let (rows, mut places) = (slots.iter().map(row_of).collect::<Vec<_>>(), vec![0; rows]);
+    (0..).zip(&rows).for_each(|(place, &row)| places[row as usize] = place);
+    Ok(Order { rows: rows.into(), places, distinct: distinct.into() })
+}
+
+/// Each row's place among those of its part, as a segment would store them.
+pub fn ranks_in_part(table: &Relation, part: &Part) -> tidemark_base::Result<Vec<u32>> {
+    let key = if let Kind::Stream { shard_by } = table.kind { shard_by } else { None };
+    let decode =
+        |index: usize| decode_column([part].into_iter(), index, table.columns[index].data_type);
+    let (key, time) = (key.map(decode).transpose()?, table.time_column.map(decode).transpose()?);
+    let order = sort(part.rows as usize, key.as_deref(), time.as_deref());
+    Ok(order.map_err(Error::internal)?.places)
 }
 
 /// Numbers that order as the values do, and are at most `limit` or the number of rows.

@@ -3,9 +3,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::{concat, take};
-use arrow::datatypes::Int32Type;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::Relation;
 
@@ -16,6 +15,11 @@ use crate::rows::{Part, decode_column, decode_scaled, fixed_of};
 pub trait Source {
     /// Which writes the rows are from, in log order.
     fn writes(&self) -> Result<Vec<WriteSpan>>;
+
+    /// Whether each span's rows come as they arrived, and not in the order of their ordinals.
+    fn is_as_written(&self) -> bool {
+        false
+    }
 
     fn plain_bytes(&self) -> usize;
 
@@ -42,10 +46,7 @@ pub struct Unflushed {
 
 impl Unflushed {
     pub fn push(&mut self, span: WriteSpan, part: &Part) {
-        match self.writes.last_mut() {
-            Some(last) if last.position == span.position => last.rows += span.rows,
-            _ => self.writes.push(span),
-        }
+        self.writes.push(span);
         self.rows += part.rows as usize;
         self.plain_bytes += part.plain_bytes();
         self.parts.push(part.clone());
@@ -59,6 +60,10 @@ impl Unflushed {
 impl Source for Unflushed {
     fn writes(&self) -> Result<Vec<WriteSpan>> {
         Ok(self.writes.clone())
+    }
+
+    fn is_as_written(&self) -> bool {
+        true
     }
 
     fn plain_bytes(&self) -> usize {
@@ -91,11 +96,9 @@ impl<'a> Merged<'a> {
         let mut place = 0;
         for segment in segments {
             let first = place as usize;
-            for numbers in segment.read_column(table, table.columns.len())? {
-                for &number in numbers.as_primitive::<Int32Type>().values() {
-                    places[first + number as usize] = place;
-                    place += 1;
-                }
+            for number in segment.read_numbers(table)? {
+                places[first + number as usize] = place;
+                place += 1;
             }
         }
         Ok(Self { segments, places: places.into() })

@@ -1,24 +1,23 @@
-//! Writing a segment: sort the row numbers once, then gather and encode one column at a time.
+//! Writing a segment: sort the row numbers once, then place and encode one column at a time.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, Int32Array};
 use arrow::compute::take;
-use arrow::datatypes::{Field, Int32Type};
+use arrow::datatypes::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowWriterOptions, compute_leaves};
 use parquet::errors::ParquetError;
-use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::file::writer::SerializedFileWriter;
 use serde::Serialize;
 use tidemark_base::{Error, Result, codec};
 use tidemark_catalog::{ColumnType, Kind, Relation};
 
 use super::checked::block_checksums;
 use super::keys::KeyFilter;
-use super::pages::IntegerPages;
+use super::pages::{self, RowGroup};
 use super::sort::{Order, sort};
-use super::{ColumnInfo, EXTENSION, Info, Section, Segment, Source, ZONE_ROWS, layout};
+use super::{ColumnInfo, EXTENSION, Info, Section, Segment, Source, WriteSpan, ZONE_ROWS, layout};
 use crate::file::OwnedFile;
 use crate::filter::Bounds;
 use crate::rows::fixed::Fixed;
@@ -39,7 +38,12 @@ impl Segment {
         let rows = writes.iter().map(|span| span.rows as usize).sum();
         let sorted = Sorted::new(table, source, rows)?;
         let keys = sorted.key_filter()?;
-        let (mut file, written) = sorted.write_row_group()?;
+        let has_spans = source.is_as_written() || sorted.keeps_order_within(&writes);
+        let identities = match has_spans {
+            true => spans_of_rows(&writes, rows),
+            false => (0..rows as i32).collect(),
+        };
+        let (mut file, written) = sorted.write_row_group(&identities.into())?;
 
         file.flush()?;
         let checksums = block_checksums(file.inner());
@@ -69,6 +73,7 @@ impl Segment {
             first,
             last,
             columns,
+            has_spans,
             checksums,
             writes,
             keys,
@@ -76,6 +81,14 @@ impl Segment {
         };
         Ok(Self::new(info, OwnedFile::create(dir, EXTENSION, &contents)?))
     }
+}
+
+fn spans_of_rows(spans: &[WriteSpan], rows: usize) -> Vec<i32> {
+    let mut indexes = Vec::with_capacity(rows);
+    for (index, span) in (0..).zip(spans) {
+        indexes.resize(indexes.len() + span.rows as usize, index);
+    }
+    indexes
 }
 
 fn append(file: &mut FileWriter, value: &impl Serialize) -> Result<Section> {
@@ -108,6 +121,13 @@ impl<'a> Sorted<'a> {
         Ok(Self { table, source, order, key, time })
     }
 
+    fn keeps_order_within(&self, spans: &[WriteSpan]) -> bool {
+        let mut places = &self.order.places[..];
+        spans
+            .iter()
+            .all(|span| places.split_off(..span.rows as usize).is_some_and(<[_]>::is_sorted))
+    }
+
     fn key_filter(&self) -> Result<Option<KeyFilter>> {
         let Some((_, keys)) = &self.key else { return Ok(None) };
         Ok(KeyFilter::new(&take(keys, &self.order.distinct, None).map_err(Error::internal)?))
@@ -122,7 +142,7 @@ impl<'a> Sorted<'a> {
         }
     }
 
-    fn write_row_group(&self) -> Result<(FileWriter, Vec<Written>)> {
+    fn write_row_group(&self, identities: &Int32Array) -> Result<(FileWriter, Vec<Written>)> {
         let is_double = |index: usize| self.table.columns[index].data_type == ColumnType::Double;
         let fixed: Vec<_> = (0..self.table.columns.len())
             .map(|index| is_double(index).then(|| self.source.fixed(index)).flatten())
@@ -137,62 +157,43 @@ impl<'a> Sorted<'a> {
                 .and_then(ArrowWriter::into_serialized_writer)
                 .map_err(Error::internal)?;
         let writers = factory.create_column_writers(0).map_err(Error::internal)?;
-        let writers = (schema.fields().iter().zip(file.schema_descr().columns()).zip(writers)).map(
-            |((field, column), writer)| match layout::is_integer(field.data_type()) {
-                true => ColumnWriter::Integers(IntegerPages::new(column.clone())),
-                false => ColumnWriter::Other(field, Box::new(writer)),
-            },
-        );
-        let mut writers: Vec<_> = writers.collect();
-        let numbers = writers.pop().expect("the last column numbers the rows");
+        let columns = file.schema_descr().columns().to_vec();
 
         let mut group = file.next_row_group().map_err(Error::internal)?;
         let mut written = Vec::new();
         for (index, (writer, fixed)) in writers.into_iter().zip(fixed).enumerate() {
-            let (values, mut zones) = (self.column(index, fixed)?, Vec::new());
-            let gather = |rows: &UInt32Array| {
-                let zone = take(&values, rows, None)?;
-                zones.push(if fixed.is_some() { Bounds::Unknown } else { Bounds::of(&zone) });
-                Ok(zone)
+            let (values, field) = (self.column(index, fixed)?, schema.field(index));
+            let zones = match layout::is_integer(field.data_type()) {
+                true => pages::write(&columns[index], &values, &self.order.places, &mut group),
+                false => self.write_by_library(writer, field, &values, &mut group),
             };
-            writer.write(&self.order, gather, &mut group).map_err(Error::internal)?;
+            let mut zones = zones.map_err(Error::internal)?;
+            if fixed.is_some() {
+                zones.fill(Bounds::Unknown);
+            }
             written.push(Written { zones, has_nulls: values.null_count() > 0, fixed });
         }
-        let number = |rows: &UInt32Array| {
-            Ok(Arc::new(rows.unary::<_, Int32Type>(|row| row as i32)) as ArrayRef)
-        };
-        numbers.write(&self.order, number, &mut group).map_err(Error::internal)?;
-        group.close().map_err(Error::internal)?;
+        pages::write(&columns[written.len()], identities, &self.order.places, &mut group)
+            .and_then(|_| group.close())
+            .map_err(Error::internal)?;
         Ok((file, written))
     }
-}
 
-enum ColumnWriter<'a> {
-    Integers(IntegerPages),
-    Other(&'a Field, Box<ArrowColumnWriter>),
-}
-
-impl ColumnWriter<'_> {
-    /// Writes what `gather` gives for the rows of each zone.
-    fn write(
-        mut self,
-        order: &Order,
-        mut gather: impl FnMut(&UInt32Array) -> Result<ArrayRef, ParquetError>,
-        group: &mut SerializedRowGroupWriter<'_, Vec<u8>>,
-    ) -> Result<(), ParquetError> {
-        for start in (0..order.rows.len()).step_by(ZONE_ROWS) {
-            let zone = gather(&order.rows.slice(start, ZONE_ROWS.min(order.rows.len() - start)))?;
-            match &mut self {
-                Self::Integers(pages) => pages.write(&zone)?,
-                Self::Other(field, writer) => {
-                    let leaves = compute_leaves(field, &layout::relabel(zone, field.data_type())?)?;
-                    leaves.iter().try_for_each(|leaf| writer.write(leaf))?;
-                }
-            }
+    /// Returns the bounds of each zone.
+    fn write_by_library(
+        &self,
+        mut writer: ArrowColumnWriter,
+        field: &Field,
+        values: &dyn Array,
+        group: &mut RowGroup,
+    ) -> Result<Vec<Bounds>, ParquetError> {
+        let (rows, mut zones) = (&self.order.rows, Vec::new());
+        for start in (0..rows.len()).step_by(ZONE_ROWS) {
+            let zone = take(values, &rows.slice(start, ZONE_ROWS.min(rows.len() - start)), None)?;
+            zones.push(Bounds::of(&zone));
+            let leaves = compute_leaves(field, &layout::relabel(zone, field.data_type())?)?;
+            leaves.iter().try_for_each(|leaf| writer.write(leaf))?;
         }
-        match self {
-            Self::Integers(pages) => pages.append_to(group),
-            Self::Other(_, writer) => writer.close()?.append_to_row_group(group),
-        }
+        writer.close()?.append_to_row_group(group).map(|()| zones)
     }
 }

@@ -45,7 +45,13 @@ fn intend(replica: &mut Replica, rows: &Rows, deadline: i64) -> Position {
 
 fn write(replica: &mut Replica, rows: &mut Rows, ids: std::ops::Range<i64>) {
     let Outcome::Saved(at) = replica.save(numbered(ids.clone()), None) else { panic!("not saved") };
-    rows.extend(ids.zip(0..).map(|(id, ordinal)| (id, (at.0 as i64, ordinal))));
+    let mut ids = Vec::from_iter(ids);
+    // A large batch is halved until it makes parts, and each part is numbered in stored order.
+    let part_rows = ids.len() / ids.len().div_ceil(1 << 14).next_power_of_two();
+    for part in ids.chunks_mut(part_rows.max(1)) {
+        part.sort_by_key(|&id| (key_of(id), time_of(id)));
+    }
+    rows.extend(ids.into_iter().zip(0..).map(|(id, ordinal)| (id, (at.0 as i64, ordinal))));
 }
 
 /// Epoch n is pinned at time n.

@@ -191,3 +191,31 @@ fn a_row_may_span_entries_up_to_its_limit() {
     replica.flush();
     assert_eq!(replica.read(&table, &[0], &Filter::default()).unwrap(), [large]);
 }
+
+#[test]
+fn columns_of_few_values_or_long_runs_are_small_and_exact() {
+    type Shape = fn(i64) -> Option<i64>;
+    let shapes: [(Shape, f64); 4] = [
+        (|id| Some(i64::MAX - (id * id + id / 7) % 4), 0.3),
+        (|id| Some(i64::MIN + i64::from(id % 100 == 0) * 3), 0.1),
+        (|id| (id % 3 > 0 && !(4000..9000).contains(&id)).then_some(id * id % 251 - 100), 0.9),
+        (|id| (id > 29_000).then_some(id % 2), 0.2),
+    ];
+    for (shape, max_bytes_per_row) in shapes {
+        let columns = vec![Column::new("value", ColumnType::BigInt, true)];
+        let mut replica = Replica::new();
+        let table = Relation::new("t", columns, Kind::Stream { shard_by: None });
+        replica.catalog = create(&replica.catalog, table);
+        let table = replica.catalog.find("t").unwrap().clone();
+        let values: Int64Array = (0..30_001).map(shape).collect();
+        let batch = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
+        let mut builder = WriteBuilder::new();
+        builder.push(&table, Op::Insert, &batch).unwrap();
+        replica.save(builder, None);
+        replica.flush();
+        let read = replica.read(&table, &[0], &Filter::default()).unwrap();
+        assert!(arrow::compute::concat_batches(&table.schema(), &read).unwrap() == batch);
+        let bytes_per_row = replica.region.stats().segment_bytes as f64 / 30_001.0;
+        assert!(bytes_per_row < max_bytes_per_row, "{bytes_per_row}");
+    }
+}

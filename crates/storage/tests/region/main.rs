@@ -58,7 +58,15 @@ fn events(rows: impl Iterator<Item = (Option<i64>, i32, i64)>) -> WriteBuilder {
 
 /// A write of `events` with these ids, and scattered keys and times.
 fn numbered(ids: std::ops::Range<i64>) -> WriteBuilder {
-    events(ids.map(|id| (Some(id * 7919 % 1_000_003), (id * 31 % 17) as i32, id)))
+    events(ids.map(|id| (Some(time_of(id)), key_of(id), id)))
+}
+
+fn time_of(id: i64) -> i64 {
+    id * 7919 % 1_000_003
+}
+
+fn key_of(id: i64) -> i32 {
+    (id * 31 % 17) as i32
 }
 
 /// Makes a write guarded.
