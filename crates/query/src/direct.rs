@@ -1,5 +1,5 @@
-//! The short path, for filters, projections and limits over constants, or over a view or keyed
-//! table that this node holds. It evaluates the bound plan as it stands, batch by batch.
+//! The short path, for filters, projections and limits over constants, a view or a keyed table.
+//! It evaluates the bound plan as it stands, batch by batch, here or on the nodes that have the rows.
 
 use std::sync::Arc;
 
@@ -8,23 +8,29 @@ use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, Values};
+use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, TableScan, Values};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result};
 use tidemark_sql::{compile, error, evaluate_constant};
 
 use crate::Rows;
 use crate::leaf::positional;
+use crate::plan::fragment::{Fragment, Ground};
+use crate::plan::launch::Gather;
 use crate::run::Context;
 use crate::scan::{plan_read, read_state};
 use crate::tables::Source;
+use crate::task::{Method, Over, codec};
 
 /// Whether a plan has only what this path can do.
 pub(crate) fn applies(plan: &LogicalPlan) -> bool {
     let is_subquery = |expr: &Expr| {
         Ok(matches!(expr, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_)))
     };
-    let is_plain = |expr: &Expr| !expr.exists(is_subquery).unwrap_or(true);
+    let is_plain = |expr: &Expr| match scan_of(plan) {
+        Some(_) => codec::can_send_expr(expr),
+        None => !expr.exists(is_subquery).unwrap_or(true),
+    };
     match plan {
         LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => true,
         LogicalPlan::TableScan(scan) => {
@@ -39,18 +45,67 @@ pub(crate) fn applies(plan: &LogicalPlan) -> bool {
     }
 }
 
-/// The rows of a plan to which this path applies, unless some of them are on other nodes.
-pub(crate) fn execute(context: &Arc<Context>, plan: &LogicalPlan) -> Result<Option<Rows>> {
-    Ok(rows_of(context, plan, &[], &[])?.map(|(rows, _)| rows))
+fn scan_of(plan: &LogicalPlan) -> Option<&TableScan> {
+    match plan {
+        LogicalPlan::TableScan(scan) => Some(scan),
+        _ => scan_of(plan.inputs().first()?),
+    }
 }
 
-/// A node's rows and their columns. `uses` and `filters` are those of the nodes directly above.
-fn rows_of(
+/// The rows of a plan to which this path applies.
+pub(crate) fn execute(context: &Arc<Context>, plan: &LogicalPlan) -> Result<Rows> {
+    whole_rows(&mut Reader { context, given: None, wanted: Vec::new() }, plan, None)
+}
+
+/// The same over some partitions, all of which this node has.
+pub(crate) fn execute_over(
     context: &Arc<Context>,
+    plan: &LogicalPlan,
+    partitions: Vec<u32>,
+) -> Result<Rows> {
+    whole_rows(&mut Reader { context, given: Some(partitions), wanted: Vec::new() }, plan, None)
+}
+
+struct Reader<'a> {
+    context: &'a Arc<Context>,
+    given: Option<Vec<u32>>,
+    /// The partitions that the scan needs, once some have turned out to be on other nodes.
+    wanted: Vec<u32>,
+}
+
+/// All the columns of a plan's rows, of which only the first `limit` are needed.
+fn whole_rows(reader: &mut Reader, plan: &LogicalPlan, limit: Option<usize>) -> Result<Rows> {
+    let columns: Vec<_> = plan.schema().iter().map(Expr::from).collect();
+    match rows_of(reader, plan, &columns.iter().collect::<Vec<_>>(), &[])? {
+        Some((rows, _)) => Ok(rows),
+        None => elsewhere(reader, plan, limit),
+    }
+}
+
+/// Has the nodes with the rows evaluate a plan that has no limit of its own.
+fn elsewhere(reader: &mut Reader, plan: &LogicalPlan, limit: Option<usize>) -> Result<Rows> {
+    let units = std::mem::take(&mut reader.wanted);
+    let ground = Ground::Tables { is_stream: false, units, is_narrow: true, bounds_time: false };
+    let (keys, inputs) = Default::default();
+    let fragment = Fragment { plan: plan.clone(), keys, ground, inputs, method: Method::Direct };
+    let (fragment, how) = match (limit, scan_of(plan).and_then(Source::of)) {
+        (Some(limit), Some(Source::Relation(relation))) => {
+            fragment.limited(limit, reader.context.snapshot()?.estimated_rows(relation.id) as f64)
+        }
+        _ => (fragment, Gather::All),
+    };
+    Ok(fragment.opener(reader.context, how)?.1())
+}
+
+/// A node's rows and their columns, unless some are on other nodes. `uses` and `filters` are those
+/// of the nodes directly above.
+fn rows_of(
+    reader: &mut Reader,
     plan: &LogicalPlan,
     uses: &[&Expr],
     filters: &[Expr],
 ) -> Result<Option<(Rows, Arc<DFSchema>)>> {
+    let context = reader.context;
     let schema = plan.schema().clone();
     Ok(Some(match plan {
         LogicalPlan::Values(values) => (stream::iter([constants(values)]).boxed(), schema),
@@ -66,10 +121,12 @@ fn rows_of(
             projection.sort_unstable();
             projection.dedup();
             let read = plan_read(context, relation, &projection, filters)?;
-            let Some(partitions) = context.share_partitions(&read.partitions())?.all_local(context)
-            else {
+            let partitions: Vec<_> = read.partitions().into_iter().map(|it| it.0).collect();
+            if reader.given.is_none() && !context.has_all(&Over::Partitions, &partitions)? {
+                reader.wanted = partitions;
                 return Ok(None);
-            };
+            }
+            let partitions = reader.given.take().unwrap_or(partitions);
             let projected = schema.as_arrow().project(&projection).map_err(Error::internal)?;
             let projected =
                 DFSchema::try_from_qualified_schema(scan.table_name.clone(), &projected)
@@ -79,7 +136,7 @@ fn rows_of(
         LogicalPlan::Filter(filter) => {
             let (uses, filters) =
                 ([uses, &[&filter.predicate]].concat(), std::slice::from_ref(&filter.predicate));
-            let Some((rows, schema)) = rows_of(context, &filter.input, &uses, filters)? else {
+            let Some((rows, schema)) = rows_of(reader, &filter.input, &uses, filters)? else {
                 return Ok(None);
             };
             let predicate = compile(&filter.predicate, &schema)?;
@@ -91,7 +148,7 @@ fn rows_of(
         }
         LogicalPlan::Projection(projection) => {
             let uses: Vec<_> = projection.expr.iter().collect();
-            let Some((rows, input)) = rows_of(context, &projection.input, &uses, &[])? else {
+            let Some((rows, input)) = rows_of(reader, &projection.input, &uses, &[])? else {
                 return Ok(None);
             };
             let exprs =
@@ -105,10 +162,11 @@ fn rows_of(
             (rows.map(move |rows| project(rows?)).boxed(), schema)
         }
         LogicalPlan::Limit(limit) => {
-            let (Some((rows, schema)), Some((skip, fetch))) =
-                (rows_of(context, &limit.input, uses, &[])?, window(limit))
-            else {
-                return Ok(None);
+            let (skip, fetch) = window(limit).ok_or_else(|| Error::internal("an unknown limit"))?;
+            let needed = skip.checked_add(fetch).filter(|&rows| i64::try_from(rows).is_ok());
+            let (rows, schema) = match rows_of(reader, &limit.input, uses, &[])? {
+                Some(local) => local,
+                None => (elsewhere(reader, &limit.input, needed)?, schema),
             };
             (limited(rows, skip, fetch), schema)
         }

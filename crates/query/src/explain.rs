@@ -1,5 +1,5 @@
 //! EXPLAIN lists a query's stages in the order in which they are planned. With ANALYZE it runs
-//! them, and adds what each gave and when it last did.
+//! them, and adds what each gave, what its tasks fetched, and how long they waited.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +15,8 @@ use tidemark_sql::{Action, Bound};
 
 use crate::Rows;
 use crate::run::Context;
+use crate::task::Tally;
+use crate::task::blocks::size_bytes;
 
 /// A longer line of a plan, such as one with many keys, is cut.
 const MAX_LINE_BYTES: usize = 400;
@@ -61,17 +63,16 @@ impl Explain {
         rows.try_for_each(|_| std::future::ready(Ok(()))).await?;
         let mut lines = Vec::new();
         for stage in context.stages.lock().iter() {
-            lines.push(format!("{} {}", stage.name, stage.place));
+            lines.push(format!("{} {}", Stage::name_of(stage.number), stage.place));
             if self == Self::Analyze {
-                let Counts { rows, bytes, last } = *stage.counts.lock();
-                lines.push(format!(
-                    "  Gave {rows} rows, {bytes} bytes, the last at {:.1} ms",
-                    last.as_secs_f64() * 1e3
-                ));
+                lines.extend(stage.counts.lock().describe());
             }
             let cut =
                 |line: &str| format!("  {}", &line[..line.floor_char_boundary(MAX_LINE_BYTES)]);
             lines.extend(stage.plan.lines().map(cut));
+        }
+        if self == Self::Analyze {
+            lines.extend(describe_fetches("The gateway fetched", &context.tally.lock()));
         }
         RecordBatch::try_from_iter([("plan", Arc::new(StringArray::from(lines)) as _)])
             .map_err(Error::internal)
@@ -80,7 +81,7 @@ impl Explain {
 
 /// A fragment, or a plan that the gateway runs.
 pub(crate) struct Stage {
-    name: String,
+    pub(crate) number: usize,
     place: String,
     plan: String,
     query_began: Instant,
@@ -89,24 +90,55 @@ pub(crate) struct Stage {
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
-    rows: usize,
-    bytes: usize,
+    rows: u64,
+    bytes: u64,
     last: Duration,
+    tally: Tally,
+}
+
+impl Counts {
+    fn describe(&self) -> Vec<String> {
+        let Self { rows, bytes, last, tally } = self;
+        let Tally { tasks, repeated, queued, spilled_bytes, .. } = tally;
+        let mut lines = vec![format!("  Gave {rows} rows, {bytes} bytes, the last at {last:.1?}")];
+        if *tasks > 0 {
+            lines.push(format!(
+                "  Ran {tasks} task(s), {repeated} in place of others; \
+                 they queued for {queued:.1?} and spilled {spilled_bytes} bytes"
+            ));
+        }
+        lines.extend(describe_fetches("  Fetched", tally));
+        lines
+    }
+}
+
+fn describe_fetches(subject: &str, tally: &Tally) -> Option<String> {
+    let Tally { fetched_rows: rows, fetched_bytes: bytes, fetch_wait: wait, .. } = tally;
+    let line = format!("{subject} {rows} rows, {bytes} bytes from other nodes, waiting {wait:.1?}");
+    (*rows > 0).then_some(line)
 }
 
 impl Stage {
-    pub(crate) fn name(&self) -> String {
-        self.name.clone()
+    pub(crate) fn name_of(number: usize) -> String {
+        format!("stage_{number}")
+    }
+
+    pub(crate) fn tally(&self, tally: Tally) {
+        self.counts.lock().tally.add(tally);
+    }
+
+    pub(crate) fn gave(&self, rows: u64, bytes: u64) {
+        let mut counts = self.counts.lock();
+        (counts.rows, counts.bytes) = (counts.rows + rows, counts.bytes + bytes);
+        counts.last = self.query_began.elapsed();
     }
 
     pub(crate) fn count(self: &Arc<Self>, rows: Rows) -> Rows {
+        if self.plan.is_empty() {
+            return rows;
+        }
         let stage = self.clone();
-        let count = move |batch: &RecordBatch| {
-            let mut counts = stage.counts.lock();
-            counts.rows += batch.num_rows();
-            counts.bytes += crate::blocks::size_bytes(batch);
-            counts.last = stage.query_began.elapsed();
-        };
+        let count = move |it: &RecordBatch| stage.gave(it.num_rows() as u64, size_bytes(it) as u64);
         rows.inspect_ok(count).boxed()
     }
 }
@@ -117,9 +149,8 @@ impl Context {
         let plan =
             if self.explain.is_some() { plan.display_indent().to_string() } else { String::new() };
         let mut stages = self.stages.lock();
-        let name = format!("stage_{}", stages.len() + 1);
         let stage = Arc::new(Stage {
-            name,
+            number: stages.len() + 1,
             place,
             plan,
             query_began: self.began,

@@ -3,7 +3,7 @@
 //! Queries never run on the node's own threads, and theirs have lower priority, so that the kernel
 //! serves epochs and writes first. Cheap ones have threads to themselves and no queue. The others
 //! share threads of still lower priority, and are admitted in order of arrival, lookups apart from
-//! scans.
+//! scans: first as queries on their gateway, and then as tasks on each node.
 
 use std::sync::Arc;
 
@@ -12,19 +12,24 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, InvariantLevel, Join, LogicalPlan, Operator};
-use datafusion::physical_plan::execute_stream;
+use datafusion::optimizer::Optimizer;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::physical_plan::execute_stream_partitioned;
 use datafusion::prelude::SessionConfig;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::Result;
 use tidemark_node::{Node, Snapshot};
 use tidemark_sql::error;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
+use crate::plan::{percentile, simplify, variance};
+use crate::run::{failure_of, task_failed};
 use crate::tables::{Source, visit};
-use crate::{Rows, broadcast, prune};
+use crate::{Rows, prune};
 
 /// A query that reads no more rows than this is cheap, whatever it does with them.
 pub(crate) const CHEAP_ROWS: u64 = 200_000;
@@ -33,6 +38,10 @@ const BACKGROUND_NICENESS: i32 = 15;
 const MAX_PARTITIONS: usize = 16;
 /// What one partition of a scan should be able to count on.
 const PARTITION_BYTES: usize = 32 << 20;
+/// How many late tasks of a class a node has repeated elsewhere at a time.
+const MAX_REPEATS: usize = 16;
+/// A join's left side is built once for all threads if it is known to be at most this large.
+const SHARED_BUILD_BYTES: usize = 512 << 20;
 /// DataFusion walks plans and expressions by recursion.
 const STACK_BYTES: usize = 16 << 20;
 
@@ -105,8 +114,14 @@ pub(crate) struct Lane {
     pub(crate) threads: Handle,
     pub(crate) partitions: usize,
     pub(crate) task: Arc<TaskContext>,
+    pub(crate) repeats: Semaphore,
+    /// For the gateway's plans, whose joins DataFusion may turn around.
     state: SessionState,
+    /// For fragments, on all of the lane's threads or on one.
+    parallel: SessionState,
+    serial: SessionState,
     slots: Arc<Semaphore>,
+    task_slots: Semaphore,
 }
 
 impl Lanes {
@@ -159,7 +174,7 @@ impl Lane {
         // Cutting a plan makes some columns nullable that never are NULL.
         options.execution.skip_physical_aggregate_schema_check = true;
         options.execution.sort_spill_reservation_bytes = 2 << 20;
-        options.optimizer.hash_join_single_partition_threshold = 4 * broadcast::MAX_BYTES;
+        options.optimizer.hash_join_single_partition_threshold = SHARED_BUILD_BYTES;
         // No scan of ours takes filters while it runs.
         options.optimizer.enable_join_dynamic_filter_pushdown = false;
         options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
@@ -168,15 +183,70 @@ impl Lane {
         options.optimizer.enable_topk_aggregation = false;
         let mut aggregates = SessionStateDefaults::default_aggregate_functions();
         aggregates.extend(["min", "max"].into_iter().filter_map(tidemark_sql::extreme));
+        let variances = ["var", "var_pop", "stddev", "stddev_pop"].map(variance::combining);
+        aggregates.extend(variances.into_iter().flatten().map(Arc::new));
+        aggregates.extend([tidemark_sql::percentile_cont(), Arc::new(percentile::of_counted())]);
+        let mut windows = SessionStateDefaults::default_window_functions();
+        for window in &mut windows {
+            *window = tidemark_sql::ranking(window.name()).unwrap_or(window.clone());
+        }
         let state = SessionStateBuilder::new()
             .with_config(config)
-            .with_optimizer_rules(crate::simplify::rules())
+            .with_optimizer_rules(simplify::rules())
             .with_runtime_env(environment.clone())
             .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
             .with_aggregate_functions(aggregates)
+            .with_window_functions(windows)
             .build();
-        let (threads, slots) = (runtime.handle().clone(), Arc::new(Semaphore::new(slots)));
-        Self { threads, partitions, task: state.task_ctx(), state, slots }
+        let mut parallel = state.clone();
+        parallel.config_mut().options_mut().optimizer.join_reordering = false;
+        let mut serial = parallel.clone();
+        serial.config_mut().options_mut().execution.target_partitions = 1;
+        Self {
+            threads: runtime.handle().clone(),
+            partitions,
+            task: state.task_ctx(),
+            repeats: Semaphore::new(MAX_REPEATS),
+            state,
+            parallel,
+            serial,
+            slots: Arc::new(Semaphore::new(slots)),
+            task_slots: Semaphore::new(slots),
+        }
+    }
+
+    /// Runs work on the lane's threads, for as long as the returned future lives.
+    pub(crate) fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let task = AbortOnDropHandle::new(self.threads.spawn(work));
+        async move { task.await.map_err(task_failed)? }
+    }
+
+    /// The rows of several streams, each of which gets a thread.
+    pub(crate) fn merge(&self, streams: Vec<Rows>) -> Rows {
+        let streams = match <[Rows; 1]>::try_from(streams) {
+            Ok([only]) => return only,
+            Err(streams) => streams,
+        };
+        let detach = |mut rows: Rows| {
+            let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+            let task = self.threads.spawn(async move {
+                while let Some(batch) = rows.try_next().await? {
+                    let _unwanted = sender.send(batch).await;
+                }
+                Ok(())
+            });
+            let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
+            batches.chain(failure_of(AbortOnDropHandle::new(task))).boxed()
+        };
+        stream::select_all(streams.into_iter().map(detach)).boxed()
+    }
+
+    /// Waits for a task's turn. Tasks wait for nothing that needs one, so each turn ends.
+    pub(crate) async fn admit_task(&self) -> Option<SemaphorePermit<'_>> {
+        self.task_slots.acquire().await.ok()
     }
 
     /// Waits for a turn, which lasts until the permit is dropped.
@@ -189,11 +259,30 @@ impl Lane {
         self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(error)
     }
 
+    pub(crate) fn drop_unused_columns(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let optimizer = Optimizer::with_rules(vec![Arc::new(OptimizeProjections::new())]);
+        optimizer.optimize(plan, &self.state, |_, _| {}).map_err(error)
+    }
+
     /// Starts a plan whose scans all have their rows at hand.
     pub(crate) async fn execute(&self, plan: &LogicalPlan) -> Result<Rows> {
-        let physical = self.state.query_planner().create_physical_plan(plan, &self.state).await;
-        let rows = execute_stream(physical.map_err(error)?, self.task.clone()).map_err(error)?;
-        Ok(rows.map_err(error).boxed())
+        Ok(self.merge(self.start(&self.state, plan).await?))
+    }
+
+    /// Starts a plan as it stands, on one thread, which keeps the order of its rows.
+    pub(crate) async fn execute_serial(&self, plan: &LogicalPlan) -> Result<Rows> {
+        Ok(self.merge(self.start(&self.serial, plan).await?))
+    }
+
+    /// Starts a plan as it stands, and gives its rows as a stream for each thread.
+    pub(crate) async fn execute_parallel(&self, plan: &LogicalPlan) -> Result<Vec<Rows>> {
+        self.start(&self.parallel, plan).await
+    }
+
+    async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
+        let physical = state.query_planner().create_physical_plan(plan, state).await;
+        let streams = execute_stream_partitioned(physical.map_err(error)?, self.task.clone());
+        Ok(streams.map_err(error)?.into_iter().map(|rows| rows.map_err(error).boxed()).collect())
     }
 }
 

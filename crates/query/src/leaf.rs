@@ -10,18 +10,18 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Statistics, TableReference};
-use datafusion::datasource::{TableType, provider_as_source};
+use datafusion::datasource::{DefaultTableSource, TableType, provider_as_source};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableSource};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
-use futures::{StreamExt, TryStreamExt};
-use tidemark_base::{Error, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_base::{Budget, Error, Reservation, Result};
 use tidemark_sql::{error, external};
 
 use crate::Rows;
@@ -36,8 +36,8 @@ pub(crate) struct Leaf {
     /// Joins build their tables from the side with fewer.
     estimated_rows: u64,
     open: Open,
-    /// Its number among a fragment's broadcasts, if it is one.
-    pub(crate) broadcast: Option<usize>,
+    /// Its rows may be in an order that the plan above relies on.
+    pub(crate) is_ordered: bool,
 }
 
 impl Leaf {
@@ -55,7 +55,7 @@ impl Leaf {
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
-        Self { properties: Arc::new(properties), estimated_rows, open, broadcast: None }
+        Self { properties: Arc::new(properties), estimated_rows, open, is_ordered: false }
     }
 
     /// A leaf of one partition.
@@ -67,22 +67,89 @@ impl Leaf {
         Self::new(schema, 1, estimated_rows, Arc::new(move |_| open()))
     }
 
-    /// A plan that stands in for another: it has these rows, under that plan's column names.
     pub(crate) fn into_plan(self, name: &str, like: &DFSchema) -> Result<LogicalPlan> {
-        let scan = LogicalPlanBuilder::scan(
-            TableReference::bare(name),
-            provider_as_source(Arc::new(self)),
-            None,
-        );
-        let scan = scan.and_then(LogicalPlanBuilder::build).map_err(error)?;
-        let columns = scan.schema().columns().into_iter().zip(like.iter());
-        let named = columns.map(|(column, (table, field))| {
-            Expr::Column(column).alias_qualified(table.cloned(), field.name())
-        });
-        Ok(LogicalPlan::Projection(
-            Projection::try_new(named.collect(), Arc::new(scan)).map_err(error)?,
-        ))
+        stand_in(name, provider_as_source(Arc::new(self)), like)
     }
+
+    /// The leaf that an operator scans, if it does.
+    pub(crate) fn of_plan(node: &LogicalPlan) -> Option<&Self> {
+        let LogicalPlan::TableScan(scan) = node else { return None };
+        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
+}
+
+/// A plan that stands in for another: it has a source's first columns, under that plan's names.
+pub(crate) fn stand_in(
+    name: &str,
+    source: Arc<dyn TableSource>,
+    like: &DFSchema,
+) -> Result<LogicalPlan> {
+    let scan = LogicalPlanBuilder::scan(TableReference::bare(name), source, None);
+    let scan = scan.and_then(LogicalPlanBuilder::build).map_err(error)?;
+    let columns = scan.schema().columns().into_iter().zip(like.iter());
+    let named = columns.map(|(column, (table, field))| {
+        Expr::Column(column).alias_qualified(table.cloned(), field.name())
+    });
+    Ok(LogicalPlan::Projection(
+        Projection::try_new(named.collect(), Arc::new(scan)).map_err(error)?,
+    ))
+}
+
+/// Rows that are kept in memory, within the budget.
+pub(crate) struct Collected {
+    pub(crate) batches: Vec<RecordBatch>,
+    _memory: Reservation,
+}
+
+impl Collected {
+    pub(crate) fn empty(budget: &Budget) -> Arc<Self> {
+        Arc::new(Self { batches: Vec::new(), _memory: budget.charge(0) })
+    }
+
+    pub(crate) async fn of(budget: &Budget, mut rows: Rows) -> Result<Arc<Self>> {
+        let (mut batches, mut memory) = (Vec::new(), budget.charge(0));
+        while let Some(batch) = rows.try_next().await? {
+            memory.try_grow(crate::task::blocks::size_bytes(&batch))?;
+            batches.push(batch);
+        }
+        Ok(Arc::new(Self { batches, _memory: memory }))
+    }
+
+    pub(crate) fn replay(self: &Arc<Self>) -> Rows {
+        let all = self.clone();
+        stream::iter(0..self.batches.len()).map(move |index| Ok(all.batches[index].clone())).boxed()
+    }
+
+    pub(crate) fn leaf(self: &Arc<Self>, schema: SchemaRef) -> Leaf {
+        let (all, rows) = (self.clone(), self.batches.iter().map(RecordBatch::num_rows));
+        Leaf::of(schema, rows.sum::<usize>().max(1) as u64, move || all.replay())
+    }
+}
+
+/// Batches that take work to make. Other tasks are let in after each.
+pub(crate) fn yielding(
+    batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
+) -> Rows {
+    let pause = |batch| async {
+        tokio::task::yield_now().await;
+        batch
+    };
+    stream::iter(batches).then(pause).boxed()
+}
+
+/// Rows that keep something alive until they are dropped.
+pub(crate) fn keeping(rows: Rows, kept: impl Send + 'static) -> Rows {
+    rows.inspect(move |_| {
+        let _kept = &kept;
+    })
+    .boxed()
+}
+
+/// Rows as DataFusion takes them, under these names.
+pub(crate) fn adapted(rows: Rows, schema: SchemaRef) -> SendableRecordBatchStream {
+    let labels = schema.clone();
+    let rows = rows.map(move |batch| relabel(batch?, &labels));
+    Box::pin(RecordBatchStreamAdapter::new(schema, rows.map_err(external)))
 }
 
 /// A plan's columns, named by their positions so that they need no qualifiers.
@@ -175,10 +242,7 @@ impl ExecutionPlan for Leaf {
         partition: usize,
         _: Arc<TaskContext>,
     ) -> DataFusionResult<SendableRecordBatchStream> {
-        let schema = ExecutionPlan::schema(self);
-        let labels = schema.clone();
-        let rows = (self.open)(partition).map(move |batch| relabel(batch?, &labels));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, rows.map_err(external))))
+        Ok(adapted((self.open)(partition), ExecutionPlan::schema(self)))
     }
 
     fn partition_statistics(&self, _: Option<usize>) -> DataFusionResult<Arc<Statistics>> {

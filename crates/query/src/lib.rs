@@ -1,36 +1,28 @@
 //! Distributed queries at one epoch.
 //!
 //! A statement is bound once ([`Engine::prepare`]) and run many times. A run takes one of two paths:
-//! - `direct`: a filter, projection and limit over a local view, a keyed table or constants needs
-//!   no optimizer. Dashboards and plain INSERTs go this way.
-//! - `stages`: DataFusion optimizes the plan, and it is cut into *fragments*, which run where the
+//! - `direct`: a filter, projection and limit over a view, a keyed table or constants needs no
+//!   optimizer. Dashboards and plain INSERTs go this way.
+//! - `plan`: DataFusion optimizes the plan, and it is cut into *fragments*, which run where the
 //!   data is, and a rest, which runs on the gateway.
 //!
-//! A result is complete or ends in an error. A run that loses a replica starts again on others, at
-//! the same epoch, unless it has already given rows.
+//! Either runs its fragments as the tasks of `task`. A result is complete or ends in an error. A
+//! task that loses its replica moves to another. A run that loses the rows of a stage starts
+//! again, at the same epoch, unless it has already given rows.
 
-mod blocks;
-mod broadcast;
-mod codec;
 mod direct;
 mod explain;
-mod fragment;
 mod lanes;
 mod leaf;
 mod memory;
-mod placement;
+mod plan;
 mod prune;
 mod registry;
 mod run;
 mod scan;
-mod simplify;
-mod stages;
-mod subqueries;
 mod system;
 mod tables;
-mod two_phase;
-mod variance;
-mod worker;
+mod task;
 
 use std::sync::Arc;
 
@@ -39,8 +31,9 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
 use futures::stream::BoxStream;
-use tidemark_base::{CatalogVersion, Result, env};
+use tidemark_base::{Budget, CatalogVersion, Code, NodeId, Result, env};
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
+use tidemark_net::Request;
 use tidemark_node::{Node, Snapshot};
 use tidemark_sql::Zone;
 use tidemark_sql::sqlparser::ast::Statement;
@@ -50,6 +43,11 @@ use crate::explain::Explain;
 use crate::lanes::Lanes;
 use crate::registry::Registry;
 use crate::tables::Names;
+use crate::task::holdings::Holdings;
+use crate::task::placement::Suspects;
+
+/// The most that the stages of all queries keep on a node's disk.
+const MAX_SPILLED_BYTES: usize = 64 << 30;
 
 /// A statement's rows. Dropping the stream stops the work everywhere.
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;
@@ -79,14 +77,38 @@ pub struct Engine {
     node: Arc<Node>,
     lanes: Lanes,
     registry: Arc<Registry>,
+    holdings: Holdings,
+    suspects: Suspects,
+    spill_budget: Budget,
 }
 
 impl Engine {
     pub fn start(node: Arc<Node>) -> Arc<Self> {
         let lanes = Lanes::start(&node).unwrap_or_else(|error| env::halt(error));
-        let engine = Arc::new(Self { registry: Registry::serve(node.net()), node, lanes });
-        worker::serve(&engine);
+        let engine = Arc::new(Self {
+            registry: Registry::serve(node.net()),
+            node,
+            lanes,
+            holdings: Holdings::default(),
+            suspects: Suspects::default(),
+            spill_budget: Budget::new("spilled rows", MAX_SPILLED_BYTES),
+        });
+        task::worker::serve(&engine);
+        task::dispatch::serve(&engine);
+        task::holdings::serve(&engine);
         engine
+    }
+
+    /// Answers a kind of call for as long as the engine lives.
+    fn serve<R: Request, F: Future<Output = Result<R::Reply>> + Send + 'static>(
+        self: &Arc<Self>,
+        handler: impl Fn(Arc<Self>, NodeId, R) -> F + Send + Sync + 'static,
+    ) {
+        let engine = Arc::downgrade(self);
+        self.node.net().serve(move |from, request| {
+            let answer = engine.upgrade().map(|engine| handler(engine, from, request));
+            async move { answer.ok_or_else(|| Code::SHUTTING_DOWN.error("the node is stopping"))?.await }
+        });
     }
 
     /// Binds a SELECT, VALUES, EXPLAIN, INSERT, UPDATE or DELETE.

@@ -1,5 +1,8 @@
 //! The conditions that let a scan skip data. The query still applies its own filter to every row.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, StringArray};
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
@@ -27,6 +30,29 @@ pub(crate) fn fixes_shard(relation: &Relation, scan: &TableReference, conjuncts:
             && column.name == relation.columns[shard_by].name
             && matches!(test, Test::OneOf(values) if values.len() <= MAX_LOOKUP_VALUES)
     })
+}
+
+/// The homes of the values that a filter confines a stream's `shard_by` to, if it does.
+pub(crate) fn homes(relation: &Relation, filter: &Filter, regions: u32) -> Option<Vec<u32>> {
+    let Kind::Stream { shard_by: Some(shard_by) } = relation.kind else { return None };
+    let data_type = relation.columns[shard_by].data_type.arrow();
+    let home = |value: &Value| {
+        let key: ArrayRef = match value {
+            Value::Text(text) if data_type.is_string() => {
+                Arc::new(StringArray::from(vec![&**text]))
+            }
+            Value::Int(number) if data_type.is_integer() => {
+                Arc::new(Int64Array::from(vec![*number]))
+            }
+            _ => return None,
+        };
+        Some(tidemark_storage::homes(&key, regions).ok()?.first()?.0)
+    };
+    let listed = |condition: &Condition| match &condition.test {
+        Test::OneOf(values) if condition.column == shard_by => values.iter().map(home).collect(),
+        _ => None,
+    };
+    filter.conditions.iter().filter_map(listed).min_by_key(Vec::len)
 }
 
 /// A test of one column that every row passes for which `condition` is true.

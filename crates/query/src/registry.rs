@@ -39,25 +39,18 @@ impl Request for List {
     type Reply = Vec<Query>;
 }
 
-/// Asks a gateway whether it still wants a query's fragments.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct IsRunning(pub(crate) u64);
-
-impl Request for IsRunning {
-    const SERVICE: Service = Service(602);
-    const LANE: Lane = Lane::Control;
-    type Reply = bool;
-}
-
 impl Registry {
     pub(crate) fn serve(net: &Net) -> Arc<Self> {
         let registry = Arc::new(Self::default());
-        let (listed, asked) = (registry.clone(), registry.clone());
+        let listed = registry.clone();
         net.serve(move |_, List| {
             std::future::ready(Ok(listed.0.lock().values().cloned().collect()))
         });
-        net.serve(move |_, IsRunning(id)| std::future::ready(Ok(asked.0.lock().contains_key(&id))));
         registry
+    }
+
+    pub(crate) fn has(&self, id: u64) -> bool {
+        self.0.lock().contains_key(&id)
     }
 
     pub(crate) fn enter(self: &Arc<Self>, sql: Arc<str>) -> Entry {

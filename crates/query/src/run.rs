@@ -1,7 +1,7 @@
 //! One run of a statement: admission, attempts, and the way of its rows to the client.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, NodeId, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_node::Snapshot;
 use tidemark_sql::{Action, Arguments};
 use tokio::sync::OwnedSemaphorePermit;
@@ -21,10 +21,13 @@ use crate::explain::{Explain, Stage};
 use crate::lanes::{Class, Lane};
 use crate::leaf::relabel;
 use crate::registry::Entry;
-use crate::{Engine, Prepared, Rows, direct, stages};
+use crate::task::Tally;
+use crate::{Engine, Prepared, Rows, direct, plan};
 
-/// Enough to try each of three replicas, and one of them again.
+/// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
 const MAX_ATTEMPTS: u32 = 4;
+/// A query that ran out of memory is planned again as if it had this many times less.
+const FRUGALITY: usize = 8;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(20);
 /// How far a query runs ahead of its client.
 const RESULT_BATCHES: usize = 4;
@@ -39,8 +42,11 @@ pub(crate) struct Context {
     pub(crate) explain: Option<Explain>,
     pub(crate) began: Instant,
     pub(crate) stages: Mutex<Vec<Arc<Stage>>>,
-    /// How often each node has failed this query. The next attempt prefers the others.
-    pub(crate) failures: Mutex<BTreeMap<NodeId, u32>>,
+    /// What was fetched for it on this node.
+    pub(crate) tally: Mutex<Tally>,
+    /// One of this node's replicas has failed it, so the next attempt reads through tasks.
+    pub(crate) shuns_own_replicas: AtomicBool,
+    is_frugal: AtomicBool,
     snapshot: Option<Arc<Snapshot>>,
 }
 
@@ -52,7 +58,7 @@ impl Context {
         snapshot: Option<Arc<Snapshot>>,
         explain: Option<Explain>,
     ) -> Arc<Self> {
-        let (stages, failures) = Default::default();
+        let (stages, tally, shuns_own_replicas, is_frugal) = Default::default();
         Arc::new(Self {
             engine,
             id,
@@ -60,7 +66,9 @@ impl Context {
             explain,
             began: Instant::now(),
             stages,
-            failures,
+            tally,
+            shuns_own_replicas,
+            is_frugal,
             snapshot,
         })
     }
@@ -73,11 +81,13 @@ impl Context {
         self.snapshot.as_deref().ok_or_else(|| Error::internal("a query has no epoch"))
     }
 
-    pub(crate) fn blame(&self, node: NodeId, error: Error) -> Error {
-        if is_transient(&error) {
-            *self.failures.lock().entry(node).or_default() += 1;
-        }
-        error
+    pub(crate) fn is_frugal(&self) -> bool {
+        self.is_frugal.load(Relaxed)
+    }
+
+    /// What the plan may count on at each node, which is taken to be like this one.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.engine.node.query_budget().limit_bytes() / if self.is_frugal() { FRUGALITY } else { 1 }
     }
 }
 
@@ -162,8 +172,9 @@ impl Run {
         self.entry.admit();
         for attempt in 1.. {
             match self.attempt().await {
+                Err(error) if error.code == Code::OUT_OF_MEMORY && self.may_try_frugally() => {}
                 Err(error) if !is_transient(&error) => return Err(error),
-                Err(error) if self.has_sent || attempt == MAX_ATTEMPTS => {
+                Err(error) if self.has_sent || attempt >= MAX_ATTEMPTS => {
                     return Err(given_up(error, self.has_sent));
                 }
                 Err(error) => {
@@ -177,15 +188,17 @@ impl Run {
         Ok(())
     }
 
+    fn may_try_frugally(&self) -> bool {
+        !self.has_sent && !self.is_direct && !self.context.is_frugal.swap(true, Relaxed)
+    }
+
     async fn attempt(&mut self) -> Result<()> {
         let context = self.context.clone();
-        let direct = if self.is_direct { direct::execute(&context, &self.plan)? } else { None };
-        let mut rows = match direct {
-            Some(rows) => rows,
-            None => {
-                let plan = stages::plan(&context, self.plan.clone()).await?;
-                stages::execute(&context, &plan, "for the result").await?.1
-            }
+        let mut rows = if self.is_direct {
+            direct::execute(&context, &self.plan)?
+        } else {
+            let plan = plan::plan(&context, self.plan.clone()).await?;
+            plan::execute(&context, &plan, "for the result").await?
         };
         if let Some(explain) = self.prepared.explain {
             return self.send(explain.report(&context, rows).await?).await;

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
@@ -20,9 +21,10 @@ use tidemark_dataflow::{Expiry, Read};
 use tidemark_sql::external;
 use tidemark_storage::{Batches, Condition, Filter, Piece, Test, Value};
 
-use crate::leaf::Leaf;
-use crate::run::Context;
+use crate::leaf::{Leaf, yielding};
+use crate::run::{Context, is_transient};
 use crate::tables::scan_schema;
+use crate::task::Over;
 use crate::{Rows, prune};
 
 /// How far a read of view state runs ahead of its consumer.
@@ -158,11 +160,7 @@ impl StreamScan {
                 batch.map_err(|error| context.replica_failed(GroupId::Region(region), error))
             })
         });
-        let yielding = stream::iter(batches).then(|batch| async {
-            tokio::task::yield_now().await;
-            batch
-        });
-        yielding.boxed()
+        yielding(batches)
     }
 
     fn read(&self, piece: &Piece) -> Batches {
@@ -237,6 +235,14 @@ impl Context {
                 error = Code::RETRY.error(error.message);
             }
         }
-        self.blame(self.engine.node.id(), error)
+        self.shuns_own_replicas.fetch_or(is_transient(&error), Relaxed);
+        error
+    }
+
+    /// Whether this node is the one to read all of these units.
+    pub(crate) fn has_all(&self, over: &Over, units: &[u32]) -> Result<bool> {
+        let own = self.engine.node.id();
+        Ok(!self.shuns_own_replicas.load(Relaxed)
+            && self.engine.place(over, units, false, &[])?.keys().eq([&own]))
     }
 }

@@ -16,7 +16,9 @@ mod view;
 pub use bind::{Action, Bound, Table, Tables, bind, undefined_table};
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, too_many_rows};
-pub use functions::{Function, extreme, opaque, ranking};
+pub use functions::{
+    Function, extreme, interpolate, is_recomputed, opaque, percentile_cont, ranking, recomputed,
+};
 pub use lower::{Arguments, compile, evaluate_constant, physical_expr};
 pub use parse::{MAX_SQL_BYTES, identifier, parse};
 pub use types::{ANY_NUMERIC, column_type};

@@ -37,9 +37,9 @@ pub(crate) use cast::cast_scalar;
 pub use extremes::extreme;
 pub(crate) use interval::IntervalPart;
 pub(crate) use math::Math;
-pub(crate) use moving::recomputed;
+pub use moving::{is_recomputed, recomputed};
 pub(crate) use numeric::Rounding;
-pub(crate) use percentile::percentile_cont;
+pub use percentile::{interpolate, percentile_cont};
 pub use ranking::ranking;
 pub(crate) use time::Unit;
 

@@ -14,8 +14,12 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
-pub(crate) fn recomputed(aggregate: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+pub fn recomputed(aggregate: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::new_from_impl(Recomputed(aggregate)))
+}
+
+pub fn is_recomputed(aggregate: &AggregateUDF) -> bool {
+    aggregate.inner().downcast_ref::<Recomputed>().is_some()
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -17,9 +17,17 @@ use tidemark_base::{Code, Error};
 use crate::external;
 
 /// Takes the values and a constant fraction.
-pub(crate) fn percentile_cont() -> Arc<AggregateUDF> {
+pub fn percentile_cont() -> Arc<AggregateUDF> {
     let signature = Signature::exact(vec![DataType::Float64; 2], Volatility::Immutable);
     Arc::new(AggregateUDF::new_from_impl(Percentile(signature)))
+}
+
+/// The value at a `place` in sorted values, given the one at or before it and the next.
+pub fn interpolate(low: f64, high: Option<f64>, place: f64) -> f64 {
+    match high {
+        Some(high) if place.fract() > 0.0 => low + place.fract() * (high - low),
+        _ => low,
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -87,10 +95,7 @@ impl Accumulator for Values {
             let place = fraction * (self.values.len() - 1) as f64;
             let (_, &mut low, above) =
                 self.values.select_nth_unstable_by(place as usize, f64::total_cmp);
-            match above.iter().copied().min_by(f64::total_cmp) {
-                Some(high) if place.fract() > 0.0 => low + place.fract() * (high - low),
-                _ => low,
-            }
+            interpolate(low, above.iter().copied().min_by(f64::total_cmp), place)
         });
         Ok(ScalarValue::Float64(result))
     }

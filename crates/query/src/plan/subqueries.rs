@@ -11,7 +11,6 @@ use tidemark_base::Result;
 use tidemark_sql::{error, too_many_rows};
 
 use crate::run::Context;
-use crate::stages;
 
 pub(crate) async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<LogicalPlan> {
     while let Some(subquery) = first_independent(&plan) {
@@ -63,8 +62,8 @@ async fn value_of(context: &Arc<Context>, subquery: &Expr) -> Result<ScalarValue
     let enough = if matches!(subquery, Expr::Exists(_)) { 1 } else { 2 };
     let query =
         LogicalPlanBuilder::new(query).limit(0, Some(enough)).and_then(LogicalPlanBuilder::build);
-    let plan = stages::plan(context, query.map_err(error)?).await?;
-    let (_, rows) = stages::execute(context, &plan, "for a subquery").await?;
+    let plan = super::plan(context, query.map_err(error)?).await?;
+    let rows = super::execute(context, &plan, "for a subquery").await?;
     let mut batches: Vec<_> = rows.try_collect().await?;
     batches.retain(|batch| batch.num_rows() > 0);
     match (subquery, batches.as_slice()) {

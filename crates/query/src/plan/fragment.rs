@@ -1,0 +1,306 @@
+//! A fragment is a plan whose result is the union of its results over any split of its units.
+//! It grows upwards from a scan, or from the buckets of earlier stages, until it is launched.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use tidemark_base::{NodeId, Result, env};
+use tidemark_catalog::{Kind, Relation};
+
+use super::held::Held;
+use super::keys::Keys;
+use super::launch::Launch;
+use crate::lanes::{CHEAP_ROWS, Class};
+use crate::prune;
+use crate::run::Context;
+use crate::scan::plan_read;
+use crate::task::dispatch::MAX_DIRECT_TASKS;
+use crate::task::hash::BUCKETS;
+use crate::task::{Input, Job, Method, Over, Share, Sink, Stripe, blocks, codec};
+
+/// On more nodes than this, a scan of a span of time asks only one replica of each set of regions.
+const MAX_SPREAD_NODES: usize = 64;
+/// Another node is given shares for each this many bytes, and another thread for a quarter of it.
+const WORKER_BYTES: u64 = 4 << 20;
+const MAX_SHARE_BYTES: u64 = 32 << 20;
+/// A hash table or a sort takes several times its rows, and other queries run too.
+const WORKING_PER_ROW_BYTE: usize = 12;
+
+pub(crate) struct Fragment {
+    pub(crate) plan: LogicalPlan,
+    pub(crate) keys: Keys,
+    pub(crate) ground: Ground,
+    pub(crate) inputs: Vec<(Arc<Held>, Use)>,
+    pub(crate) method: Method,
+}
+
+/// What a fragment's units are.
+pub(crate) enum Ground {
+    Tables {
+        is_stream: bool,
+        /// Ascending.
+        units: Vec<u32>,
+        /// It reads few rows, or only some keys.
+        is_narrow: bool,
+        bounds_time: bool,
+    },
+    Buckets,
+}
+
+/// How a fragment reads an earlier stage.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Use {
+    /// With the column whose home says which region can match a row, if one does.
+    Broadcast { home_key: Option<usize> },
+    /// By buckets, into memory.
+    Built,
+    /// By buckets, a batch at a time. A hot bucket may be read in stripes.
+    Streamed { is_striped: bool },
+}
+
+impl Fragment {
+    pub(crate) fn scan(
+        context: &Context,
+        mut scan: TableScan,
+        relation: &Relation,
+    ) -> Result<Self> {
+        scan.filters.retain(codec::can_send_expr);
+        let (snapshot, regions) = (context.snapshot()?, context.engine.node.regions());
+        let mut is_narrow = snapshot.estimated_rows(relation.id) <= CHEAP_ROWS;
+        let (mut keys, mut bounds_time) = (Keys::default(), false);
+        let units = match relation.kind {
+            Kind::Stream { shard_by } => {
+                let filter = prune::storage_filter(relation, &scan.filters);
+                let mut units: Vec<u32> = snapshot.strays(relation.id).map(|it| it.0).collect();
+                if let Some(key) = shard_by.filter(|_| units.is_empty()) {
+                    let name = &relation.columns[key].name;
+                    let column = scan.projected_schema.iter().find(|(_, it)| it.name() == name);
+                    keys = Keys::of(column.map(Expr::from).as_slice());
+                }
+                bounds_time =
+                    filter.conditions.iter().any(|it| Some(it.column) == relation.time_column);
+                let homes = prune::homes(relation, &filter, regions);
+                is_narrow |= homes.is_some();
+                units.extend(homes.unwrap_or_else(|| (0..regions).collect()));
+                units.sort_unstable();
+                units.dedup();
+                units
+            }
+            _ => {
+                let read = plan_read(context, relation, &[], &scan.filters)?;
+                read.partitions().into_iter().map(|partition| partition.0).collect()
+            }
+        };
+        let ground =
+            Ground::Tables { is_stream: relation.is_stream(), units, is_narrow, bounds_time };
+        let plan = LogicalPlan::TableScan(TableScan { fetch: None, ..scan });
+        Ok(Self { plan, keys, ground, inputs: Vec::new(), method: Method::Together })
+    }
+
+    /// A fragment that reads the buckets of a stage that was held by `keys`.
+    pub(crate) fn over(held: Held, keys: &[Expr], usage: Use) -> Result<Self> {
+        let (plan, inputs) = (held.as_input()?, vec![(Arc::new(held), usage)]);
+        Ok(Self {
+            plan,
+            keys: Keys::of(keys),
+            ground: Ground::Buckets,
+            inputs,
+            method: Method::Apart,
+        })
+    }
+
+    /// Makes `plan` the fragment's. It is the present one, or reads only that.
+    pub(crate) fn topped(self, plan: LogicalPlan) -> Self {
+        Self { keys: self.keys.through(&plan), plan, ..self }
+    }
+
+    /// Whether it has one unit at most, so that it can take any operator.
+    pub(crate) fn is_whole(&self) -> bool {
+        matches!(&self.ground, Ground::Tables { units, .. } if units.len() <= 1)
+    }
+
+    /// Whether rows that agree on these expressions are in the same unit.
+    pub(crate) fn keeps_together(&self, exprs: &[Expr]) -> bool {
+        self.is_whole() || self.keys.are_among(exprs)
+    }
+
+    /// Whether its keys are a `shard_by` whose rows are all at home.
+    pub(crate) fn is_at_home(&self) -> bool {
+        matches!(self.ground, Ground::Tables { .. }) && !self.keys.0.is_empty()
+    }
+
+    /// About how many nodes will run it.
+    pub(crate) fn tasks(&self, context: &Context) -> Result<usize> {
+        let nodes = context.engine.node.placement()?.nodes();
+        Ok(match &self.ground {
+            Ground::Tables { units, .. } => units.len().clamp(1, nodes.max(1)),
+            Ground::Buckets => nodes.clamp(1, BUCKETS),
+        })
+    }
+
+    /// Its units, if this node has them all and they are not much work.
+    pub(crate) fn local_units(&self, context: &Context) -> Result<Option<Vec<u32>>> {
+        let Ground::Tables { is_stream, units, is_narrow, .. } = &self.ground else {
+            return Ok(None);
+        };
+        if context.class == Class::Scan && (*is_stream || !is_narrow) {
+            return Ok(None);
+        }
+        let over = if *is_stream { Over::Regions } else { Over::Partitions };
+        Ok(context.has_all(&over, units)?.then(|| units.clone()))
+    }
+
+    pub(crate) fn launch(mut self, context: &Arc<Context>, sink: Sink) -> Result<Arc<Launch>> {
+        let (mut class, mut spreads) = (context.class, false);
+        let (over, units) = match std::mem::replace(&mut self.ground, Ground::Buckets) {
+            Ground::Tables { is_stream, units, is_narrow, bounds_time } => {
+                let is_fleet = context.engine.node.placement()?.nodes() > MAX_SPREAD_NODES;
+                spreads = class == Class::Scan
+                    && if is_fleet { !is_narrow && !bounds_time } else { is_stream || !is_narrow };
+                class = if is_narrow && class == Class::Scan { Class::Lookup } else { class };
+                (if is_stream { Over::Regions } else { Over::Partitions }, units)
+            }
+            Ground::Buckets => {
+                let (shares, workers) = self.share_buckets(context);
+                let units = (0..shares.len() as u32).collect();
+                (Over::Buckets { shares, workers }, units)
+            }
+        };
+        let job = Job {
+            gateway: context.engine.node.id(),
+            query: context.id,
+            class,
+            epoch: context.snapshot().map(|snapshot| snapshot.epoch).unwrap_or_default(),
+            plan: codec::encode(&self.plan)?,
+            inputs: self.wire_inputs(units.len() > MAX_DIRECT_TASKS)?,
+            method: self.method_for(context, &over),
+            over,
+            sink,
+            reply_bytes: 0,
+            spreads,
+        };
+        let inputs = self.inputs.into_iter().map(|(held, _)| held).collect();
+        Launch::new(context, job, units, &self.plan, inputs)
+    }
+
+    fn wire_inputs(&self, routes: bool) -> Result<BTreeMap<usize, Input>> {
+        let input = |(held, usage): &(Arc<Held>, Use)| {
+            let input = match (*usage, held.collected()) {
+                (Use::Broadcast { home_key }, Some(rows)) => Input::Inline {
+                    blocks: blocks::encode_all(&rows.batches)?,
+                    home_key: home_key.filter(|_| routes),
+                },
+                (Use::Broadcast { .. }, None) => Input::Broadcast(held.holdings()),
+                (usage, _) => Input::Partitioned {
+                    holdings: held.holdings(),
+                    is_striped: usage == Use::Streamed { is_striped: true },
+                },
+            };
+            Ok((held.stage, input))
+        };
+        self.inputs.iter().map(input).collect()
+    }
+
+    fn bytes_of(&self, is_counted: impl Fn(Use) -> bool) -> u64 {
+        let counted = self.inputs.iter().filter(|(_, usage)| is_counted(*usage));
+        counted.fold(0, |bytes, (held, _)| bytes.saturating_add(held.bytes))
+    }
+
+    /// Each plan builds its own tables from the broadcasts, so large ones call for a single plan.
+    fn method_for(&self, context: &Context, over: &Over) -> Method {
+        let broadcast_bytes =
+            self.bytes_of(|usage| matches!(usage, Use::Broadcast { home_key: None }));
+        let needs_shares = match over {
+            Over::Buckets { shares, workers } => {
+                let own_bytes = self.bytes_of(|usage| !matches!(usage, Use::Broadcast { .. }));
+                own_bytes / workers.len() as u64
+                    > (context.memory_bytes() / WORKING_PER_ROW_BYTE) as u64
+                    || shares.iter().any(|share| share.stripe != Stripe::WHOLE)
+            }
+            _ => false,
+        };
+        match self.method {
+            Method::Apart if broadcast_bytes > WORKER_BYTES / 8 && !needs_shares => {
+                Method::Together
+            }
+            method => method,
+        }
+    }
+
+    /// Cuts the buckets into shares of even weight, and picks the nodes that will run them.
+    fn share_buckets(&self, context: &Context) -> (Vec<Share>, Vec<NodeId>) {
+        let (mut weights, mut holders) = (vec![0u64; BUCKETS], 0);
+        for (held, _) in self.inputs.iter().filter(|it| !matches!(it.1, Use::Broadcast { .. })) {
+            let row_bytes = held.bytes.div_ceil(held.rows.max(1)).max(1);
+            for (weight, rows) in weights.iter_mut().zip(&held.bucket_rows) {
+                *weight = weight.saturating_add(rows.saturating_mul(row_bytes));
+            }
+            holders = held.holdings().len().max(holders);
+        }
+        let bytes = weights.iter().fold(0, |all: u64, weight| all.saturating_add(*weight));
+        // Every worker fetches from every holder, so with many holders each must be worth more.
+        let worker_bytes = WORKER_BYTES * holders.div_ceil(MAX_DIRECT_TASKS).max(1) as u64;
+        let workers =
+            pick_workers(context, bytes.div_ceil(worker_bytes).min(BUCKETS as u64) as usize);
+        let threads = context.lane().partitions;
+        let room = (context.memory_bytes() / threads / WORKING_PER_ROW_BYTE) as u64;
+        let for_memory =
+            self.bytes_of(|usage| usage == Use::Built) / room.clamp(1, MAX_SHARE_BYTES);
+        let for_threads = (bytes / (worker_bytes / 4)).min((workers.len() * threads) as u64);
+        let count = for_memory.max(for_threads).clamp(1, BUCKETS as u64);
+        let count = count.next_multiple_of(workers.len() as u64);
+        let may_stripe = self.inputs.iter().any(|it| it.1 == Use::Streamed { is_striped: true });
+        (cut_evenly(&weights, bytes.div_ceil(count).max(1), may_stripe), workers)
+    }
+}
+
+/// This node, which has some of the rows if any node has, and others from a random place onwards.
+fn pick_workers(context: &Context, count: usize) -> Vec<NodeId> {
+    let (own, suspects) = (context.engine.node.id(), context.engine.suspects.list());
+    let mut others = context.engine.node.live_nodes();
+    others.retain(|node| *node != own && !suspects.contains(node));
+    let start = env::random() as usize % others.len().max(1);
+    others.rotate_left(start);
+    [own].into_iter().chain(others).take(count.max(1)).collect()
+}
+
+/// Ranges of buckets that weigh about `each`. A bucket that weighs several is cut into stripes.
+fn cut_evenly(weights: &[u64], each: u64, may_stripe: bool) -> Vec<Share> {
+    let (mut shares, mut start, mut owed) = (Vec::new(), 0, 0u64);
+    for (bucket, &weight) in weights.iter().enumerate() {
+        let count = (weight / each) as usize;
+        if may_stripe && count > 1 {
+            shares.extend((start < bucket).then_some((start..bucket, Stripe::WHOLE)));
+            shares.extend((0..count).map(|index| (bucket..bucket + 1, Stripe { index, count })));
+            (start, owed) = (bucket + 1, 0);
+            continue;
+        }
+        owed = owed.saturating_add(weight);
+        if owed >= each || bucket + 1 == weights.len() {
+            shares.push((start..bucket + 1, Stripe::WHOLE));
+            (start, owed) = (bucket + 1, owed % each);
+        }
+    }
+    shares.into_iter().map(|(buckets, stripe)| Share { buckets, stripe }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_bucket_is_in_one_share_or_in_all_its_stripes() {
+        for hot in [0, 100, BUCKETS - 1] {
+            let mut weights = vec![10; BUCKETS];
+            weights[hot] = 5000;
+            for may_stripe in [false, true] {
+                let shares = cut_evenly(&weights, 1000, may_stripe);
+                let firsts = shares.iter().filter(|share| share.stripe.index == 0);
+                assert!(firsts.flat_map(|share| share.buckets.clone()).eq(0..BUCKETS));
+                let stripes = shares.iter().filter(|share| share.buckets.contains(&hot));
+                assert_eq!(stripes.count(), if may_stripe { 5 } else { 1 });
+            }
+        }
+    }
+}

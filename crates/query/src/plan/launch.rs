@@ -1,0 +1,180 @@
+//! A fragment that is complete: starting its tasks, and bringing their rows to the gateway.
+
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
+use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_base::{Error, Result};
+use tidemark_sql::{compile, error};
+
+use super::fragment::Fragment;
+use super::held::Held;
+use crate::Rows;
+use crate::explain::Stage;
+use crate::leaf::{Leaf, adapted, keeping, positional};
+use crate::run::Context;
+use crate::task::dispatch::{self, Finished};
+use crate::task::holdings::FETCHES_AT_ONCE;
+use crate::task::{Job, Method, Over, Share, Sink, blocks};
+
+/// What all the replies of a stage may hold, if memory is ample, and the bounds for one of them.
+const REPLIES_BYTES: usize = 16 << 20;
+const REPLY_BYTES: std::ops::Range<usize> = 16 << 10..1 << 20;
+
+pub(crate) struct Launch {
+    context: Arc<Context>,
+    job: Job,
+    pub(crate) units: Vec<u32>,
+    pub(crate) stage: Arc<Stage>,
+    _inputs: Vec<Arc<Held>>,
+}
+
+/// How the gateway takes a fragment's rows.
+#[derive(Clone, Copy)]
+pub(crate) enum Gather {
+    All,
+    /// It will likely stop after this share of them, so the other units are asked only then.
+    Few(f64),
+    /// The fragment ends in a sort, whose order is kept.
+    Merged,
+}
+
+impl Fragment {
+    /// A plan for the gateway that gives the rows of the fragment on all nodes.
+    pub(crate) fn gather(
+        self,
+        context: &Arc<Context>,
+        how: Gather,
+        rows: f64,
+    ) -> Result<LogicalPlan> {
+        let names = self.plan.schema().clone();
+        let is_ordered = self.is_whole() || matches!(how, Gather::Merged);
+        let (name, open) = self.opener(context, how)?;
+        let mut leaf = Leaf::of(positional(&names), rows as u64, open);
+        leaf.is_ordered = is_ordered;
+        leaf.into_plan(&name, &names)
+    }
+
+    /// The stage's name, and what starts it.
+    pub(crate) fn opener(
+        mut self,
+        context: &Arc<Context>,
+        how: Gather,
+    ) -> Result<(String, impl Fn() -> Rows + Send + Sync + use<>)> {
+        let order = match how {
+            Gather::Merged => {
+                self.method = Method::Together;
+                Some((ordering(&self.plan)?, positional(self.plan.schema())))
+            }
+            _ => None,
+        };
+        let launch = self.launch(context, Sink::Gather { tasks: 1 })?;
+        let name = Stage::name_of(launch.stage.number);
+        let open = move || {
+            let rows = match (how, order.clone()) {
+                (_, Some((order, columns))) => {
+                    stream::once(launch.clone().merged(order, columns)).try_flatten().boxed()
+                }
+                (Gather::Few(share), _) => {
+                    let (launch, all) = (launch.clone(), launch.units.len());
+                    let first = ((all as f64 * share).ceil() as usize).max(1).min(all);
+                    let waves = [Some(0..first), (first < all).then_some(first..all)];
+                    let waves = stream::iter(waves.into_iter().flatten());
+                    waves.flat_map(move |wave| launch.unordered(&launch.units[wave])).boxed()
+                }
+                _ => launch.unordered(&launch.units),
+            };
+            launch.stage.count(rows)
+        };
+        Ok((name, open))
+    }
+}
+
+fn ordering(plan: &LogicalPlan) -> Result<LexOrdering> {
+    let unsorted = || Error::internal("a merge of rows that are not sorted");
+    let LogicalPlan::Sort(sort) = plan else { return Err(unsorted()) };
+    let keys = sort.expr.iter().map(|key| {
+        let options = SortOptions { descending: !key.asc, nulls_first: key.nulls_first };
+        Ok(PhysicalSortExpr::new(compile(&key.expr, plan.schema())?, options))
+    });
+    LexOrdering::new(keys.collect::<Result<Vec<_>>>()?).ok_or_else(unsorted)
+}
+
+impl Launch {
+    pub(crate) fn new(
+        context: &Arc<Context>,
+        job: Job,
+        units: Vec<u32>,
+        plan: &LogicalPlan,
+        inputs: Vec<Arc<Held>>,
+    ) -> Result<Arc<Self>> {
+        let mut place = String::new();
+        if context.explain.is_some() {
+            let nodes = context.engine.place(&job.over, &units, job.spreads, &[])?.len();
+            let kind = match job.over {
+                Over::Regions => "region(s)",
+                Over::Partitions => "partition(s)",
+                Over::Buckets { .. } => "share(s) of buckets",
+            };
+            let sink = match &job.sink {
+                Sink::Gather { .. } => "for the gateway",
+                Sink::Hold { .. } => "for a later stage",
+            };
+            place = format!("on {nodes} node(s), over {} {kind}, {sink}", units.len());
+        }
+        let stage = context.add_stage(place, plan);
+        Ok(Arc::new(Self { context: context.clone(), job, units, stage, _inputs: inputs }))
+    }
+
+    pub(crate) fn start(&self, units: &[u32]) -> Result<BoxStream<'static, Result<Finished>>> {
+        let (engine, mut job) = (&self.context.engine, self.job.clone());
+        let shares = engine.place(&job.over, units, job.spreads, &[])?;
+        let all_bytes = REPLIES_BYTES.min(self.context.memory_bytes() / 16);
+        job.reply_bytes = (all_bytes / shares.len()).clamp(REPLY_BYTES.start, REPLY_BYTES.end);
+        if let Sink::Gather { tasks } = &mut job.sink {
+            *tasks = shares.len();
+        }
+        dispatch::start(engine, job, shares)
+    }
+
+    /// A task's rows: those of its reply, and then those that wait on its node.
+    fn rows_of(self: &Arc<Self>, Finished { done, lease }: Finished) -> Rows {
+        self.stage.tally(done.tally);
+        let first = stream::iter(done.blocks).map(|block| blocks::decode(&block));
+        let rest = done.rest.map(|holding| self.context.fetch(holding, Share::ALL));
+        keeping(first.chain(stream::iter(rest).flatten()).boxed(), (lease, self.clone()))
+    }
+
+    fn unordered(self: &Arc<Self>, units: &[u32]) -> Rows {
+        let results = match self.start(units) {
+            Ok(results) => results,
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let launch = self.clone();
+        let each = results.map_ok(move |finished| launch.rows_of(finished));
+        each.try_flatten_unordered(FETCHES_AT_ONCE).boxed()
+    }
+
+    /// Each task has a channel of its own, so the merge never waits for another's memory.
+    async fn merged(self: Arc<Self>, order: LexOrdering, columns: SchemaRef) -> Result<Rows> {
+        let each = self.start(&self.units)?.map_ok(|it| adapted(self.rows_of(it), columns.clone()));
+        let memory =
+            MemoryConsumer::new("a merge").register(self.context.lane().task.memory_pool());
+        let merged = StreamingMergeBuilder::new()
+            .with_streams(each.try_collect().await?)
+            .with_schema(columns)
+            .with_expressions(&order)
+            .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
+            .with_batch_size(blocks::BATCH_ROWS)
+            .with_reservation(memory)
+            .build();
+        Ok(merged.map_err(error)?.map_err(error).boxed())
+    }
+}

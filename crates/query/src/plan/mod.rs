@@ -1,0 +1,396 @@
+//! Cutting an optimized plan into stages, and running all but the last as it goes.
+//!
+//! From each scan upwards, a fragment takes every operator that can run on each unit alone. One
+//! that needs rows with equal keys together has the fragment run and *held*, in buckets by those
+//! keys. If that result is small the rest is the gateway's, and else a new fragment starts from its
+//! buckets. So each choice rests on sizes that were measured, and no stage waits for a later one.
+
+mod estimate;
+pub(crate) mod fragment;
+mod held;
+mod hints;
+mod joins;
+mod keys;
+pub(crate) mod launch;
+mod order;
+pub(crate) mod percentile;
+pub(crate) mod simplify;
+mod subqueries;
+mod two_phase;
+pub(crate) mod variance;
+
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{
+    Expr, JoinType, Limit, LogicalPlan, Projection, TableScan, TableSource, Window, lit,
+};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use tidemark_base::{Error, Result};
+use tidemark_catalog::ColumnType;
+use tidemark_sql::{error, opaque};
+
+use self::estimate::Estimate;
+use self::fragment::{Fragment, Use};
+use self::launch::Gather;
+use crate::Rows;
+use crate::explain::Stage;
+use crate::lanes::CHEAP_ROWS;
+use crate::leaf::Leaf;
+use crate::run::Context;
+use crate::scan::Scan;
+use crate::tables::{Source, visit};
+use crate::task::{Method, codec};
+
+const ORDINALS_PER_BATCH: i64 = 8192;
+/// A limit first asks units that should hold this many times the rows that it needs.
+const LIMIT_MARGIN: f64 = 1.25;
+
+/// A part of the plan, and about how many rows it gives.
+pub(crate) struct Part {
+    place: Place,
+    size: Estimate,
+}
+
+pub(crate) enum Place {
+    Gateway(LogicalPlan),
+    /// It can still take more operators.
+    Nodes(Box<Fragment>),
+}
+
+impl Place {
+    fn plan(&self) -> &LogicalPlan {
+        match self {
+            Self::Gateway(plan) => plan,
+            Self::Nodes(fragment) => &fragment.plan,
+        }
+    }
+}
+
+impl Context {
+    fn estimate(&self, plan: &LogicalPlan) -> Estimate {
+        estimate::of_plan(plan, self.snapshot().ok())
+    }
+}
+
+/// The gateway's part of a bound plan.
+pub(crate) fn plan(
+    context: &Arc<Context>,
+    bound: LogicalPlan,
+) -> BoxFuture<'_, Result<LogicalPlan>> {
+    async move {
+        let optimized = context.lane().optimize(subqueries::evaluate(context, bound).await?)?;
+        let ordered = order::reorder(optimized, context.snapshot().ok()).map_err(error)?;
+        let plan = match ordered.transformed {
+            true => context.lane().drop_unused_columns(ordered.data)?,
+            false => ordered.data,
+        };
+        cut(context, hide_padded_constants(plan)?).await?.at_gateway(context)
+    }
+    .boxed()
+}
+
+/// DataFusion takes a constant column for constant even after an outer join has padded it with
+/// NULLs, and then skips sorting by it.
+fn hide_padded_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let hidden = plan.transform_up(|node| {
+        let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
+        let left_columns = join.left.schema().fields().len();
+        let padded = match join.join_type {
+            JoinType::Left => left_columns..usize::MAX,
+            JoinType::Right => 0..left_columns,
+            JoinType::Full => 0..usize::MAX,
+            _ => return Ok(Transformed::no(node)),
+        };
+        let columns = node.schema().iter().enumerate().map(|(index, (table, field))| {
+            let column = Expr::from((table, field));
+            match ColumnType::holding(field.data_type())
+                .filter(|it| padded.contains(&index) && it.arrow() == *field.data_type())
+            {
+                Some(data_type) => {
+                    opaque(column, data_type).alias_qualified(table.cloned(), field.name())
+                }
+                None => column,
+            }
+        });
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(
+            columns.collect(),
+            Arc::new(node),
+        )?)))
+    });
+    Ok(hidden.map_err(error)?.data)
+}
+
+/// Starts the gateway's part of a plan, as a stage that EXPLAIN lists under `purpose`.
+pub(crate) async fn execute(
+    context: &Arc<Context>,
+    plan: &LogicalPlan,
+    purpose: &str,
+) -> Result<Rows> {
+    let (stage, rows) = start(context, plan, purpose).await?;
+    Ok(stage.count(rows))
+}
+
+async fn start(
+    context: &Arc<Context>,
+    plan: &LogicalPlan,
+    purpose: &str,
+) -> Result<(Arc<Stage>, Rows)> {
+    let stage = context.add_stage(format!("on the gateway, {purpose}"), plan);
+    let mut keeps_order = false;
+    visit(plan, |node| keeps_order |= Leaf::of_plan(node).is_some_and(|leaf| leaf.is_ordered));
+    let rows = match keeps_order {
+        _ if context.only_plans() => stream::empty().boxed(),
+        true => context.lane().execute_serial(plan).await?,
+        false => context.lane().execute(plan).await?,
+    };
+    Ok((stage, rows))
+}
+
+fn cut(context: &Arc<Context>, node: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
+    async move {
+        let node = match node {
+            LogicalPlan::TableScan(scan) => return scanned(context, scan),
+            LogicalPlan::Join(join) => return joins::join(context, join).await,
+            other => other,
+        };
+        let mut inputs = Vec::new();
+        for input in node.inputs() {
+            inputs.push(cut(context, input.clone()).await?);
+        }
+        match <[Part; 1]>::try_from(inputs) {
+            Ok([input]) => input.extend(context, node).await,
+            Err(inputs) => combine(context, node, inputs).await,
+        }
+    }
+    .boxed()
+}
+
+/// An operator without inputs, or a union. A large one is held, so that its rows stay on the nodes.
+async fn combine(context: &Arc<Context>, node: LogicalPlan, inputs: Vec<Part>) -> Result<Part> {
+    let size = estimate::of_node(&node, &inputs.iter().map(|it| it.size).collect::<Vec<_>>());
+    let is_large =
+        |it: &Part| matches!(it.place, Place::Nodes(_)) && it.size.rows > CHEAP_ROWS as f64;
+    let types = |plan: &LogicalPlan| crate::leaf::positional(plan.schema());
+    if !inputs.iter().any(is_large)
+        || inputs.iter().any(|it| types(it.place.plan()) != types(&node))
+    {
+        let inputs = inputs.into_iter().map(|input| input.at_gateway(context));
+        return Ok(Part {
+            place: Place::Gateway(with_inputs(node, inputs.collect::<Result<_>>()?)?),
+            size,
+        });
+    }
+    let mut all: Option<held::Held> = None;
+    for input in inputs {
+        let held = input.hold(context, &[]).await?.in_buckets(context).await?;
+        match &mut all {
+            Some(all) => all.append(held),
+            None => all = Some(held.named(node.schema().clone())),
+        }
+    }
+    let all = all.ok_or_else(|| Error::internal("a union of nothing"))?;
+    let fragment = Fragment::over(all, &[], Use::Streamed { is_striped: false })?;
+    Ok(Part { place: Place::Nodes(Box::new(fragment)), size })
+}
+
+impl Part {
+    fn at_gateway(self, context: &Arc<Context>) -> Result<LogicalPlan> {
+        match self.place {
+            Place::Gateway(plan) => Ok(plan),
+            Place::Nodes(fragment) => fragment.gather(context, Gather::All, self.size.rows),
+        }
+    }
+
+    /// Puts an operator on top, as near to the rows as it can run.
+    fn extend(self, context: &Arc<Context>, node: LogicalPlan) -> BoxFuture<'_, Result<Self>> {
+        async move {
+            let size = estimate::of_node(&node, &[self.size]);
+            let fragment = match self.place {
+                Place::Nodes(fragment) if codec::can_send(&node) => *fragment,
+                _ => {
+                    let plan = with_inputs(node, vec![self.at_gateway(context)?])?;
+                    return Ok(Self { place: Place::Gateway(plan), size });
+                }
+            };
+            let node = with_inputs(node, vec![fragment.plan.clone()])?;
+            let place = match &node {
+                LogicalPlan::Filter(_)
+                | LogicalPlan::Projection(_)
+                | LogicalPlan::SubqueryAlias(_) => Place::Nodes(Box::new(fragment.topped(node))),
+                LogicalPlan::Aggregate(it) if fragment.keeps_together(&it.group_expr) => {
+                    keyed(fragment, node)
+                }
+                LogicalPlan::Window(it) if fragment.keeps_together(&window_keys(it)) => {
+                    keyed(fragment, node)
+                }
+                LogicalPlan::Sort(_) | LogicalPlan::Limit(_) if fragment.is_whole() => {
+                    Place::Nodes(Box::new(Fragment {
+                        keys: Default::default(),
+                        ..fragment.topped(node)
+                    }))
+                }
+                _ => {
+                    let input = Self { place: Place::Nodes(Box::new(fragment)), size: self.size };
+                    return input.exchange(context, node, size).await;
+                }
+            };
+            Ok(Self { place, size })
+        }
+        .boxed()
+    }
+
+    /// Puts on top an operator that needs the rows of several units together.
+    async fn exchange(
+        self,
+        context: &Arc<Context>,
+        node: LogicalPlan,
+        size: Estimate,
+    ) -> Result<Self> {
+        let Place::Nodes(fragment) = self.place else { return self.extend(context, node).await };
+        let on_nodes =
+            |fragment: Fragment, size| Self { place: Place::Nodes(Box::new(fragment)), size };
+        let keys = match &node {
+            LogicalPlan::Aggregate(aggregate) => match two_phase::split(aggregate, &fragment)? {
+                None => aggregate.group_expr.iter().cloned().map(Expr::unalias).collect(),
+                Some(phases) => {
+                    let groups = on_nodes(fragment.topped(phases.first), size);
+                    let groups = groups.regroup(context, &phases.regroup_by).await?;
+                    let combined = groups.extend(context, phases.second).await?;
+                    return combined.extend(context, phases.results).await;
+                }
+            },
+            LogicalPlan::Window(window) => window_keys(window),
+            LogicalPlan::Sort(sort)
+                if sort.fetch.is_none() && self.size.rows > CHEAP_ROWS as f64 =>
+            {
+                let plan = fragment.topped(node).gather(context, Gather::Merged, size.rows)?;
+                return Ok(Self { place: Place::Gateway(plan), size });
+            }
+            _ => {
+                let (fragment, how) = shortened(*fragment, &node, self.size);
+                let plan = with_inputs(node, vec![fragment.gather(context, how, size.rows)?])?;
+                return Ok(Self { place: Place::Gateway(plan), size });
+            }
+        };
+        on_nodes(*fragment, self.size).regroup(context, &keys).await?.extend(context, node).await
+    }
+
+    /// The same rows, with those that agree on `keys` together: on the gateway if they are few.
+    async fn regroup(self, context: &Arc<Context>, keys: &[Expr]) -> Result<Self> {
+        let size = self.size;
+        if keys.is_empty() {
+            return Ok(Self { place: Place::Gateway(self.at_gateway(context)?), size });
+        }
+        let held = self.hold(context, keys).await?;
+        let rows = held.rows.max(1) as f64;
+        let place = match held.collected() {
+            Some(_) => Place::Gateway(held.at_gateway(context)?),
+            None => Place::Nodes(Box::new(Fragment::over(held, keys, Use::Built)?)),
+        };
+        Ok(Self { place, size: Estimate { rows, unfiltered: size.unfiltered.max(rows) } })
+    }
+}
+
+/// Puts on top an operator whose groups each lie within a unit.
+fn keyed(mut fragment: Fragment, node: LogicalPlan) -> Place {
+    if !fragment.is_whole() {
+        fragment.method = Method::Apart;
+    }
+    Place::Nodes(Box::new(fragment.topped(node)))
+}
+
+/// What all of an operator's windows are partitioned by.
+fn window_keys(window: &Window) -> Vec<Expr> {
+    let each = window.window_expr.iter().map(|call| match call.clone().unalias_nested().data {
+        Expr::WindowFunction(call) => call.params.partition_by,
+        _ => Vec::new(),
+    });
+    let common =
+        |all: Vec<Expr>, more: Vec<Expr>| all.into_iter().filter(|it| more.contains(it)).collect();
+    each.reduce(common).unwrap_or_default()
+}
+
+/// A fragment that gives no more rows than a top-N or a limit above it can need.
+fn shortened(fragment: Fragment, node: &LogicalPlan, size: Estimate) -> (Fragment, Gather) {
+    match node {
+        LogicalPlan::Sort(sort) if sort.fetch.is_some() => {
+            (fragment.topped(node.clone()), Gather::All)
+        }
+        LogicalPlan::Limit(limit) => match estimate::last_row(limit) {
+            Some(rows) => fragment.limited(rows, size.rows),
+            None => (fragment, Gather::All),
+        },
+        _ => (fragment, Gather::All),
+    }
+}
+
+impl Fragment {
+    /// The first `wanted` rows of each task. Without a filter, a few units may have them all.
+    pub(crate) fn limited(self, wanted: usize, all_rows: f64) -> (Self, Gather) {
+        let mut keeps_all = true;
+        visit(&self.plan, |node| {
+            keeps_all &= matches!(
+                node,
+                LogicalPlan::TableScan(_)
+                    | LogicalPlan::Projection(_)
+                    | LogicalPlan::SubqueryAlias(_)
+            );
+        });
+        let how = match keeps_all {
+            true => Gather::Few(wanted as f64 * LIMIT_MARGIN / all_rows.max(1.0)),
+            false => Gather::All,
+        };
+        let (fetch, input) = (Some(Box::new(lit(wanted as i64))), Arc::new(self.plan.clone()));
+        (self.topped(LogicalPlan::Limit(Limit { skip: None, fetch, input })), how)
+    }
+}
+
+/// A node over other inputs that have the same columns.
+pub(crate) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+    let mut inputs = inputs.into_iter();
+    let replaced = node.map_children(|old| Ok(Transformed::yes(inputs.next().unwrap_or(old))));
+    Ok(replaced.map_err(error)?.data)
+}
+
+fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
+    let source =
+        Source::of(&scan).ok_or_else(|| Error::internal("a scan of an unknown source"))?.clone();
+    let size = context.estimate(&LogicalPlan::TableScan(scan.clone()));
+    let (schema, reader, estimated_rows) = (source.schema(), context.clone(), size.rows as u64);
+    let source = match source {
+        Source::Relation(relation) => {
+            let fragment = Fragment::scan(context, scan.clone(), &relation)?;
+            let Some(units) = fragment.local_units(context)? else {
+                return Ok(Part { place: Place::Nodes(Box::new(fragment)), size });
+            };
+            provider_as_source(Arc::new(Scan { context: reader, relation, units, estimated_rows }))
+        }
+        Source::System(table) => {
+            let epochs = crate::system::wanted_epochs(&scan.filters);
+            let open = move || {
+                let (context, epochs) = (reader.clone(), epochs.clone());
+                stream::once(async move { table.read(&context, epochs).await }).boxed()
+            };
+            provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
+        }
+        Source::Ordinals => {
+            let rows = scan.fetch.map_or(u64::MAX, |rows| rows as u64).min(i64::MAX as u64 / 2);
+            let open = move || ordinals(rows as i64);
+            provider_as_source(Arc::new(Leaf::of(schema, rows.min(1 << 40), open)))
+        }
+    };
+    Ok(Part { place: Place::Gateway(LogicalPlan::TableScan(TableScan { source, ..scan })), size })
+}
+
+fn ordinals(count: i64) -> Rows {
+    let batches = (0..count).step_by(ORDINALS_PER_BATCH as usize).map(move |start| {
+        let numbers = Int64Array::from_iter_values(start..count.min(start + ORDINALS_PER_BATCH));
+        RecordBatch::try_new(Source::Ordinals.schema(), vec![Arc::new(numbers)])
+            .map_err(Error::internal)
+    });
+    stream::iter(batches).boxed()
+}

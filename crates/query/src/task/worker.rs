@@ -1,0 +1,254 @@
+//! Running one task.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use datafusion::catalog::TableProvider;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Error, NodeId, Result};
+use tidemark_net::{Lane, Request, Service};
+use tidemark_sql::{error, external};
+
+use super::codec::{self, StageSource};
+use super::hash::BUCKETS;
+use super::holdings::{Contents, Owner};
+use super::runs::{Run, Writer};
+use super::{Done, Holding, Input, Job, Method, Over, Share, Sink, Stripe, blocks};
+use crate::leaf::{Collected, Leaf};
+use crate::run::Context;
+use crate::scan::Scan;
+use crate::tables::Source;
+use crate::{Engine, Rows, direct};
+
+/// What a scan or a share claims to have, so that DataFusion never gathers it on one thread.
+const UNKNOWN_ROWS: u64 = 1 << 40;
+/// Regions that are run apart are grouped into this many plans for each thread.
+const PLANS_PER_THREAD: usize = 2;
+
+/// Answered when the task has ended, or has filled its reply.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RunTask {
+    pub(crate) job: Job,
+    pub(crate) id: u64,
+    pub(crate) units: Vec<u32>,
+}
+
+impl Request for RunTask {
+    const SERVICE: Service = Service(600);
+    const LANE: Lane = Lane::Data;
+    type Reply = Result<Done>;
+}
+
+pub(crate) fn serve(engine: &Arc<Engine>) {
+    engine.serve(|engine, caller, task| async move { Ok(engine.run_task(caller, task).await) });
+}
+
+impl Engine {
+    pub(crate) async fn run_task(self: Arc<Self>, caller: NodeId, task: RunTask) -> Result<Done> {
+        let (id, job) = (task.id, &task.job);
+        let released = self.enter(id, Owner { caller, gateway: job.gateway, query: job.query });
+        let work = self.lanes.of(job.class).spawn(run(self.clone(), task));
+        let outcome = released.run_until_cancelled(work).await;
+        if !matches!(outcome, Some(Ok(Done { rest: Some(_), .. }))) {
+            self.holdings.release(id);
+        }
+        outcome.unwrap_or_else(|| Err(Code::RETRY.error("the node has given up the task")))
+    }
+}
+
+async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result<Done> {
+    let arrived = Instant::now();
+    let _turn = engine.lanes.of(job.class).admit_task().await;
+    let queued = arrived.elapsed();
+    let snapshot = match job.over {
+        Over::Buckets { .. } => None,
+        _ => Some(engine.node.snapshot_held(job.epoch).await?),
+    };
+    let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
+    let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
+    let streams = Task::load(context.clone(), job).await?.start(units).await?;
+    let (blocks, rest) = match sink {
+        Sink::Gather { tasks } => gather(context.lane().merge(streams), reply_bytes, tasks).await?,
+        Sink::Hold { keys } => hold(&context, streams, keys, reply_bytes).await?,
+    };
+    let mut done = Done {
+        blocks,
+        rest: rest.is_some().then_some(Holding { node: engine.node.id(), id }),
+        bucket_rows: Vec::new(),
+        held_bytes: 0,
+        tally: super::Tally { tasks: 1, queued, ..*context.tally.lock() },
+    };
+    if let Some(Contents::Complete(runs)) = &rest {
+        done.describe(runs);
+    }
+    rest.into_iter().for_each(|rest| engine.holdings.fill(id, rest));
+    Ok(done)
+}
+
+impl Done {
+    pub(crate) fn describe(&mut self, runs: &[Run]) {
+        let rows_in = |bucket| runs.iter().map(|run| run.rows_in(bucket)).sum();
+        self.bucket_rows = (0..BUCKETS).map(rows_in).collect();
+        self.held_bytes = runs.iter().map(|run| run.bytes as u64).sum();
+        let spilled = runs.iter().filter(|run| run.is_spilled());
+        self.tally.spilled_bytes = spilled.map(|run| run.bytes as u64).sum();
+    }
+}
+
+type Output = (Vec<bytes::Bytes>, Option<Contents>);
+
+/// Takes rows until they end or fill the reply.
+async fn gather(mut rows: Rows, reply_bytes: usize, tasks: usize) -> Result<Output> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        bytes += blocks::size_bytes(&batch) + batch.num_rows().div_ceil(8);
+        if bytes > reply_bytes {
+            let rest = stream::iter([Ok(batch)]).chain(rows).boxed();
+            return Ok((blocks::encode_all(&taken)?, Some(Contents::Parked(Some(rest), tasks))));
+        }
+        taken.push(batch);
+    }
+    Ok((blocks::encode_all(&taken)?, None))
+}
+
+/// Takes all the rows. They go in the reply if they fit.
+pub(crate) async fn hold(
+    context: &Context,
+    streams: Vec<Rows>,
+    keys: Vec<usize>,
+    reply_bytes: usize,
+) -> Result<Output> {
+    let write = |mut rows: Rows| {
+        let mut writer = Writer::new(context.engine.clone(), keys.clone());
+        context.lane().spawn(async move {
+            while let Some(batch) = rows.try_next().await? {
+                writer.push(batch)?;
+            }
+            Ok(writer)
+        })
+    };
+    let writers = try_join_all(streams.into_iter().map(write)).await?;
+    if let Some(uncut) = writers.iter().map(Writer::uncut).collect::<Option<Vec<_>>>()
+        && uncut.iter().map(|(_, bytes)| bytes).sum::<usize>() <= reply_bytes
+    {
+        let batches: Vec<_> = uncut.iter().flat_map(|(batches, _)| *batches).cloned().collect();
+        return Ok((blocks::encode_all(&batches)?, None));
+    }
+    let finish = |writer: Writer| context.lane().spawn(async move { writer.finish() });
+    let runs = try_join_all(writers.into_iter().map(finish)).await?;
+    Ok((Vec::new(), Some(Contents::Complete(runs.into_iter().flatten().collect()))))
+}
+
+struct Task {
+    context: Arc<Context>,
+    plan: LogicalPlan,
+    over: Over,
+    method: Method,
+    /// By stage.
+    broadcasts: BTreeMap<usize, Arc<Collected>>,
+    partitioned: BTreeMap<usize, (Arc<[Holding]>, bool)>,
+}
+
+impl Task {
+    async fn load(context: Arc<Context>, job: Job) -> Result<Arc<Self>> {
+        let (mut broadcasts, mut partitioned) = (BTreeMap::new(), BTreeMap::new());
+        for (stage, input) in job.inputs {
+            let rows = match input {
+                Input::Inline { blocks, .. } => {
+                    stream::iter(blocks).map(|block| blocks::decode(&block)).boxed()
+                }
+                Input::Broadcast(holdings) => context.fetch_all(&holdings, &Share::ALL),
+                Input::Partitioned { holdings, is_striped } => {
+                    partitioned.insert(stage, (holdings.into(), is_striped));
+                    continue;
+                }
+            };
+            broadcasts
+                .insert(stage, Collected::of(context.engine.node.query_budget(), rows).await?);
+        }
+        let plan = codec::decode(&job.plan, &context)?;
+        Ok(Arc::new(Self {
+            context,
+            plan,
+            over: job.over,
+            method: job.method,
+            broadcasts,
+            partitioned,
+        }))
+    }
+
+    /// The result's rows, as streams that can each have a thread.
+    async fn start(self: Arc<Self>, units: Vec<u32>) -> Result<Vec<Rows>> {
+        let (lane, count) = (self.context.lane(), units.len());
+        let plans = match (self.method, &self.over) {
+            (Method::Direct, _) => {
+                return Ok(vec![direct::execute_over(&self.context, &self.plan, units)?]);
+            }
+            (Method::Apart, Over::Buckets { .. }) => count,
+            (Method::Apart, _) if count >= lane.partitions * PLANS_PER_THREAD => {
+                lane.partitions * PLANS_PER_THREAD
+            }
+            _ => return lane.execute_parallel(&self.bind(&units)?).await,
+        };
+        let every = |first| units.iter().copied().skip(first).step_by(plans).collect::<Vec<_>>();
+        let queue = Arc::new(Mutex::new((0..plans).map(every).collect::<VecDeque<_>>()));
+        let thread = |_| {
+            let (task, queue) = (self.clone(), queue.clone());
+            let run = move |units: Vec<u32>| {
+                let task = task.clone();
+                async move { task.context.lane().execute_serial(&task.bind(&units)?).await }
+            };
+            let taken = std::iter::from_fn(move || queue.lock().pop_front());
+            stream::iter(taken).then(run).try_flatten().boxed()
+        };
+        Ok((0..plans.min(lane.partitions)).map(thread).collect())
+    }
+
+    /// The plan, with each leaf reading these units.
+    fn bind(&self, units: &[u32]) -> Result<LogicalPlan> {
+        let bound = self.plan.clone().transform_up(|node| {
+            let LogicalPlan::TableScan(scan) = node else { return Ok(Transformed::no(node)) };
+            let source = provider_as_source(self.table(&scan, units).map_err(external)?);
+            Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan })))
+        });
+        Ok(bound.map_err(error)?.data)
+    }
+
+    fn table(&self, scan: &TableScan, units: &[u32]) -> Result<Arc<dyn TableProvider>> {
+        let missing = || Error::internal("a fragment lacks an input");
+        let context = self.context.clone();
+        if let Some(Source::Relation(relation)) = Source::of(scan) {
+            let (relation, units) = (relation.clone(), units.to_vec());
+            return Ok(Arc::new(Scan { context, relation, units, estimated_rows: UNKNOWN_ROWS }));
+        }
+        let StageSource { stage, schema } = scan.source.downcast_ref().ok_or_else(missing)?;
+        if let Some(rows) = self.broadcasts.get(stage) {
+            return Ok(Arc::new(rows.leaf(schema.clone())));
+        }
+        let (Some((holdings, is_striped)), Over::Buckets { shares, .. }) =
+            (self.partitioned.get(stage).cloned(), &self.over)
+        else {
+            return Err(missing());
+        };
+        let share = |&unit: &u32| {
+            let Share { buckets, stripe } =
+                shares.get(unit as usize).cloned().ok_or_else(missing)?;
+            Ok(Share { buckets, stripe: if is_striped { stripe } else { Stripe::WHOLE } })
+        };
+        let shares = units.iter().map(share).collect::<Result<Vec<_>>>()?;
+        let partitions = shares.len().clamp(1, context.lane().partitions);
+        let open = move |partition| {
+            let own = shares.iter().skip(partition).step_by(partitions);
+            let each: Vec<_> = own.map(|share| context.fetch_all(&holdings, share)).collect();
+            stream::iter(each).flatten().boxed()
+        };
+        Ok(Arc::new(Leaf::new(schema.clone(), partitions, UNKNOWN_ROWS, Arc::new(open))))
+    }
+}
