@@ -8,20 +8,23 @@ mod harness;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
+use datafusion::arrow::array::{ArrayRef, BooleanArray, Int32Array, RecordBatch, StringArray};
+use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::prelude::SessionContext;
 use fastrand::Rng;
 use futures::SinkExt;
 use harness::{Cluster, eventually, rows};
 use nix::sys::signal::Signal;
+use tidemark_base::RegionId;
 use tokio_postgres::Client;
 
 /// Enough for scans to be spread over the nodes.
 const FACTS: usize = 240_000;
 const WRITES: usize = 24;
 const KEYS: i32 = 3000;
-const SEEDS: u64 = 120;
+const REGIONS: u32 = 32;
+const SEEDS: u64 = 100;
 
 fn integers(rng: &mut Rng, rows: usize, below: i32) -> ArrayRef {
     Arc::new(
@@ -47,15 +50,32 @@ fn lines(batch: &RecordBatch, separator: &str, null: &str) -> Vec<String> {
     (0..batch.num_rows()).map(line).collect()
 }
 
-async fn copy(client: &Client, table: &str, producer: usize, batch: &RecordBatch) {
-    client.batch_execute(&format!("SET write_id = '{table}{producer}:1'")).await.unwrap();
+async fn copy(client: &Client, table: &str, producer: &str, batch: &RecordBatch) {
+    client.batch_execute(&format!("SET write_id = '{producer}:{table}'")).await.unwrap();
     let sink = client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv)")).await.unwrap();
     let mut sink = std::pin::pin!(sink);
     sink.send(bytes::Bytes::from(lines(batch, ",", "").join("\n"))).await.unwrap();
     sink.finish().await.unwrap();
 }
 
-/// Fills a stream `f`, from many producers, and a keyed table `d`, in the cluster and in DataFusion.
+/// Writes each row under a name that has the same home as its key, which is the second column.
+async fn copy_home(client: &Client, table: &str, batch: &RecordBatch) {
+    let keys = lines(&batch.project(&[1]).unwrap(), "", "");
+    let homes: Vec<_> = keys.iter().map(|key| RegionId::home_of(key, REGIONS)).collect();
+    for region in (0..REGIONS).map(RegionId) {
+        let mut names = (0..).map(|number| format!("p{number}"));
+        let producer = names.find(|name| RegionId::home_of(name, REGIONS) == region).unwrap();
+        let is_here: BooleanArray = homes.iter().map(|home| Some(*home == region)).collect();
+        copy(client, table, &producer, &filter_record_batch(batch, &is_here).unwrap()).await;
+    }
+}
+
+async fn start(nodes: &str, memory: &str) -> Cluster {
+    Cluster::start(&["--nodes", nodes, "--memory", memory, "--regions", &REGIONS.to_string()]).await
+}
+
+/// Fills the cluster and DataFusion with a keyed table `d`, and two streams of the same rows: `f`
+/// has them in any region, and `h` at home.
 async fn load(cluster: &Cluster) -> SessionContext {
     let rng = &mut Rng::with_seed(1);
     let ids = |count: usize| Arc::new(Int32Array::from_iter_values(0..count as i32)) as ArrayRef;
@@ -71,18 +91,22 @@ async fn load(cluster: &Cluster) -> SessionContext {
         RecordBatch::try_from_iter(dimensions).unwrap(),
     );
     let client = cluster.connect(0).await;
-    client
-        .batch_execute("CREATE TABLE f (id int, k int, v int, s text) WITH (shard_by = 'k')")
-        .await
-        .unwrap();
+    for name in ["f", "h"] {
+        let create =
+            format!("CREATE TABLE {name} (id int, k int, v int, s text) WITH (shard_by = 'k')");
+        client.batch_execute(&create).await.unwrap();
+    }
     client.batch_execute("CREATE TABLE d (k int PRIMARY KEY, g int, t text)").await.unwrap();
     for write in 0..WRITES {
-        copy(&client, "f", write, &facts.slice(write * FACTS / WRITES, FACTS / WRITES)).await;
+        let rows = facts.slice(write * FACTS / WRITES, FACTS / WRITES);
+        copy(&client, "f", &format!("f{write}"), &rows).await;
     }
-    copy(&client, "d", 0, &dimensions).await;
+    copy_home(&client, "h", &facts).await;
+    copy(&client, "d", "d", &dimensions).await;
     client.batch_execute("FLUSH").await.unwrap();
     let single = SessionContext::new();
-    single.register_batch("f", facts).unwrap();
+    single.register_batch("f", facts.clone()).unwrap();
+    single.register_batch("h", facts).unwrap();
     single.register_batch("d", dimensions).unwrap();
     single
 }
@@ -91,37 +115,67 @@ fn pick(rng: &mut Rng, choices: &[&str]) -> String {
     choices[rng.usize(..choices.len())].into()
 }
 
-fn random_query(rng: &mut Rng) -> String {
+/// A FROM clause that calls a stream `f`, and some of its columns.
+fn random_source(rng: &mut Rng) -> (String, &'static [&'static str]) {
     let (key, small) = (rng.i32(0..KEYS), rng.i32(0..30));
-    let kind = pick(rng, &["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
+    let [stream, second] = [(); 2].map(|()| pick(rng, &["f", "h", "h"]));
+    let union = "(SELECT * FROM f WHERE v < 60 UNION ALL SELECT * FROM h)";
+    let stream = format!("{} f", if rng.u8(..10) == 0 { union } else { &stream });
+    let kind = pick(rng, &["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
     let other = pick(
         rng,
         &[
             "(SELECT k, g, t FROM d) d",
             &format!("(SELECT k, g, t FROM d WHERE g = {small}) d"),
-            &format!("(SELECT k, v AS g, s AS t FROM f WHERE id < {key}) d"),
-            "(SELECT k, max(v) AS g, min(s) AS t FROM f GROUP BY k) d",
+            &format!("(SELECT k, v AS g, s AS t FROM {second} WHERE id < {key}) d"),
+            &format!("(SELECT k, max(v) AS g, min(s) AS t FROM {second} GROUP BY k) d"),
+            &format!("(SELECT id AS k, v AS g, s AS t FROM {second}) d"),
+            &format!("(SELECT id AS k, v AS g, s AS t FROM {second} WHERE v < {small}) d"),
         ],
     );
     let on = pick(
         rng,
-        &["f.k = d.k", "f.k = d.k AND f.v > d.g", "f.k = d.k AND f.s = d.t", "f.id = d.k + 1"],
+        &[
+            "f.k = d.k",
+            "d.k = f.k",
+            "f.k = d.k AND f.v > d.g",
+            "f.k = d.k AND f.s = d.t",
+            "f.id = d.k + 1",
+            "f.v / 90 = d.k AND f.id % 7 = d.g % 7 + f.id % 2",
+        ],
     );
-    let from =
-        pick(rng, &[&format!("f {kind} {other} ON {on}"), &format!("{other} {kind} f ON {on}")]);
-    let (from, columns): (_, &[&str]) = match rng.u8(..3) {
-        0 => ("f".into(), &["f.k", "f.v", "f.s", "f.v % 7"]),
-        _ => (from, &["f.k", "f.v", "f.s", "d.g", "d.t"]),
-    };
+    let joined = pick(
+        rng,
+        &[&format!("{stream} {kind} {other} ON {on}"), &format!("{other} {kind} {stream} ON {on}")],
+    );
+    let both = &["f.k", "f.v", "f.s", "f.id", "d.k", "d.g", "d.t"];
+    match rng.u8(..5) {
+        0 => (stream, &["f.k", "f.v", "f.s", "f.id", "f.v % 7"]),
+        1 => (format!("{joined} JOIN d x ON x.k = f.v JOIN {second} y ON y.id = x.g + d.k"), both),
+        _ => (joined, both),
+    }
+}
+
+fn random_query(rng: &mut Rng) -> String {
+    let (key, small) = (rng.i32(0..KEYS), rng.i32(0..30));
+    let (from, columns) = random_source(rng);
     let filter = pick(
         rng,
         &[
             "true",
+            "true",
             &format!("f.k = {key}"),
+            &format!("f.k IN ({key}, {small})"),
             &format!("f.k IN ({key}, {small}) OR f.k IS NULL"),
             &format!("f.v < {small} AND f.k >= {key}"),
             &format!("f.k IN (SELECT k FROM d WHERE g > {small})"),
             &format!("NOT EXISTS (SELECT 1 FROM d e WHERE e.k = f.k AND e.g < {small})"),
+            &format!(
+                "f.v < {small} AND NOT EXISTS (SELECT 1 FROM h e WHERE e.id = f.id + 1 AND e.v > 9)"
+            ),
+            &format!(
+                "f.v = {small} AND EXISTS (SELECT 1 FROM h e WHERE e.k = f.k AND e.v = f.v + 1)"
+            ),
             "f.v = (SELECT max(g) FROM d)",
         ],
     );
@@ -132,17 +186,33 @@ fn random_query(rng: &mut Rng) -> String {
         "min(f.s)",
         "max(f.id)",
         "count(DISTINCT f.v)",
+        "count(DISTINCT f.k)",
+        "count(DISTINCT f.id)",
         "count(f.k) FILTER (WHERE f.v > 50)",
+        "CAST(4 * percentile_cont(0.25) WITHIN GROUP (ORDER BY CAST(f.v AS double precision)) AS int)",
     ];
     let [x, y] = [(); 2].map(|()| pick(rng, &calls));
+    let window = pick(
+        rng,
+        &[
+            "rank() OVER (PARTITION BY a ORDER BY v)",
+            "sum(v) OVER (PARTITION BY a, b ORDER BY id RANGE BETWEEN 900 PRECEDING AND CURRENT ROW)",
+            "count(*) OVER (PARTITION BY b)",
+        ],
+    );
     let rest = format!("FROM {from} WHERE {filter}");
     let limit = format!("LIMIT {} OFFSET {small}", rng.usize(1..200));
-    match rng.u8(..6) {
-        0 => format!("SELECT {x} AS x, {y} AS y {rest}"),
-        1 => format!("SELECT {a} AS a, {x} AS x, {y} AS y {rest} GROUP BY {a} ORDER BY a"),
-        2 => format!("SELECT {a} AS a, {x} AS x {rest} GROUP BY {a} ORDER BY x DESC, a {limit}"),
-        3 => format!("SELECT {a} AS a, {b} AS b, f.id {rest} ORDER BY a DESC, b, id {limit}"),
-        4 => format!("SELECT DISTINCT ON (f.v) f.v, f.id {rest} ORDER BY f.v, f.s DESC, f.id"),
+    match rng.u8(..9) {
+        0 | 1 => format!("SELECT {x} AS x, {y} AS y {rest}"),
+        2 => format!("SELECT {a} AS a, {x} AS x, {y} AS y {rest} GROUP BY {a} ORDER BY a"),
+        3 => format!("SELECT {a} AS a, {x} AS x {rest} GROUP BY {a} ORDER BY x DESC, a {limit}"),
+        4 => format!("SELECT {a} AS a, {b} AS b, f.id {rest} ORDER BY a DESC, b, id {limit}"),
+        5 => format!("SELECT {a} AS a, {b} AS b, f.id {rest} ORDER BY a DESC, b, id"),
+        6 => format!("SELECT DISTINCT ON (f.v) f.v, f.id {rest} ORDER BY f.v, f.s DESC, f.id"),
+        7 => format!(
+            "SELECT sum(w), count(w) FROM (SELECT CAST({window} AS bigint) AS w \
+             FROM (SELECT {a} AS a, {b} AS b, f.v, f.id {rest}) named) windowed"
+        ),
         _ => format!(
             "SELECT count(*) FROM (SELECT DISTINCT {a} AS a, {b} AS b {rest} LIMIT {key}) some_rows"
         ),
@@ -154,26 +224,61 @@ async fn expected(single: &SessionContext, query: &str) -> Vec<String> {
     batches.iter().flat_map(|batch| lines(batch, " ", "NULL")).collect()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn random_queries_agree_with_one_process() {
-    // With four nodes, every gateway lacks some of the replicas.
-    let cluster = Cluster::start(&["--nodes", "4"]).await;
-    let single = load(&cluster).await;
-    let plan = rows(&cluster.connect(0).await, "EXPLAIN SELECT max(v) FROM f").await.unwrap();
-    assert_eq!(plan[0], "stage_1 on 4 node(s)");
-    for seed in 0..SEEDS {
-        let (client, query) =
-            (cluster.connect(seed as usize % 4).await, random_query(&mut Rng::with_seed(seed)));
+/// `QUERY_SEEDS=500` tries that many more.
+async fn compare_random_queries(cluster: &Cluster, first_seed: u64) {
+    let single = load(cluster).await;
+    let more = std::env::var("QUERY_SEEDS").map_or(0, |count| count.parse().unwrap());
+    for seed in first_seed..first_seed + SEEDS + more {
+        let client = cluster.connect(seed as usize % cluster.nodes.len()).await;
+        let query = random_query(&mut Rng::with_seed(seed));
         let answer = rows(&client, &query)
             .await
             .unwrap_or_else(|error| panic!("seed {seed}: {query}: {error:?}"));
-        assert_eq!(answer, expected(&single, &query).await, "seed {seed}: {query}");
+        let expected = expected(&single, &query).await;
+        let difference = answer.iter().zip(&expected).find(|(ours, theirs)| ours != theirs);
+        assert_eq!((difference, answer.len()), (None, expected.len()), "seed {seed}: {query}");
     }
+}
+
+/// With four nodes, every gateway lacks some of the replicas.
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_agree_with_one_process() {
+    compare_random_queries(&start("4", "4GiB").await, 0).await;
+}
+
+/// With little memory, the same tables are too large to broadcast or to bring to the gateway.
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_agree_when_they_shuffle_and_spill() {
+    compare_random_queries(&start("4", "384MiB").await, 1 << 20).await;
+}
+
+/// The headings of a query's stages.
+async fn stages(client: &Client, query: &str) -> Vec<String> {
+    let mut lines = rows(client, &format!("EXPLAIN ANALYZE {query}")).await.unwrap();
+    lines.retain(|line| line.starts_with("stage_"));
+    lines
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_nodes_are_reached_through_relays_and_only_where_the_rows_are() {
+    let cluster = start("30", "256MiB").await;
+    let (single, client) = (load(&cluster).await, cluster.connect(0).await);
+    let lookup = "SELECT count(*) FROM h WHERE k = 7";
+    assert!(stages(&client, lookup).await[0].contains("on 1 node(s), over 1 region(s)"));
+    let stray = "INSERT INTO h SELECT -1, k, 0, 'a' FROM d WHERE k < 20";
+    let joined = "SELECT d.g, count(*), sum(h.v) FROM h JOIN d ON d.k = h.k GROUP BY 1 ORDER BY 1";
+    assert_eq!(rows(&client, joined).await.unwrap(), expected(&single, joined).await);
+    let colocated = "SELECT count(*) FROM h a JOIN h b ON a.k = b.k AND a.v = b.v";
+    assert_eq!(rows(&client, colocated).await.unwrap(), expected(&single, colocated).await);
+    assert_eq!(stages(&client, colocated).await.len(), 2);
+    let before: u64 = rows(&client, lookup).await.unwrap()[0].parse().unwrap();
+    client.batch_execute(stray).await.unwrap();
+    assert_eq!(rows(&client, lookup).await.unwrap(), [(before + 1).to_string()]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_outlives_a_silent_or_dead_node() {
-    let mut cluster = Cluster::start(&[]).await;
+    let mut cluster = start("3", "1GiB").await;
     let single = load(&cluster).await;
     let query = "SELECT d.g, count(*), sum(f.v) FROM f JOIN d ON d.k = f.k GROUP BY 1 ORDER BY 1";
     let (answer, coordinator) = (expected(&single, query).await, cluster.coordinator().await);
@@ -196,7 +301,7 @@ async fn a_query_outlives_a_silent_or_dead_node() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_abandoned_query_stops_everywhere() {
-    let cluster = Cluster::start(&[]).await;
+    let cluster = start("3", "1GiB").await;
     load(&cluster).await;
     let (client, watcher) = (cluster.connect(0).await, cluster.connect(1).await);
     let endless = "SELECT count(*) FROM f a JOIN f b ON a.id + b.id = -a.v - 1";

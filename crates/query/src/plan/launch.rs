@@ -22,7 +22,7 @@ use crate::leaf::{Leaf, adapted, keeping, positional};
 use crate::run::Context;
 use crate::task::dispatch::{self, Finished};
 use crate::task::holdings::FETCHES_AT_ONCE;
-use crate::task::{Job, Method, Over, Share, Sink, blocks};
+use crate::task::{Job, Over, Share, Sink, blocks};
 
 /// What all the replies of a stage may hold, if memory is ample, and the bounds for one of them.
 const REPLIES_BYTES: usize = 16 << 20;
@@ -64,15 +64,12 @@ impl Fragment {
 
     /// The stage's name, and what starts it.
     pub(crate) fn opener(
-        mut self,
+        self,
         context: &Arc<Context>,
         how: Gather,
     ) -> Result<(String, impl Fn() -> Rows + Send + Sync + use<>)> {
         let order = match how {
-            Gather::Merged => {
-                self.method = Method::Together;
-                Some((ordering(&self.plan)?, positional(self.plan.schema())))
-            }
+            Gather::Merged => Some((ordering(&self.plan)?, positional(self.plan.schema()))),
             _ => None,
         };
         let launch = self.launch(context, Sink::Gather { tasks: 1 })?;

@@ -267,8 +267,11 @@ impl Part {
             LogicalPlan::Sort(sort)
                 if sort.fetch.is_none() && self.size.rows > CHEAP_ROWS as f64 =>
             {
-                let plan = fragment.topped(node).gather(context, Gather::Merged, size.rows)?;
-                return Ok(Self { place: Place::Gateway(plan), size });
+                let input = on_nodes(*fragment, self.size);
+                return Ok(Self {
+                    place: Place::Gateway(input.sorted(context, node).await?),
+                    size,
+                });
             }
             _ => {
                 let (fragment, how) = shortened(*fragment, &node, self.size);
@@ -277,6 +280,25 @@ impl Part {
             }
         };
         on_nodes(*fragment, self.size).regroup(context, &keys).await?.extend(context, node).await
+    }
+
+    /// Each task sorts its rows, and the gateway merges them. That takes one plan for a whole task,
+    /// so a fragment that must run share by share is held first.
+    async fn sorted(self, context: &Arc<Context>, sort: LogicalPlan) -> Result<LogicalPlan> {
+        let rows = self.size.rows;
+        let fragment = match self.place {
+            Place::Nodes(it) if it.inputs.iter().all(|(_, usage)| *usage != Use::Built) => *it,
+            _ => {
+                let held = self.hold(context, &[]).await?;
+                if held.collected().is_some() {
+                    return with_inputs(sort, vec![held.at_gateway(context)?]);
+                }
+                Fragment::over(held, &[], Use::Streamed { is_striped: false })?
+            }
+        };
+        let sort = with_inputs(sort, vec![fragment.plan.clone()])?;
+        let fragment = Fragment { method: Method::Together, ..fragment.topped(sort) };
+        fragment.gather(context, Gather::Merged, rows)
     }
 
     /// The same rows, with those that agree on `keys` together: on the gateway if they are few.

@@ -243,6 +243,9 @@ impl Task {
             Ok(Share { buckets, stripe: if is_striped { stripe } else { Stripe::WHOLE } })
         };
         let shares = units.iter().map(share).collect::<Result<Vec<_>>>()?;
+        if shares.len() > 1 && shares.iter().any(|share| share.stripe != Stripe::WHOLE) {
+            return Err(Error::internal("a stripe is not run apart"));
+        }
         let partitions = shares.len().clamp(1, context.lane().partitions);
         let open = move |partition| {
             let own = shares.iter().skip(partition).step_by(partitions);
