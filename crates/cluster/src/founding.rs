@@ -111,7 +111,9 @@ impl Lobby {
         net.serve(move |_, hello: Hello| {
             let mut state = a.state.lock();
             match hello {
-                Hello::Newcomer(node) => drop(state.waiting.insert(node.address, Instant::now())),
+                Hello::Newcomer { node, .. } => {
+                    drop(state.waiting.insert(node.address, Instant::now()))
+                }
                 Hello::Member { address, .. } => state.member = Some(address),
             }
             async { Ok(None) }
@@ -131,7 +133,7 @@ impl Lobby {
 
     /// Whether a founder may be about to enlist this node.
     pub fn is_reserved(&self) -> bool {
-        self.state.lock().reserved.as_ref().is_some_and(|(_, at)| at.elapsed() < WAITING_FOR / 2)
+        self.state.lock().founder().is_some()
     }
 
     /// Closes the lobby to join an existing cluster, unless a founder has reserved this node.

@@ -42,8 +42,8 @@ pub(crate) struct Admission {
 /// Asks a node which cluster it is in.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
-    /// Also asks to be let in.
-    Newcomer(NodeRecord),
+    /// Also asks to be let in, unless a founder is about to send it the topology.
+    Newcomer { node: NodeRecord, is_reserved: bool },
     /// Gives the caller's address, as one more seed for a node that has lost its disk. It is
     /// welcomed only with a newer topology than its own.
     Member { address: String, topology_version: u64 },
@@ -75,9 +75,10 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
         let started = Instant::now();
         let mut complain_at = Some(started + COMPLAIN_AFTER);
         loop {
-            let seeds =
-                if lobby.is_reserved() { Vec::new() } else { lobby.seeds(complain_at.is_none()) };
-            let hello = |seed| config.net.call_address(seed, Hello::Newcomer(me.clone()));
+            let (seeds, is_reserved) = (lobby.seeds(complain_at.is_none()), lobby.is_reserved());
+            let hello = |seed| {
+                config.net.call_address(seed, Hello::Newcomer { node: me.clone(), is_reserved })
+            };
             let answers = join_all(seeds.iter().map(|seed| hello(seed.as_str()))).await;
             if complain_at.take_if(|at| *at <= Instant::now()).is_some() {
                 tracing::warn!(?seeds, "waiting for a node that belongs to a cluster");
@@ -153,7 +154,8 @@ impl Cluster {
             async move {
                 let topology = cluster.topology();
                 match hello {
-                    Hello::Newcomer(node) if topology.node_at(&node.address).is_none() => {
+                    Hello::Newcomer { is_reserved: true, .. } => return Ok(None),
+                    Hello::Newcomer { node, .. } if topology.node_at(&node.address).is_none() => {
                         cluster.command(&Command::Join(node)).await?;
                     }
                     Hello::Member { topology_version, .. }
