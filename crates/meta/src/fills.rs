@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{CohortId, Error, Pin, Position, RegionId, RelationId};
 use tidemark_catalog::Slice;
 
-/// The rows of a fill's first slice, over all readers. This many are cheap to read again.
-pub(crate) const FIRST_SLICE_ROWS: u64 = 250_000;
+/// A history of this many rows is cheap to read again, and is taken in one slice.
+pub(crate) const CHEAP_ROWS: u64 = 250_000;
+/// A longer one starts with this many, over all readers, since what they cost is not known yet.
+const FIRST_SLICE_ROWS: u64 = 100_000;
 /// The least that a reader is asked for, so that a fill ends however loaded the cluster is.
 const MIN_SLICE_ROWS: u64 = 4096;
 /// Slices stretch an epoch to this share of the interval, within these bounds.
@@ -75,7 +77,10 @@ pub struct Progress {
 
 impl Fill {
     pub fn new(unread: Vec<Position>, total: u64, readers: usize) -> Self {
-        let slice_rows = (FIRST_SLICE_ROWS / readers.max(1) as u64).max(MIN_SLICE_ROWS);
+        let slice_rows = match total {
+            ..=CHEAP_ROWS => CHEAP_ROWS,
+            _ => (FIRST_SLICE_ROWS / readers.max(1) as u64).max(MIN_SLICE_ROWS),
+        };
         Self { unread, progress: Progress { fed: 0, total }, slice_rows, ..Self::default() }
     }
 
@@ -149,6 +154,6 @@ impl Pace {
         let target = (interval * INTERVAL_PERCENT / 100).clamp(SHORTEST_TARGET, LONGEST_TARGET);
         let spare = target.max(self.calm * STRETCH_PERCENT / 100) - self.calm;
         let used = (took - self.calm).as_micros().max(1);
-        (spare.as_micros() * 100 / used).clamp(50, 150) as u64
+        (spare.as_micros() * 100 / used).clamp(25, 150) as u64
     }
 }

@@ -204,7 +204,7 @@ fn only_a_view_that_stays_too_slow_is_suspended() {
     let id = script.create("slow");
     script.settle();
     let cohort = script.state.catalog().home(id).unwrap();
-    for seconds in [11, 11, 9, 11, 11, 11] {
+    for seconds in [&[11, 11][..], &[9; 60], &[11, 0, 11, 0, 11]].concat() {
         assert!(script.state.catalog().suspended.is_empty());
         let (mut commit, cpu) = (script.begin(), Duration::from_secs(seconds));
         commit.owners[0].views.push(ViewReport { id, cohort, cpu, ..ViewReport::default() });

@@ -15,7 +15,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::{Catalog, Refill, SUSPENDED, Slice, ViewReport};
 
-use crate::fills::{FIRST_SLICE_ROWS, Fill, Pace, Progress};
+use crate::fills::{CHEAP_ROWS, Fill, Pace, Progress};
 use crate::{Commit, MetaState, Setting};
 
 /// Cohorts that no epoch has run yet are withdrawn once this many attempts in a row have failed.
@@ -26,8 +26,11 @@ const MAX_FALSE_STARTS: u32 = 3;
 const MAX_FAILED_SLICES: u32 = 16;
 /// Cohorts are merged once no statement has changed the catalog for this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
-/// A view is suspended once it has passed `view_time_limit` in this many epochs in a row.
+/// A view is suspended once this many epochs have passed `view_time_limit` for it.
 const MAX_SLOW_EPOCHS: u32 = 3;
+/// Its count starts again once it has had none for this long. Quick epochs between slow ones prove
+/// nothing, since they may have had no rows.
+const SLOW_EPOCHS_FORGIVEN_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Views {
@@ -43,7 +46,8 @@ pub(crate) struct Views {
     pub altered_at: Duration,
     /// The last catalog in which there was nothing to merge, or in which a merge failed.
     unmergeable: CatalogVersion,
-    slow_epochs: BTreeMap<RelationId, u32>,
+    /// How many each view has had lately, and when the last one ended.
+    slow_epochs: BTreeMap<RelationId, (u32, Duration)>,
 }
 
 impl MetaState {
@@ -185,9 +189,7 @@ impl MetaState {
         let total = streams.iter().map(|id| self.rows_of(*id)).sum();
         let truncated = catalog.filling(cohort).into_iter().flat_map(|it| it.truncates.keys());
         let truncated_rows = truncated.map(|id| (*id, self.rows_of(*id))).collect();
-        // A history that is cheap is taken whole, however it is spread over the readers.
-        let readers = if total <= FIRST_SLICE_ROWS { 1 } else { self.topology.nodes.len() };
-        Fill { truncated_rows, ..Fill::new(unread, total, readers) }
+        Fill { truncated_rows, ..Fill::new(unread, total, self.topology.nodes.len()) }
     }
 
     /// What it takes to fill views again from these sources, counting retention from `now`.
@@ -199,7 +201,7 @@ impl MetaState {
         };
         if sources.iter().any(has_expired_rows) {
             Refill::Lossy
-        } else if sources.iter().map(|id| self.rows_of(*id)).sum::<u64>() <= FIRST_SLICE_ROWS {
+        } else if sources.iter().map(|id| self.rows_of(*id)).sum::<u64>() <= CHEAP_ROWS {
             Refill::Cheap
         } else {
             Refill::Dear
@@ -278,24 +280,34 @@ impl MetaState {
         self.amend(|catalog, _| catalog.finish_fill(cohort, now));
     }
 
-    /// Suspends the views that owners have given up, and the slowest if it has long been too slow.
+    /// The slowest of the views that have too often been too slow.
+    fn note_slow_views<'a>(
+        &mut self,
+        reports: &[&'a ViewReport],
+    ) -> Option<(&'a ViewReport, Error)> {
+        let (limit, now) = (self.settings.get(Setting::ViewTimeLimit), self.epochs.current().clock);
+        let counts = &mut self.views.slow_epochs;
+        let slow = reports.iter().copied().filter(|report| report.cpu > limit);
+        for id in slow.clone().map(|report| report.id).collect::<BTreeSet<_>>() {
+            counts.insert(id, (counts.get(&id).map_or(0, |(epochs, _)| *epochs) + 1, now));
+        }
+        counts.retain(|_, (_, last)| now - *last < SLOW_EPOCHS_FORGIVEN_AFTER);
+        let slowest =
+            slow.filter(|it| counts[&it.id].0 >= MAX_SLOW_EPOCHS).max_by_key(|it| it.cpu)?;
+        counts.remove(&slowest.id);
+        let why =
+            format!("it took longer than view_time_limit ({limit:?}) in {MAX_SLOW_EPOCHS} epochs");
+        Some((slowest, SUSPENDED.error(why)))
+    }
+
+    /// Suspends the views that owners have given up, and at most one that is too slow.
     fn suspend_culprits(&mut self, reports: Vec<&ViewReport>) {
-        let limit = self.settings.get(Setting::ViewTimeLimit);
-        let slow = reports.iter().filter(|report| report.cpu > limit);
-        let count = |id| self.views.slow_epochs.get(&id).map_or(1, |epochs| epochs + 1);
-        self.views.slow_epochs = slow.clone().map(|report| (report.id, count(report.id))).collect();
-        let slowest = slow.filter(|report| self.views.slow_epochs[&report.id] >= MAX_SLOW_EPOCHS);
-        let slowest = slowest.max_by_key(|report| report.cpu).map(|report| {
-            let message = format!(
-                "it took longer than view_time_limit ({limit:?}) in {MAX_SLOW_EPOCHS} epochs in a row"
-            );
-            (report, SUSPENDED.error(message))
-        });
-        let given_up = reports.iter().filter_map(|it| Some((it, it.suspension.clone()?)));
+        let slowest = self.note_slow_views(&reports);
+        let given_up = reports.iter().filter_map(|it| Some((*it, it.suspension.clone()?)));
         let mut culprits: Vec<_> = given_up.chain(slowest).collect();
         // A view comes before its readers, which are suspended in its name.
         culprits.sort_by_key(|(report, _)| report.id);
-        for (&ViewReport { id, cohort, .. }, error) in culprits.into_iter().map(|(r, e)| (*r, e)) {
+        for (&ViewReport { id, cohort, .. }, error) in culprits {
             let catalog = self.catalog();
             if !catalog.members(cohort).any(|member| member == id) {
                 continue;

@@ -1,6 +1,8 @@
 //! `kill -9` under load loses and doubles nothing, in tables or in views.
 
 mod harness;
+#[path = "crashes/views.rs"]
+mod views;
 
 use harness::Cluster;
 use harness::load::Load;

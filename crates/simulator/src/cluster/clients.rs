@@ -12,8 +12,8 @@ use tidemark_meta::{Command, Commit, EpochRecord, OwnerReport, digest};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::Nodes;
 use super::views::{Database, Tally};
+use super::{Nodes, fills};
 use crate::check::{self, ensure};
 use crate::{one_in, pick, random_time};
 
@@ -58,7 +58,8 @@ impl Client {
 
     async fn request(self: Arc<Self>) {
         let calms = self.nodes.shared.lock().calms;
-        let (kind, result) = match fastrand::u32(..9) {
+        let (kind, result) = match fastrand::u32(..10) {
+            9 => ("definitions", fills::define(&self.cluster).await),
             8 => ("stale commits sent", self.commit_stale().await),
             0 => ("flushes", self.flush().await),
             1 => ("queries", self.query().await),
@@ -151,13 +152,16 @@ impl Client {
 
     /// Compares this node's partitions with the view worked out from the regions' true histories.
     async fn check_views(&self, record: &EpochRecord) -> Result<()> {
+        let catalog = self.cluster.catalog_at(record.catalog).await?;
+        fills::check_homes(&catalog);
         let of_region = |(region, &end)| self.nodes.writes_in(RegionId(region), end);
         let writes: Vec<_> = (0..).zip(&record.ends).flat_map(of_region).collect();
         for partition in self.cluster.topology().partition_ids() {
             let (group, staged) = (GroupId::State(partition), record.staged[partition.index()]);
             if self.cluster.host().status(group).is_some() {
                 self.cluster.reach(group, staged.position, CATCH_UP_WITHIN).await?;
-                let found = self.database.tally(partition, staged)?;
+                let tallies = self.database.tallies(partition, staged)?;
+                let found = tallies.as_ref().map(|tallies| tallies.all);
                 let expected = Tally::of(&writes, partition, self.nodes.partitions);
                 ensure!(
                     ExactlyOnce,
@@ -165,6 +169,16 @@ impl Client {
                     "{group} has {found:?} instead of {expected:?} in {record:?}"
                 );
                 check::note("partitions compared", found);
+                for id in catalog.cohorts.keys().filter(|id| catalog.filling(**id).is_none()) {
+                    let found = tallies.as_ref().and_then(|tallies| tallies.cohorts.get(id));
+                    let is_right = found == Some(&expected);
+                    ensure!(
+                        ExactlyOnce,
+                        is_right,
+                        "cohort {id} has {found:?} in {group}, not {expected:?}"
+                    );
+                    check::note("cohorts compared", found);
+                }
             }
         }
         Ok(())
@@ -204,7 +218,9 @@ impl Client {
         let mut output = self.exchange.output(Pool::Query, ExchangeId { job, edge: 0 }, from);
         tokio::spawn(timeout(PATIENCE, async move {
             self.cluster.reach(GroupId::Region(region), end, CATCH_UP_WITHIN).await?;
-            for block in self.database.scan(region, end)?.chunks(WRITES_PER_BLOCK).enumerate() {
+            for block in
+                self.database.scan(region, Position(0), end)?.chunks(WRITES_PER_BLOCK).enumerate()
+            {
                 let (payload, rows) = (codec::to_vec(&block).into(), block.1.len() as u64);
                 // Now and then the producer dies.
                 if one_in(20) || output.send(payload, rows).await? == Flow::Closed {

@@ -1,6 +1,7 @@
 //! Whole nodes: joining, the meta group, healing, epochs and the exchange, around a toy database.
 
 mod clients;
+mod fills;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,6 +84,7 @@ impl Nodes {
         let bytes = pick(&[64, 1000, 1 << 20]);
         let limits = Limits { output_bytes: bytes, input_bytes: bytes, pool_bytes: 4 * bytes };
         let exchange = Exchange::start(net, limits);
+        database.attach(&cluster);
         tidemark_epoch::start(cluster.clone(), exchange.clone(), database.clone());
         self.shared.lock().clusters[node] = Some(cluster.clone());
         if is_founder {

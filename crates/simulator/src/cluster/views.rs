@@ -4,7 +4,7 @@
 //! partition tallies it and passes it to the next, which tallies it again in the second.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,13 +12,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{
-    Attempt, Code, Error, GroupId, PartitionId, Pin, Position, RegionId, Result, codec, stable_hash,
+    Attempt, Code, CohortId, Error, GroupId, PartitionId, Pin, Position, RegionId, Result, codec,
+    stable_hash,
 };
-use tidemark_cluster::Tenant;
+use tidemark_cluster::{Cluster, Tenant};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading};
-use tidemark_meta::Staged;
+use tidemark_meta::{Intake, Staged};
 use tidemark_replication::Machines;
 
+use super::fills::{ROWS_PER_WRITE, TABLE};
 use crate::disk::Disk;
 use crate::toy::{Contents, Histories, Toy};
 
@@ -69,25 +71,42 @@ fn home(write: u64, stage: usize, partitions: u32) -> PartitionId {
     PartitionId(((write + stage as u64) % u64::from(partitions)) as u32)
 }
 
-fn parcel(write: u64, stage: usize, partitions: u32) -> Parcel {
-    Parcel { partition: home(write, stage, partitions), bytes: codec::to_vec(&write).into() }
+/// A write on its way to a partition. One from the history is for a single cohort.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Letter {
+    pub write: u64,
+    pub only: Option<CohortId>,
+}
+
+impl Letter {
+    pub fn parcel(self, stage: usize, partitions: usize) -> Parcel {
+        let partition = home(self.write, stage, partitions as u32);
+        Parcel { partition, bytes: codec::to_vec(&self).into() }
+    }
+}
+
+/// The tally of all writes, and of those that each cohort has been given.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tallies {
+    pub all: Tally,
+    pub cohorts: BTreeMap<CohortId, Tally>,
 }
 
 /// Keeps versions by the rules of the real store: the last is pending, until a later attempt builds
 /// on it or passes it over.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Partition(BTreeMap<Attempt, Tally>);
+pub struct Partition(BTreeMap<Attempt, Tallies>);
 
 impl Partition {
-    pub fn at(&self, version: Attempt) -> Option<Tally> {
-        self.0.get(&version).copied().or((version == Attempt(0)).then(Tally::default))
+    pub fn at(&self, version: Attempt) -> Option<Tallies> {
+        self.0.get(&version).cloned().or((version == Attempt(0)).then(Tallies::default))
     }
 }
 
 /// An entry is an attempt, the version that it builds on, and its own version.
 impl Contents for Partition {
     fn apply(&mut self, _: Position, entry: &Bytes) -> Bytes {
-        let (attempt, base, tally): (Attempt, Attempt, Tally) =
+        let (attempt, base, tally): (Attempt, Attempt, Tallies) =
             codec::from_slice(entry).expect("it is a change");
         let is_staged = self.0.keys().all(|&seen| seen <= attempt) && self.at(base).is_some();
         if is_staged {
@@ -102,6 +121,7 @@ impl Contents for Partition {
 pub struct Database {
     disk: Disk,
     histories: Histories,
+    cluster: OnceLock<Weak<Cluster>>,
     regions: Mutex<BTreeMap<GroupId, Arc<Toy<Region>>>>,
     partitions: Mutex<BTreeMap<GroupId, Arc<Toy<Partition>>>>,
 }
@@ -123,15 +143,24 @@ fn read<C: Contents, T>(
 
 impl Database {
     pub fn new(disk: Disk, histories: Histories) -> Self {
-        Self { disk, histories, regions: Mutex::default(), partitions: Mutex::default() }
+        let (cluster, regions, partitions) = Default::default();
+        Self { disk, histories, cluster, regions, partitions }
     }
 
-    pub fn scan(&self, region: RegionId, end: Position) -> Result<Vec<u64>> {
-        read(&self.regions, GroupId::Region(region), end, |_, it| it.writes(Position(0), end))
+    pub fn attach(&self, cluster: &Arc<Cluster>) {
+        self.cluster.get_or_init(|| Arc::downgrade(cluster));
+    }
+
+    fn cluster(&self) -> Result<Arc<Cluster>> {
+        self.cluster.get().and_then(Weak::upgrade).ok_or_else(|| behind(GroupId::Meta))
+    }
+
+    pub fn scan(&self, region: RegionId, start: Position, end: Position) -> Result<Vec<u64>> {
+        read(&self.regions, GroupId::Region(region), end, |_, it| it.writes(start, end))
     }
 
     /// `None` if the replica has come far enough, and yet lacks the version.
-    pub fn tally(&self, partition: PartitionId, staged: Staged) -> Result<Option<Tally>> {
+    pub fn tallies(&self, partition: PartitionId, staged: Staged) -> Result<Option<Tallies>> {
         let group = GroupId::State(partition);
         read(&self.partitions, group, staged.position, |_, it| it.at(staged.version))
     }
@@ -171,15 +200,19 @@ impl Compute for Database {
         job: &Job,
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
-        let (mut reading, mut parcels) = (Reading::default(), Vec::new());
+        let regions = starts.iter().map(|(region, _)| *region).collect();
+        let (fed, mut parcels) = self.read_history(&*self.cluster()?, job, regions).await?;
+        let mut reading = Reading { fed, ..Reading::default() };
         for (region, start) in starts {
             read(&self.regions, GroupId::Region(region), start, |applied, contents| {
                 let end = applied.min(Position(start.0 + MAX_RANGE));
                 reading.pins.push(Pin { region, start, end });
                 reading.has_backlog |= end < applied;
                 let writes = contents.writes(start, end).into_iter();
+                let rows = writes.len() as u64 * ROWS_PER_WRITE;
+                reading.intake.entry(TABLE).or_default().add(Intake { rows, ..Intake::default() });
                 parcels.extend(writes.map(|write| {
-                    match parcel(write, 0, job.owners.len() as u32) {
+                    match (Letter { write, only: None }).parcel(0, job.owners.len()) {
                         parcel if write % 3 == 0 => parcel,
                         parcel => Parcel { partition: Parcel::UNCOMBINED, ..parcel },
                     }
@@ -191,7 +224,7 @@ impl Compute for Database {
 
     async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)> {
         let route =
-            |bytes: &Bytes| Ok(parcel(codec::from_slice(bytes)?, 0, job.owners.len() as u32));
+            |bytes: &Bytes| Ok(codec::from_slice::<Letter>(bytes)?.parcel(0, job.owners.len()));
         Ok((Reading::default(), ranges.iter().map(route).collect::<Result<_>>()?))
     }
 
@@ -202,9 +235,12 @@ impl Compute for Database {
         base: Staged,
     ) -> Result<Box<dyn Fragment>> {
         let lost = || Error::internal(format!("partition {partition} lacks {base:?}"));
-        let before = self.tally(partition, base)?.ok_or_else(lost)?;
-        let (attempt, partitions) = (job.attempt(), job.owners.len() as u32);
-        Ok(Box::new(Counting { attempt, base: base.version, partitions, before, after: before }))
+        let before = self.tallies(partition, base)?.ok_or_else(lost)?;
+        let catalog = self.cluster()?.catalog_at(job.open.catalog).await?;
+        let tally = |id: &CohortId| (*id, before.cohorts.get(id).copied().unwrap_or_default());
+        let after = Tallies { cohorts: catalog.cohorts.keys().map(tally).collect(), ..before };
+        let (attempt, partitions) = (job.attempt(), job.owners.len());
+        Ok(Box::new(Counting { attempt, base: base.version, partitions, before, after }))
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
@@ -215,9 +251,9 @@ impl Compute for Database {
 struct Counting {
     attempt: Attempt,
     base: Attempt,
-    partitions: u32,
-    before: Tally,
-    after: Tally,
+    partitions: usize,
+    before: Tallies,
+    after: Tallies,
 }
 
 impl Fragment for Counting {
@@ -228,15 +264,18 @@ impl Fragment for Counting {
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
         let mut parcels = Vec::new();
         for input in inputs {
-            let write = codec::from_slice(&input)?;
-            self.after.add(stage, write);
-            parcels.extend((stage == 0).then(|| parcel(write, 1, self.partitions)));
+            let letter @ Letter { write, only } = codec::from_slice(&input)?;
+            let cohorts =
+                self.after.cohorts.iter_mut().filter(|it| only.is_none_or(|id| id == *it.0));
+            let all = only.is_none().then_some(&mut self.after.all);
+            cohorts.map(|(_, tally)| tally).chain(all).for_each(|tally| tally.add(stage, write));
+            parcels.extend((stage == 0).then(|| letter.parcel(1, self.partitions)));
         }
         Ok(parcels)
     }
 
     fn finish(self: Box<Self>) -> Result<Finished> {
-        let entry = codec::to_vec(&(self.attempt, self.base, self.after)).into();
+        let entry = codec::to_vec(&(self.attempt, self.base, &self.after)).into();
         let entries = if self.after == self.before { Vec::new() } else { vec![entry] };
         Ok(Finished { entries, ..Finished::default() })
     }

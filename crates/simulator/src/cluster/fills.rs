@@ -1,0 +1,106 @@
+//! The life of toy views. Every view tallies all writes, so a cohort that serves any must hold just
+//! what the partitions have tallied from the start, however its history was sliced.
+
+use std::time::Duration;
+
+use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, env};
+use tidemark_catalog::{Catalog, Change, Kind, Relation};
+use tidemark_cluster::{Cluster, Need};
+use tidemark_epoch::{Job, Parcel};
+use tidemark_meta::{Command, Fed, Reply};
+
+use super::views::{Database, Letter};
+use crate::check::{self, ensure};
+use crate::{one_in, pick};
+
+pub const TABLE: RelationId = RelationId(1);
+/// Each write stands for this many rows, so that history soon is too dear to join a cohort.
+pub const ROWS_PER_WRITE: u64 = 10_000;
+const NAMES: [&str; 4] = ["a", "b", "c", "d"];
+
+impl Database {
+    /// Takes some of the unread history of some of the regions, or now and then fails to.
+    pub async fn read_history(
+        &self,
+        cluster: &Cluster,
+        job: &Job,
+        regions: Vec<RegionId>,
+    ) -> Result<(Fed, Vec<Parcel>)> {
+        let (mut fed, mut parcels) = (Fed::default(), Vec::new());
+        let Some(slice) = job.open.slice else { return Ok((fed, parcels)) };
+        if one_in(20) {
+            fed.error = Some(Code::IO_ERROR.error("a segment cannot be read"));
+            return Ok((fed, parcels));
+        }
+        for (region, end) in cluster.unread(job.attempt(), regions).await? {
+            tokio::time::sleep(Duration::from_millis(pick(&[0, 0, 30]))).await;
+            let start = Position(pick(&[0, end.0 / 3, end.0 - 1]));
+            for write in self.scan(region, start, end)? {
+                parcels
+                    .push(Letter { write, only: Some(slice.cohort) }.parcel(0, job.owners.len()));
+                fed.rows += ROWS_PER_WRITE;
+            }
+            fed.ranges.push(Pin { region, start, end });
+            check::note("slices read", (region, start, end));
+        }
+        Ok((Fed { most_rows: fed.rows, ..fed }, parcels))
+    }
+}
+
+fn random_change(catalog: &Catalog) -> Change {
+    if catalog.get(TABLE).is_err() {
+        return Change::Create(Relation::new("t", Vec::new(), Kind::Stream { shard_by: None }));
+    }
+    let source = catalog.find(pick(&NAMES)).map_or(TABLE, |view| pick(&[view.id, TABLE, TABLE]));
+    let sources = [("t".into(), TABLE), ("other".into(), source)].into();
+    let kind = Kind::View { query: String::new(), sources };
+    let view = Relation::new(pick(&NAMES), Vec::new(), kind);
+    let Ok(id) = catalog.find_even_pending(&view.name).map(|known| known.id) else {
+        return Change::Create(view);
+    };
+    match fastrand::u32(..6) {
+        _ if catalog.suspended.contains_key(&id) => Change::Resume(id),
+        0 => Change::Suspend(id),
+        1 => Change::Cancel(id),
+        2 | 3 => Change::Drop { ids: vec![id], cascade: true },
+        _ => Change::Replace(view),
+    }
+}
+
+/// Makes a random change, and waits for an epoch that has no fill left to do.
+pub async fn define(cluster: &Cluster) -> Result<()> {
+    let change = random_change(&cluster.current().await?.catalog);
+    tracing::info!(?change, "defining");
+    let mut need = Need::default();
+    match cluster.command(&Command::Alter { request: env::random(), change }).await? {
+        Reply::Altered(version) => need.catalog = version,
+        _ => return Ok(()),
+    }
+    loop {
+        let catalog = cluster.await_epoch(need.clone(), None).await?.catalog.clone();
+        check_homes(&catalog);
+        if catalog.unfilled.is_empty() {
+            return Ok(());
+        }
+        need.catalog = catalog.version.next();
+    }
+}
+
+/// No live view is ever without its state, or the state of what it reads.
+pub fn check_homes(catalog: &Catalog) {
+    for view in catalog.live().filter(|relation| relation.is_view()) {
+        let (home, is_suspended) =
+            (catalog.home(view.id), catalog.suspended.contains_key(&view.id));
+        let follows = |source: &RelationId| {
+            *source == TABLE || catalog.home(*source).is_some_and(|earlier| Some(earlier) <= home)
+        };
+        let is_sound =
+            home.is_some() != is_suspended && (is_suspended || view.sources().iter().all(follows));
+        ensure!(
+            ExactlyOnce,
+            is_sound,
+            "{} is not served as it should be in {catalog:?}",
+            view.name
+        );
+    }
+}

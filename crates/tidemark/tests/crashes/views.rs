@@ -1,0 +1,185 @@
+//! Views that are filled, replaced, truncated and cancelled under load, and while nodes die.
+
+use tokio::task::JoinHandle;
+use tokio_postgres::{Client, NoTls};
+
+use crate::harness::load::Load;
+use crate::harness::{Cluster, connect, eventually, rows};
+
+/// With this little memory a slice has room for only one of the writes below, so that a fill takes
+/// a hundred epochs or more.
+const SMALL: [&str; 4] = ["--memory", "256MiB", "--regions", "2"];
+const WRITES: u64 = 200;
+const ROWS_PER_WRITE: u64 = 1400;
+const PADDING_BYTES: usize = 800;
+const TOTALS: &str =
+    "SELECT n % 10 AS digit, count(*) AS rows, sum(n) AS total FROM big GROUP BY 1";
+
+async fn load_big(client: &Client) {
+    client.batch_execute("CREATE TABLE big (n bigint NOT NULL, padding text)").await.unwrap();
+    let padding = "-".repeat(PADDING_BYTES);
+    for write in 0..WRITES {
+        let (first, last) = (write * ROWS_PER_WRITE, (write + 1) * ROWS_PER_WRITE - 1);
+        let insert = format!(
+            "SET write_id = 'big-{write}:1'; 
+             INSERT INTO big SELECT *, '{padding}' FROM generate_series({first}, {last})"
+        );
+        eventually("a write is saved", async || client.batch_execute(&insert).await.ok()).await;
+    }
+}
+
+/// The answer of a node that is up, once one gives it.
+async fn ask(cluster: &Cluster, sql: &str) -> Vec<String> {
+    let mut urls = cluster.nodes.iter().map(|node| &node.sql).cycle();
+    eventually(sql, async || rows(&connect(urls.next()?).await.ok()?, sql).await.ok()).await
+}
+
+async fn await_answer(cluster: &Cluster, sql: &str, expected: &str) {
+    eventually(sql, async || (ask(cluster, sql).await == [expected]).then_some(())).await;
+}
+
+/// Runs a statement on a connection of its own. The task gives its SQLSTATE, if it fails.
+fn start(client: Client, sql: String) -> JoinHandle<Option<String>> {
+    tokio::spawn(async move {
+        let error = client.batch_execute(&sql).await.err()?;
+        Some(error.code().map_or("lost", |code| code.code()).to_owned())
+    })
+}
+
+/// Waits until a view has been given some of its history, and not all.
+async fn await_midway(cluster: &Cluster, view: &str, state: &str) {
+    let sql = format!(
+        "SELECT state FROM system.views WHERE name = '{view}' AND progress > 0 AND progress < 1"
+    );
+    await_answer(cluster, &sql, state).await;
+}
+
+/// Checks a view against a query, at one epoch.
+async fn assert_equal(cluster: &Cluster, view: &str, query: &str) {
+    let differences = format!(
+        "(SELECT * FROM {view} EXCEPT ({query})) UNION ALL (({query}) EXCEPT SELECT * FROM {view})"
+    );
+    assert_eq!(ask(cluster, &differences).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fill_and_a_replacement_survive_the_death_of_every_node() {
+    let mut cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    load_big(&client).await;
+    start(client, format!("CREATE MATERIALIZED VIEW totals AS {TOTALS}"));
+    await_midway(&cluster, "totals", "backfilling").await;
+    cluster.kill(&[0, 1, 2]).await;
+    (0..3).for_each(|index| cluster.restart(index));
+    ask(&cluster, "SET write_id = 'late:1'; INSERT INTO big VALUES (-1)").await;
+    await_answer(&cluster, "SELECT state FROM system.views", "running").await;
+    assert_equal(&cluster, "totals", TOTALS).await;
+
+    cluster.await_ready().await;
+    let (coordinator, finer) = (cluster.coordinator().await, TOTALS.replace("10", "100"));
+    let replace = format!("CREATE OR REPLACE MATERIALIZED VIEW totals AS {finer}");
+    start(cluster.connect(coordinator).await, replace);
+    await_midway(&cluster, "totals", "replacing").await;
+    cluster.kill(&[coordinator]).await;
+    let counts = "SELECT count(*), sum(rows) = (SELECT count(*) FROM big) FROM totals";
+    eventually("the view is replaced", async || match ask(&cluster, counts).await[0].as_str() {
+        "11 t" => None,
+        answer => Some(assert_eq!(answer, "101 t")),
+    })
+    .await;
+    assert_equal(&cluster, "totals", &finer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fill_is_cancelled_or_dropped_and_separate_fills_end_up_sharing() {
+    let cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    load_big(&client).await;
+    let create = |name| format!("CREATE MATERIALIZED VIEW {name} AS {TOTALS}");
+    let cancel = client.cancel_token();
+    let creating = start(client, create("a"));
+    await_midway(&cluster, "a", "backfilling").await;
+    cancel.cancel_query(NoTls).await.unwrap();
+    assert_eq!(creating.await.unwrap().as_deref(), Some("57014"));
+    await_answer(&cluster, "SELECT count(*) FROM system.views", "0").await;
+
+    let (creating, client) =
+        (start(cluster.connect(1).await, create("a")), cluster.connect(2).await);
+    await_midway(&cluster, "a", "backfilling").await;
+    client.batch_execute("DROP MATERIALIZED VIEW a").await.unwrap();
+    assert_eq!(creating.await.unwrap().as_deref(), Some("57014"));
+
+    for name in ["a", "b", "c"] {
+        client.batch_execute(&create(name)).await.unwrap();
+    }
+    await_answer(&cluster, "SELECT count(DISTINCT cohort) FROM system.views", "1").await;
+    let plan = ask(&cluster, "EXPLAIN MATERIALIZED VIEW b").await.join("\n");
+    assert!(plan.contains("Aggregate") && plan.contains("[shared with 2 views]"), "{plan}");
+    assert_equal(&cluster, "b", TOTALS).await;
+    assert_eq!(ask(&cluster, "SELECT sum(row_count) FROM system.views").await, ["30"]);
+}
+
+/// The load's reader checks every view against its table all the while, so a gap or a lost write
+/// at any epoch fails it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn views_are_replaced_truncated_and_dropped_under_load() {
+    let cluster = Cluster::start(&[]).await;
+    let (mut load, client) = (Load::start(&cluster).await, cluster.connect(1).await);
+    let statements = [
+        "CREATE OR REPLACE MATERIALIZED VIEW by_team AS SELECT team, count(seq) AS n
+           FROM producers JOIN events ON id = producer GROUP BY team",
+        "CREATE TABLE side (n bigint)",
+        "INSERT INTO side VALUES (1), (2)",
+        "CREATE MATERIALIZED VIEW mixed AS SELECT count(*) AS n
+           FROM (SELECT n FROM side UNION ALL SELECT id FROM history UNION ALL SELECT seq FROM events) AS u",
+        "TRUNCATE side",
+    ];
+    for statement in statements {
+        client.batch_execute(statement).await.unwrap();
+        load.advance(statement).await;
+    }
+    let both = "SELECT (SELECT count(*) FROM history) + (SELECT count(*) FROM events)";
+    assert_equal(&cluster, "mixed", both).await;
+    client.batch_execute("DROP TABLE side CASCADE").await.unwrap();
+    load.advance("after the drop").await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_view_that_cannot_keep_up_is_suspended_alone_and_resumed() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    let fill =
+        |first: u64| format!("INSERT INTO t SELECT * FROM generate_series({first}, {first} + 999)");
+    let setup = [
+        "CREATE TABLE t (n bigint)",
+        "CREATE MATERIALIZED VIEW cheap AS SELECT count(*) FROM t",
+        "CREATE MATERIALIZED VIEW dear AS SELECT count(*) FROM t a JOIN t b ON a.n + b.n = 1000",
+        "ALTER SYSTEM SET view_time_limit = '20ms'",
+    ];
+    for statement in setup {
+        client.batch_execute(statement).await.unwrap();
+    }
+    // Each epoch tests every new row against every old one, so in the end it takes too long.
+    let mut written = 0;
+    eventually("the view is suspended", async || {
+        client.batch_execute(&fill(written)).await.unwrap();
+        written += 1000;
+        let state =
+            rows(&client, "FLUSH; SELECT state FROM system.views WHERE name = 'dear'").await;
+        (state.unwrap() == ["suspended"]).then_some(())
+    })
+    .await;
+    let error = rows(&client, "SELECT * FROM dear").await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "53400");
+    assert_eq!(rows(&client, "SELECT * FROM cheap").await.unwrap(), [written.to_string()]);
+    for statement in [
+        "ALTER SYSTEM RESET view_time_limit",
+        "TRUNCATE t",
+        &fill(0),
+        "ALTER MATERIALIZED VIEW dear RESUME",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    assert_eq!(rows(&client, "SELECT * FROM dear").await.unwrap(), ["999"]);
+}
