@@ -186,6 +186,8 @@ impl Lane {
         let variances = ["var", "var_pop", "stddev", "stddev_pop"].map(variance::combining);
         aggregates.extend(variances.into_iter().flatten().map(Arc::new));
         aggregates.extend([tidemark_sql::percentile_cont(), Arc::new(percentile::of_counted())]);
+        aggregates
+            .extend(["percentile_disc", "mode"].into_iter().filter_map(tidemark_sql::ordered_set));
         let mut windows = SessionStateDefaults::default_window_functions();
         for window in &mut windows {
             *window = tidemark_sql::ranking(window.name()).unwrap_or(window.clone());

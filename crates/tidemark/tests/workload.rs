@@ -1,6 +1,7 @@
 //! The whole workload on real node processes: 150 views, dashboards and keyed changes, at a rate
 //! that two cores carry. `tidemark bench` does the checking.
 
+mod generated;
 mod harness;
 
 use std::fs;

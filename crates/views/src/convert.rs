@@ -114,14 +114,7 @@ impl Converter {
 
     /// Translates an expression. Each subquery in it is joined to `tree`.
     pub fn expr(&mut self, tree: &mut Tree, scope: &Scope, expr: &Expr) -> Result<Expr> {
-        let translated = expr.clone().unalias_nested().data.transform_down(|part| {
-            let new = self.part(tree, scope, &part).map_err(tidemark_sql::external)?;
-            Ok(match new {
-                Some(new) => Transformed::new(new, true, TreeNodeRecursion::Jump),
-                None => Transformed::no(part),
-            })
-        });
-        Ok(translated.map_err(tidemark_sql::error)?.data)
+        rewrite(expr, |part| self.part(tree, scope, part))
     }
 
     fn part(&mut self, tree: &mut Tree, scope: &Scope, part: &Expr) -> Result<Option<Expr>> {
@@ -130,20 +123,21 @@ impl Converter {
                 let own = matches!(part, Expr::Column(_)).then_some(scope);
                 let found =
                     own.into_iter().chain(self.outer.iter().rev()).find_map(|s| s.find(column));
-                found.map(Some).ok_or_else(|| Error::internal(format!("no column {column}")))
+                found.map(Some).ok_or_else(|| {
+                    Code::GROUPING_ERROR.error(format!(
+                        "subquery uses ungrouped column \"{column}\" from outer query"
+                    ))
+                })
             }
             Expr::ScalarFunction(call)
                 if call.func.signature().volatility == Volatility::Volatile =>
             {
                 Err(refuse(format!("the volatile function {}()", call.name())))
             }
-            Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_) => {
-                self.subquery_value(tree, scope, part).map(Some)
-            }
+            _ if is_subquery(part) => self.subquery_value(tree, scope, part).map(Some),
             Expr::ScalarFunction(call) if call.name() == "current_epoch" => {
                 Err(refuse("current_epoch()"))
             }
-            Expr::SetComparison(_) => Err(refuse("ANY or ALL with a subquery")),
             Expr::Placeholder(_) => Err(refuse("a parameter")),
             _ => Ok(None),
         }
@@ -196,7 +190,15 @@ impl Converter {
 
     fn join(&mut self, node: &df::Join) -> Result<Query> {
         use JoinType::*;
-        let (mut left, mut right) = (self.query(&node.left)?, self.query(&node.right)?);
+        let mut left = self.query(&node.left)?;
+        let (mut right, pairing) = match &*node.right {
+            LogicalPlan::Subquery(subquery) => {
+                let scope =
+                    Scope { schema: node.left.schema().clone(), outputs: left.outputs.clone() };
+                self.lateral(&left.tree, &scope, subquery)?
+            }
+            right => (self.query(right)?, Vec::new()),
+        };
         if matches!(node.join_type, Right | Full) {
             left.tree = left.tree.compute(&mut left.outputs, &mut self.types)?;
         }
@@ -211,9 +213,9 @@ impl Converter {
             NullEquality::NullEqualsNull => same(left, right),
         });
         let on = keys.chain(node.filter.clone()).reduce(Expr::and).unwrap_or(lit(true));
-        let (kind, left, right) = match node.join_type {
+        let (kind, mut left, mut right) = match node.join_type {
             Inner if has_subquery(&on) => {
-                let product = left.tree.join(JoinKind::Inner, right.tree, Vec::new());
+                let product = left.tree.join(JoinKind::Inner, right.tree, pairing);
                 let tree = self.filter(product, &scope, &on)?;
                 return Ok(Query { tree, outputs: scope.outputs });
             }
@@ -225,13 +227,30 @@ impl Converter {
             LeftAnti if !node.null_aware => (JoinKind::Anti, left, right),
             other => return Err(refuse(format!("a {other} join"))),
         };
-        if has_subquery(&on) {
-            return Err(refuse("a subquery in the condition of an outer join"));
-        }
-        let on = conjuncts(self.expr(&mut Tree::unit(), &scope, &on)?);
+        let on = self.condition([&mut left.tree, &mut right.tree], &scope, &on)?;
+        let on = [conjuncts(on), pairing].concat();
         let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
         let outputs = if is_filter { left.outputs } else { scope.outputs };
         Ok(Query { tree: left.tree.join(kind, right.tree, on), outputs })
+    }
+
+    /// Translates a join's condition. Each subquery in it is joined to the side that it refers to.
+    fn condition(&mut self, mut sides: [&mut Tree; 2], scope: &Scope, on: &Expr) -> Result<Expr> {
+        rewrite(on, |part| {
+            if !is_subquery(part) {
+                return self.part(&mut Tree::unit(), scope, part);
+            }
+            for (side, other) in [(1, 0), (0, 1)] {
+                let mut tree = sides[side].clone();
+                let value = self.subquery_value(&mut tree, scope, part)?;
+                let references = &tree.outer_references() | &expr::columns_of([&value]);
+                if references.is_disjoint(&sides[other].columns()) {
+                    *sides[side] = tree;
+                    return Ok(Some(value));
+                }
+            }
+            Err(refuse("a subquery that refers to both sides of an outer join"))
+        })
     }
 
     fn window(&mut self, node: &df::Window) -> Result<Query> {
@@ -346,10 +365,26 @@ pub fn check_depth(depth: usize) -> Result<()> {
     if depth > MAX_DEPTH { Err(Code::TOO_COMPLEX.error(message())) } else { Ok(()) }
 }
 
+/// Replaces the largest parts for which `replacement` has something.
+fn rewrite(
+    expr: &Expr,
+    mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>,
+) -> Result<Expr> {
+    let rewritten = expr.clone().unalias_nested().data.transform_down(|part| {
+        Ok(match replacement(&part).map_err(tidemark_sql::external)? {
+            Some(new) => Transformed::new(new, true, TreeNodeRecursion::Jump),
+            None => Transformed::no(part),
+        })
+    });
+    Ok(rewritten.map_err(tidemark_sql::error)?.data)
+}
+
+fn is_subquery(expr: &Expr) -> bool {
+    matches!(expr, Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_))
+}
+
 fn has_subquery(expr: &Expr) -> bool {
-    expr::any(expr, |part| {
-        matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_))
-    })
+    expr::any(expr, is_subquery)
 }
 
 /// Refuses what cannot be kept, by name.

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, Subquery, Volatility, create_udf, lit,
+    BinaryExpr, ColumnarValue, Expr, Operator, Subquery, Volatility, create_udf, lit,
 };
 use tidemark_base::{Code, Error, Result};
 use tidemark_dataflow::Function;
@@ -46,6 +48,12 @@ impl Converter {
             term => (term, false),
         };
         match inner {
+            // `a OR (b AND NULL)` is true only where `a` is.
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right })
+                if !inverted && is_never_true(right) =>
+            {
+                self.subquery_filter(tree, scope, left)
+            }
             Expr::Exists(Exists { subquery, negated }) => {
                 let rows = self.rows_of(&tree, scope, subquery)?;
                 let kind = if *negated == inverted { JoinKind::Semi } else { JoinKind::Anti };
@@ -118,6 +126,22 @@ impl Converter {
         }
         *tree = std::mem::replace(tree, Tree::unit()).join(JoinKind::Left, rows, on);
         Ok(value)
+    }
+
+    /// A LATERAL subquery for all of `outer`'s rows at once, and the terms that pair it with them.
+    pub fn lateral(
+        &mut self,
+        outer: &Tree,
+        scope: &Scope,
+        subquery: &Subquery,
+    ) -> Result<(Query, Vec<Expr>)> {
+        let Query { tree, mut outputs } = self.subquery(scope, subquery)?;
+        let tree = tree.compute(&mut outputs, &mut self.types)?;
+        let Some(domain) = Domain::of(&tree, outer) else {
+            return Ok((Query { tree, outputs }, Vec::new()));
+        };
+        let (tree, bound) = self.bind(push_filters(tree, Vec::new()), &domain)?;
+        Ok((Query { tree, outputs }, pairing(bound)))
     }
 
     fn subquery(&mut self, scope: &Scope, subquery: &Subquery) -> Result<Query> {
@@ -296,6 +320,10 @@ impl Paired {
             test
         })
     }
+}
+
+fn is_never_true(term: &Expr) -> bool {
+    split_conjunction(term).iter().any(|part| part.as_literal().is_some_and(ScalarValue::is_null))
 }
 
 /// The terms that join a subquery back to the outer rows.

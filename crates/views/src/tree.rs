@@ -14,7 +14,7 @@ use tidemark_base::Result;
 use tidemark_catalog::{Kind, Relation};
 use tidemark_dataflow::Call;
 
-use crate::expr::{col, columns_of, id_of, join_key, uses_now};
+use crate::expr::{as_column, col, columns_of, id_of, join_key, uses_now};
 
 /// A column of a tree, or of a node in a cohort's graph.
 pub type Id = usize;
@@ -240,10 +240,11 @@ impl Tree {
         Ok((Op::Aggregate { keys, calls: Vec::new() }.over(self), columns))
     }
 
-    /// Makes each expression a column, so that it is computed here and no later.
+    /// Makes each expression a column of this tree, so that it is computed here and no later.
     pub fn compute(self, exprs: &mut [Expr], types: &mut Types) -> Result<Self> {
-        let mut added = Vec::new();
-        for expr in exprs.iter_mut().filter(|expr| !matches!(expr, Expr::Column(_))) {
+        let (mut added, own) = (Vec::new(), self.columns());
+        for expr in exprs.iter_mut().filter(|it| !as_column(it).is_some_and(|id| own.contains(&id)))
+        {
             let id = types.add_for(expr)?;
             added.push((id, std::mem::replace(expr, col(id))));
         }

@@ -22,7 +22,7 @@ use super::scope::Place;
 use super::window::Over;
 use super::{Binder, Typed, refuse, visit};
 use crate::extreme;
-use crate::functions::{Kernel, percentile_cont, recomputed};
+use crate::functions::{Kernel, ordered_set, percentile_cont, recomputed};
 use crate::types::{ANY_NUMERIC, Context, MAX_DIGITS, digits, is_float, numeric};
 
 /// DataFusion's aggregates that are taken as they are: our name, its name, parameters and result.
@@ -52,8 +52,13 @@ const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 22] = [
 ];
 
 pub(super) fn is_aggregate(name: &str) -> bool {
-    matches!(name, "count" | "sum" | "avg" | "min" | "max" | "percentile_cont" | "grouping")
+    matches!(name, "count" | "sum" | "avg" | "min" | "max" | "grouping")
+        || is_ordered_set(name)
         || BORROWED.iter().any(|borrowed| borrowed.0 == name)
+}
+
+fn is_ordered_set(name: &str) -> bool {
+    name == "percentile_cont" || ordered_set(name).is_some()
 }
 
 /// The clauses of one call, which apply to every aggregate that it is made of.
@@ -104,6 +109,15 @@ impl Clauses {
         Typed::new(self.apply_exact(count::count_udaf(), vec![value]), BigInt)
     }
 
+    /// An ordered-set aggregate whose result is one of its values.
+    fn pick(&self, name: &str, value: &Typed, descending: bool, more: Vec<Expr>) -> Option<Typed> {
+        let (function, data_type) = (ordered_set(name)?, value.type_or_text());
+        let value =
+            if is_float(data_type) { distinct_key(value.clone()) } else { value.expr.clone() };
+        let call = |value| self.apply(function, [value, vec![lit(descending)], more].concat());
+        Some(picked(vec![value], data_type, call))
+    }
+
     /// An aggregate of doubles that fails if it is not finite though all of them are.
     fn checked(self, result: Expr, argument: Expr) -> Typed {
         let odd = Typed::call(Kernel::NotFinite, vec![argument], Boolean).expr;
@@ -127,9 +141,10 @@ impl Binder<'_> {
                 over.is_some() && !call.order_by.is_empty(),
                 "ORDER BY among a window function's arguments",
             ),
+            (call.distinct && !within_group.is_empty(), "DISTINCT in an ordered-set aggregate"),
             (over.is_some() && !within_group.is_empty(), "OVER with an ordered-set aggregate"),
         ])?;
-        if within_group.len() != usize::from(name == "percentile_cont") {
+        if within_group.len() != usize::from(is_ordered_set(name)) {
             let message = format!("WITHIN GROUP does not fit the aggregate {name}");
             return Err(Code::WRONG_OBJECT_TYPE.error(message));
         }
@@ -153,26 +168,36 @@ impl Binder<'_> {
         }
         let order_by = self.sort_keys(call.order_by, inside)?;
         let order_by = if name == "string_agg" { order_by } else { Vec::new() };
-        let mut outer = false;
-        args.iter().for_each(|arg| {
-            visit(&arg.expr, |node| outer |= matches!(node, Expr::OuterReferenceColumn(..)))
-        });
-        refuse(&[(outer, "an aggregate over a column of an outer query")])?;
+        let (mut outer, mut own) = (false, false);
+        for arg in &args {
+            visit(&arg.expr, |node| {
+                outer |= matches!(node, Expr::OuterReferenceColumn(..));
+                own |= matches!(node, Expr::Column(_));
+            });
+        }
+        // With no column of its own query, an aggregate would belong to the outer one.
+        refuse(&[(
+            outer && !(own && self.for_view),
+            "an aggregate over a column of an outer query",
+        )])?;
+        let descending = within_group.first().is_some_and(|key| key.options.asc == Some(false));
         let clauses = Clauses { distinct: call.distinct, filter, order_by, over };
         let value = match (name, args.as_slice()) {
             ("count", []) if call.star => Some(clauses.count(lit(1i64))),
-            ("percentile_cont", [fraction, value]) => self.percentile(
-                fraction,
-                value,
-                within_group[0].options.asc != Some(false),
-                &clauses,
-            )?,
+            ("percentile_cont", [fraction, value]) => {
+                self.percentile(fraction, value, !descending, &clauses)?
+            }
+            ("percentile_disc", [fraction, value]) => {
+                let fraction = self.arguments(std::slice::from_ref(fraction), &[Double])?;
+                fraction.and_then(|fraction| clauses.pick(name, value, descending, fraction))
+            }
+            ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),
             _ => self.aggregate(name, &args, &clauses)?,
         };
         let value = value.ok_or_else(|| no_function(name, &args))?;
         // Opposite infinities add up to a NaN whose sign would sort it first.
         Ok(match value.data_type {
-            Some(Double) if !self.for_view && extreme(name).is_none() => {
+            Some(Double) if !self.for_view && extreme(name).or(ordered_set(name)).is_none() => {
                 let value = match args.as_slice() {
                     [only] if only.data_type == Some(Double) => {
                         clauses.checked(value.expr, only.expr.clone())
@@ -274,7 +299,6 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        refuse(&[(clauses.distinct, "DISTINCT in an ordered-set aggregate")])?;
         let signed = |value| {
             if ascending { value } else { Typed::call(Kernel::Negate, vec![value], Double).expr }
         };

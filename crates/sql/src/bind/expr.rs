@@ -1,14 +1,15 @@
 //! Expressions, by their syntax.
 
-use datafusion::logical_expr::expr::{Case, Exists, InSubquery};
+use datafusion::logical_expr::expr::{Case, Exists};
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr as Sql, UnaryOperator, Value};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::scope::Place;
+use super::sets::comparison;
 use super::subquery::as_subquery;
-use super::{Binder, Rows, Typed, excerpt, name_parts, refuse, visit};
+use super::{Binder, Rows, Typed, excerpt, name_parts, visit};
 use crate::lower::{no_parameter, parameter_index};
 use crate::types::Context;
 use crate::{column_type, identifier};
@@ -71,6 +72,11 @@ impl Binder<'_> {
                 self.chain(sql, op, at)
             }
             Sql::BinaryOp { left, op, right } => {
+                if let (Sql::Tuple(left), Some(op), Sql::Tuple(right)) =
+                    (&**left, comparison(op), &**right)
+                {
+                    return self.compare_rows(left, op, right, at);
+                }
                 let (left, right) = (self.expr(left, at)?, self.expr(right, at)?);
                 self.binary(left, op, right)
             }
@@ -127,6 +133,9 @@ impl Binder<'_> {
                 let above = self.compare(value, Operator::GtEq, low)?;
                 let below = self.compare(again, Operator::LtEq, high)?;
                 (Typed::folded(above.expr.and(below.expr), Boolean), *negated)
+            }
+            Sql::InList { expr, list, negated } if let Sql::Tuple(row) = &**expr => {
+                (self.row_in_list(row, list, at)?, *negated)
             }
             Sql::InList { expr, list, negated } => {
                 let (value, list) = (self.expr(expr, at)?, self.exprs(list, at)?);
@@ -271,7 +280,7 @@ impl Binder<'_> {
         rows
     }
 
-    fn one_column(&mut self, query: &ast::Query, at: Place) -> Result<Rows> {
+    pub(super) fn one_column(&mut self, query: &ast::Query, at: Place) -> Result<Rows> {
         let rows = self.subquery(query, at)?;
         match rows.outputs.len() {
             1 => Ok(rows),
@@ -282,46 +291,6 @@ impl Binder<'_> {
     fn scalar_subquery(&mut self, query: &ast::Query, at: Place) -> Result<Typed> {
         let rows = self.one_column(query, at)?;
         self.only_value(rows.plan, rows.outputs[0].data_type)
-    }
-
-    fn in_subquery(
-        &mut self,
-        value: &Sql,
-        query: &ast::Query,
-        negated: bool,
-        at: Place,
-    ) -> Result<Typed> {
-        let value = self.expr(value, at)?;
-        let rows = self.one_column(query, at)?;
-        let column = rows.values().remove(0);
-        let (value, converted) = self.comparands(value, Operator::Eq, column.clone())?;
-        let plan = match converted == column.expr {
-            true => rows.plan,
-            false => self.project(rows.plan, vec![("", converted)])?,
-        };
-        let test = InSubquery::new(Box::new(value), as_subquery(plan), negated);
-        Ok(Typed::new(Expr::InSubquery(test), Boolean))
-    }
-
-    /// `value op ANY (...)` and `value op ALL (...)`.
-    fn quantified(
-        &mut self,
-        value: &Sql,
-        op: &BinaryOperator,
-        set: &Sql,
-        all: bool,
-        at: Place,
-    ) -> Result<Typed> {
-        let is_in = *op == if all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
-        refuse(&[(!is_in, &format!("{op} {}", if all { "ALL" } else { "ANY" }))])?;
-        match set {
-            Sql::Subquery(query) => self.in_subquery(value, query, all, at),
-            Sql::Array(array) if !array.elem.is_empty() => {
-                let (value, list) = (self.expr(value, at)?, self.exprs(&array.elem, at)?);
-                self.in_list(value, list, all)
-            }
-            _ => Err(Error::unsupported("ANY or ALL over an array value")),
-        }
     }
 }
 

@@ -14,6 +14,7 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::call::{function_name, no_function, plain_arguments};
 use super::scope::{Scope, ScopeColumn, Visibility};
+use super::subquery::as_subquery;
 use super::{Binder, Output, Rows, Table, Typed, excerpt, name_parts, refuse};
 use crate::functions::Kernel;
 use crate::types::{digits, is_time};
@@ -74,34 +75,68 @@ impl Binder<'_> {
         };
         let mut source = self.joined(first)?;
         for next in rest {
-            let next = self.joined(next)?;
-            source = self.join(source, next, JoinType::Inner, &ast::JoinConstraint::None)?;
+            let factors = next.joins.iter().map(|join| &join.relation).chain([&next.relation]);
+            if !{ factors }.any(is_lateral) {
+                let next = self.joined(next)?;
+                source = self.join(source, next, JoinType::Inner, &ast::JoinConstraint::None)?;
+                continue;
+            }
+            // The entry is joined a table at a time, so that LATERAL sees the earlier entries.
+            let commutes = |join: &ast::Join| {
+                join_kind(join).is_ok_and(|(kind, on)| {
+                    matches!(kind, JoinType::Inner | JoinType::Left)
+                        && *on != ast::JoinConstraint::Natural
+                })
+            };
+            refuse(&[(
+                !next.joins.iter().all(commutes),
+                "LATERAL beside a right, full or natural join",
+            )])?;
+            source = self.join_factor(
+                source,
+                &next.relation,
+                JoinType::Inner,
+                &ast::JoinConstraint::None,
+            )?;
+            source = self.join_all(source, &next.joins)?;
         }
         Ok(source)
     }
 
     fn joined(&mut self, tables: &ast::TableWithJoins) -> Result<Source> {
-        let mut source = self.factor(&tables.relation)?;
-        for join in &tables.joins {
-            let (kind, constraint) = match &join.join_operator {
-                JoinOperator::Join(on) | JoinOperator::Inner(on) | JoinOperator::CrossJoin(on) => {
-                    (JoinType::Inner, on)
-                }
-                JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, on),
-                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, on),
-                JoinOperator::FullOuter(on) => (JoinType::Full, on),
-                _ => return Err(Error::unsupported(excerpt(join).trim())),
-            };
-            if (*constraint == ast::JoinConstraint::None)
-                != matches!(join.join_operator, JoinOperator::CrossJoin(_))
-            {
-                return Err(Code::SYNTAX_ERROR
-                    .error("syntax error: a JOIN needs ON or USING, and a CROSS JOIN neither"));
-            }
-            let next = self.factor(&join.relation)?;
-            source = self.join(source, next, kind, constraint)?;
+        let source = self.factor(&tables.relation)?;
+        self.join_all(source, &tables.joins)
+    }
+
+    fn join_all(&mut self, mut source: Source, joins: &[ast::Join]) -> Result<Source> {
+        for join in joins {
+            let (kind, constraint) = join_kind(join)?;
+            source = self.join_factor(source, &join.relation, kind, constraint)?;
         }
         Ok(source)
+    }
+
+    /// A LATERAL subquery sees the left side, and is marked by a [`LogicalPlan::Subquery`].
+    fn join_factor(
+        &mut self,
+        left: Source,
+        factor: &TableFactor,
+        kind: JoinType,
+        constraint: &ast::JoinConstraint,
+    ) -> Result<Source> {
+        if !is_lateral(factor) {
+            let right = self.factor(factor)?;
+            return self.join(left, right, kind, constraint);
+        }
+        refuse(&[
+            (!self.for_view, "LATERAL outside a materialized view"),
+            (!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a right or full join"),
+        ])?;
+        self.outer.push(left.1.clone());
+        let right = self.factor(factor);
+        self.outer.pop();
+        let (plan, scope) = right?;
+        self.join(left, (LogicalPlan::Subquery(as_subquery(plan)), scope), kind, constraint)
     }
 
     fn factor(&mut self, factor: &TableFactor) -> Result<Source> {
@@ -124,8 +159,8 @@ impl Binder<'_> {
                 };
                 (rows, own_name, alias)
             }
-            TableFactor::Derived { lateral, subquery, alias, sample } => {
-                refuse(&[(*lateral, "LATERAL"), (sample.is_some(), "TABLESAMPLE")])?;
+            TableFactor::Derived { subquery, alias, sample, .. } => {
+                refuse(&[(sample.is_some(), "TABLESAMPLE")])?;
                 (self.query(subquery)?, None, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
@@ -343,6 +378,29 @@ impl Binder<'_> {
             Scope { tables: Vec::new(), columns: Rc::new(merged) }.beside(left)?.beside(right)?;
         Ok((scope, Some(self.connect(Operator::And, conditions)?.expr)))
     }
+}
+
+fn is_lateral(factor: &TableFactor) -> bool {
+    matches!(factor, TableFactor::Derived { lateral: true, .. })
+}
+
+fn join_kind(join: &ast::Join) -> Result<(JoinType, &ast::JoinConstraint)> {
+    let (kind, constraint) = match &join.join_operator {
+        JoinOperator::Join(on) | JoinOperator::Inner(on) | JoinOperator::CrossJoin(on) => {
+            (JoinType::Inner, on)
+        }
+        JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, on),
+        JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, on),
+        JoinOperator::FullOuter(on) => (JoinType::Full, on),
+        _ => return Err(Error::unsupported(excerpt(join).trim())),
+    };
+    if (*constraint == ast::JoinConstraint::None)
+        != matches!(join.join_operator, JoinOperator::CrossJoin(_))
+    {
+        return Err(Code::SYNTAX_ERROR
+            .error("syntax error: a JOIN needs ON or USING, and a CROSS JOIN neither"));
+    }
+    Ok((kind, constraint))
 }
 
 pub(super) fn aliased(

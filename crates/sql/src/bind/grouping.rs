@@ -128,7 +128,10 @@ impl Binder<'_> {
             })
         });
         let plan = union_all(plans.collect::<Result<_>>()?)?;
-        let grouped = |column: &Column| match columns.iter().any(|(_, known)| known == column) {
+        // A subquery may also refer to a query further out.
+        let grouped = |column: &Column| match columns.iter().any(|(_, known)| known == column)
+            || !input.schema().has_column(column)
+        {
             true => Ok(()),
             false => Err(ungrouped(column, scope)),
         };

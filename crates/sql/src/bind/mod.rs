@@ -18,6 +18,7 @@ mod query;
 mod scalar;
 mod scope;
 mod select;
+mod sets;
 mod subquery;
 mod window;
 

@@ -7,7 +7,8 @@ use arrow::datatypes::{Field, Schema};
 use datafusion::common::{DFSchema, NullEquality, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, Union, Values, Window, lit,
+    Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, Sort, Union, Values, Window,
+    WindowFrame, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use tidemark_base::{Code, Error, Result};
@@ -17,7 +18,7 @@ use super::coerce::wrong_argument;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
 use super::scope::Scope;
-use super::{Binder, Output, Rows, Typed, excerpt, projection, refuse};
+use super::{Binder, Output, Rows, Typed, excerpt, filter, projection, refuse};
 use crate::types::{Context, is_number};
 use crate::{error, identifier, ranking};
 
@@ -75,7 +76,7 @@ impl Binder<'_> {
         let mut rows = rows?;
         refuse(&[
             (
-                is_deeper && !rows.plan.all_out_ref_exprs().is_empty(),
+                is_deeper && !self.for_view && !rows.plan.all_out_ref_exprs().is_empty(),
                 "a correlated WITH query in a subquery",
             ),
             (
@@ -275,12 +276,16 @@ impl Binder<'_> {
         }
         if let Some(clause) = &query.fetch {
             refuse(&[
-                (clause.with_ties, "WITH TIES"),
+                (clause.with_ties && skip.is_some(), "WITH TIES and OFFSET"),
                 (clause.percent, "PERCENT"),
                 (fetch.is_some(), "LIMIT with FETCH"),
             ])?;
             let count = clause.quantity.as_ref().map(|sql| self.row_count(sql, "LIMIT", *b"2201W"));
-            fetch = Some(count.transpose()?.unwrap_or(lit(1i64)));
+            let count = count.transpose()?.unwrap_or(lit(1i64));
+            if clause.with_ties {
+                return self.with_ties(plan, count);
+            }
+            fetch = Some(count);
         }
         let given = |count: Option<Expr>| {
             count.filter(|it| !it.as_literal().is_some_and(ScalarValue::is_null)).map(Box::new)
@@ -289,6 +294,23 @@ impl Binder<'_> {
             (None, None) => plan,
             (skip, fetch) => LogicalPlan::Limit(Limit { skip, fetch, input: Arc::new(plan) }),
         })
+    }
+
+    /// The rows of a sorted plan whose rank is at most `count`.
+    fn with_ties(&mut self, plan: LogicalPlan, count: Expr) -> Result<LogicalPlan> {
+        let LogicalPlan::Sort(sort) = plan else {
+            return Err(
+                Code::SYNTAX_ERROR.error("WITH TIES cannot be specified without ORDER BY clause")
+            );
+        };
+        let mut rank =
+            WindowFunction::new(ranking("rank").ok_or_else(|| Error::internal("no rank"))?, vec![]);
+        (rank.params.order_by, rank.params.window_frame) =
+            (sort.expr.clone(), WindowFrame::new(Some(false)));
+        let mut is_wanted = [Expr::from(rank).lt_eq(count)];
+        let ranked = self.plan_windows(Arc::unwrap_or_clone(sort.input), &mut is_wanted)?;
+        let [is_wanted] = is_wanted;
+        Ok(LogicalPlan::Sort(Sort { input: Arc::new(filter(ranked, is_wanted)?), ..sort }))
     }
 
     fn row_count(

@@ -99,6 +99,10 @@ impl Binder<'_> {
     pub(super) fn column(&self, scope: &Scope, table: Option<&str>, name: &str) -> Result<Typed> {
         for (level, scope) in [scope].into_iter().chain(self.outer.iter().rev()).enumerate() {
             match (scope.find(table, name)?, table) {
+                // A view's planner tells the levels apart by the columns' names.
+                (Some(column), _) if self.for_view => {
+                    return seen_from(level.min(1), column.value.clone());
+                }
                 (Some(column), _) => return seen_from(level, column.value.clone()),
                 (None, Some(table)) if scope.has_table(table) => {
                     let message = format!("column {table}.{name} does not exist");

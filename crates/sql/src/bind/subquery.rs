@@ -29,11 +29,11 @@ pub(super) fn as_subquery(plan: LogicalPlan) -> Subquery {
     Subquery { subquery: Arc::new(plan), outer_ref_columns, spans: Default::default() }
 }
 
-fn exists(plan: LogicalPlan, negated: bool) -> Expr {
+pub(super) fn exists(plan: LogicalPlan, negated: bool) -> Expr {
     Expr::Exists(Exists::new(as_subquery(plan), negated))
 }
 
-fn first_column(plan: &LogicalPlan) -> Expr {
+pub(super) fn first_column(plan: &LogicalPlan) -> Expr {
     Expr::from(plan.schema().qualified_field(0))
 }
 
@@ -139,7 +139,7 @@ impl Binder<'_> {
     }
 
     /// One aggregate of a plan's rows, as a scalar subquery.
-    fn aggregated(&mut self, rows: &LogicalPlan, call: Expr) -> Result<Expr> {
+    pub(super) fn aggregated(&mut self, rows: &LogicalPlan, call: Expr) -> Result<Expr> {
         let call = vec![call.alias(self.fresh_name("subquery"))];
         let aggregate =
             Aggregate::try_new(Arc::new(rows.clone()), Vec::new(), call).map_err(error)?;
@@ -149,7 +149,7 @@ impl Binder<'_> {
     }
 
     /// Nested copies multiply, so their scans count toward the statement's limit.
-    fn count_copies(&mut self, plan: &LogicalPlan, copies: usize) -> Result<()> {
+    pub(super) fn count_copies(&mut self, plan: &LogicalPlan, copies: usize) -> Result<()> {
         let mut leaves = 0;
         let _never_fails = plan.apply_with_subqueries(|node| {
             leaves += usize::from(node.inputs().is_empty());

@@ -11,10 +11,8 @@ use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility,
 };
-use datafusion::physical_expr::expressions::Literal;
-use tidemark_base::{Code, Error};
 
-use crate::external;
+use super::ordered_set::fraction_of;
 
 /// Takes the values and a constant fraction.
 pub fn percentile_cont() -> Arc<AggregateUDF> {
@@ -52,15 +50,7 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let Some(&ScalarValue::Float64(fraction)) =
-            args.exprs[1].downcast_ref::<Literal>().map(Literal::value)
-        else {
-            return Err(external(Error::unsupported("a percentile that is not a constant")));
-        };
-        if let Some(fraction) = fraction.filter(|fraction| !(0.0..=1.0).contains(fraction)) {
-            let message = format!("percentile value {fraction} is not between 0 and 1");
-            return Err(external(Code::OUT_OF_RANGE.error(message)));
-        }
+        let fraction = fraction_of(&args.exprs[1])?;
         Ok(Box::new(Values { fraction, values: Vec::new() }))
     }
 }

@@ -178,7 +178,7 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("SELECT now() - ts AS age FROM s", "now()"),
         ("SELECT id FROM t WHERE now() + n * interval '1s' > to_timestamp(f)", "now()"),
         ("SELECT k FROM s LEFT JOIN t ON s.ts < now()", "now()"),
-        ("SELECT k FROM s LEFT JOIN t ON k IN (SELECT n FROM t)", "subquery"),
+        ("SELECT k FROM s LEFT JOIN t ON k + t.n IN (SELECT n FROM t)", "both sides"),
         (
             "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM s WHERE ts + t.n * interval '1s' > now())",
             "now()",

@@ -8,6 +8,7 @@ mod bulk;
 mod cases;
 mod corrections;
 mod engine;
+mod generator;
 mod halvard;
 mod postgres;
 mod random;
@@ -17,7 +18,5 @@ mod tpch;
 mod world;
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
-    let Ok(range) = std::env::var("TIDEMARK_SEEDS") else { return 0..usual };
-    let (start, end) = range.split_once("..").expect("a range such as 100..200");
-    start.parse().unwrap()..end.parse().unwrap()
+    generator::seeds().unwrap_or(0..usual)
 }

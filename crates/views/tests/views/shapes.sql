@@ -36,6 +36,7 @@ CREATE MATERIALIZED VIEW filtered_distinct AS SELECT count(DISTINCT k) FILTER (W
 CREATE MATERIALIZED VIEW distinct_expression AS SELECT g, count(DISTINCT k * 4 + x) AS n FROM e GROUP BY g;
 CREATE MATERIALIZED VIEW ordered_text AS SELECT k, string_agg(t, ',' ORDER BY t DESC) AS ts, count(*) AS n FROM a GROUP BY k;
 CREATE MATERIALIZED VIEW percentiles AS SELECT k, percentile_cont(0.25) WITHIN GROUP (ORDER BY f) AS low, percentile_cont(0.25) WITHIN GROUP (ORDER BY f DESC) AS high FROM b GROUP BY k;
+CREATE MATERIALIZED VIEW picked_values AS SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY t) AS middle, percentile_disc(0.3) WITHIN GROUP (ORDER BY d DESC) AS high, mode() WITHIN GROUP (ORDER BY x DESC) AS usual FROM a GROUP BY k;
 CREATE MATERIALIZED VIEW covariance AS SELECT covar_pop(f, y) AS c, regr_count(f, y) AS n FROM b WHERE k = 1;
 CREATE MATERIALIZED VIEW rolled_up AS SELECT k, flag, grouping(k, flag) AS level, count(*) AS n FROM a GROUP BY ROLLUP (k, flag);
 CREATE MATERIALIZED VIEW cubed_stream AS SELECT k, g, sum(x) AS s FROM e GROUP BY CUBE (k, g);
@@ -130,6 +131,21 @@ CREATE MATERIALIZED VIEW outer_value_only AS SELECT id, (SELECT a.x FROM b WHERE
 CREATE MATERIALIZED VIEW stream_count_for_each AS SELECT id, (SELECT count(DISTINCT g) FROM e WHERE e.k = a.id) AS n FROM a;
 -- Means: SELECT a.id, count(DISTINCT e.g) AS n FROM a LEFT JOIN e ON e.k = a.id GROUP BY 1
 CREATE MATERIALIZED VIEW named_twice AS WITH c AS (SELECT k, sum(x) AS s FROM a GROUP BY k) SELECT k FROM c WHERE s = (SELECT max(s) FROM c);
+CREATE MATERIALIZED VIEW above_all AS SELECT id, x > ALL (SELECT y FROM b WHERE b.k = a.k) AS is_top, x <> ANY (SELECT y FROM b WHERE k = 1) AS differs FROM a;
+CREATE MATERIALIZED VIEW row_in AS SELECT id FROM a WHERE (k, x) IN (SELECT k, y FROM b) AND (k, x) >= (1, 2);
+-- Means: SELECT DISTINCT a.id FROM a JOIN b ON a.k = b.k AND a.x = b.y WHERE a.k > 1 OR a.k = 1 AND a.x >= 2
+CREATE MATERIALIZED VIEW sum_with_outer_value AS SELECT id, (SELECT sum(b.y * a.x) FROM b WHERE b.k = a.k) AS s FROM a;
+-- Means: SELECT a.id, sum(b.y * a.x) AS s FROM a LEFT JOIN b ON b.k = a.k GROUP BY 1
+CREATE MATERIALIZED VIEW two_levels_out AS SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND EXISTS (SELECT 1 FROM h WHERE h.k = b.y AND h.y = a.x));
+-- Means: SELECT DISTINCT a.id FROM a JOIN b ON b.k = a.k JOIN h ON h.k = b.y AND h.y = a.x
+CREATE MATERIALIZED VIEW subquery_in_left_join AS SELECT a.id, b.y FROM a LEFT JOIN b ON a.k = b.k AND b.y IN (SELECT x FROM a) AND a.x > (SELECT min(y) FROM b);
+-- Means: SELECT a.id, c.y FROM a CROSS JOIN (SELECT min(y) AS y FROM b) m LEFT JOIN (SELECT * FROM b WHERE y IN (SELECT x FROM a)) c ON a.k = c.k AND a.x > m.y
+CREATE MATERIALIZED VIEW latest_two AS SELECT a.id, l.ts FROM a, LATERAL (SELECT ts FROM e WHERE e.k = a.id ORDER BY ts DESC LIMIT 2) l;
+-- Means: SELECT a.id, l.ts FROM a JOIN (SELECT k, ts, row_number() OVER (PARTITION BY k ORDER BY ts DESC) AS n FROM e) l ON l.k = a.id AND n <= 2
+CREATE MATERIALIZED VIEW lateral_padding AS SELECT a.id, l.x FROM a LEFT JOIN LATERAL (SELECT a.x FROM b WHERE b.id = a.k) l ON true;
+-- Means: SELECT a.id, CASE WHEN b.id IS NOT NULL THEN a.x END AS x FROM a LEFT JOIN b ON b.id = a.k
+CREATE MATERIALIZED VIEW lateral_totals AS SELECT a.id, l.n, w.twice FROM a CROSS JOIN LATERAL (SELECT count(*) AS n FROM b WHERE b.k = a.k) l, LATERAL (SELECT l.n * 2 AS twice) w;
+-- Means: SELECT a.id, count(b.id) AS n, count(b.id) * 2 AS twice FROM a LEFT JOIN b ON b.k = a.k GROUP BY 1
 
 -- Set operations
 CREATE MATERIALIZED VIEW union_all AS SELECT k, x FROM a UNION ALL SELECT k, y FROM b UNION ALL SELECT k, y FROM h WHERE y = 1;
@@ -144,6 +160,7 @@ CREATE MATERIALIZED VIEW difference_all AS SELECT k FROM a EXCEPT ALL SELECT k F
 -- First rows
 CREATE MATERIALIZED VIEW first_three AS SELECT id, t FROM a ORDER BY t DESC, id LIMIT 3;
 CREATE MATERIALIZED VIEW first_repeats AS SELECT k FROM a ORDER BY k NULLS FIRST LIMIT 4;
+CREATE MATERIALIZED VIEW first_with_ties AS SELECT id FROM a ORDER BY x DESC FETCH FIRST 3 ROWS WITH TIES;
 CREATE MATERIALIZED VIEW second_page AS SELECT k FROM a ORDER BY k DESC LIMIT 4 OFFSET 3;
 CREATE MATERIALIZED VIEW all_but_two AS SELECT y FROM b ORDER BY y OFFSET 2;
 CREATE MATERIALIZED VIEW hidden_order AS SELECT t FROM a ORDER BY x + k, id LIMIT 5;
