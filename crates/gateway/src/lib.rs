@@ -13,6 +13,7 @@ mod password;
 mod pg_catalog;
 mod postgres;
 mod statement;
+mod subscription;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -55,6 +56,7 @@ struct Shared {
     password: Option<password::Verifier>,
     clients: postgres::Registry,
     metrics: metrics::Metrics,
+    feeds: subscription::Feeds,
     tasks: TaskTracker,
     /// Asks the listeners and the idle connections to stop.
     closing: CancellationToken,
@@ -75,6 +77,7 @@ impl Gateway {
             password: config.password.as_deref().map(password::Verifier::new),
             clients: Default::default(),
             metrics: Default::default(),
+            feeds: Default::default(),
             tasks: TaskTracker::new(),
             closing: closed.child_token(),
             closed,

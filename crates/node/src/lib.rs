@@ -3,6 +3,8 @@
 //! This crate gives meaning to what the crates below it only carry. It makes a region and a state
 //! store the machines of their Raft groups, and the dataflow the computation of an epoch.
 
+mod asking;
+mod changes;
 mod compute;
 mod corrections;
 mod definitions;
@@ -137,6 +139,7 @@ impl Node {
         node.serve_recovery();
         node.serve_rescans();
         node.serve_turns();
+        node.serve_changes();
         node.serve_exchange_stats();
         let is_member = dir.join("identity").exists();
         let mut joining = Box::pin(node.clone().join(tidemark_cluster::Config {

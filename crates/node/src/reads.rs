@@ -41,6 +41,10 @@ impl Snapshot {
         self.catalog.suspended.get(&view).or(self.committed.record.view_errors.get(&view))
     }
 
+    pub(crate) fn version_of(&self, partition: PartitionId) -> tidemark_base::Attempt {
+        self.committed.record.staged[partition.index()].version
+    }
+
     pub fn covers(&self, write: WriteAt) -> bool {
         self.committed.record.covers(write)
     }

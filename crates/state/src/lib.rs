@@ -9,6 +9,7 @@
 mod changes;
 mod checkpoint;
 mod compaction;
+mod diff;
 mod files;
 mod heads;
 mod layer;

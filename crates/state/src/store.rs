@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::machine::{Checkpoint, StateMachine};
-use tidemark_base::{Attempt, Budget, Position, Result, codec, env, fs};
+use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
 
 use crate::checkpoint::{self, Saved};
 use crate::compaction::{Compaction, SIEVE_LAYERS, Site};
@@ -137,6 +137,19 @@ impl Store {
     /// started from.
     pub fn at(&self, version: Attempt) -> Result<Arc<dyn StateRead>> {
         Ok(self.ledger.lock().at(version)?)
+    }
+
+    /// Visits in order, from `start` on and while `visit` is true, at least the keys in which the
+    /// second version differs from the first, which it was built on.
+    pub fn changed_keys(
+        &self,
+        versions: [Attempt; 2],
+        arrangement: ArrangementId,
+        start: &[u8],
+        visit: &mut dyn FnMut(&[u8]) -> bool,
+    ) -> Result<()> {
+        let [base, version] = versions.map(|version| self.ledger.lock().at(version));
+        crate::diff::changed_keys([&*base?, &*version?], arrangement, start, visit)
     }
 
     /// Expires, merges, checkpoints and spills, as each is due. Blocks; call it every second or

@@ -14,6 +14,7 @@ mod define;
 mod plan;
 mod settings;
 mod show;
+mod subscribe;
 mod transaction;
 mod views;
 mod write;
@@ -31,6 +32,7 @@ use tokio::time::timeout;
 use crate::Shared;
 use crate::copy::{Decoder, Options};
 use crate::statement::{self, Statement};
+use crate::subscription::Subscription;
 use contention::Contention;
 pub use define::hear_of_drops;
 pub use plan::Prepared;
@@ -75,7 +77,8 @@ pub enum Reply {
     Rows(Output),
     /// The protocol feeds it, and gives it to [`Connection::ingest`] when full and at the end.
     CopyIn(Box<Decoder>),
-    CopyOut(Output, Arc<Options>),
+    /// A subscription's later epochs follow the rows.
+    CopyOut(Output, Arc<Options>, Option<Subscription>),
     /// The protocol forgets one prepared statement, or all, and replies with the tag.
     Forget(Option<String>, &'static str),
 }
@@ -176,8 +179,12 @@ impl Connection {
                 let (table, zone) = (self.table_to_write(table).await?, self.settings.zone);
                 Ok(Reply::CopyIn(Box::new(Decoder::new(table, columns, options.clone(), zone)?)))
             }
+            Statement::CopyTo { options, subscription: Some((view, after)), .. } => {
+                let (first, later) = self.subscribe(prepared, view, *after).await?;
+                Ok(Reply::CopyOut(first, options.clone(), Some(later)))
+            }
             Statement::CopyTo { options, .. } => {
-                Ok(Reply::CopyOut(self.read(prepared, parameters).await?, options.clone()))
+                Ok(Reply::CopyOut(self.read(prepared, parameters).await?, options.clone(), None))
             }
             Statement::Begin(modes) => self.begin(*modes).map(done("BEGIN")),
             Statement::SetTransaction(modes) => self.transaction.set_modes(*modes).map(done("SET")),

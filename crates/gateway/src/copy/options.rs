@@ -5,7 +5,7 @@ use tidemark_catalog::Column;
 
 use crate::value::{Format, parse_boolean};
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Options {
     pub layout: Layout,
     pub header: Header,
@@ -34,7 +34,7 @@ pub enum Header {
 }
 
 /// An option's argument: `*`, or any number of values.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub enum Columns {
     All,
     Listed(Vec<String>),

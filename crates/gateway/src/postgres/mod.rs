@@ -11,6 +11,8 @@ mod reply;
 mod types;
 mod wire;
 
+pub use wire::{COPY_DATA, put_message};
+
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use futures::TryStreamExt;
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -16,6 +16,7 @@ use super::wire::{COPY_DATA, violation};
 use super::{Client, wait};
 use crate::connection::{Output, Reply};
 use crate::copy::{Decoder, Encoder, Options};
+use crate::subscription::Subscription;
 use crate::value::{ColumnWriter, Format, excerpt};
 
 const DATA_ROW: u8 = b'D';
@@ -51,8 +52,8 @@ impl Client {
             Reply::Done(tag) => Completion::Tag(tag),
             Reply::Wrote(tag, rows) => Completion::Counted(tag, rows),
             Reply::CopyIn(decoder) => Completion::Counted("COPY", self.copy_in(decoder).await?),
-            Reply::CopyOut(output, options) => {
-                Completion::Counted("COPY", self.copy_out(output, options).await?)
+            Reply::CopyOut(output, options, later) => {
+                Completion::Counted("COPY", self.copy_out(output, options, later).await?)
             }
             Reply::Forget(Some(name), tag) => {
                 self.statements.remove(&name).ok_or_else(|| no_such_statement(&name))?;
@@ -95,8 +96,13 @@ impl Client {
         })
     }
 
-    async fn copy_out(&mut self, output: Output, options: Arc<Options>) -> Result<u64> {
-        let mut encoder = Encoder::new(options, &output.columns)?;
+    async fn copy_out(
+        &mut self,
+        output: Output,
+        options: Arc<Options>,
+        later: Option<Subscription>,
+    ) -> Result<u64> {
+        let mut encoder = Encoder::new(options.clone(), &output.columns)?;
         let (format, count) = (encoder.format(), output.columns.len());
         self.wire.send(CopyOutResponse::new(
             format as i8,
@@ -107,6 +113,8 @@ impl Client {
         if format == Format::Text {
             self.send_copy_data(&header.split())?;
         }
+        // A subscription that resumes may wait long for its first row.
+        self.wire.is_awaited |= later.is_some();
         // Drivers expect the binary header in the same message as the first row.
         let put_row = |columns: &[ColumnWriter], row, out: &mut BytesMut| {
             out.put(&mut header);
@@ -114,9 +122,38 @@ impl Client {
         };
         let sent =
             self.stream(&mut Cursor::new(output), |_| format, u64::MAX, COPY_DATA, put_row).await?;
+        if let Some(later) = later {
+            self.relay(later, &options).await?;
+        }
         self.send_copy_data(&[&header, trailer].concat())?;
         self.wire.send(CopyDone::new());
         Ok(sent)
+    }
+
+    /// Sends epoch after epoch, until an error or a cancel request.
+    async fn relay(
+        &mut self,
+        mut subscription: Subscription,
+        options: &Arc<Options>,
+    ) -> Result<()> {
+        let (zone, mut messages) = (self.connection.settings().zone, Bytes::new());
+        loop {
+            self.interrupt.check()?;
+            self.interrupt.guard(self.wire.flush()).await?;
+            if messages.is_empty() {
+                let next = async {
+                    tokio::select! {
+                        next = subscription.next_messages(options, zone) => next,
+                        error = self.wire.closed() => Err(error),
+                        () = self.shared.closing.cancelled() => {
+                            Err(Code::SHUTTING_DOWN.error("this node is stopping; resume on another"))
+                        }
+                    }
+                };
+                messages = self.interrupt.guard(next).await?;
+            }
+            self.wire.send_some(&mut messages);
+        }
     }
 
     fn send_copy_data(&mut self, data: &[u8]) -> Result<()> {

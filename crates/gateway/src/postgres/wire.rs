@@ -41,6 +41,21 @@ pub struct Wire {
     pub is_broken: bool,
 }
 
+/// Appends a message whose body is written in place. If that fails, nothing is appended.
+#[inline]
+pub fn put_message(
+    out: &mut BytesMut,
+    tag: u8,
+    body: impl FnOnce(&mut BytesMut) -> Result<()>,
+) -> Result<()> {
+    let start = out.len();
+    out.put_slice(&[tag, 0, 0, 0, 0]);
+    body(out).inspect_err(|_| out.truncate(start))?;
+    let length = (out.len() - start - 1) as u32;
+    out[start + 1..start + HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+    Ok(())
+}
+
 /// What follows a message's tag and length.
 pub struct Body(pub Bytes);
 
@@ -155,13 +170,16 @@ impl Wire {
         tag: u8,
         body: impl FnOnce(&mut BytesMut) -> Result<()>,
     ) -> Result<()> {
-        let start = self.output.len();
-        let out = &mut self.output;
-        out.put_slice(&[tag, 0, 0, 0, 0]);
-        body(out).inspect_err(|_| out.truncate(start))?;
-        let length = (out.len() - start - 1) as u32;
-        out[start + 1..start + HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
-        Ok(())
+        put_message(&mut self.output, tag, body)
+    }
+
+    /// Takes whole messages off the front of `messages`, until the output is full.
+    pub fn send_some(&mut self, messages: &mut Bytes) {
+        let mut end = 0;
+        while end < messages.len().min(FLUSH_BYTES) {
+            end += 1 + (&messages[end + 1..]).get_u32() as usize;
+        }
+        self.output.put(messages.split_to(end));
     }
 
     pub fn is_full(&self) -> bool {

@@ -10,7 +10,7 @@ mod session;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Code, Error, NodeId, RelationId, Reservation, Result};
+use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result};
 use tidemark_catalog::Relation;
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::MAX_SQL_BYTES;
@@ -45,6 +45,8 @@ pub enum Statement {
     CopyTo {
         query: Box<ast::Statement>,
         options: Arc<Options>,
+        /// If it is a `SUBSCRIBE`, its view and the epoch to resume after. The query reads the view.
+        subscription: Option<(String, Option<Epoch>)>,
     },
     Begin(Modes),
     SetTransaction(Modes),
@@ -237,12 +239,14 @@ fn planned(sql: &str) -> Result<Box<ast::Statement>> {
 }
 
 fn copy(lexer: &mut Lexer) -> Result<Statement> {
+    let mut subscription = None;
     let query = if lexer.symbol(b'(') {
         let query = lexer.enclosed()?;
-        if Lexer::new(query).words("subscribe") {
-            return Err(Error::unsupported("SUBSCRIBE"));
+        subscription = subscribe(&mut Lexer::new(query))?;
+        match &subscription {
+            Some((view, _)) => planned(&format!("SELECT * FROM {}", quote(view)))?,
+            None => planned(query)?,
         }
-        planned(query)?
     } else {
         let (table, columns) = (relation_name(lexer)?, column_list(lexer)?);
         if lexer.words("from") {
@@ -257,7 +261,22 @@ fn copy(lexer: &mut Lexer) -> Result<Statement> {
         return Err(Error::unsupported("COPY of a statement that is not a query"));
     }
     lexer.expect_words("to")?;
-    Ok(Statement::CopyTo { query, options: copy_options(lexer, false)? })
+    Ok(Statement::CopyTo { query, options: copy_options(lexer, false)?, subscription })
+}
+
+/// Reads `SUBSCRIBE [TO] view [AFTER EPOCH n]`, if that is what follows.
+fn subscribe(lexer: &mut Lexer) -> Result<Option<(String, Option<Epoch>)>> {
+    if !lexer.words("subscribe") {
+        return Ok(None);
+    }
+    lexer.words("to");
+    let (view, mut after) = (relation_name(lexer)?, None);
+    if lexer.words("after epoch") {
+        let malformed =
+            |_| Code::INVALID_PARAMETER.error("AFTER EPOCH takes the number of an epoch");
+        after = Some(Epoch(lexer.value()?.parse().map_err(malformed)?));
+    }
+    if lexer.is_at_end() { Ok(Some((view, after))) } else { Err(lexer.unexpected()) }
 }
 
 /// Reads from `STDIN` or `STDOUT` on.

@@ -3,6 +3,7 @@
 mod drivers;
 mod flight;
 mod messages;
+mod subscribe;
 
 use std::sync::Arc;
 use std::time::Duration;

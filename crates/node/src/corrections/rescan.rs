@@ -9,19 +9,15 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{
-    Code, Epoch, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, RowSet,
-};
+use tidemark_base::{Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet};
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
 use tidemark_dataflow::correct::{Findings, Inquiry, KeyValues, Mend, Postponement, Rescan};
 use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
-use tidemark_net::Request;
 use tidemark_storage::{Condition, Filter, Piece, Test, Value};
 
 use crate::upkeep::num_cores;
@@ -65,39 +61,6 @@ impl Node {
         self.net.serve(move |_, scan| node.clone().answer_scan(scan));
     }
 
-    /// Asks one replica of each unit's group, and the next whenever a node fails.
-    pub(crate) async fn ask_replicas<U: Copy, R: Request>(
-        &self,
-        units: impl IntoIterator<Item = U>,
-        group: impl Fn(U) -> GroupId,
-        request: impl Fn(Vec<U>) -> R,
-    ) -> Result<Vec<R::Reply>> {
-        let (mut left, mut replies): (Vec<U>, _) = (units.into_iter().collect(), Vec::new());
-        let (mut failed, mut cause) = (Vec::new(), Code::RETRY.error("no replica can be read"));
-        while !left.is_empty() {
-            let mut shares = BTreeMap::<NodeId, Vec<U>>::new();
-            for unit in left.drain(..) {
-                let node =
-                    self.replicas(group(unit)).into_iter().find(|node| !failed.contains(node));
-                shares.entry(node.ok_or_else(|| cause.clone())?).or_default().push(unit);
-            }
-            let calls =
-                shares.iter().map(|(node, units)| self.net.call(*node, request(units.clone())));
-            let answers = join_all(calls.collect::<Vec<_>>()).await;
-            for ((node, units), answer) in shares.into_iter().zip(answers) {
-                match answer {
-                    Ok(reply) => replies.push(reply),
-                    Err(error) => {
-                        cause = error;
-                        failed.push(node);
-                        left.extend(units);
-                    }
-                }
-            }
-        }
-        Ok(replies)
-    }
-
     /// The last epoch that postponed a correction, and the groups that it began to watch.
     pub(super) async fn postponement(
         &self,
@@ -107,7 +70,8 @@ impl Node {
         loop {
             let (epoch, all) = (snapshot.epoch, (0..self.partitions()).map(PartitionId));
             let ask = |partitions| AskPostponement { epoch, partitions, id };
-            let found = self.ask_replicas(all, GroupId::State, ask).await?.into_iter().flatten();
+            let found =
+                self.ask_replicas(all, |id| GroupId::State(*id), ask).await?.into_iter().flatten();
             let (epochs, inquiries): (Vec<_>, Vec<_>) =
                 found.map(|it| (it.since, it.inquiries)).unzip();
             match epochs.into_iter().flatten().max() {
@@ -147,8 +111,9 @@ impl Node {
                     deleted.iter().map(|(id, rows)| (*id, Arc::new(rows_in(rows, &regions))));
                 Scan { epoch, deleted: deleted.collect(), regions, inquiry: inquiry.clone() }
             };
-            let found =
-                self.ask_replicas((0..self.regions()).map(RegionId), GroupId::Region, scan).await?;
+            let found = self
+                .ask_replicas((0..self.regions()).map(RegionId), |id| GroupId::Region(*id), scan)
+                .await?;
             compute_off_thread(move || plan.mends(Arc::unwrap_or_clone(inquiry), found.concat()))
                 .await
         };

@@ -1,0 +1,184 @@
+//! `SUBSCRIBE`: a view's changes, epoch by epoch.
+//!
+//! Subscribers pull. Each asks for the epoch after its last, and holds nothing back while its
+//! client is slow: it reads the history like any query, and fails once that has moved on. A view's
+//! subscribers on one gateway share a *feed*, so each epoch is gathered once and formatted once.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
+use arrow::datatypes::{Field, Schema};
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use tidemark_base::{Code, Epoch, Error, Reservation, Result};
+use tidemark_catalog::{Column, ColumnType, Relation};
+use tidemark_node::{Node, Snapshot};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use crate::connection::offload;
+use crate::copy::{Encoder, Options};
+use crate::postgres::{COPY_DATA, put_message};
+use crate::value::{ColumnWriter, Zone};
+
+/// A feed keeps an epoch for subscribers that are this far behind the first,
+const SHARED_FOR: Duration = Duration::from_secs(2);
+/// unless its earlier epochs take more than this.
+const SHARED_BYTES: usize = 8 << 20;
+
+/// The feeds that have subscribers, by their view's name.
+#[derive(Default)]
+pub struct Feeds(Mutex<BTreeMap<String, Weak<Feed>>>);
+
+#[derive(Default)]
+struct Feed(Mutex<BTreeMap<Epoch, (Instant, Slot)>>);
+
+/// Filled by the first subscriber that needs it.
+type Slot = Arc<OnceCell<Arc<Delta>>>;
+
+/// What one epoch changed.
+struct Delta {
+    /// The view's columns before and after it.
+    columns: [Vec<Column>; 2],
+    /// The losses, the gains, and the row that closes the epoch.
+    rows: Vec<RecordBatch>,
+    /// The rows as messages, in each form that a subscriber has asked for.
+    messages: tokio::sync::Mutex<Vec<(Arc<Options>, Zone, Bytes)>>,
+    memory: Mutex<Reservation>,
+}
+
+/// One subscriber's place in a feed. It follows the name, so it outlasts `CREATE OR REPLACE`.
+#[derive(Clone)]
+pub struct Subscription {
+    node: Arc<Node>,
+    feed: Arc<Feed>,
+    view: Arc<Relation>,
+    last: Epoch,
+}
+
+impl Subscription {
+    /// Its first epoch is the one after `snapshot`.
+    pub fn new(node: &Arc<Node>, feeds: &Feeds, snapshot: &Snapshot, name: &str) -> Result<Self> {
+        let view = readable(snapshot, name)?;
+        let mut feeds = feeds.0.lock();
+        feeds.retain(|_, feed| feed.strong_count() > 0);
+        let feed = feeds.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        feeds.insert(name.into(), Arc::downgrade(&feed));
+        Ok(Self { node: node.clone(), feed, view, last: snapshot.epoch })
+    }
+
+    pub fn columns(&self) -> Vec<Column> {
+        let own = ["epoch", "diff"].map(|name| Column::new(name, ColumnType::BigInt, false));
+        own.into_iter().chain(self.view.columns.iter().cloned()).collect()
+    }
+
+    /// Takes the next epoch out of this subscription, as rows that are awaited apart from it.
+    pub fn first_rows(&mut self) -> impl Future<Output = Result<Vec<RecordBatch>>> + use<> {
+        let mut first = self.clone();
+        self.last = self.last.next();
+        async move { Ok(first.advance().await?.rows.clone()) }
+    }
+
+    /// Waits for the next epoch, and gives its rows as `CopyData` messages.
+    pub async fn next_messages(&mut self, options: &Arc<Options>, zone: Zone) -> Result<Bytes> {
+        let delta = self.advance().await?;
+        let mut forms = delta.messages.lock().await;
+        if let Some((.., bytes)) = forms.iter().find(|form| (&form.0, form.1) == (options, zone)) {
+            return Ok(bytes.clone());
+        }
+        let (encoder, rows) = (Encoder::new(options.clone(), &self.columns())?, delta.rows.clone());
+        let bytes = offload(move || format(encoder, &rows, zone)).await?;
+        delta.memory.lock().try_grow(bytes.len())?;
+        forms.push((options.clone(), zone, bytes.clone()));
+        Ok(bytes)
+    }
+
+    async fn advance(&mut self) -> Result<Arc<Delta>> {
+        let epoch = self.last.next();
+        self.node.hear_of(epoch).await?;
+        let cell = {
+            let (mut recent, now) = (self.feed.0.lock(), Instant::now());
+            let bytes = |slot: &Slot| slot.get().map_or(0, |delta| delta.memory.lock().bytes());
+            let mut kept_bytes: usize = recent.values().map(|(_, slot)| bytes(slot)).sum();
+            recent.retain(|other, (since, slot)| {
+                let stays =
+                    now < *since + SHARED_FOR && (kept_bytes <= SHARED_BYTES || *other >= epoch);
+                kept_bytes = kept_bytes.saturating_sub(bytes(slot));
+                stays
+            });
+            recent.entry(epoch).or_insert_with(|| (now, Arc::default())).1.clone()
+        };
+        let delta = cell.get_or_try_init(|| gather(&self.node, &self.view.name, epoch)).await?;
+        check_columns(&self.view, &delta.columns[0])?;
+        check_columns(&self.view, &delta.columns[1])?;
+        self.last = epoch;
+        Ok(delta.clone())
+    }
+}
+
+/// The view or keyed table of that name, unless its readers get an error.
+fn readable(snapshot: &Snapshot, name: &str) -> Result<Arc<Relation>> {
+    let view = snapshot.catalog.find(name)?;
+    if view.is_stream() {
+        return Err(Error::unsupported("SUBSCRIBE to a table without a primary key"));
+    }
+    snapshot.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
+}
+
+fn check_columns(view: &Relation, columns: &[Column]) -> Result<()> {
+    let types = |columns: &[Column]| columns.iter().map(|it| it.data_type).collect::<Vec<_>>();
+    if types(&view.columns) == types(columns) {
+        return Ok(());
+    }
+    let message = format!("the columns of \"{}\" have changed; subscribe again", view.name);
+    Err(Code::WRONG_STATE.error(message))
+}
+
+async fn gather(node: &Node, name: &str, epoch: Epoch) -> Result<Arc<Delta>> {
+    let before = node.snapshot_at(Epoch(epoch.0 - 1)).await?;
+    let after = node.snapshot_held(epoch).await?;
+    let (old, new) = (readable(&before, name)?, readable(&after, name)?);
+    check_columns(&old, &new.columns)?;
+    let (changes, mut memory) = node.changes([(&before, &old), (&after, &new)]).await?;
+    let mut rows = Vec::new();
+    for sign in [-1, 1] {
+        let own = (0..).zip(&changes.weights).filter(|(_, weight)| weight.signum() == sign);
+        let own = changes.take(&own.map(|(row, _)| row).collect::<Vec<_>>());
+        rows.push(labelled(epoch, own.weights, &own.columns)?);
+    }
+    rows.push(closing(epoch, &new.columns)?);
+    memory.resize(rows.iter().map(RecordBatch::get_array_memory_size).sum());
+    let columns = [old.columns.clone(), new.columns.clone()];
+    Ok(Arc::new(Delta { columns, rows, messages: Default::default(), memory: memory.into() }))
+}
+
+/// Puts an epoch and diffs in front of a view's columns.
+pub fn labelled(epoch: Epoch, diffs: Vec<i64>, columns: &[ArrayRef]) -> Result<RecordBatch> {
+    let own = [Int64Array::from_value(epoch.0 as i64, diffs.len()), diffs.into()];
+    let all =
+        own.into_iter().map(|array| Arc::new(array) as ArrayRef).chain(columns.iter().cloned());
+    let all: Vec<ArrayRef> = all.collect();
+    let fields: Vec<_> =
+        all.iter().map(|array| Field::new("", array.data_type().clone(), true)).collect();
+    RecordBatch::try_new(Arc::new(Schema::new(fields)), all).map_err(Error::internal)
+}
+
+/// The row that closes an epoch of a view with these columns.
+pub fn closing(epoch: Epoch, columns: &[Column]) -> Result<RecordBatch> {
+    let nulls: Vec<_> =
+        columns.iter().map(|column| new_null_array(&column.data_type.arrow(), 1)).collect();
+    labelled(epoch, vec![0], &nulls)
+}
+
+fn format(mut encoder: Encoder, rows: &[RecordBatch], zone: Zone) -> Result<Bytes> {
+    let (mut out, format) = (BytesMut::new(), encoder.format());
+    for batch in rows {
+        let columns = ColumnWriter::all(batch, |_| format, zone)?;
+        for row in 0..batch.num_rows() {
+            put_message(&mut out, COPY_DATA, |out| encoder.put_row(&columns, row, out))?;
+        }
+    }
+    Ok(out.freeze())
+}

@@ -1,0 +1,141 @@
+//! `COPY (SUBSCRIBE ...) TO STDOUT`.
+
+use std::pin::Pin;
+
+use futures::StreamExt;
+use tokio_postgres::CopyOutStream;
+
+use super::*;
+
+const SETUP: &str = "CREATE TABLE t (k int, v int);
+    CREATE MATERIALIZED VIEW totals AS SELECT k, sum(v) AS total FROM t GROUP BY k;
+    INSERT INTO t VALUES (1, 10), (2, 20); FLUSH";
+
+struct Subscriber {
+    rows: Pin<Box<CopyOutStream>>,
+    /// The last epoch that was closed.
+    epoch: Option<u64>,
+    client: Client,
+}
+
+impl Subscriber {
+    async fn start(server: &Server, what: &str) -> Result<Self, String> {
+        let client = server.connect("").await.unwrap();
+        let sql = format!("COPY (SUBSCRIBE {what}) TO STDOUT (FORMAT csv)");
+        let rows = Box::pin(client.copy_out(&sql).await.map_err(code)?);
+        Ok(Self { rows, epoch: None, client })
+    }
+
+    /// The sorted rows of the next epoch that has any, or the error's code.
+    async fn changes(&mut self) -> String {
+        let mut changes = Vec::new();
+        loop {
+            let row =
+                tokio::time::timeout(Duration::from_secs(60), self.rows.next()).await.unwrap();
+            let row = match row.expect("a subscription never ends") {
+                Ok(row) => String::from_utf8(row.to_vec()).unwrap(),
+                Err(error) => return code(error),
+            };
+            let (epoch, change) = row.trim_end().split_once(',').unwrap();
+            let epoch: u64 = epoch.parse().unwrap();
+            assert!(self.epoch.is_none_or(|last| epoch == last + 1), "epochs have no gaps");
+            if !change.starts_with("0,") {
+                changes.push(change.to_owned());
+                continue;
+            }
+            self.epoch = Some(epoch);
+            if !changes.is_empty() {
+                changes.sort();
+                return changes.join(" ");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_subscriber_gets_the_view_and_then_each_epochs_changes() {
+    let (server, client) = Server::with(SETUP).await;
+    let mut first = Subscriber::start(&server, "totals").await.unwrap();
+    assert_eq!(first.changes().await, "1,1,10 1,2,20");
+    let start = first.epoch.unwrap();
+    let steps = [
+        ("INSERT INTO t VALUES (1, 5), (2, 0), (3, NULL); FLUSH", "-1,1,10 1,1,15 1,3,"),
+        ("DELETE FROM t WHERE k = 2", "-1,2,20"),
+        // This moves the view to other state, which changes none of its rows.
+        (
+            "CREATE MATERIALIZED VIEW more AS SELECT max(v) FROM t; UPDATE t SET v = 1 WHERE k = 3",
+            "-1,3, 1,3,1",
+        ),
+        (
+            "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT 7 AS k, 0::bigint AS total FROM t",
+            "-1,1,15 -1,3,1 3,7,0",
+        ),
+        ("DROP MATERIALIZED VIEW totals", "42P01"),
+    ];
+    for (sql, changes) in steps {
+        client.batch_execute(sql).await.unwrap();
+        assert_eq!(first.changes().await, changes);
+    }
+    assert_eq!(ask(&first.client, "SELECT 1").await, "1");
+    client.batch_execute("CREATE MATERIALIZED VIEW totals AS SELECT 1").await.unwrap();
+    let mut resumed =
+        Subscriber::start(&server, &format!("totals AFTER EPOCH {start}")).await.unwrap();
+    resumed.epoch = Some(start);
+    for (_, changes) in steps {
+        assert_eq!(resumed.changes().await, changes);
+    }
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn a_subscription_ends_with_an_error_or_is_refused() {
+    let (server, client) = Server::with(SETUP).await;
+    for (what, error) in [
+        ("t", "0A000"),
+        ("nothing", "42P01"),
+        ("totals AFTER EPOCH 99999999", "22023"),
+        ("totals AFTER EPOCH soon", "22023"),
+        ("totals WHERE k = 1", "42601"),
+    ] {
+        assert_eq!(Subscriber::start(&server, what).await.err().unwrap(), error, "{what}");
+    }
+    client
+        .batch_execute("CREATE MATERIALIZED VIEW inverse AS SELECT 20 / v AS i FROM t")
+        .await
+        .unwrap();
+    let mut failing = Subscriber::start(&server, "inverse").await.unwrap();
+    let mut canceled = Subscriber::start(&server, "totals").await.unwrap();
+    assert_eq!(failing.changes().await, "1,1 1,2");
+    assert_eq!(canceled.changes().await, "1,1,10 1,2,20");
+    client.batch_execute("INSERT INTO t VALUES (1, 0); FLUSH").await.unwrap();
+    assert_eq!(failing.changes().await, "22012");
+    canceled.client.cancel_token().cancel_query(NoTls).await.unwrap();
+    assert_eq!(canceled.changes().await, "57014");
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn a_stalled_subscriber_holds_up_nobody_and_falls_out_of_the_history() {
+    let setup = "CREATE TABLE wide (id int PRIMARY KEY, round int, pad text);
+        ALTER SYSTEM SET epoch_history = '3s'";
+    let (server, client) = Server::with(setup).await;
+    let fill = "INSERT INTO wide SELECT i, 0, repeat('x', 2000) FROM generate_series(1, 3000) i";
+    let (mut stalled, mut lively) = (
+        Subscriber::start(&server, "wide").await.unwrap(),
+        Subscriber::start(&server, "wide").await.unwrap(),
+    );
+    client.batch_execute(fill).await.unwrap();
+    assert_eq!(lively.changes().await.split(' ').count(), 3000);
+    // Far more than the sockets hold.
+    for _ in 0..4 {
+        client.batch_execute("UPDATE wide SET round = round + 1").await.unwrap();
+        let changes = lively.changes().await;
+        assert_eq!(changes.split(' ').count(), 6000, "{changes:.20}");
+    }
+    let resume = format!("wide AFTER EPOCH {}", lively.epoch.unwrap());
+    while Subscriber::start(&server, &resume).await.err().is_none_or(|error| error != "72000") {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    while stalled.changes().await != "72000" {}
+    server.stop().await;
+}
