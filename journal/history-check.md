@@ -65,7 +65,7 @@ answer or stale read. Every finding is about service. Most come from two mechani
 | found by | what happened | cause | outcome |
 |---|---|---|---|
 | `kill-two` | With no meta leader, `tidemark status` printed "no answer in time", and the logs said nothing. | The status was built from the meta group's answers, and the command gave up before the error came. | Fixed. |
-| A power cut of all nodes; a rolling restart | `SET read_epoch` to an epoch some seconds old failed with `72000`, for views. | A checkpoint of view state holds only its newest version, so a restarted replica has no history before it. | Not fixed. The promise was narrowed, and `History` with it. |
+| A power cut of all nodes; a rolling restart | `SET read_epoch` to an epoch some seconds old failed with `72000`, for views. | A checkpoint of view state holds only its newest version, so a restarted replica has no history before it. | At first the promise was narrowed. Checkpoints now hold history ([state-store.md](state-store.md)), and `History` allows no excuse. |
 | One full disk among five nodes | No epoch committed for the 20 s that it lasted, and writes failed with `53100`. | The full node kept its leaderships, and a leader refuses what it cannot store itself. | It hands them over. The same fault then stopped epochs for under 2 s. |
 | `replace` twice, then `all-one-empty` | The cluster never came back, and logged nothing. | An empty node asked only its `--join` addresses, which had been retired. The others needed its vote. | Members call on missing nodes. Not seen since. |
 | `damage-files`, then `empty` on another node | The empty node never caught up, and one node's scans failed with `XX001` for good. | The damaged replica led its region. It kept sending the bad file, and would not discard itself until the others were sound. | A damaged replica gives up the lead. Not seen since. |

@@ -399,7 +399,7 @@ mod tests {
                     let expected = live.filter(|(key, _)| key.starts_with(prefix)).take(limit);
                     prop_assert_eq!(&seen[index], &expected.collect::<Vec<_>>());
                 }
-                state.apply(&Changes { runs: overlay.finish(), dropped: Vec::new() });
+                state.apply(&Changes { runs: overlay.finish(), ..Changes::default() });
             }
         }
     }

@@ -99,7 +99,11 @@ impl Owner {
         let runs = run.overlay.finish();
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
-            changes: Changes { runs, dropped: run.step.dropped() },
+            changes: Changes {
+                internal: run.step.internal(runs.keys()),
+                runs,
+                dropped: run.step.dropped(),
+            },
             rejected,
             enacted,
             decided,

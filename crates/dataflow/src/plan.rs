@@ -224,6 +224,15 @@ impl Step {
         self.plan.tasks[task].cohort.is_some_and(|cohort| !self.previous.cohorts.contains(&cohort))
     }
 
+    /// Those of `changed` that no table or view is read from.
+    pub(crate) fn internal<'a>(
+        &self,
+        changed: impl Iterator<Item = &'a ArrangementId>,
+    ) -> Vec<ArrangementId> {
+        let read: BTreeSet<_> = self.plan.relations.values().map(|it| it.1.state).collect();
+        changed.filter(|id| !read.contains(id)).copied().collect()
+    }
+
     pub(crate) fn dropped(&self) -> Vec<Range<ArrangementId>> {
         let mut dropped: Vec<Range<ArrangementId>> = Vec::new();
         if Arc::ptr_eq(&self.plan, &self.previous) {

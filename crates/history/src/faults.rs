@@ -153,9 +153,6 @@ impl<'a> Injector<'a> {
                 self.storm().await?;
             }
         }
-        if matches!(fault, Fault::Replace | Fault::ReplaceInStorm) {
-            self.shared.recorder.push(start_us, 0, node, Action::Restart);
-        }
         if matches!(fault, Fault::Terminate | Fault::Drain | Fault::Replace) {
             self.shared.recorder.push(start_us, 0, node, Action::Handover);
         }
@@ -187,9 +184,7 @@ impl<'a> Injector<'a> {
     fn start(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
         for &node in nodes {
             self.note(format!("node {} starts", self.cluster.nodes[node].id));
-            let start_us = self.shared.recorder.now_us();
             self.cluster.nodes[node].start()?;
-            self.shared.recorder.push(start_us, 0, node, Action::Restart);
         }
         Ok(())
     }

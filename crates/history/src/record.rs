@@ -44,8 +44,6 @@ pub enum Action {
     Census(i64, Vec<Placed>),
     /// A step of a fault.
     Fault(String),
-    /// A time in which replicas may have started afresh, from a checkpoint.
-    Restart,
     /// The time in which the event's node left in good order.
     Handover,
     /// Something that the cluster must do in time, and why it did not.

@@ -58,8 +58,6 @@ pub async fn drive(urls: Vec<String>, dir: &Path, load: &Load) -> anyhow::Result
     let shared = Shared::new(Recorder::create(&record_path(dir))?, urls);
     let wait = async {
         tokio::time::sleep(Duration::from_secs(load.seconds)).await;
-        // Nobody tells the clients when nodes restart.
-        shared.recorder.push(0, 0, 0, Action::Restart);
         Ok(())
     };
     conduct(&shared, load, wait).await?;

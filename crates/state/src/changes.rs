@@ -20,6 +20,8 @@ const CHUNK_BYTES: usize = if cfg!(test) { 700 } else { 2 << 20 };
 pub struct Changes {
     pub runs: BTreeMap<ArrangementId, Run>,
     pub dropped: Vec<Range<ArrangementId>>,
+    /// Arrangements that serve only the epochs to come, ascending. History may leave them out.
+    pub internal: Vec<ArrangementId>,
 }
 
 /// The reply to the last of an attempt's entries.
@@ -52,6 +54,7 @@ pub(crate) struct Header {
 #[derive(Serialize, Deserialize)]
 struct Outline {
     dropped: Vec<Range<ArrangementId>>,
+    internal: Vec<ArrangementId>,
     run_bytes: Vec<(ArrangementId, usize)>,
 }
 
@@ -71,7 +74,8 @@ impl Changes {
     pub fn entries(&self, attempt: Attempt, base: Attempt) -> Vec<Bytes> {
         let runs = || self.runs.iter().filter(|(_, run)| !run.is_empty());
         let run_bytes = runs().map(|(id, run)| (*id, run.encoded_bytes())).collect();
-        let outline = codec::to_vec(&Outline { dropped: self.dropped.clone(), run_bytes });
+        let (dropped, internal) = (self.dropped.clone(), self.internal.clone());
+        let outline = codec::to_vec(&Outline { dropped, internal, run_bytes });
         let outline_bytes = (outline.len() as u32).to_le_bytes();
         let mut parts = vec![&outline_bytes[..], &outline];
         parts.extend(runs().map(|(_, run)| &run.encoded()[..]));
@@ -95,7 +99,7 @@ impl Changes {
         let outline: Outline = codec::from_slice(&rest.take(outline_bytes as usize)?)?;
         let run = |(id, bytes)| Ok((id, Run::decode(rest.take(bytes)?)?));
         let runs = outline.run_bytes.into_iter().map(run).collect::<Result<_>>()?;
-        Ok(Self { runs, dropped: outline.dropped })
+        Ok(Self { runs, dropped: outline.dropped, internal: outline.internal })
     }
 }
 

@@ -1,33 +1,42 @@
-//! Checkpoints: a manifest that names where each layer of the newest versions lies.
+//! Checkpoints: a manifest that names where each layer of some versions lies.
 //!
-//! A checkpoint writes only the layers that are not yet on disk. It leaves out history, which the
-//! log's replay partly brings back. Layers from the log die young, so they get a file apart from
-//! merged ones, and a layer moves out of a file that is mostly dead.
+//! A checkpoint writes only the layers that are not yet on disk. Layers from the log die young, so
+//! they get a file apart from merged ones, and a layer that is to last moves out of a file that is
+//! mostly dead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ArrangementId, Attempt, Budget, Map, Result, codec};
+use tidemark_base::{ArrangementId, Attempt, Budget, Map, Result, Set, codec};
 
 use crate::files::{DataFile, Extent, FileName, Files};
 use crate::layer::{Layer, Origin};
 use crate::ledger::{Image, Progress};
 use crate::run::malformed;
-use crate::version::{Version, distinct_layers};
+use crate::version::{Stack, Version, distinct_layers};
 
 /// A file with less than this in use is not worth keeping open.
 const MIN_LIVE_BYTES: u64 = if cfg!(test) { 300 } else { 256 << 10 };
+/// A manifest travels as one message, and each of its layers is opened at a restart.
+const MAX_HISTORY_LAYERS: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     progress: Progress,
     layers: Vec<(Location, Origin)>,
-    /// Each stack is a list of places in `layers`.
-    versions: BTreeMap<Attempt, BTreeMap<ArrangementId, Vec<usize>>>,
+    versions: BTreeMap<Attempt, Outline>,
     /// Each is sealed.
     chunks: Vec<Location>,
+}
+
+/// A version, by how it differs from the one before it in the manifest.
+#[derive(Serialize, Deserialize)]
+struct Outline {
+    /// Each is a list of places among the manifest's layers, which is empty if the stack is gone.
+    stacks: Vec<(ArrangementId, Vec<usize>)>,
+    internal: Vec<ArrangementId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,6 +65,24 @@ impl Saved {
     }
 }
 
+impl Image {
+    /// Adds older versions, unless saving them would write more than `room_bytes`.
+    pub fn add_history(&mut self, mut history: BTreeMap<Attempt, Arc<Version>>, room_bytes: u64) {
+        history.values_mut().for_each(|version| *version = version.as_history());
+        let (own, mut layers) =
+            (addresses(self.versions.values()), distinct_layers(history.values()));
+        let is_listable = layers.len() <= MAX_HISTORY_LAYERS;
+        layers.retain(|layer| layer.extent().is_none() && !own.contains(&Arc::as_ptr(layer)));
+        if is_listable && layers.iter().map(|layer| layer.bytes).sum::<u64>() <= room_bytes {
+            self.versions.append(&mut history);
+        }
+    }
+}
+
+fn addresses<'a>(versions: impl Iterator<Item = &'a Arc<Version>>) -> Set<*const Layer> {
+    versions.flat_map(|version| version.layers()).map(Arc::as_ptr).collect()
+}
+
 /// Puts an image's data on disk and syncs it. No file that it lies in may be written to again.
 pub fn save(image: &Image, files: &mut Files) -> Result<Saved> {
     let layers = distinct_layers(image.versions.values());
@@ -73,10 +100,14 @@ pub fn save(image: &Image, files: &mut Files) -> Result<Saved> {
         location
     };
     let (mut short_lived, mut long_lived, mut located) = (None, None, Vec::new());
+    let lasting = addresses(image.versions.range(image.progress.committed..).map(|(_, it)| it));
     for layer in &layers {
-        let extent = match layer.extent().filter(stays) {
+        let is_history = !lasting.contains(&Arc::as_ptr(layer));
+        let extent = match layer.extent().filter(|extent| is_history || stays(extent)) {
             Some(extent) => extent,
-            None if layer.origin == Origin::Log => layer.write_to(files, &mut short_lived)?,
+            None if is_history || layer.origin == Origin::Log => {
+                layer.write_to(files, &mut short_lived)?
+            }
             None => layer.write_to(files, &mut long_lived)?,
         };
         located.push((locate(extent), layer.origin));
@@ -87,14 +118,7 @@ pub fn save(image: &Image, files: &mut Files) -> Result<Saved> {
     let chunks = image.chunks.iter().map(write_chunk).collect::<Result<_>>()?;
     named.values().for_each(|file| file.sync());
 
-    let places: Map<_, _> = layers.iter().map(Arc::as_ptr).zip(0..).collect();
-    let outline = |version: &Version| {
-        let stack =
-            |id| version.stack(id).iter().map(|layer| places[&Arc::as_ptr(layer)]).collect();
-        version.stacks.keys().map(|&id| (id, stack(id))).collect()
-    };
-    let versions =
-        image.versions.iter().map(|(attempt, version)| (*attempt, outline(version))).collect();
+    let versions = outlines(&image.versions, &layers);
     let manifest =
         codec::encode(&Manifest { progress: image.progress, layers: located, versions, chunks });
     Ok(Saved { manifest, files: named })
@@ -125,23 +149,48 @@ pub fn load(sealed: Bytes, files: &mut Files, budget: &Budget) -> Result<(Image,
     };
     let chunks = manifest.chunks.into_iter().map(read_chunk).collect::<Result<_>>()?;
 
-    let stack = |(id, places): (_, Vec<usize>)| {
-        Some((
-            id,
-            places.into_iter().map(|place| layers.get(place).cloned()).collect::<Option<_>>()?,
-        ))
-    };
-    let version = |(attempt, stacks): (_, BTreeMap<_, _>)| {
-        Some((
-            attempt,
-            Arc::new(Version { stacks: stacks.into_iter().map(stack).collect::<Option<_>>()? }),
-        ))
-    };
-    let versions: Option<BTreeMap<_, _>> = manifest.versions.into_iter().map(version).collect();
+    let versions = rebuild(manifest.versions, &layers);
     let versions = versions.filter(|versions| versions.contains_key(&manifest.progress.committed));
     let versions = versions.ok_or_else(|| malformed("a manifest is inconsistent"))?;
     Ok((
         Image { progress: manifest.progress, versions, chunks },
         Saved { manifest: sealed, files: named },
     ))
+}
+
+fn outlines(
+    versions: &BTreeMap<Attempt, Arc<Version>>,
+    layers: &[Arc<Layer>],
+) -> BTreeMap<Attempt, Outline> {
+    let places: Map<_, _> = layers.iter().map(Arc::as_ptr).zip(0..).collect();
+    let mut last = Arc::<Version>::default();
+    let outline = |(&attempt, version): (&Attempt, &Arc<Version>)| {
+        let gone = last.stacks.keys().filter(|id| !version.stacks.contains_key(id));
+        let changed =
+            version.stacks.keys().filter(|id| !std::ptr::eq(last.stack(**id), version.stack(**id)));
+        let stack =
+            |id| version.stack(id).iter().map(|layer| places[&Arc::as_ptr(layer)]).collect();
+        let stacks = gone.chain(changed).map(|&id| (id, stack(id))).collect();
+        last = version.clone();
+        (attempt, Outline { stacks, internal: version.internal.clone() })
+    };
+    versions.iter().map(outline).collect()
+}
+
+fn rebuild(
+    outlines: BTreeMap<Attempt, Outline>,
+    layers: &[Arc<Layer>],
+) -> Option<BTreeMap<Attempt, Arc<Version>>> {
+    let mut stacks = BTreeMap::new();
+    let version = |(attempt, outline): (Attempt, Outline)| {
+        for (id, places) in outline.stacks {
+            let stack: Option<Stack> = places.iter().map(|&at| layers.get(at).cloned()).collect();
+            match places.is_empty() {
+                true => stacks.remove(&id),
+                false => stacks.insert(id, stack?),
+            };
+        }
+        Some((attempt, Arc::new(Version { stacks: stacks.clone(), internal: outline.internal })))
+    };
+    outlines.into_iter().map(version).collect()
 }

@@ -15,8 +15,14 @@ use tidemark_base::{Attempt, Budget, Code, Position, Reservation, Result};
 use crate::changes::Header;
 use crate::layer::{Layer, Origin};
 use crate::merge::Merge;
-use crate::version::Version;
+use crate::version::{Version, too_old};
 use crate::{Changes, Staged};
+
+/// A version keeps its internal arrangements while it is among this many newest, so that work that
+/// began at the current epoch can finish.
+const WHOLE_VERSIONS: usize = if cfg!(test) { 2 } else { 8 };
+/// A smaller run is kept in any case. Epochs that small may follow each other in milliseconds.
+const MIN_SHED_BYTES: usize = if cfg!(test) { 1 } else { 32 << 10 };
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -41,7 +47,7 @@ pub struct Tip {
 #[derive(Clone)]
 pub struct Image {
     pub progress: Progress,
-    /// The last committed version, and the pending one if there is one.
+    /// The last committed version, the pending one if there is one, and perhaps history.
     pub versions: BTreeMap<Attempt, Arc<Version>>,
     /// The first chunks of the latest attempt, while the rest are to come.
     pub chunks: Vec<Bytes>,
@@ -103,6 +109,19 @@ impl Ledger {
         Image { progress: self.progress, versions, chunks: self.chunks.clone() }
     }
 
+    /// The versions before the last committed one.
+    pub fn history(&self) -> BTreeMap<Attempt, Arc<Version>> {
+        let older = self.versions.range(..self.progress.committed);
+        older.map(|(attempt, version)| (*attempt, version.clone())).collect()
+    }
+
+    /// Takes history's internal arrangements out, and returns what held them for the caller to drop.
+    pub fn shed(&mut self) -> Vec<Arc<Version>> {
+        let older = self.versions.values_mut().rev().skip(WHOLE_VERSIONS);
+        let whole = older.filter(|version| version.has_internal());
+        whole.map(|version| std::mem::replace(version, version.as_history())).collect()
+    }
+
     pub fn committed(&self) -> (Attempt, Arc<Version>) {
         (self.progress.committed, self.versions[&self.progress.committed].clone())
     }
@@ -126,9 +145,7 @@ impl Ledger {
         match self.versions.get(&attempt) {
             Some(version) => Ok(version.clone()),
             None if attempt == Attempt(0) => Ok(Arc::default()),
-            None if attempt < self.progress.latest => {
-                Err(Code::EPOCH_TOO_OLD.error("this replica no longer has the views at that epoch"))
-            }
+            None if attempt < self.progress.latest => Err(too_old()),
             None => {
                 Err(Code::NOT_READY.error("this replica does not yet have the views at that epoch"))
             }
@@ -174,6 +191,9 @@ impl Ledger {
         };
         let mut version = Version::clone(&self.versions[&header.base]);
         version.stacks.retain(|id, _| !changes.dropped.iter().any(|range| range.contains(id)));
+        let is_large =
+            |id: &_| changes.runs.get(id).is_some_and(|run| run.encoded_bytes() >= MIN_SHED_BYTES);
+        version.internal = changes.internal.iter().copied().filter(is_large).collect();
         for (arrangement, run) in &changes.runs {
             let layer = Layer::in_memory(run, Origin::Log, &self.budget);
             self.layers.push(Arc::downgrade(&layer));

@@ -33,6 +33,12 @@ const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 64 << 20 };
 const MAX_LOG_BYTES: usize = 512 << 20;
 const MAX_LOG_ENTRIES: u64 = 4096;
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(60);
+/// A checkpoint holds the history, which writes every run a second time, unless the log grows faster
+/// than this. Then it would slow the disk that epochs wait for, so only this much is written.
+const MAX_HISTORY_LOG_BYTES_PER_S: f64 = 3e6;
+const BUSY_HISTORY_BYTES: u64 = 16 << 20;
+/// A burst counts as spread over at least this long.
+const MIN_RATE_PERIOD: Duration = Duration::from_secs(15);
 
 pub struct Store {
     ledger: Mutex<Ledger>,
@@ -92,6 +98,13 @@ impl Mark {
         Self { at: Instant::now(), applied: ledger.applied(), logged_bytes, attempts, patience }
     }
 
+    /// How much a checkpoint at `next` may write to save the history.
+    fn history_room_bytes(&self, next: &Mark) -> u64 {
+        let seconds = (next.at - self.at).max(MIN_RATE_PERIOD).as_secs_f64();
+        let bytes_per_s = (next.logged_bytes - self.logged_bytes) as f64 / seconds;
+        if bytes_per_s > MAX_HISTORY_LOG_BYTES_PER_S { BUSY_HISTORY_BYTES } else { u64::MAX }
+    }
+
     fn is_checkpoint_due(&self, ledger: &Ledger) -> bool {
         let passes = |count: usize, limit: usize| count as f64 >= limit as f64 * self.patience;
         let (bytes, entries) =
@@ -133,8 +146,8 @@ impl Store {
 
     /// A version, which may be the pending one. It stays readable for as long as it is held.
     ///
-    /// Fails with `72000` if it has expired, or is older than the checkpoint that this replica
-    /// started from.
+    /// Fails with `72000` if it has expired, or is not in the checkpoint that this replica started
+    /// from.
     pub fn at(&self, version: Attempt) -> Result<Arc<dyn StateRead>> {
         Ok(self.ledger.lock().at(version)?)
     }
@@ -157,7 +170,8 @@ impl Store {
     pub fn maintain(&self, oldest: Attempt) -> Result<()> {
         let upkeep = &mut *self.upkeep.lock();
         let expired = self.ledger.lock().expire(oldest);
-        drop(expired);
+        let shed = self.ledger.lock().shed();
+        drop((expired, shed));
         let attempts = self.ledger.lock().attempts;
         // A step that fails, as on a full disk, must not hold up those that free something.
         let relieved_early = if self.budget.is_exceeded() { self.relieve(upkeep) } else { Ok(()) };
@@ -218,8 +232,9 @@ impl Store {
         self.site(&mut upkeep.files).sieve(2)?;
         upkeep.spill.close_file();
         let ledger = self.ledger.lock();
-        let (image, mark) = (ledger.image(), Mark::of(&ledger));
+        let (mut image, history, mark) = (ledger.image(), ledger.history(), Mark::of(&ledger));
         drop(ledger);
+        image.add_history(history, upkeep.last_checkpoint.history_room_bytes(&mark));
         let saved = checkpoint::save(&image, &mut upkeep.files)?;
         self.commit(upkeep, &saved, mark)?;
         Ok((image.progress.applied, saved))

@@ -45,7 +45,7 @@ fn random_changes(random: &mut Rng) -> Changes {
         .map(|_| (ArrangementId(random.u64(..ARRANGEMENTS)), random_run(random)))
         .collect();
     let first = ArrangementId(random.u64(..40 * ARRANGEMENTS));
-    Changes { runs, dropped: vec![first..first.next()] }
+    Changes { runs, dropped: vec![first..first.next()], internal: Vec::new() }
 }
 
 /// The index of a key or range, the key if it was scanned, and the value.
@@ -220,7 +220,6 @@ impl Harness {
         for (position, entry) in (1..).zip(&self.log).skip(durable.index()) {
             self.store.apply(Position(position), entry.clone());
         }
-        self.keep_versions(1);
     }
 
     fn restore(&mut self) {
@@ -233,7 +232,6 @@ impl Harness {
         self.store = Store::open(self.dirs[0].path(), self.budget.clone()).unwrap();
         self.store.restore(checkpoint).unwrap();
         assert_eq!(self.store.durable_position().index(), self.log.len());
-        self.keep_versions(1);
     }
 
     fn check(&self, seed: u64) {
@@ -271,7 +269,7 @@ fn cases() -> u32 {
 fn one_run(numbers: std::ops::Range<u16>, value: Option<&[u8]>) -> Changes {
     let mut run = RunBuilder::new();
     numbers.for_each(|number| run.push(&key(number), value));
-    Changes { runs: [(ArrangementId(0), run.finish())].into(), dropped: Vec::new() }
+    Changes { runs: [(ArrangementId(0), run.finish())].into(), ..Changes::default() }
 }
 
 fn roomy_store(dir: &Path) -> tidemark_base::Result<Store> {
@@ -318,6 +316,29 @@ fn a_checkpoint_between_an_attempts_entries_keeps_them() {
         assert!(harness.open.is_some());
         [Op::Checkpoint, interruption, Op::Continue].into_iter().for_each(|op| harness.run(op));
         harness.check(0);
+    }
+}
+
+#[test]
+fn history_gives_up_internal_arrangements_and_says_so() {
+    let dir = TempDir::new().unwrap();
+    let (store, mut log) = (roomy_store(dir.path()).unwrap(), Vec::new());
+    for attempt in 1..6 {
+        let mut changes = one_run(0..9, Some(&[attempt as u8]));
+        changes.runs.insert(ArrangementId(1), changes.runs[&ArrangementId(0)].clone());
+        changes.internal.push(ArrangementId(1));
+        apply_all(&store, &mut log, &changes.entries(Attempt(attempt), Attempt(attempt - 1)));
+        store.maintain(Attempt(0)).unwrap();
+    }
+    store.checkpoint().unwrap();
+    for store in [store, roomy_store(dir.path()).unwrap()] {
+        let read = |(version, id)| {
+            let (state, mut seen) = (store.at(Attempt(version)).unwrap(), 0);
+            let outcome = state.get_many(ArrangementId(id), &[&key(3)], &mut |_, it| seen = it[0]);
+            outcome.map(|()| seen).map_err(|error| error.code)
+        };
+        let seen = [(2, 0), (2, 1), (4, 1), (5, 1)].map(read);
+        assert_eq!(seen, [Ok(2), Err(Code::EPOCH_TOO_OLD), Ok(4), Ok(5)]);
     }
 }
 

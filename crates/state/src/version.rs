@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{ArrangementId, Result, Set};
+use tidemark_base::{ArrangementId, Code, Error, Result, Set};
 
 use crate::heads::Heads;
 use crate::layer::Layer;
@@ -19,6 +19,8 @@ pub type Stack = Arc<[Arc<Layer>]>;
 #[derive(Clone, Default)]
 pub struct Version {
     pub stacks: BTreeMap<ArrangementId, Stack>,
+    /// The arrangements that it gives up when it becomes history. Reading one then is an error.
+    pub internal: Vec<ArrangementId>,
 }
 
 impl Version {
@@ -28,6 +30,27 @@ impl Version {
 
     pub fn stack(&self, arrangement: ArrangementId) -> &[Arc<Layer>] {
         self.stacks.get(&arrangement).map_or(&[], |stack| stack)
+    }
+
+    /// Whether it still has arrangements to give up.
+    pub fn has_internal(&self) -> bool {
+        self.internal.iter().any(|id| self.stacks.contains_key(id))
+    }
+
+    pub fn as_history(self: &Arc<Self>) -> Arc<Self> {
+        let mut version = self.clone();
+        if self.has_internal() {
+            Arc::make_mut(&mut version).stacks.retain(|id, _| !self.internal.contains(id));
+        }
+        version
+    }
+
+    /// An arrangement's layers, unless they have been given up.
+    pub fn readable(&self, arrangement: ArrangementId) -> Result<&[Arc<Layer>]> {
+        match self.stack(arrangement) {
+            [] if self.internal.contains(&arrangement) => Err(too_old()),
+            stack => Ok(stack),
+        }
     }
 
     pub fn push(&mut self, arrangement: ArrangementId, layer: Arc<Layer>) {
@@ -52,7 +75,10 @@ impl Version {
         let mut stack = self.stack(arrangement).to_vec();
         stack.splice(start..start + count, with);
         match stack.is_empty() {
-            true => self.stacks.remove(&arrangement),
+            true => {
+                self.internal.retain(|id| *id != arrangement);
+                self.stacks.remove(&arrangement)
+            }
             false => self.stacks.insert(arrangement, stack.into()),
         };
     }
@@ -66,7 +92,7 @@ impl StateRead for Version {
         found: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
         let mut missing: Vec<usize> = (0..keys.len()).collect();
-        for layer in self.stack(arrangement).iter().rev() {
+        for layer in self.readable(arrangement)?.iter().rev() {
             if missing.is_empty() {
                 break;
             }
@@ -90,7 +116,7 @@ impl StateRead for Version {
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()> {
-        let mut heads = Heads::new(self.stack(arrangement));
+        let mut heads = Heads::new(self.readable(arrangement)?);
         for (index, range) in ranges.iter().enumerate() {
             let has_passed = |last: &KeyRange| {
                 last.reaches(&range.start) || compare(&range.start, &last.start).is_lt()
@@ -145,6 +171,10 @@ impl Probe {
         let filters = self.filters.as_ref().filter(|_| block.shape.has_filter);
         filters.is_none_or(|all| filter::may_contain(&all[block.filter()], filter::hash(key)))
     }
+}
+
+pub fn too_old() -> Error {
+    Code::EPOCH_TOO_OLD.error("this replica no longer has the views at that epoch")
 }
 
 /// The layers of some versions, each once.

@@ -40,23 +40,18 @@ pub fn check_epochs(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// An epoch that was lately the newest is not refused as too old, unless replicas restarted since.
+/// An epoch that was lately the newest is not refused as too old.
 pub fn check_history(history: &History, verdict: &mut Verdict) {
     let mut newest_at_us = HashMap::new();
     for read in history.reads.iter().filter(|read| read.when == When::Latest) {
         let at_us = newest_at_us.entry(read.reading.epoch).or_insert(0);
         *at_us = read.event.start_us.max(*at_us);
     }
-    let restarts = history.events.iter().filter(|event| matches!(event.action, Action::Restart));
-    let restarts: Timeline<u64> = restarts.map(|event| (event.start_us, event.end_us)).collect();
     for event in history.events {
         let Some(Failure::Error(code, message)) = event.failure() else { continue };
         let is_owed = match event.action {
             Action::Read(When::Held(epoch) | When::Chosen(epoch), ..) => {
-                newest_at_us.get(&epoch).is_some_and(|&since_us| {
-                    event.end_us < since_us + READABLE_US
-                        && restarts.greatest_before(event.end_us) < Some(since_us)
-                })
+                newest_at_us.get(&epoch).is_some_and(|&at_us| event.end_us < at_us + READABLE_US)
             }
             _ => true,
         };

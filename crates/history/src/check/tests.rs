@@ -343,16 +343,3 @@ fn views_that_fail_or_tell_the_time() {
     breaks(ViewsEqualQueries, |events| read_view(events, Shape::Fragile, 3, Some(Vec::new())));
     breaks(ViewsEqualQueries, |events| read_view(events, Shape::Clock, 3, clock(2000)));
 }
-
-#[test]
-fn only_a_later_restart_excuses_a_lost_epoch() {
-    let doctor = |events: &mut Vec<Event>, at: usize| {
-        late_error(events, "72000");
-        events.push(Event { action: Action::Restart, ..events[at].clone() });
-    };
-    breaks(History, |events| doctor(events, FIRST_READ));
-    let mut events = good();
-    doctor(&mut events, LAST_READ);
-    let violations = check(&events);
-    assert!(violations.is_empty(), "{violations:#?}");
-}
