@@ -12,7 +12,7 @@ use crate::codec;
 /// Changes to a multiset. A weight of 2 adds two copies of its row, and -1 removes one.
 ///
 /// The order of rows means nothing. A row may appear several times, with weights that cancel.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Batch {
     pub columns: Vec<ArrayRef>,
     pub weights: Vec<i64>,

@@ -28,8 +28,9 @@ use crate::{Batch, Operator, Scalar, aggregate, codec};
 pub struct VertexId(pub usize);
 
 /// What a vertex computes. The last four kinds are *stored*: a view can be read from their state.
-#[derive(Clone, Debug)]
-pub enum Vertex {
+/// A planner may hold its operators in a form of its own, `O`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Vertex<O = Arc<dyn Operator>> {
     /// A stream, a keyed table, or a view of an earlier cohort, with the relation's columns.
     Source(Arc<Relation>),
     /// Constant rows.
@@ -47,7 +48,7 @@ pub enum Vertex {
     /// An operator that runs at the owners.
     Operator {
         inputs: Vec<VertexId>,
-        operator: Arc<dyn Operator>,
+        operator: O,
     },
     Aggregate(Aggregate),
     Rollup(Rollup),
@@ -281,7 +282,24 @@ impl Graph {
     }
 }
 
-impl Vertex {
+impl<O> Vertex<O> {
+    /// The same vertex, unless it is an operator: that becomes what `build` makes of it.
+    pub fn built(self, build: impl FnOnce(Vec<VertexId>, O) -> Result<Vertex>) -> Result<Vertex> {
+        Ok(match self {
+            Self::Operator { inputs, operator } => build(inputs, operator)?,
+            Self::Source(relation) => Vertex::Source(relation),
+            Self::Values(rows) => Vertex::Values(rows),
+            Self::Map { input, filter, columns } => Vertex::Map { input, filter, columns },
+            Self::Union(inputs) => Vertex::Union(inputs),
+            Self::Aggregate(aggregate) => Vertex::Aggregate(aggregate),
+            Self::Rollup(rollup) => Vertex::Rollup(rollup),
+            Self::Top(top) => Vertex::Top(top),
+            Self::Arrange { input, keys, partition_keys, is_unique } => {
+                Vertex::Arrange { input, keys, partition_keys, is_unique }
+            }
+        })
+    }
+
     pub fn inputs(&self) -> Vec<VertexId> {
         match self {
             Self::Source(_) | Self::Values(_) => Vec::new(),

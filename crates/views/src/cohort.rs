@@ -18,7 +18,7 @@ use tidemark_dataflow::{Output, VertexId};
 
 use self::aggregate::FactKeys;
 use crate::convert::MAX_INLINED_PARTS;
-use crate::draft::{Draft, Node};
+use crate::draft::{Draft, Node, Spec, batch};
 use crate::expr::{self, Bindings, canonical, col, columns_of, position, substitute, uses_now};
 use crate::normal::Normal;
 use crate::tree::{Id, Ids, Op, Tree, Types};
@@ -146,13 +146,13 @@ impl Builder<'_> {
         match &tree.op {
             Op::Scan { relation, columns } => self.scan(relation, columns),
             Op::Constant { columns, rows } => {
-                let types = columns.iter().map(|&id| self.types.get(id).clone()).collect();
-                let vertex = self.draft.add(Node::Values(types, rows.clone()))?;
+                let types: Vec<_> = columns.iter().map(|&id| self.types.get(id).clone()).collect();
+                let vertex = self.draft.add(Node::Values(batch(&types, rows)?))?;
                 Ok(Flow::of(vertex, columns.iter().copied().zip(0..)))
             }
             Op::Clock(now) => {
                 let unit = self.flow(&Tree::unit(), needed)?.vertex;
-                Ok(Flow::of(self.draft.add(Node::Clock(unit))?, [(*now, 0)]))
+                Ok(Flow::of(self.draft.add(Spec::Clock.over([unit]))?, [(*now, 0)]))
             }
             Op::Map(added) => self.computed(&tree.inputs[0], added, needed),
             Op::Filter(terms) => {

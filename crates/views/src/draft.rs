@@ -3,52 +3,33 @@
 //! An aggregate, a rollup and a dimension are equal whatever their calls or columns, and grow by
 //! those that a new view needs. They grow only at the end, so no position ever changes.
 
-use std::sync::Arc;
-
 use arrow::array::new_empty_array;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{CohortId, RelationId, Result};
-use tidemark_catalog::{Kind, Relation};
+use tidemark_catalog::{ColumnType, Kind, Relation};
 use tidemark_dataflow::operators::{Clock, Describe, Join, JoinKind, NowFilter, TopN, Window};
-use tidemark_dataflow::{
-    Aggregate, Batch, Call, Graph, Output, Rollup, RollupCall, Top, Vertex, VertexId,
-};
+use tidemark_dataflow::{Aggregate, Batch, Call, Graph, Output, RollupCall, Vertex, VertexId};
 
 use crate::expr::{as_column, col};
 use crate::tree::Types;
 
+pub type Node = Vertex<Spec>;
+
+/// An operator, in a form that can be compared.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Node {
-    Source(Arc<Relation>),
-    Values(Vec<DataType>, Vec<Vec<ScalarValue>>),
-    Map {
-        input: VertexId,
-        filter: Vec<Expr>,
-        columns: Vec<Expr>,
-    },
-    /// The columns of `input` that rollups read, beginning with the `keys` of their join.
+pub enum Spec {
+    /// The columns of its input that rollups read, beginning with the `keys` of their join.
     Dimension {
-        input: VertexId,
         keys: usize,
         columns: Vec<usize>,
     },
-    Union(Vec<VertexId>),
-    Aggregate(Aggregate),
-    Rollup(Rollup),
-    Top(Top),
-    Arrange {
-        input: VertexId,
-        keys: Vec<usize>,
-        partition_keys: usize,
-        is_unique: bool,
-    },
-    Join([VertexId; 2], Join),
-    TopN(VertexId, TopN),
-    Window(VertexId, Window),
-    NowFilter(VertexId, NowFilter),
-    Clock(VertexId),
+    Join(Join),
+    TopN(TopN),
+    Window(Window),
+    NowFilter(NowFilter),
+    Clock,
 }
 
 /// What the planner knows of a node's rows.
@@ -68,42 +49,44 @@ pub struct Draft {
     pub outputs: Vec<(RelationId, Output)>,
 }
 
-impl Node {
-    pub fn inputs(&self) -> Vec<VertexId> {
-        match self {
-            Self::Source(_) | Self::Values(..) => Vec::new(),
-            Self::Union(inputs) => inputs.clone(),
-            Self::Join(inputs, _) => inputs.to_vec(),
-            Self::Rollup(rollup) => vec![rollup.facts, rollup.dimension],
-            Self::Map { input, .. }
-            | Self::Dimension { input, .. }
-            | Self::Arrange { input, .. }
-            | Self::Aggregate(Aggregate { input, .. })
-            | Self::Top(Top { input, .. })
-            | Self::TopN(input, _)
-            | Self::Window(input, _)
-            | Self::NowFilter(input, _)
-            | Self::Clock(input) => vec![*input],
-        }
+impl Spec {
+    pub fn over(self, inputs: impl Into<Vec<VertexId>>) -> Node {
+        Node::Operator { inputs: inputs.into(), operator: self }
     }
 
-    /// Whether this node can serve as `new`, once it has grown.
-    fn serves(&self, new: &Node) -> bool {
-        match (self, new) {
-            (Self::Source(a), Self::Source(b)) => a.id == b.id,
-            (Self::Aggregate(a), Self::Aggregate(b)) => {
-                (a.input, a.partition_keys, &a.keys) == (b.input, b.partition_keys, &b.keys)
+    fn build(self, inputs: Vec<VertexId>, graph: &Graph) -> Result<Vertex> {
+        let description: &dyn Describe = match &self {
+            Self::Dimension { columns, .. } => {
+                let columns = columns.iter().copied().map(col).collect();
+                return Ok(Vertex::Map { input: inputs[0], filter: Vec::new(), columns });
             }
-            (Self::Rollup(a), Self::Rollup(b)) => {
-                (a.facts, a.dimension, a.partition_keys, &a.keys)
-                    == (b.facts, b.dimension, b.partition_keys, &b.keys)
-            }
-            (
-                Self::Dimension { input: a, keys, columns },
-                Self::Dimension { input: b, columns: wanted, .. },
-            ) => a == b && columns[..*keys] == *wanted,
-            (a, b) => a == b,
+            Self::Join(join) => join,
+            Self::TopN(top) => top,
+            Self::Window(window) => window,
+            Self::NowFilter(filter) => filter,
+            Self::Clock => &Clock,
+        };
+        let rows: Vec<_> = inputs.iter().map(|&input| graph.rows(input).clone()).collect();
+        Ok(Vertex::Operator { operator: description.build(&rows)?, inputs })
+    }
+}
+
+/// Whether a node can serve as `new`, once it has grown.
+fn serves(known: &Node, new: &Node) -> bool {
+    match (known, new) {
+        (Node::Source(a), Node::Source(b)) => a.id == b.id,
+        (Node::Aggregate(a), Node::Aggregate(b)) => {
+            (a.input, a.partition_keys, &a.keys) == (b.input, b.partition_keys, &b.keys)
         }
+        (Node::Rollup(a), Node::Rollup(b)) => {
+            (a.facts, a.dimension, a.partition_keys, &a.keys)
+                == (b.facts, b.dimension, b.partition_keys, &b.keys)
+        }
+        (
+            Node::Operator { inputs: a, operator: Spec::Dimension { keys, columns } },
+            Node::Operator { inputs: b, operator: Spec::Dimension { columns: wanted, .. } },
+        ) => a == b && columns[..*keys] == *wanted,
+        (a, b) => a == b,
     }
 }
 
@@ -130,7 +113,7 @@ impl Draft {
 
     /// Finds or adds a node. One that grows must be given without calls, or with only its keys.
     pub fn add(&mut self, node: Node) -> Result<VertexId> {
-        if let Some(found) = self.nodes.iter().position(|(other, _)| other.serves(&node)) {
+        if let Some(found) = self.nodes.iter().position(|(other, _)| serves(other, &node)) {
             return Ok(VertexId(found));
         }
         let facts = self.infer(&node)?;
@@ -162,7 +145,9 @@ impl Draft {
     /// The column of a dimension that has this column of its input.
     pub fn add_dimension_column(&mut self, id: VertexId, column: usize) -> usize {
         let data_type = self.facts(self.node(id).inputs()[0]).types.get(column).clone();
-        let (Node::Dimension { columns, .. }, facts) = &mut self.nodes[id.0] else {
+        let (Node::Operator { operator: Spec::Dimension { columns, .. }, .. }, facts) =
+            &mut self.nodes[id.0]
+        else {
             unreachable!("only a dimension grows by columns")
         };
         let position = intern(columns, column);
@@ -172,29 +157,15 @@ impl Draft {
 
     fn infer(&self, node: &Node) -> Result<Facts> {
         let input = node.inputs().first().map(|&id| self.facts(id).clone()).unwrap_or_default();
-        let grouped = |types, keys: usize, partition_keys: usize| Facts {
-            types,
-            append_only: false,
-            placed_by: Some((0..partition_keys).collect()),
-            unique_on: Some((0..keys).collect()),
-        };
-        let placed = |placed_by: &[usize]| Facts {
-            append_only: false,
-            placed_by: Some(placed_by.to_vec()),
-            ..input.clone()
-        };
         Ok(match node {
             Node::Source(relation) => source(relation),
-            Node::Values(types, rows) => Facts {
-                types: types.iter().cloned().collect(),
+            Node::Values(rows) => Facts {
+                types: rows.types().into_iter().collect(),
                 append_only: false,
                 placed_by: None,
                 unique_on: (rows.len() <= 1).then(Vec::new),
             },
             Node::Map { columns, .. } => input.projected(columns)?,
-            Node::Dimension { columns, .. } => {
-                input.projected(&columns.iter().copied().map(col).collect::<Vec<_>>())?
-            }
             Node::Union(inputs) => Facts {
                 types: input.types,
                 append_only: inputs.iter().all(|&id| self.facts(id).append_only),
@@ -210,24 +181,29 @@ impl Draft {
             }
             Node::Top(top) => Facts {
                 unique_on: (top.limit == 1).then(|| top.keys.clone()),
-                ..placed(&top.keys[..top.partition_keys])
+                ..input.placed(&top.keys[..top.partition_keys])
             },
-            Node::Arrange { keys, partition_keys, .. } => placed(&keys[..*partition_keys]),
-            Node::Join([_, right], join) => joined(input, self.facts(*right), join),
-            Node::TopN(_, top) => placed(&top.placed_by),
-            Node::Window(_, window) => {
-                let mut facts = placed(&window.partition);
+            Node::Arrange { keys, partition_keys, .. } => input.placed(&keys[..*partition_keys]),
+            Node::Operator { inputs, operator } => self.infer_operator(input, inputs, operator)?,
+        })
+    }
+
+    fn infer_operator(&self, input: Facts, inputs: &[VertexId], spec: &Spec) -> Result<Facts> {
+        Ok(match spec {
+            Spec::Dimension { columns, .. } => {
+                input.projected(&columns.iter().copied().map(col).collect::<Vec<_>>())?
+            }
+            Spec::Join(join) => joined(input, self.facts(inputs[1]), join),
+            Spec::TopN(top) => input.placed(&top.placed_by),
+            Spec::Window(window) => {
+                let mut facts = input.placed(&window.partition);
                 for call in &window.calls {
                     facts.types.add_for(call)?;
                 }
                 facts
             }
-            Node::NowFilter(_, filter) => placed(&filter.placed_by),
-            Node::Clock(_) => grouped(
-                [tidemark_catalog::ColumnType::TimestampTz.arrow()].into_iter().collect(),
-                0,
-                0,
-            ),
+            Spec::NowFilter(filter) => input.placed(&filter.placed_by),
+            Spec::Clock => grouped([ColumnType::TimestampTz.arrow()].into_iter().collect(), 0, 0),
         })
     }
 
@@ -246,7 +222,7 @@ impl Draft {
     pub fn finish(&self, cohort: CohortId) -> Result<Graph> {
         let mut graph = Graph::new(cohort);
         for (node, _) in &self.nodes {
-            graph.add(vertex(node, &graph)?)?;
+            graph.add(node.clone().built(|inputs, spec| spec.build(inputs, &graph))?)?;
         }
         for (view, output) in &self.outputs {
             graph.publish(*view, output.clone())?;
@@ -269,9 +245,19 @@ impl Facts {
         })
     }
 
+    /// The same rows once they are at the owners, spread by these columns.
+    fn placed(self, placed_by: &[usize]) -> Facts {
+        Facts { append_only: false, placed_by: Some(placed_by.to_vec()), ..self }
+    }
+
     pub fn is_unique_on(&self, columns: &[usize]) -> bool {
         self.unique_on.as_ref().is_some_and(|key| key.iter().all(|c| columns.contains(c)))
     }
+}
+
+fn grouped(types: Types, keys: usize, partition_keys: usize) -> Facts {
+    let (placed_by, unique_on) = ((0..partition_keys).collect(), (0..keys).collect());
+    Facts { types, append_only: false, placed_by: Some(placed_by), unique_on: Some(unique_on) }
 }
 
 fn source(relation: &Relation) -> Facts {
@@ -287,7 +273,7 @@ fn source(relation: &Relation) -> Facts {
 fn joined(left: Facts, right: &Facts, join: &Join) -> Facts {
     let added: Vec<_> = match join.kind {
         JoinKind::Semi | JoinKind::Anti => Vec::new(),
-        JoinKind::Mark => vec![DataType::Boolean],
+        JoinKind::Mark(_) => vec![DataType::Boolean],
         _ => right.types.iter().cloned().collect(),
     };
     let keeps_rows_apart = match join.kind {
@@ -303,36 +289,7 @@ fn joined(left: Facts, right: &Facts, join: &Join) -> Facts {
     }
 }
 
-fn vertex(node: &Node, graph: &Graph) -> Result<Vertex> {
-    let operator = |description: &dyn Describe| {
-        let inputs = node.inputs();
-        let rows: Vec<_> = inputs.iter().map(|&input| graph.rows(input).clone()).collect();
-        Ok(Vertex::Operator { inputs, operator: description.build(&rows)? })
-    };
-    Ok(match node.clone() {
-        Node::Source(relation) => Vertex::Source(relation),
-        Node::Values(types, rows) => Vertex::Values(batch(&types, &rows)?),
-        Node::Map { input, filter, columns } => Vertex::Map { input, filter, columns },
-        Node::Dimension { input, columns, .. } => {
-            let columns = columns.into_iter().map(col).collect();
-            Vertex::Map { input, filter: Vec::new(), columns }
-        }
-        Node::Union(inputs) => Vertex::Union(inputs),
-        Node::Aggregate(aggregate) => Vertex::Aggregate(aggregate),
-        Node::Rollup(rollup) => Vertex::Rollup(rollup),
-        Node::Top(top) => Vertex::Top(top),
-        Node::Arrange { input, keys, partition_keys, is_unique } => {
-            Vertex::Arrange { input, keys, partition_keys, is_unique }
-        }
-        Node::Join(_, join) => return operator(&join),
-        Node::TopN(_, top) => return operator(&top),
-        Node::Window(_, window) => return operator(&window),
-        Node::NowFilter(_, filter) => return operator(&filter),
-        Node::Clock(_) => return operator(&Clock),
-    })
-}
-
-fn batch(types: &[DataType], rows: &[Vec<ScalarValue>]) -> Result<Batch> {
+pub fn batch(types: &[DataType], rows: &[Vec<ScalarValue>]) -> Result<Batch> {
     let column = |(position, data_type): (usize, &DataType)| {
         let cells = rows.iter().map(|row| row[position].cast_to(data_type));
         match cells.collect::<Result<Vec<_>, _>>()? {

@@ -8,10 +8,10 @@ use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use tidemark_base::RelationId;
-use tidemark_dataflow::operators::JoinKind;
+use tidemark_dataflow::operators::{Join, JoinKind};
 use tidemark_dataflow::{Call, VertexId};
 
-use crate::draft::{Draft, Node};
+use crate::draft::{Draft, Node, Spec};
 use crate::expr::{as_column, columns_of, replace};
 use crate::tree::Ids;
 
@@ -128,9 +128,7 @@ impl<'a> Explainer<'a> {
         match self.draft.node(vertex) {
             Node::Source(relation) => relation.columns.iter().map(|c| c.name.clone()).collect(),
             Node::Values(..) => (1..=width).map(|at| format!("column{at}")).collect(),
-            Node::Clock(_) => vec!["now()".into()],
             Node::Map { columns, .. } => all(columns),
-            Node::Dimension { columns, .. } => columns.iter().map(|&at| seen[at].clone()).collect(),
             Node::Aggregate(aggregate) => {
                 let calls = aggregate.calls.iter().map(|call| call_name(call, &seen));
                 all(&aggregate.keys).into_iter().chain(calls).collect()
@@ -141,11 +139,17 @@ impl<'a> Explainer<'a> {
                     rollup.calls.iter().map(|c| below[c.call].clone() + &only(&c.filter, &seen));
                 all(&rollup.keys).into_iter().chain(calls).collect()
             }
-            Node::Window(_, window) => [seen.clone(), all(&window.calls)].concat(),
-            Node::Join(_, join) if join.kind == JoinKind::Mark => {
-                seen[..width - 1].iter().cloned().chain([format!("matched#{}", vertex.0)]).collect()
-            }
-            Node::Join(..) => seen[..width].to_vec(),
+            Node::Operator { operator, .. } => match operator {
+                Spec::Clock => vec!["now()".into()],
+                Spec::Dimension { columns, .. } => {
+                    columns.iter().map(|&at| seen[at].clone()).collect()
+                }
+                Spec::Window(window) => [seen.clone(), all(&window.calls)].concat(),
+                Spec::Join(Join { kind: JoinKind::Mark(mark), .. }) => {
+                    seen[..*mark].iter().cloned().chain([format!("matched#{}", vertex.0)]).collect()
+                }
+                _ => seen[..width].to_vec(),
+            },
             _ => seen,
         }
     }
@@ -162,13 +166,11 @@ impl<'a> Explainer<'a> {
         };
         match self.draft.node(vertex) {
             Node::Source(relation) => format!("Source {}", relation.name),
-            Node::Values(_, rows) => format!("Values, {} rows", rows.len()),
-            Node::Clock(_) => "Clock".into(),
+            Node::Values(rows) => format!("Values, {} rows", rows.len()),
             Node::Union(_) => "Union".into(),
             Node::Map { filter: terms, columns, .. } => {
                 format!("Map {}{}", list(columns, &seen), filter(terms, &seen))
             }
-            Node::Dimension { columns, .. } => format!("Map {}", named(columns, &seen)),
             Node::Aggregate(it) => format!("Aggregate {}", grouping(&it.keys, it.partition_keys)),
             Node::Rollup(it) => {
                 format!("Join and aggregate {}", grouping(&it.keys, it.partition_keys))
@@ -180,7 +182,15 @@ impl<'a> Explainer<'a> {
                 let (keys, order) = (named(&top.keys, &seen), order(&top.order, &seen));
                 format!("First {} for each {keys} by {order}; keeps only those", top.limit)
             }
-            Node::TopN(_, top) => {
+            Node::Operator { inputs, operator } => self.describe_operator(operator, inputs, seen),
+        }
+    }
+
+    fn describe_operator(&self, spec: &Spec, inputs: &[VertexId], seen: Vec<String>) -> String {
+        match spec {
+            Spec::Clock => "Clock".into(),
+            Spec::Dimension { columns, .. } => format!("Map {}", named(columns, &seen)),
+            Spec::TopN(top) => {
                 let limit = top.limit.map_or("rows".into(), |limit| limit.to_string());
                 let skip =
                     if top.skip == 0 { String::new() } else { format!(" after {}", top.skip) };
@@ -189,17 +199,22 @@ impl<'a> Explainer<'a> {
                 let order = order(&top.order, &seen);
                 format!("First {limit}{skip} for each {group} by {order}; keeps its input")
             }
-            Node::Join(inputs, join) => {
+            Spec::Join(join) => {
                 let keys = |side: usize| named(&join.sides[side].keys, &self.names[inputs[side].0]);
-                let (kind, conditions) = (join.kind, filter(&join.conditions, &seen));
-                format!("{kind:?} join on {} = {}{conditions}; keeps both inputs", keys(0), keys(1))
+                let kind = if let JoinKind::Mark(_) = join.kind {
+                    "Mark".into()
+                } else {
+                    format!("{:?}", join.kind)
+                };
+                let conditions = filter(&join.conditions, &seen);
+                format!("{kind} join on {} = {}{conditions}; keeps both inputs", keys(0), keys(1))
             }
-            Node::Window(_, window) => {
+            Spec::Window(window) => {
                 let (calls, partition) =
                     (list(&window.calls, &seen), named(&window.partition, &seen));
                 format!("Window {calls} for each {partition}; keeps its input")
             }
-            Node::NowFilter(_, now) => {
+            Spec::NowFilter(now) => {
                 let kept =
                     if now.bounds_only_rise { "the rows not yet passed" } else { "its input" };
                 format!("Slide{}; keeps {kept}", filter(&now.conditions, &seen))

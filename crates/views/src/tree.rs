@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
 use tidemark_base::Result;
 use tidemark_catalog::{Kind, Relation};
 use tidemark_dataflow::Call;
+pub use tidemark_dataflow::operators::JoinKind;
 
 use crate::expr::{as_column, col, columns_of, id_of, join_key, uses_now};
 
@@ -76,17 +77,6 @@ pub enum Op {
         columns: Vec<Id>,
         branches: Vec<Vec<Expr>>,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum JoinKind {
-    Inner,
-    Left,
-    Full,
-    Semi,
-    Anti,
-    /// Each left row once, with a new column that says whether it has a match.
-    Mark(Id),
 }
 
 /// The types of a set of columns.

@@ -51,8 +51,8 @@ pub enum JoinKind {
     Semi,
     /// The left rows that have none.
     Anti,
-    /// Every left row, with one more column that says whether it has a match.
-    Mark,
+    /// Each left row once, with this new column, which says whether it has a match.
+    Mark(usize),
 }
 
 /// The left columns, then, in an inner or outer join, the right ones.
@@ -119,7 +119,7 @@ impl Describe for Join {
         let types = match self.kind {
             JoinKind::Inner | JoinKind::Left | JoinKind::Full => both,
             JoinKind::Semi | JoinKind::Anti => inputs[LEFT].types.clone(),
-            JoinKind::Mark => [&inputs[LEFT].types[..], &[DataType::Boolean]].concat(),
+            JoinKind::Mark(_) => [&inputs[LEFT].types[..], &[DataType::Boolean]].concat(),
         };
         let is_tracked = [self.kind != JoinKind::Inner, self.kind == JoinKind::Full];
         let sides = [LEFT, RIGHT].map(|side| Side {
@@ -307,7 +307,7 @@ impl Joiner {
         picks: impl Iterator<Item = (u32, i64, bool)>,
     ) -> Batch {
         let is_output = |has_match: bool| match self.kind {
-            JoinKind::Mark => true,
+            JoinKind::Mark(_) => true,
             JoinKind::Semi => has_match,
             _ => !has_match,
         };
@@ -316,7 +316,7 @@ impl Joiner {
             picks.map(|(row, weight, has_match)| ((row, weight), has_match)).unzip();
         let mut alone = reweighted(rows, picks);
         match self.kind {
-            JoinKind::Mark => alone.columns.push(Arc::new(BooleanArray::from(marks))),
+            JoinKind::Mark(_) => alone.columns.push(Arc::new(BooleanArray::from(marks))),
             JoinKind::Left | JoinKind::Full => {
                 let padding = self.sides[1 - side].layout.types().iter();
                 let padding: Vec<ArrayRef> =

@@ -8,7 +8,7 @@ use tidemark_dataflow::{Aggregate, Call, Rollup, RollupCall, VertexId};
 use super::{Builder, Flow};
 use crate::bucket::Bucket;
 use crate::calls::count;
-use crate::draft::Node;
+use crate::draft::{Node, Spec};
 use crate::expr::{
     Bindings, as_column, canonical, col, columns_of, is_blurred_as_key, is_time_bucket,
     never_fails, position, replace, substitute,
@@ -255,7 +255,7 @@ impl Builder<'_> {
         let flow = self.flow(tree, &kept)?;
         let rows = self.project(flow, &kept, on.iter().collect())?;
         let (input, keys) = (rows.vertex, on.len());
-        let input = self.draft.add(Node::Dimension { input, keys, columns: rows.extra })?;
+        let input = self.draft.add(Spec::Dimension { keys, columns: rows.extra }.over([input]))?;
         for &(id, column) in rows.columns.iter().filter(|(id, _)| needed.contains(id)) {
             found(id, self.draft.add_dimension_column(input, column));
         }

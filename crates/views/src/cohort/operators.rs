@@ -5,13 +5,13 @@ use arrow::compute::SortOptions;
 use datafusion::logical_expr::{Expr, SortExpr, lit};
 use itertools::Itertools;
 use tidemark_base::{Error, Result};
-use tidemark_dataflow::operators::{self, Join, JoinSide, NowFilter, TopN, Window};
+use tidemark_dataflow::operators::{Join, JoinSide, NowFilter, TopN, Window};
 use tidemark_dataflow::{Aggregate, Top, VertexId};
 
 use super::aggregate::stored_keys;
 use super::{Builder, Flow, Projected};
 use crate::calls::count;
-use crate::draft::Node;
+use crate::draft::{Node, Spec};
 use crate::expr::{as_column, col, columns_of, join_key, replace, uses_only};
 use crate::now::{Comparisons, only_rises};
 use crate::tree::{Id, Ids, JoinKind, Tree};
@@ -73,19 +73,12 @@ impl Builder<'_> {
             is_unique: self.draft.facts(side.vertex).is_unique_on(&side.extra),
         });
         let join = Join {
-            kind: match kind {
-                JoinKind::Inner => operators::JoinKind::Inner,
-                JoinKind::Left => operators::JoinKind::Left,
-                JoinKind::Full => operators::JoinKind::Full,
-                JoinKind::Semi => operators::JoinKind::Semi,
-                JoinKind::Anti => operators::JoinKind::Anti,
-                JoinKind::Mark(_) => operators::JoinKind::Mark,
-            },
+            kind: if let JoinKind::Mark(_) = kind { JoinKind::Mark(width) } else { kind },
             sides,
             nulls_match: keys.iter().map(|key| key.2).collect(),
             conditions: pair.translate_all(conditions),
         };
-        let vertex = self.draft.add(Node::Join([left.vertex, right.vertex], join))?;
+        let vertex = self.draft.add(Spec::Join(join).over([left.vertex, right.vertex]))?;
         let mut flow = if has_pairs { Flow { vertex, ..pair } } else { left.through(vertex) };
         if let JoinKind::Mark(mark) = kind {
             flow.columns.insert(mark, col(width));
@@ -142,11 +135,11 @@ impl Builder<'_> {
             Some(limit) if group.is_empty() && facts.placed_by != Some(Vec::new()) => {
                 let placed_by = self.placement(input);
                 let share = TopN { skip: 0, limit: Some(limit), placed_by, ..page.clone() };
-                input = self.draft.add(Node::TopN(input, share))?;
+                input = self.draft.add(Spec::TopN(share).over([input]))?;
             }
             _ => {}
         }
-        Ok(rows.through(self.draft.add(Node::TopN(input, page))?))
+        Ok(rows.through(self.draft.add(Spec::TopN(page).over([input]))?))
     }
 
     /// Columns by which to spread rows that may be anywhere: those that do so already, or all.
@@ -187,7 +180,7 @@ impl Builder<'_> {
             calls: calls.iter().map(|(_, call)| plain(call)).collect(),
         };
         let width = self.draft.facts(rows.vertex).types.len();
-        let mut flow = rows.through(self.draft.add(Node::Window(rows.vertex, window))?);
+        let mut flow = rows.through(self.draft.add(Spec::Window(window).over([rows.vertex]))?);
         flow.columns.extend(calls.iter().map(|(id, _)| *id).zip((width..).map(col)));
         Ok(flow)
     }
@@ -232,7 +225,7 @@ impl Builder<'_> {
             placed_by: self.placement(rows.vertex),
             is_set: self.draft.facts(rows.vertex).unique_on.is_some(),
         };
-        let vertex = self.draft.add(Node::NowFilter(rows.vertex, filter))?;
+        let vertex = self.draft.add(Spec::NowFilter(filter).over([rows.vertex]))?;
         self.now_filters(rows.through(vertex), &later, needed)
     }
 }
