@@ -3,6 +3,7 @@
 mod admin;
 mod allocator;
 mod credentials;
+mod files;
 mod lock;
 mod machine;
 mod node;
@@ -31,6 +32,10 @@ enum Command {
     Status(admin::StatusArgs),
     /// Goes on without nodes that are lost for good, where they leave a group no majority.
     Recover(admin::RecoverArgs),
+    /// Loads files of CSV, JSON Lines or Parquet into a table. Safe to run again.
+    Load(files::load::Args),
+    /// Writes the result of a query to a file of CSV or Parquet.
+    Export(files::export::Args),
     /// Measures freshness and cost under a fixed workload, and checks the answers.
     Bench(tidemark_bench::Args),
 }
@@ -50,6 +55,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(args) => return all_threads()?.block_on(tidemark_bench::demo(args)),
         Command::Bench(args) => return all_threads()?.block_on(tidemark_bench::run(args)),
         Command::Up(args) => one_thread()?.block_on(up::run(args))?,
+        Command::Load(args) => files::load::run(args, &one_thread()?)?,
+        Command::Export(args) => one_thread()?.block_on(files::export::run(args))?,
         Command::Node(args) => node::run(args)?,
         Command::Init(args) => one_thread()?.block_on(admin::init(args))?,
         Command::Recover(args) => one_thread()?.block_on(admin::recover(args))?,

@@ -1,5 +1,7 @@
 //! `up`, `node`, `init` and `status`, as a user runs them.
 
+#[path = "commands/files.rs"]
+mod files;
 mod harness;
 
 use std::fs;

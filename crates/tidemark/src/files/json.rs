@@ -1,0 +1,54 @@
+//! JSON Lines: an object on each line. A key that is absent is NULL, and numbers keep their digits.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+
+use anyhow::{Context, anyhow};
+use serde_json::value::RawValue;
+
+use super::source::{Source, Text, utf8};
+use super::spelling::Spelling;
+use super::table::Kind;
+
+pub fn read(text: Text, source: &mut Source) -> anyhow::Result<()> {
+    let row_bytes = text.row_bytes;
+    let mut spelling = Spelling::new(source.options.decimal, source.options.date_order);
+    for (line, bytes) in (1..).zip(BufReader::new(text).split(b'\n')) {
+        row_bytes.set(0);
+        let at = || format!("line {line}");
+        let bytes = bytes.with_context(at)?;
+        if !bytes.trim_ascii().is_empty() {
+            read_object(&bytes, &mut spelling, source).with_context(at)?;
+            source.end_row(line)?;
+        }
+    }
+    Ok(())
+}
+
+fn read_object(line: &[u8], spelling: &mut Spelling, source: &mut Source) -> anyhow::Result<()> {
+    let object: BTreeMap<String, &RawValue> =
+        serde_json::from_str(utf8(line)?).map_err(|error| {
+            let cause = error.to_string().replace("at line 1 column", "at character");
+            anyhow!("each line must hold one JSON object: {cause}")
+        })?;
+    let mut places = Vec::with_capacity(object.len());
+    for (key, value) in object {
+        let place = source.table.place(&key, source.options.skip_extra_columns)?;
+        places.push(place);
+        let Some(place) = place else { continue };
+        let column = &source.table.columns[place];
+        let at = || format!("column {}", column.name);
+        match value.get() {
+            "null" => {}
+            quoted if quoted.starts_with('"') => {
+                let text: String = serde_json::from_str(quoted).with_context(at)?;
+                source.set(place, &spelling.plain(column.kind, &text).with_context(at)?);
+            }
+            number if column.kind == Kind::Integer => {
+                source.set(place, super::spelling::whole(number))
+            }
+            other => source.set(place, other),
+        }
+    }
+    source.table.check_places(&places)
+}

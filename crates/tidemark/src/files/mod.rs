@@ -1,0 +1,62 @@
+//! `load` and `export`, which move rows between files and a cluster as an ordinary SQL client.
+//!
+//! | module | job |
+//! |---|---|
+//! | `source` | the rows of a file, in the table's order of columns, whatever its format |
+//! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
+//! | `spelling` | numbers and dates as spreadsheets write them |
+//! | `load` | checking a file, then saving it exactly once |
+//! | `export` | a query's result as a file |
+
+mod columnar;
+mod delimited;
+pub mod export;
+mod json;
+pub mod load;
+mod progress;
+mod source;
+mod spelling;
+mod table;
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use tokio_postgres::{Client, Config, NoTls};
+
+use crate::credentials::read_password;
+
+#[derive(clap::Args)]
+struct Server {
+    /// A node's SQL address. A password is taken from the variable TIDEMARK_PASSWORD
+    #[arg(long, value_name = "URL", env = "TIDEMARK_URL", hide_env_values = true)]
+    #[arg(default_value = "postgresql://tidemark@127.0.0.1:5433/tidemark")]
+    connect: String,
+}
+
+impl Server {
+    async fn connect(&self) -> anyhow::Result<Client> {
+        let mut config: Config = self.connect.parse().context("--connect is not a URL")?;
+        if config.get_user().is_none() {
+            config.user("tidemark");
+        }
+        if let Some(password) = read_password(None)? {
+            config.password(password);
+        }
+        let (client, driver) =
+            config.connect(NoTls).await.map_err(explain).context("cannot connect")?;
+        tokio::spawn(driver);
+        Ok(client)
+    }
+}
+
+/// The driver's own message for a refusal is only "db error".
+fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+    match error.as_db_error() {
+        Some(refusal) => anyhow!("{}", refusal.message()),
+        None => error.into(),
+    }
+}
+
+fn has_extension(path: &Path, extensions: &[&str]) -> bool {
+    path.extension().is_some_and(|own| extensions.iter().any(|e| own.eq_ignore_ascii_case(e)))
+}

@@ -1,0 +1,186 @@
+//! A file as chunks of rows in COPY's text format. The same file and options always give the same
+//! chunks, which is what lets a load be taken up again.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::path::Path;
+
+use anyhow::ensure;
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::progress::Progress;
+use super::spelling::{DateOrder, DecimalMark};
+use super::table::Table;
+use super::{columnar, delimited, has_extension, json};
+
+/// A chunk ends with the row that takes it past this size.
+const CHUNK_BYTES: usize = 8 << 20;
+/// As in COPY.
+const MAX_ROW_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    Jsonl,
+    Parquet,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// [default: by the file's extension, or else csv]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    /// Leaves out the file's columns that the table does not have
+    #[arg(long)]
+    pub skip_extra_columns: bool,
+    /// The text's encoding, such as windows-1252 [default: UTF-8, or as a byte-order mark says]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+    /// CSV has no header, and all the table's columns in their order
+    #[arg(long)]
+    pub no_header: bool,
+    /// This text in CSV means NULL, as an empty field does
+    #[arg(long, value_name = "TEXT")]
+    pub null: Option<String>,
+    /// Whether 1,234 is about one or over a thousand
+    #[arg(long, value_enum)]
+    pub decimal: Option<DecimalMark>,
+    /// Whether 01/02/2027 is in February or in January
+    #[arg(long, value_enum)]
+    pub date_order: Option<DateOrder>,
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes()).ok_or("no encoding has this name")
+}
+
+impl Options {
+    pub fn format_of(&self, path: &Path) -> Format {
+        self.format.unwrap_or(match path {
+            _ if has_extension(path, &["parquet", "pq"]) => Format::Parquet,
+            _ if has_extension(path, &["jsonl", "ndjson", "json"]) => Format::Jsonl,
+            _ => Format::Csv,
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Chunk {
+    pub data: Vec<u8>,
+    /// Where each row is in the file: its line, or its number if the file has no lines.
+    pub lines: Vec<u64>,
+}
+
+/// What a format's reader is given, and where it puts its rows.
+pub struct Source<'a> {
+    pub table: &'a Table,
+    pub options: &'a Options,
+    pub progress: &'a Progress,
+    /// Something that the user should hear of.
+    pub note: Option<String>,
+    /// The row that is being filled, with a cell for each of the table's columns.
+    cells: Vec<(bool, String)>,
+    chunk: Chunk,
+    take: &'a mut dyn FnMut(Chunk) -> anyhow::Result<()>,
+}
+
+/// Hands each chunk to `take`, and returns any note for the user.
+pub fn read(
+    path: &Path,
+    table: &Table,
+    options: &Options,
+    progress: &Progress,
+    take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
+) -> anyhow::Result<Option<String>> {
+    // Opening a pipe would wait for its writer.
+    ensure!(path.metadata()?.is_file(), "this is not a regular file");
+    let file = File::open(path)?;
+    let (file_bytes, mut cursor) = (file.metadata()?.len(), file.try_clone()?);
+    let is_text = options.format_of(path) != Format::Parquet;
+    let take = &mut |chunk| {
+        if is_text {
+            progress.show(cursor.stream_position()?, file_bytes);
+        }
+        take(chunk)
+    };
+    let cells = vec![Default::default(); table.columns.len()];
+    let mut source =
+        Source { table, options, progress, note: None, cells, chunk: Chunk::default(), take };
+    let row_bytes = Cell::new(0);
+    let text = |file| {
+        let mut decoder = DecodeReaderBytesBuilder::new();
+        decoder.encoding(options.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
+        Text { inner: Box::new(decoder.build(file)), row_bytes: &row_bytes }
+    };
+    match options.format_of(path) {
+        Format::Csv => delimited::read(text(file), &mut source)?,
+        Format::Jsonl => json::read(text(file), &mut source)?,
+        Format::Parquet => columnar::read(file, &mut source)?,
+    }
+    source.hand_over()?;
+    Ok(source.note)
+}
+
+impl Source<'_> {
+    /// A cell that is not set is NULL.
+    pub fn set(&mut self, column: usize, value: &str) {
+        let (is_set, cell) = &mut self.cells[column];
+        *is_set = true;
+        value.clone_into(cell);
+    }
+
+    pub fn end_row(&mut self, line: u64) -> anyhow::Result<()> {
+        let data = &mut self.chunk.data;
+        for (is_set, cell) in &mut self.cells {
+            if std::mem::take(is_set) {
+                for byte in cell.bytes() {
+                    match byte {
+                        b'\\' => data.extend(br"\\"),
+                        b'\t' => data.extend(br"\t"),
+                        b'\n' => data.extend(br"\n"),
+                        b'\r' => data.extend(br"\r"),
+                        byte => data.push(byte),
+                    }
+                }
+            } else {
+                data.extend(br"\N");
+            }
+            data.push(b'\t');
+        }
+        data.pop();
+        data.push(b'\n');
+        self.chunk.lines.push(line);
+        if data.len() >= CHUNK_BYTES { self.hand_over() } else { Ok(()) }
+    }
+
+    fn hand_over(&mut self) -> anyhow::Result<()> {
+        let chunk = std::mem::take(&mut self.chunk);
+        if chunk.lines.is_empty() { Ok(()) } else { (self.take)(chunk) }
+    }
+}
+
+/// A file's decoded text. It fails when too much is read for one row.
+pub struct Text<'a> {
+    inner: Box<dyn Read>,
+    /// The reader of rows clears this at each row.
+    pub row_bytes: &'a Cell<usize>,
+}
+
+impl Read for Text<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.row_bytes.get() > MAX_ROW_BYTES {
+            return Err(io::Error::other("a row is longer than 8 MiB, or a quote is not closed"));
+        }
+        let count = self.inner.read(buffer)?;
+        self.row_bytes.set(self.row_bytes.get() + count);
+        Ok(count)
+    }
+}
+
+pub fn utf8(bytes: &[u8]) -> anyhow::Result<&str> {
+    str::from_utf8(bytes).map_err(|_| {
+        anyhow::anyhow!("the text is not UTF-8; name its --encoding, such as windows-1252")
+    })
+}

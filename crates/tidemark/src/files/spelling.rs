@@ -1,0 +1,150 @@
+//! Rewrites numbers and dates from the spellings of spreadsheets to those of SQL.
+//!
+//! A file has one decimal mark and one order of day and month. Each is given as an option, or is
+//! learned from the first value that can be read only one way. A value that can be read both ways
+//! before then fails, and so does one that contradicts it. What is not recognized here is left for
+//! the server to read or refuse.
+
+use std::borrow::Cow;
+
+use anyhow::{bail, ensure};
+
+use super::table::Kind;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum DecimalMark {
+    Point,
+    Comma,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum DateOrder {
+    Dmy,
+    Mdy,
+}
+
+/// These separate thousands, whatever the decimal mark is.
+const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+
+pub struct Spelling {
+    decimal: Option<DecimalMark>,
+    date_order: Option<DateOrder>,
+}
+
+impl Spelling {
+    pub fn new(decimal: Option<DecimalMark>, date_order: Option<DateOrder>) -> Self {
+        Self { decimal, date_order }
+    }
+
+    pub fn plain<'a>(&mut self, kind: Kind, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
+        Ok(match kind {
+            Kind::Fraction => self.number(value)?,
+            Kind::Integer => match self.integer(value)? {
+                Cow::Borrowed(number) => whole(number).into(),
+                Cow::Owned(number) => whole(&number).to_owned().into(),
+            },
+            Kind::Date => self.date(value)?,
+            Kind::Text | Kind::Other => value.into(),
+        })
+    }
+
+    /// `1.000` is one or a thousand, and an integer column would take either.
+    fn integer<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
+        let is_open = self.decimal.is_none() && value.ends_with(".000");
+        if is_open && read_number(value, DecimalMark::Comma).is_some() {
+            bail!("{value:?} can be read in two ways; say --decimal point or --decimal comma");
+        }
+        self.number(value)
+    }
+
+    fn number<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
+        let is_plain = |byte: u8| byte.is_ascii_digit() || byte == b'-';
+        let has_point = || value.bytes().all(|byte| is_plain(byte) || byte == b'.');
+        if value.bytes().all(is_plain)
+            || self.decimal == Some(DecimalMark::Point)
+                && has_point()
+                && value.parse::<f64>().is_ok()
+        {
+            return Ok(value.into());
+        }
+        let [point, comma] =
+            [DecimalMark::Point, DecimalMark::Comma].map(|m| read_number(value, m));
+        let (mark, number) = match (point, comma, self.decimal) {
+            (None, None, _) => return Ok(value.into()),
+            (Some(point), Some(comma), _) if point == comma => return Ok(point.into()),
+            // `1.234` is taken as SQL takes it, and a later decimal comma then fails the file.
+            (Some(point), _, None) if has_point() => (DecimalMark::Point, point),
+            (Some(point), None, None) | (Some(point), _, Some(DecimalMark::Point)) => {
+                (DecimalMark::Point, point)
+            }
+            (None, Some(comma), None) | (_, Some(comma), Some(DecimalMark::Comma)) => {
+                (DecimalMark::Comma, comma)
+            }
+            (.., None) => {
+                bail!("{value:?} can be read in two ways; say --decimal point or --decimal comma")
+            }
+            _ => bail!(
+                "{value:?} has another decimal mark than the numbers before it; see --decimal"
+            ),
+        };
+        self.decimal = Some(mark);
+        Ok(number.into())
+    }
+
+    /// Puts the year first in `31.01.2027`, `31/01/2027` and `1-31-2027`, and keeps any time.
+    fn date<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
+        let (date, time) = value.split_at(value.find([' ', 'T', ',']).unwrap_or(value.len()));
+        let mut parts = date.splitn(3, ['.', '/', '-']);
+        let mut part = |digits: std::ops::RangeInclusive<usize>| {
+            parts.next().filter(|part| digits.contains(&part.len()))?.parse::<u32>().ok()
+        };
+        let (Some(first), Some(second), Some(year)) = (part(1..=2), part(1..=2), part(4..=4))
+        else {
+            return Ok(value.into());
+        };
+        let shown = match (first, second) {
+            (13.., ..=12) => Some(DateOrder::Dmy),
+            (..=12, 13..) => Some(DateOrder::Mdy),
+            // Nobody writes the month first with dots.
+            _ if date.contains('.') && self.date_order.is_none() => Some(DateOrder::Dmy),
+            _ => None,
+        };
+        self.date_order = self.date_order.or(shown);
+        ensure!(
+            shown.is_none() || shown == self.date_order,
+            "{value:?} has day and month in another order than the dates before it; see --date-order"
+        );
+        let (month, day) = match self.date_order {
+            Some(DateOrder::Dmy) => (second, first),
+            None if first != second => {
+                bail!("{value:?} can be read in two ways; say --date-order dmy or --date-order mdy")
+            }
+            _ => (first, second),
+        };
+        Ok(format!("{year}-{month:02}-{day:02}{}", time.trim_start_matches(',')).into())
+    }
+}
+
+/// The number as SQL spells it, if it is well formed with this decimal mark.
+fn read_number(value: &str, mark: DecimalMark) -> Option<String> {
+    let (decimal, thousands) = if mark == DecimalMark::Point { ('.', ',') } else { (',', '.') };
+    let unsigned = value.strip_prefix(['-', '−', '+']).unwrap_or(value);
+    let sign = if value.starts_with(['-', '−']) { "-" } else { "" };
+    let (digits, exponent) = unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
+    let (integer, fraction) = digits.split_at(digits.find(decimal).unwrap_or(digits.len()));
+    let groups: Vec<_> = integer.split(|c| c == thousands || SPACERS.contains(&c)).collect();
+    let is_grouped = (1..=3).contains(&groups[0].len())
+        && !groups[0].starts_with('0')
+        && groups[1..].iter().all(|group| group.len() == 3);
+    let number =
+        format!("{sign}{}{}{exponent}", groups.concat(), fraction.replacen(decimal, ".", 1));
+    ((groups.len() == 1 || is_grouped) && number.parse::<f64>().is_ok()).then_some(number)
+}
+
+/// Drops a fraction of zeros, which a writer that has only floats gives to integers.
+pub fn whole(number: &str) -> &str {
+    match number.split_once('.') {
+        Some((integer, fraction)) if fraction.bytes().all(|digit| digit == b'0') => integer,
+        _ => number,
+    }
+}

@@ -1,0 +1,103 @@
+//! The table that is loaded, and which of its columns a name in a file means.
+
+use anyhow::{Context, bail};
+use tokio_postgres::Client;
+use tokio_postgres::types::Type;
+
+use super::explain;
+
+pub struct Table {
+    pub name: String,
+    /// Differs from that of any earlier table with this name.
+    pub id: String,
+    pub columns: Vec<Column>,
+}
+
+pub struct Column {
+    pub name: String,
+    pub kind: Kind,
+    pub is_required: bool,
+}
+
+/// What matters of a column's type to how its values are spelled.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Text,
+    Integer,
+    Fraction,
+    /// With or without a time.
+    Date,
+    Other,
+}
+
+impl Table {
+    /// `name` is taken as it is, or else in lower case as SQL would.
+    pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
+        let sql = "SELECT c.oid::text, a.attname::text, a.atttypid::bigint, a.attnotnull \
+            FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
+            WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
+        for name in [name.to_owned(), name.to_lowercase()] {
+            let rows = client.query_typed(sql, &[(&name, Type::TEXT)]).await.map_err(explain)?;
+            let Some(first) = rows.first() else { continue };
+            let column = |row: &tokio_postgres::Row| Column {
+                name: row.get(1),
+                kind: Kind::of(Type::from_oid(row.get::<_, i64>(2) as u32)),
+                is_required: row.get(3),
+            };
+            return Ok(Self { name, id: first.get(0), columns: rows.iter().map(column).collect() });
+        }
+        bail!("there is no table \"{name}\"; create it first")
+    }
+
+    /// The column with exactly this name, or else the only one that differs from it just in case
+    /// and in how its words are joined.
+    pub fn column(&self, name: &str) -> Option<usize> {
+        fn letters(name: &str) -> impl Iterator<Item = char> {
+            name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
+        }
+        let columns = || self.columns.iter().map(|column| &column.name).enumerate();
+        let exact = columns().find(|(_, own)| *own == name);
+        let mut alike = columns().filter(|(_, own)| letters(own).eq(letters(name)));
+        Some(exact.or_else(|| alike.next().filter(|_| alike.next().is_none()))?.0)
+    }
+
+    /// The column that a name in a file fills, or `None` if its values are to be left out.
+    pub fn place(&self, name: &str, skips_extra: bool) -> anyhow::Result<Option<usize>> {
+        match self.column(name) {
+            None if skips_extra => Ok(None),
+            found => found.map(Some).with_context(|| {
+                let names: Vec<_> = self.columns.iter().map(|column| &column.name[..]).collect();
+                format!(
+                    "{} has no column {name:?}, only {}; --skip-extra-columns leaves it out",
+                    self.name,
+                    names.join(", ")
+                )
+            }),
+        }
+    }
+
+    /// Refuses a header that fills a column twice, or none at all.
+    pub fn check_places(&self, places: &[Option<usize>]) -> anyhow::Result<()> {
+        for (index, column) in self.columns.iter().enumerate() {
+            if places.iter().filter(|place| **place == Some(index)).count() > 1 {
+                bail!("the column {} is given twice", column.name);
+            }
+        }
+        if places.iter().all(Option::is_none) {
+            bail!("none of the names is a column of {}", self.name);
+        }
+        Ok(())
+    }
+}
+
+impl Kind {
+    fn of(data_type: Option<Type>) -> Self {
+        match data_type.unwrap_or(Type::UNKNOWN) {
+            Type::TEXT | Type::VARCHAR => Self::Text,
+            Type::INT2 | Type::INT4 | Type::INT8 => Self::Integer,
+            Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => Self::Fraction,
+            Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => Self::Date,
+            _ => Self::Other,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! `load` and `export`.
+
+use std::fmt::Write;
+use std::fs;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, Process, eventually, rows, tidemark};
+
+const CREATE: &str =
+    "CREATE TABLE sales (sold_on date NOT NULL, shop_name text, price numeric(8,2))";
+const CLEAN: &str = "sold_on,shop_name,price\n2027-01-31,Tromsø,1234.5\n2027-02-01,\"a,\"\"b\",\n";
+
+struct Desk {
+    cluster: Cluster,
+    client: Client,
+}
+
+impl Desk {
+    async fn start(create: &str) -> Self {
+        let cluster = Cluster::start(&["--nodes", "1"]).await;
+        let client = cluster.connect(0).await;
+        client.batch_execute(create).await.unwrap();
+        Self { cluster, client }
+    }
+
+    fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = tidemark();
+        command.args(arguments).env("TIDEMARK_URL", &self.cluster.nodes[0].sql);
+        command.current_dir(self.cluster.dir.path());
+        command
+    }
+
+    /// What the command says, on success or on failure.
+    fn run(&self, arguments: &[&str]) -> Result<String, String> {
+        let output = self.command(arguments).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    fn write(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.cluster.dir.path().join(name), content).unwrap();
+    }
+
+    async fn rows(&self, sql: &str) -> Vec<String> {
+        self.client.batch_execute("FLUSH").await.unwrap();
+        rows(&self.client, sql).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn files_as_people_save_them_load_as_clean_ones_do() {
+    let desk = Desk::start(CREATE).await;
+    let utf16 = "\u{feff}".encode_utf16().chain(CLEAN.encode_utf16()).flat_map(u16::to_le_bytes);
+    let files: [(&str, Vec<u8>); _] = [
+        ("clean.csv", CLEAN.into()),
+        ("wide.csv", utf16.collect()),
+        (
+            "excel.csv",
+            "\u{feff}Sales\r\n\r\nPrice;Sold On;SHOP_NAME;\r\n1.234,5;31.01.2027;Tromsø;\r\n;;;\r\n\
+             N/A;01.02.2027;\"a,\"\"b\";"
+                .into(),
+        ),
+        ("us.tsv", "sold_on\tshop_name\tprice\r1/31/2027\tTromsø\t1,234.50\r2/1/2027\ta,\"b\t\r".into()),
+        (
+            "lines.jsonl",
+            r#"{"price": 1234.50, "sold_on": "2027-01-31", "Shop Name": "Troms\u00f8"}
+
+               {"sold_on": "1 Feb 2027", "shop_name": "a,\"b"}"#
+                .into(),
+        ),
+    ];
+    for (name, content) in files {
+        desk.write(name, content);
+        assert_eq!(
+            desk.run(&["load", "sales", name]),
+            Ok(format!("{name}: 2 rows loaded into sales"))
+        );
+        let sql = "SELECT sold_on, shop_name, coalesce(price, -1) FROM sales ORDER BY 1";
+        let expected = ["2027-01-31 Tromsø 1234.50", "2027-02-01 a,\"b -1.00"];
+        assert_eq!(desk.rows(sql).await, expected, "{name}");
+        // A table that is made again has not had the file before.
+        desk.client.batch_execute(&format!("DROP TABLE sales; {CREATE}")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_or_ambiguous_value_is_named_and_nothing_is_saved() {
+    let desk = Desk::start(CREATE).await;
+    let cases: [(&[u8], &str); _] = [
+        (b"2027-01-01,\"a\nb\",1\n\n2027-01-01,a,x", "line 5: column price: invalid input"),
+        (b"2027-01-01,a,1\r\n\r\n,a,1\r\n", "line 4: column sold_on: null value"),
+        (b"01/02/2027,a,1", "line 2: column sold_on: \"01/02/2027\" can be read in two ways"),
+        (b"13/02/2027,a,1\n02/13/2027,a,1", "line 3: column sold_on: \"02/13/2027\" has day and"),
+        (b"2027-01-01,a,\"1,234\"", "line 2: column price: \"1,234\" can be read in two ways"),
+        (b"2027-01-01,a,1.234\n2027-01-01,a,\"1,5\"", "line 3: column price: \"1,5\" has another"),
+        (b"2027-01-01,a", "line 2: there are only 2 of 3 fields"),
+        (b"2027-01-01,a,1,5", "line 2: field 4 belongs to no column"),
+        (b"2027-01-01,a,\"1\n2027-01-01,a,1\n", "line 2: a quote is not closed"),
+        (b"2027-01-01,Troms\xf8,1", "line 2: column shop_name: the text is not UTF-8"),
+    ];
+    for (body, expected) in cases {
+        desk.write("bad.csv", [b"sold_on,shop_name,price\n", body].concat());
+        let message = desk.run(&["load", "sales", "bad.csv"]).unwrap_err();
+        assert!(message.contains(expected), "{message} lacks {expected}");
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM sales").await, ["0"]);
+
+    desk.write("told.csv", b"01/02/2027;Troms\xf8;1,234");
+    let told = "--no-header --date-order dmy --decimal point --encoding windows-1252";
+    let arguments: Vec<_> =
+        ["load", "sales", "told.csv"].into_iter().chain(told.split(' ')).collect();
+    desk.run(&arguments).unwrap();
+    assert_eq!(desk.rows("SELECT * FROM sales").await, ["2027-02-01 Tromsø 1234.00"]);
+}
+
+#[tokio::test]
+async fn an_interrupted_load_goes_on_where_it_stopped() {
+    const ROWS: usize = 40_000;
+    let desk = Desk::start("CREATE TABLE t (id int, filler text)").await;
+    let mut csv = "id,filler\n".to_owned();
+    (0..ROWS).for_each(|id| writeln!(csv, "{id},{:1000}.", "").unwrap());
+    let sizes = "SELECT count(*), count(DISTINCT id) FROM t";
+
+    desk.write("t.csv", format!("{csv}last,wrong\n"));
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("line 40002: column id"));
+    assert_eq!(desk.rows(sizes).await, ["0 0"]);
+
+    desk.write("t.csv", csv);
+    let log = desk.cluster.dir.path().join("load.log");
+    let mut load = Process::spawn(&mut desk.command(&["load", "t", "t.csv"]), &log);
+    let any = "SELECT 1 FROM t LIMIT 1";
+    eventually("a first chunk", async || desk.rows(any).await.pop()).await;
+    load.stop(Signal::SIGKILL);
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    assert_eq!(desk.rows(sizes).await, [format!("{ROWS} {ROWS}")]);
+
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
+    desk.run(&["load", "t", "t.csv", "--again"]).unwrap();
+    assert_eq!(desk.rows(sizes).await, [format!("{} {ROWS}", 2 * ROWS)]);
+}
+
+#[tokio::test]
+async fn an_export_loads_back_unchanged() {
+    let columns = "(a boolean, b smallint, c bigint, d real, e double precision, f numeric(38,4), \
+        g text, h date, i timestamp, j timestamptz, k interval)";
+    let desk = Desk::start(&format!("CREATE TABLE t {columns}")).await;
+    let insert = "INSERT INTO t VALUES (true, -3, 9223372036854775807, 0.1, 1.234e-300, \
+        1234567890123456789012345678901234.5678, E'a\\tb\\\\N\\n\"ø', '1066-10-14', \
+        '2027-01-05 12:00:00.000001', '2027-01-05 12:00+01', '1 mon 2 days 03:04:05.6'), \
+        (false, NULL, NULL, 'NaN', '-Infinity', NULL, NULL, NULL, NULL, NULL, NULL)";
+    desk.client.batch_execute(insert).await.unwrap();
+    let original = desk.rows("SELECT * FROM t ORDER BY a").await;
+    for (query, table) in [("t", "csv"), ("SELECT * FROM t;", "parquet")] {
+        let file = format!("t.{table}");
+        desk.run(&["export", query, &file]).unwrap();
+        desk.client.batch_execute(&format!("CREATE TABLE {table} {columns}")).await.unwrap();
+        desk.run(&["load", table, &file]).unwrap();
+        assert_eq!(desk.rows(&format!("SELECT * FROM {table} ORDER BY a")).await, original);
+    }
+    let failed = desk.run(&["export", "SELECT 1 / (b + 3) FROM t", "none.csv"]);
+    assert!(failed.unwrap_err().contains("zero"));
+    assert!(!desk.cluster.dir.path().join("none.csv").exists());
+}
