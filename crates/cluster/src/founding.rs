@@ -30,6 +30,8 @@ const SEEDS_ASKED: usize = 4;
 const ENLISTED_AT_ONCE: usize = 128;
 const GROUPS_PER_NODE: u32 = 4;
 const MIN_DEFAULT_GROUPS: u32 = 12;
+/// Owners exchange all to all at every stage, and a view is read from all of them.
+const MAX_DEFAULT_PARTITIONS: u32 = 24;
 const MAX_PARTITIONS: u32 = 48;
 
 /// Asks a node to found a cluster with all the waiting nodes that it can find.
@@ -189,7 +191,7 @@ impl Lobby {
         }
         let groups = (nodes.len() as u32 * GROUPS_PER_NODE).max(MIN_DEFAULT_GROUPS);
         let regions = request.regions.unwrap_or(groups);
-        let partitions = request.partitions.unwrap_or(groups.min(MAX_PARTITIONS));
+        let partitions = request.partitions.unwrap_or(groups.min(MAX_DEFAULT_PARTITIONS));
         let topology = Arc::new(Topology::found(nodes, regions, partitions));
         let welcome = Welcome { cluster: ClusterId(env::random()), topology: topology.clone() };
         let enlist = || Enlist { founder: self.me.address.clone(), welcome: welcome.clone() };
