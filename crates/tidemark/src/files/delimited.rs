@@ -114,10 +114,13 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
     let (delimiter, titles) = find_layout(&head, source.table, has_header)?;
     let mut records =
         Records::new(head.as_slice().chain(text).chain(&b"\n"[..]).chain(END), delimiter, &head);
+    let mut is_spaced = false;
     let mut fields: Vec<_> = (0..source.table.columns.len()).map(Field::Column).collect();
     if has_header {
         (0..=titles).try_for_each(|_| records.advance().map(drop))?;
         fields = read_header(&records.record, source).context(format!("line {}", records.line))?;
+        let mut later_names = records.record.iter().skip(1);
+        is_spaced = fields.len() > 1 && later_names.all(|name| name.starts_with(b" "));
         if titles > 0 {
             source.note = Some(format!("left out what is above the header, line {}", records.line));
         }
@@ -130,10 +133,26 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
             Some(last) if last.ends_with(END) => bail!("line {line}: a quote is not closed"),
             _ => row_bytes.set(0),
         }
-        read_row(record, &fields, &mut spelling, source).with_context(|| format!("line {line}"))?;
+        let unspaced = is_spaced.then(|| unspaced(record));
+        read_row(unspaced.as_ref().unwrap_or(record), &fields, &mut spelling, source)
+            .with_context(|| format!("line {line}"))?;
         source.end_row(line)?;
     }
     Ok(())
+}
+
+/// For a file whose header has a space behind each delimiter. Such a space hides a quote from the
+/// reader, so the quotes are taken off here.
+fn unspaced(record: &ByteRecord) -> ByteRecord {
+    let plain = |(index, field): (usize, &[u8])| match field {
+        [b' ', b'"', quoted @ .., b'"'] if index > 0 => match str::from_utf8(quoted) {
+            Ok(text) => text.replace("\"\"", "\"").into_bytes(),
+            Err(_) => quoted.to_vec(),
+        },
+        [b' ', rest @ ..] if index > 0 => rest.to_vec(),
+        field => field.to_vec(),
+    };
+    record.iter().enumerate().map(plain).collect()
 }
 
 fn read_row(

@@ -48,9 +48,9 @@ impl Spelling {
         })
     }
 
-    /// `1.000` is one or a thousand, and an integer column would take either.
+    /// In a column of integers, `1.200` is as likely to have a thousands mark as to be wrong.
     fn integer<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
-        let is_open = self.decimal.is_none() && value.ends_with(".000");
+        let is_open = self.decimal.is_none() && value.contains('.');
         if is_open && read_number(value, DecimalMark::Comma).is_some() {
             bail!("{value:?} can be read in two ways; say --decimal point or --decimal comma");
         }

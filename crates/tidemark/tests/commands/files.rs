@@ -56,6 +56,7 @@ async fn files_as_people_save_them_load_as_clean_ones_do() {
     let utf16 = "\u{feff}".encode_utf16().chain(CLEAN.encode_utf16()).flat_map(u16::to_le_bytes);
     let files: [(&str, Vec<u8>); _] = [
         ("clean.csv", CLEAN.into()),
+        ("spaced.csv", "sold_on, price, shop_name\n2027-01-31, 1234.5, \"Tromsø\"\n2027-02-01, ,\" a,\"\"b\"".into()),
         ("wide.csv", utf16.collect()),
         (
             "excel.csv",
