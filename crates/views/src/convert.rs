@@ -349,6 +349,9 @@ impl Converter {
     }
 
     fn constant(&mut self, cell: &Expr) -> Result<ScalarValue> {
+        if let Some(value) = cell.as_literal() {
+            return Ok(value.clone());
+        }
         let scope = Scope { schema: Arc::new(DFSchema::empty()), outputs: Vec::new() };
         let cell = self.expr(&mut Tree::unit(), &scope, cell)?;
         if expr::any(&cell, |part| expr::is_now(part) || matches!(part, Expr::Column(_))) {

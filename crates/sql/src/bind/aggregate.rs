@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::functions_aggregate::bit_and_or_xor::{bit_and_udaf, bit_or_udaf};
 use datafusion::functions_aggregate::{
     all_default_aggregate_functions, average, count, grouping, sum,
 };
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{AggregateUDF, Expr, Operator, SortExpr, cast, lit};
+use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
@@ -23,7 +25,7 @@ use super::window::Over;
 use super::{Binder, Typed, refuse, visit};
 use crate::extreme;
 use crate::functions::{Kernel, ordered_set, percentile_cont, recomputed};
-use crate::types::{ANY_NUMERIC, Context, MAX_DIGITS, digits, is_float, numeric};
+use crate::types::{ANY_NUMERIC, Context, MAX_DIGITS, digits, is_float, is_integer, numeric};
 
 /// DataFusion's aggregates that are taken as they are: our name, its name, parameters and result.
 const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 22] = [
@@ -52,7 +54,7 @@ const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 22] = [
 ];
 
 pub(super) fn is_aggregate(name: &str) -> bool {
-    matches!(name, "count" | "sum" | "avg" | "min" | "max" | "grouping")
+    matches!(name, "count" | "sum" | "avg" | "min" | "max" | "bit_and" | "bit_or" | "grouping")
         || is_ordered_set(name)
         || BORROWED.iter().any(|borrowed| borrowed.0 == name)
 }
@@ -150,10 +152,13 @@ impl Binder<'_> {
         }
         let clause = "the arguments of an aggregate or window function";
         let inside = Place { clause, allows_aggregates: over.is_some(), windows: None, ..at };
-        let mut args = self.exprs(
-            call.args.iter().copied().chain(within_group.iter().map(|key| &key.expr)),
-            inside,
-        )?;
+        let mut args = match (name, &call.args[..]) {
+            ("count", [ast::Expr::Tuple(row)]) => vec![self.row_as_text(row, inside)?],
+            (_, args) => self.exprs(
+                args.iter().copied().chain(within_group.iter().map(|key| &key.expr)),
+                inside,
+            )?,
+        };
         let filter = call
             .syntax
             .filter
@@ -210,6 +215,29 @@ impl Binder<'_> {
         })
     }
 
+    /// Text that is equal exactly when rows are not distinct: each value's length, then the value.
+    fn row_as_text(&mut self, row: &[ast::Expr], at: Place) -> Result<Typed> {
+        let mut parts = Vec::new();
+        for value in self.exprs(row, at)? {
+            let value = match value.type_or_text() {
+                // The text of an instant would depend on the session's zone.
+                TimestampTz => {
+                    self.scalar("timezone", vec![Typed::untyped(Some("UTC".into())), value])?
+                }
+                data_type => Typed::new(distinct_key(value), data_type),
+            };
+            let text = Typed::new(self.cast(value, Text, Context::Explicit)?, Text);
+            let again = self.copy(&text)?;
+            parts.extend([
+                self.scalar("length", vec![again])?,
+                Typed::new(lit(":"), Text),
+                text,
+                Typed::new(lit(","), Text),
+            ]);
+        }
+        self.scalar("concat", parts)
+    }
+
     fn aggregate(
         &mut self,
         name: &str,
@@ -247,6 +275,13 @@ impl Binder<'_> {
                 };
                 let pick = |args| clauses.apply_exact(function, args);
                 Some(picked(vec![value.expr.clone()], data_type, pick))
+            }
+            ("bit_and" | "bit_or", [value], _) if value.data_type.is_some_and(is_integer) => {
+                let function = if name == "bit_and" { bit_and_udaf() } else { bit_or_udaf() };
+                Some(Typed::new(
+                    clauses.apply(function, vec![value.expr.clone()]),
+                    value.type_or_text(),
+                ))
             }
             ("grouping", [_, ..], _) if clauses.over.is_none() && args.len() < 32 => {
                 let args = args.iter().map(|arg| arg.expr.clone()).collect();

@@ -20,6 +20,8 @@ use crate::functions::Kernel;
 use crate::types::{digits, is_time};
 use crate::{Zone, error, identifier};
 
+const MAX_VIEW_SERIES: i64 = 20_000;
+
 pub(super) type Source = (LogicalPlan, Scope);
 
 pub(super) fn one_row() -> LogicalPlan {
@@ -233,22 +235,44 @@ impl Binder<'_> {
         let args = self.exprs(plain_arguments(args)?, Scope::default().at("functions in FROM"))?;
         let [start, step, length] = self.series(&args)?.ok_or_else(|| no_function(name, &args))?;
         let data_type = start.type_or_text();
-        let ordinals = self.tables.ordinals()?;
-        let ordinals = self.scan_source(ordinals, "series", &[])?;
-        let ordinal = Typed::new(Expr::Column(ordinals.schema().columns().remove(0)), BigInt);
+        let plan = self.ordinals(length)?;
+        let ordinal = Typed::new(Expr::Column(plan.schema().columns().remove(0)), BigInt);
         let distance = self.arithmetic(step, Operator::Multiply, ordinal)?;
         let value = self.arithmetic(start, Operator::Plus, distance)?;
         let value = self.convert(value, data_type)?;
-        let plan = LogicalPlan::Limit(Limit {
-            skip: None,
-            fetch: Some(Box::new(length.expr)),
-            input: Arc::new(ordinals),
-        });
         let name = alias.map_or(name.into(), |alias| identifier(&alias.name));
         Ok(Rows {
             plan: self.project(plan, vec![(&name, value)])?,
             outputs: vec![Output { name, data_type, untyped: None }],
         })
+    }
+
+    /// The first `length` numbers from zero. A view lists them in its plan.
+    fn ordinals(&mut self, length: Typed) -> Result<LogicalPlan> {
+        if !self.for_view {
+            let ordinals = self.tables.ordinals()?;
+            let input = Arc::new(self.scan_source(ordinals, "series", &[])?);
+            return Ok(LogicalPlan::Limit(Limit {
+                skip: None,
+                fetch: Some(Box::new(length.expr)),
+                input,
+            }));
+        }
+        let Some(&ScalarValue::Int64(length)) = length.constant() else {
+            return Err(Error::unsupported("generate_series with bounds that vary, in a view"));
+        };
+        let length = length.unwrap_or(0);
+        if length > MAX_VIEW_SERIES {
+            let message =
+                format!("generate_series in a view may have at most {MAX_VIEW_SERIES} rows");
+            return Err(Code::LIMIT_EXCEEDED.error(message));
+        }
+        // Each row counts as copied nodes, so that repeating a series cannot make a plan huge.
+        let rows =
+            (0..length).map(|ordinal| Ok(vec![self.copy(&Typed::new(lit(ordinal), BigInt))?.expr]));
+        let rows = rows.collect::<Result<_>>()?;
+        let output = Output { name: "ordinal".into(), data_type: BigInt, untyped: None };
+        Ok(self.constant_rows(rows, vec![output])?.plan)
     }
 
     /// The start, step and length of a series.

@@ -34,6 +34,7 @@ CREATE MATERIALIZED VIEW one_distinct AS SELECT k, count(DISTINCT x) AS xs, sum(
 CREATE MATERIALIZED VIEW many_distincts AS SELECT k, count(DISTINCT x) AS xs, count(DISTINCT t) AS ts, count(*) AS n, max(DISTINCT d) AS most FROM a GROUP BY k;
 CREATE MATERIALIZED VIEW filtered_distinct AS SELECT count(DISTINCT k) FILTER (WHERE x > 2) AS ks, count(DISTINCT k) AS all_ks, sum(x) AS s FROM e;
 CREATE MATERIALIZED VIEW distinct_expression AS SELECT g, count(DISTINCT k * 4 + x) AS n FROM e GROUP BY g;
+CREATE MATERIALIZED VIEW distinct_pairs AS SELECT k, count(DISTINCT (x, t, at)) AS n, bit_or(x) AS some, bit_and(x) AS every FROM a GROUP BY k;
 CREATE MATERIALIZED VIEW ordered_text AS SELECT k, string_agg(t, ',' ORDER BY t DESC) AS ts, count(*) AS n FROM a GROUP BY k;
 CREATE MATERIALIZED VIEW percentiles AS SELECT k, percentile_cont(0.25) WITHIN GROUP (ORDER BY f) AS low, percentile_cont(0.25) WITHIN GROUP (ORDER BY f DESC) AS high FROM b GROUP BY k;
 CREATE MATERIALIZED VIEW picked_values AS SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY t) AS middle, percentile_disc(0.3) WITHIN GROUP (ORDER BY d DESC) AS high, mode() WITHIN GROUP (ORDER BY x DESC) AS usual FROM a GROUP BY k;
@@ -61,6 +62,8 @@ CREATE MATERIALIZED VIEW left_join_constant AS SELECT a.k, m.mark FROM a LEFT JO
 CREATE MATERIALIZED VIEW left_join_misses AS SELECT a.id FROM a LEFT JOIN b ON a.x = b.id WHERE b.id IS NULL;
 CREATE MATERIALIZED VIEW left_join_made_inner AS SELECT a.id, b.y FROM a LEFT JOIN b ON a.k = b.k WHERE b.y > 1;
 CREATE MATERIALIZED VIEW left_join_no_key AS SELECT a.x, b.y FROM a LEFT JOIN b ON a.x > b.y + 2;
+CREATE MATERIALIZED VIEW gaps_filled AS SELECT n, count(a.id) AS found FROM generate_series(0, 6, 2) n LEFT JOIN a ON a.k = n GROUP BY n;
+-- Means: SELECT n, count(a.id) AS found FROM (VALUES (0), (2), (4), (6)) v (n) LEFT JOIN a ON a.k = n GROUP BY n
 CREATE MATERIALIZED VIEW right_join AS SELECT a.x, b.id FROM a RIGHT JOIN b ON a.k = b.k AND a.x = 2;
 CREATE MATERIALIZED VIEW full_join AS SELECT a.x, b.y FROM a FULL JOIN b ON a.k = b.k AND a.x < b.y;
 CREATE MATERIALIZED VIEW full_join_by_key AS SELECT id, a.x, b.y FROM a FULL JOIN b USING (id);
