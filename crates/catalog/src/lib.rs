@@ -153,6 +153,10 @@ impl Relation {
         matches!(self.kind, Kind::Stream { .. })
     }
 
+    pub fn shard_by(&self) -> Option<usize> {
+        if let Kind::Stream { shard_by } = self.kind { shard_by } else { None }
+    }
+
     pub fn is_view(&self) -> bool {
         matches!(self.kind, Kind::View { .. })
     }
@@ -192,4 +196,16 @@ pub enum Op {
     },
     /// Not rows, but what the epoch needs to know of a write that changes a stream's stored rows.
     Note,
+    /// Rows that are moved here from another region. They stay hidden unless an epoch that is
+    /// pinned by `deadline` enacts their arrival.
+    Arrive {
+        deadline: Timestamp,
+    },
+}
+
+impl Op {
+    /// Whether the rows are stored where they are logged. Any other part makes its write guarded.
+    pub fn adds_rows(self) -> bool {
+        matches!(self, Self::Insert | Self::Arrive { .. })
+    }
 }

@@ -16,7 +16,7 @@ use tidemark_state::{Changes, StateRead};
 
 use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
-use crate::correct::{Corrections, mend_top};
+use crate::correct::{Corrections, Effects, mend_top};
 use crate::mail::{Address, Inbox, Outbox, Parcel};
 use crate::plan::errors_of;
 use crate::reader::combine_forwarded;
@@ -30,9 +30,7 @@ pub struct Outcome {
     pub changes: Changes,
     /// All of the epoch's rejected writes in partition 0, and none in the others.
     pub rejected: Vec<WriteAt>,
-    /// Likewise, the intents of the accepted writes, and those that their regions have logged.
-    pub enacted: Vec<WriteAt>,
-    pub decided: Vec<WriteAt>,
+    pub effects: Effects,
     pub views: Vec<ViewReport>,
     /// All partitions' together are the views that are now in error.
     pub errors: Vec<(RelationId, Error)>,
@@ -95,7 +93,7 @@ impl Owner {
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         let (views, errors) = run.tally.reports(&run.step.plan, &mut run.overlay)?;
-        let Corrections { enacted, decided, .. } = Corrections::finish(&mut run.overlay);
+        let effects = Corrections::finish(&mut run.overlay);
         let runs = run.overlay.finish();
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
@@ -105,8 +103,7 @@ impl Owner {
                 dropped: run.step.dropped(),
             },
             rejected,
-            enacted,
-            decided,
+            effects,
             views,
             errors,
         })

@@ -87,6 +87,7 @@ pub fn render(shared: &Arc<Shared>) -> String {
     for (name, help, counter) in counters {
         put(name, help, counter.0.load(Relaxed) as f64);
     }
+    put("tidemark_moved_rows_total", "Rows moved to their home regions", node.moved_rows() as f64);
     put("tidemark_ready", "Whether this node has caught up", shared.is_ready().into());
     put("tidemark_connections", "Open PostgreSQL connections", shared.clients.count() as f64);
     put(

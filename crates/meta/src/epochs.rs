@@ -147,6 +147,8 @@ pub struct OwnerReport {
     pub enacted: Vec<WriteAt>,
     /// The intents whose regions logged, inside the pins, that they are enacted.
     pub decided: Vec<WriteAt>,
+    /// Accepted moves that take the last strays of a stream which a region had at some epoch.
+    pub homed: Vec<(RelationId, RegionId, Epoch)>,
     pub views: Vec<ViewReport>,
     pub errors: Vec<(RelationId, Error)>,
 }
@@ -297,11 +299,12 @@ impl Epochs {
         });
         let mut strays = last.strays.clone();
         for (table, intake) in &commit.intake {
-            intake.strays.iter().for_each(|region| strays.add(*table, *region));
+            intake.strays.iter().for_each(|region| strays.add(*table, *region, open.epoch));
         }
         let mut enacted = last.enacted.clone();
         for owner in owners() {
             enacted.extend(owner.enacted.iter().map(|at| (*at, open.epoch)));
+            owner.homed.iter().for_each(|&(table, region, at)| strays.clear(table, region, at));
             owner.decided.iter().for_each(|at| _ = enacted.remove(at));
         }
         EpochRecord {

@@ -19,15 +19,18 @@ pub enum Setting {
     ReplaceAfter,
     /// How long one view may take in a partition, epoch after epoch, before it is suspended.
     ViewTimeLimit,
+    /// How long writes must have been few before rows other than bulk loads go to their homes.
+    CompactionDelay,
 }
 
 impl Setting {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::EpochInterval,
         Self::EpochHistory,
         Self::WriteIdRetention,
         Self::ReplaceAfter,
         Self::ViewTimeLimit,
+        Self::CompactionDelay,
     ];
 
     pub fn name(self) -> &'static str {
@@ -37,6 +40,7 @@ impl Setting {
             Self::WriteIdRetention => "write_id_retention",
             Self::ReplaceAfter => "replace_after",
             Self::ViewTimeLimit => "view_time_limit",
+            Self::CompactionDelay => "compaction_delay",
         }
     }
 
@@ -50,6 +54,7 @@ impl Setting {
             Self::EpochHistory | Self::ReplaceAfter => 60 * SECOND,
             Self::WriteIdRetention => 3600 * SECOND,
             Self::ViewTimeLimit => 10 * SECOND,
+            Self::CompactionDelay => 300 * SECOND,
         }
     }
 
@@ -59,6 +64,7 @@ impl Setting {
             Self::EpochHistory | Self::ReplaceAfter => SECOND..=DAY,
             Self::WriteIdRetention => SECOND..=366 * DAY,
             Self::ViewTimeLimit => MILLISECOND..=DAY,
+            Self::CompactionDelay => Duration::ZERO..=366 * DAY,
         }
     }
 

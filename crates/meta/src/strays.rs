@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{RegionId, RelationId};
+use tidemark_base::{Epoch, RegionId, RelationId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Strays {
     tables: BTreeMap<RelationId, Bits>,
+    /// The last epoch that took in a stray of each stream.
+    newest: BTreeMap<RelationId, Epoch>,
     /// Regions with rows that no reader has seen, after a loss of data.
     unread: Bits,
 }
@@ -40,8 +42,25 @@ impl Strays {
             .filter(move |&region| self.unread.has(region) || own.is_some_and(|it| it.has(region)))
     }
 
-    pub(crate) fn add(&mut self, table: RelationId, region: RegionId) {
+    /// Whether a reader has seen a stray in the region, and no move has cleared it since.
+    pub fn has(&self, table: RelationId, region: RegionId) -> bool {
+        self.tables.get(&table).is_some_and(|own| own.has(region))
+    }
+
+    pub fn newest(&self, table: RelationId) -> Epoch {
+        self.newest.get(&table).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn add(&mut self, table: RelationId, region: RegionId, epoch: Epoch) {
         self.tables.entry(table).or_default().set(region);
+        self.newest.insert(table, epoch);
+    }
+
+    /// Notes that all strays which a region had at `epoch` are gone. It may have later ones.
+    pub(crate) fn clear(&mut self, table: RelationId, region: RegionId, epoch: Epoch) {
+        if self.newest(table) <= epoch && self.has(table, region) {
+            self.tables.entry(table).or_default().0[region.index() / 8] &= !(1 << (region.0 % 8));
+        }
     }
 
     pub(crate) fn add_unread(&mut self, region: RegionId) {
@@ -50,5 +69,6 @@ impl Strays {
 
     pub(crate) fn retain(&mut self, exists: impl Fn(RelationId) -> bool) {
         self.tables.retain(|table, _| exists(*table));
+        self.newest.retain(|table, _| exists(*table));
     }
 }

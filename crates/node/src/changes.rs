@@ -126,7 +126,9 @@ impl Node {
         partition: PartitionId,
         start: Vec<u8>,
     ) -> Result<(Bytes, Option<Vec<u8>>)> {
-        let versions = sides.each_ref().map(|side| Some(side.as_ref()?.0.version_of(partition)));
+        let versions = sides
+            .each_ref()
+            .map(|side| Some(side.as_ref()?.0.record().staged[partition.index()].version));
         if versions[0] == versions[1] {
             return Ok(Default::default());
         }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_base::{Attempt, Code, GroupId, PartitionId, Position, RegionId, Result};
 use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
+use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Outcome, Owner, Step};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
@@ -136,14 +137,15 @@ impl Fragment for Partition {
 
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
-        let Outcome { changes, rejected, enacted, decided, views, errors } = outcome?;
+        let Outcome { changes, rejected, effects, views, errors } = outcome?;
         let entries = match changes.is_empty() {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),
         };
+        let Effects { enacted, decided, homed } = effects;
         let views = views.into_iter().filter(ViewReport::has_news).collect();
         let report =
-            OwnerReport { rejected, enacted, decided, views, errors, ..Default::default() };
+            OwnerReport { rejected, enacted, decided, homed, views, errors, ..Default::default() };
         Ok(Finished { entries, report })
     }
 }

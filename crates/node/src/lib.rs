@@ -26,7 +26,7 @@ mod view_list;
 mod writes;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -90,6 +90,7 @@ pub struct Node {
     replicas: Arc<Replicas>,
     plans: Arc<Plans>,
     tokens: Tokens,
+    moved_rows: AtomicU64,
     paces: Paces,
     cluster: OnceLock<Arc<Cluster>>,
     phase: watch::Sender<Phase>,
@@ -131,6 +132,7 @@ impl Node {
             scratch_dir,
             plans: Arc::default(),
             tokens: Tokens::new(),
+            moved_rows: AtomicU64::new(0),
             paces: Paces::new(),
             cluster: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
@@ -176,6 +178,7 @@ impl Node {
         tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone());
         repair::start(cluster.clone(), replicas.clone());
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow));
+        tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
         self.phase.send_replace(Phase::Open);
         // The sender lives as long as the cluster does.
         let _ =

@@ -32,7 +32,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    fn of(committed: Arc<Committed>) -> Arc<Self> {
+    pub(crate) fn of(committed: Arc<Committed>) -> Arc<Self> {
         let (epoch, pinned_at) = (committed.record.epoch, committed.record.pinned_at);
         Arc::new(Self { epoch, pinned_at, catalog: committed.catalog.clone(), committed })
     }
@@ -41,8 +41,8 @@ impl Snapshot {
         self.catalog.suspended.get(&view).or(self.committed.record.view_errors.get(&view))
     }
 
-    pub(crate) fn version_of(&self, partition: PartitionId) -> tidemark_base::Attempt {
-        self.committed.record.staged[partition.index()].version
+    pub(crate) fn record(&self) -> &EpochRecord {
+        &self.committed.record
     }
 
     pub fn covers(&self, write: WriteAt) -> bool {

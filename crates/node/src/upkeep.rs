@@ -105,6 +105,7 @@ fn maintain(cluster: &Arc<Cluster>, replica: &Replica) -> Result<()> {
         Machine::Region(id, region) => {
             // Rows expire only when both the cluster's clock and this node's say so.
             let oldest = horizon.map_or(Timestamp(0), |h| h.pinned_at.min(Timestamp::now()));
+            let oldest = oldest.min(current.record.pinned_at);
             let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
             region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
             let flush =

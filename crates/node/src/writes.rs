@@ -77,9 +77,20 @@ impl Node {
         name: Option<String>,
         connection_producer: &str,
     ) -> Result<WriteAt> {
-        let cluster = self.cluster()?;
+        self.cluster()?;
         let producer = name.as_deref().map_or(connection_producer, producer_of);
         let region = RegionId::home_of(producer, self.regions());
+        self.save_in(region, write, name, connection_producer).await
+    }
+
+    pub(crate) async fn save_in(
+        &self,
+        region: RegionId,
+        write: Write,
+        name: Option<String>,
+        connection_producer: &str,
+    ) -> Result<WriteAt> {
+        let cluster = self.cluster()?;
         let header = Header {
             name,
             token: self.tokens.next(region),

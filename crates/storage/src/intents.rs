@@ -7,10 +7,14 @@
 //!
 //! An enacted intent leaves *tombstones*. They carry its epoch, so that older epochs still see the
 //! rows, and last until this replica has rewritten the segments without them.
+//!
+//! The write that brings moved rows is an intent too, the other way round: its rows are hidden
+//! before the epoch that enacts it, and for good if it is abandoned.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
@@ -18,6 +22,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, Ordinals, Position, RegionId, RelationId, RowSet, Timestamp, WriteAt};
 
 use crate::segment::WriteSpan;
+
+/// A move's deadline is at most this long after the epoch that it read.
+pub const MOVE_LIFE: Duration = Duration::from_secs(120);
 
 /// One region as one epoch has it.
 #[derive(Clone, Debug, Default)]
@@ -69,9 +76,24 @@ pub(crate) struct Tombstone {
 /// One table's tombstones, by the write of their rows.
 pub(crate) type Tombstones = BTreeMap<WriteAt, Vec<Tombstone>>;
 
+/// A write of guests that some readable epoch may not see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Arrival {
+    table: RelationId,
+    fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Fate {
+    Open { deadline: Timestamp },
+    Enacted { epoch: Epoch, decided_at: Timestamp },
+    Abandoned,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Intents {
     open: BTreeMap<Position, Intent>,
+    arrivals: BTreeMap<Position, Arrival>,
     /// None is empty.
     pub tombstones: BTreeMap<RelationId, Arc<Tombstones>>,
     /// Rows that earlier epochs had are gone from this replica.
@@ -83,13 +105,26 @@ impl Intents {
         self.open.insert(position, intent);
     }
 
+    pub fn expect(&mut self, position: Position, table: RelationId, deadline: Timestamp) {
+        self.arrivals.insert(position, Arrival { table, fate: Fate::Open { deadline } });
+    }
+
     pub fn has_overdue(&self, pinned_at: Timestamp) -> bool {
         self.open.values().any(|intent| intent.deadline < pinned_at)
+            || self
+                .arrivals
+                .values()
+                .any(|it| matches!(it.fate, Fate::Open { deadline } if deadline < pinned_at))
     }
 
     /// The first decision on an intent stands, so a repeated or late entry changes nothing.
     pub fn decide(&mut self, Decision { enacted, pinned_at }: &Decision) {
         for &(position, epoch) in enacted {
+            if let Some(Arrival { fate: fate @ Fate::Open { .. }, .. }) =
+                self.arrivals.get_mut(&position)
+            {
+                *fate = Fate::Enacted { epoch, decided_at: *pinned_at };
+            }
             let Some(Intent { table, rows, .. }) = self.open.remove(&position) else { continue };
             for (at, ordinals) in Arc::unwrap_or_clone(rows) {
                 let own = Arc::make_mut(self.tombstones.entry(table).or_default());
@@ -98,14 +133,65 @@ impl Intents {
             }
         }
         self.open.retain(|_, intent| intent.deadline >= *pinned_at);
+        for Arrival { fate, .. } in self.arrivals.values_mut() {
+            if matches!(fate, Fate::Open { deadline } if *deadline < *pinned_at) {
+                *fate = Fate::Abandoned;
+            }
+        }
+    }
+
+    /// Forgets the arrivals that every readable epoch has, and buries those that none has.
+    pub fn age(&mut self, region: RegionId, oldest: Timestamp) {
+        self.arrivals.retain(|&position, &mut Arrival { table, fate }| {
+            match fate {
+                Fate::Enacted { epoch, decided_at } if decided_at < oldest => {
+                    self.oldest_whole = self.oldest_whole.max(epoch);
+                }
+                Fate::Abandoned => {
+                    let all = Tombstone {
+                        epoch: Epoch(0),
+                        decided_at: Timestamp(0),
+                        ordinals: Ordinals::all(),
+                    };
+                    let own = Arc::make_mut(self.tombstones.entry(table).or_default());
+                    own.entry(WriteAt { region, position }).or_default().push(all);
+                }
+                _ => return true,
+            }
+            false
+        });
+    }
+
+    /// Drops the tombstones of rows that are gone from the disk: those of these writes that were
+    /// decided before some time. One that was logged meanwhile may be as old, but is of a later epoch.
+    pub fn forget(&mut self, table: RelationId, writes: &RowSet, epoch: Epoch, before: Timestamp) {
+        self.oldest_whole = self.oldest_whole.max(epoch);
+        let left = Arc::make_mut(self.tombstones.entry(table).or_default());
+        for at in writes.keys() {
+            left.entry(*at)
+                .or_default()
+                .retain(|own| own.decided_at >= before || own.epoch > epoch);
+        }
+        left.retain(|_, own| !own.is_empty());
+        self.tombstones.retain(|_, own| !own.is_empty());
     }
 
     /// The rows of a table that are deleted at a cut.
-    pub fn deleted(&self, table: RelationId, cut: &Cut) -> Deleted {
+    pub fn deleted(&self, region: RegionId, table: RelationId, cut: &Cut) -> Deleted {
         let enacted = cut.enacted.iter().filter_map(|position| self.open.get(position));
         let sets = enacted.filter(|intent| intent.table == table).map(|intent| intent.rows.clone());
         let tombstones = self.tombstones.get(&table).cloned();
-        Deleted { tombstones, epoch: cut.epoch, sets: sets.collect() }
+        let is_hidden = |(position, arrival): &(&Position, &Arrival)| match arrival.fate {
+            _ if arrival.table != table => false,
+            Fate::Open { .. } => !cut.enacted.contains(position),
+            Fate::Enacted { epoch, .. } => epoch > cut.epoch,
+            Fate::Abandoned => true,
+        };
+        let hidden = self.arrivals.iter().filter(is_hidden);
+        let hidden: RowSet =
+            hidden.map(|(&position, _)| (WriteAt { region, position }, Ordinals::all())).collect();
+        let hidden = (!hidden.is_empty()).then(|| Arc::new(hidden));
+        Deleted { tombstones, epoch: cut.epoch, sets: sets.chain(hidden).collect() }
     }
 }
 
@@ -121,6 +207,15 @@ pub(crate) struct Deleted {
 impl Deleted {
     pub fn add(&mut self, rows: Arc<RowSet>) {
         self.sets.push(rows);
+    }
+
+    /// Whether any of the rows may have been written in another region than this one.
+    pub fn has_foreign(&self, region: RegionId) -> bool {
+        let logged =
+            self.tombstones.iter().flat_map(|all| [all.keys().next(), all.keys().next_back()]);
+        let others =
+            self.sets.iter().flat_map(|rows| [rows.keys().next(), rows.keys().next_back()]);
+        logged.chain(others).flatten().any(|at| at.region != region)
     }
 
     /// The deleted rows of the writes from `first` to `last`.

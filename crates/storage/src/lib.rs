@@ -17,9 +17,11 @@
 mod bits;
 mod checkpoint;
 mod dedup;
+mod departure;
 mod entry;
 mod file;
 mod filter;
+mod guests;
 mod home;
 mod intents;
 mod policy;
@@ -35,13 +37,15 @@ mod upkeep;
 mod write;
 
 pub use dedup::TOKEN_RETENTION;
+pub use departure::Departure;
 pub use entry::{
     Header, MAX_NAME_BYTES, Outcome, Token, decide_entry, drop_tables_entry, intend_entry,
     producer_of, settle_entry,
 };
 pub use filter::{Condition, Filter, Test, Value};
+pub use guests::{IDENTITY_COLUMNS, guests_of, identities};
 pub use home::{all_at_home, homes};
-pub use intents::{Cut, Decision, Intent};
+pub use intents::{Cut, Decision, Intent, MOVE_LIFE};
 pub use region::{Region, Stats};
 pub use rows::{MAX_ROW_BYTES, Part};
 pub use scan::{Batches, Piece};

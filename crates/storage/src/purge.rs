@@ -2,16 +2,23 @@
 //!
 //! Each replica does it by itself, once no readable epoch has the rows. A few deleted rows are not
 //! worth rewriting large segments for, so those wait for others to join them, but not for ever.
+//!
+//! The tombstone of another region's row is for a guest that may be here, or may yet come with a
+//! move that read it before it was deleted. It stays until no such move can be enacted.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, BooleanArray};
+use arrow::buffer::BooleanBuffer;
 use tidemark_base::{Epoch, Error, Ordinals, Position, Result, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::Relation;
 
 use crate::checkpoint::Segments;
-use crate::intents::{Deleted, Tombstone, Tombstones};
+use crate::filter::{Condition, Filter, Test, Value};
+use crate::guests::{self, IDENTITY_COLUMNS};
+use crate::intents::{Deleted, MOVE_LIFE, Tombstone};
 use crate::region::Region;
 use crate::rows::fixed::Fixed;
 use crate::segment::{Merged, Segment, Source, WriteSpan};
@@ -22,127 +29,142 @@ const DELETED_ONE_IN: u64 = 8;
 const CHEAP_ROWS: u64 = 1 << 18;
 /// or when a deleted row has been unreadable for this long.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
-/// A round ends with the first write that takes it past this many segments, so that flushes go on.
+/// A round ends before a write that takes it past this many segments, so that flushes go on.
 const SEGMENTS_A_ROUND: usize = 4;
 
-/// Neighbouring writes with rows that no readable epoch has, and the segments that they lie in.
+/// Neighbouring writes with rows that no readable epoch has, and the segments that they may lie in.
 #[derive(Default)]
 struct Round {
-    writes: Vec<WriteAt>,
-    segments: std::ops::Range<usize>,
-    deleted_rows: u64,
+    rows: RowSet,
+    /// The newest epoch that deleted one of the rows.
+    epoch: Epoch,
+    segments: BTreeSet<usize>,
     is_overdue: bool,
 }
 
 impl Round {
     fn is_due(&self, segments: &[Arc<Segment>]) -> bool {
-        let rows: u64 = segments[self.segments.clone()].iter().map(|s| s.info.rows as u64).sum();
-        let is_worth_it = rows <= CHEAP_ROWS || self.deleted_rows * DELETED_ONE_IN >= rows;
-        !self.writes.is_empty() && (is_worth_it || self.is_overdue)
+        let rows: u64 = self.segments.iter().map(|&at| segments[at].info.rows as u64).sum();
+        let deleted: u64 = self.rows.values().map(Ordinals::count).sum();
+        let is_worth_it = rows <= CHEAP_ROWS || deleted * DELETED_ONE_IN >= rows;
+        !self.rows.is_empty() && (is_worth_it || self.is_overdue)
     }
-}
 
-/// The tombstones whose epoch is older than the oldest readable one, which was pinned at `oldest`.
-fn ripe(tombstones: &[Tombstone], oldest: Timestamp) -> impl Iterator<Item = &Tombstone> {
-    tombstones.iter().filter(move |tombstone| tombstone.decided_at < oldest)
-}
-
-fn first_due<'a>(
-    writes: impl Iterator<Item = (&'a WriteAt, &'a Vec<Tombstone>)>,
-    segments: &[Arc<Segment>],
-    oldest: Timestamp,
-) -> Option<Round> {
-    let mut round = Round::default();
-    for (at, own) in writes.filter(|(_, own)| ripe(own, oldest).next().is_some()) {
-        let start = segments.partition_point(|segment| segment.info.last < at.position);
-        let end = segments.partition_point(|segment| segment.info.first <= at.position);
-        let is_full = round.segments.len() >= SEGMENTS_A_ROUND && end > round.segments.end;
-        if start >= round.segments.end || is_full {
-            if round.is_due(segments) {
-                return Some(round);
+    /// The first round that is due, of the tombstones that were decided before `ripe_before`.
+    fn first_due<'a>(
+        writes: impl Iterator<Item = (&'a WriteAt, &'a Vec<Tombstone>)>,
+        (segments, holders_of): (&[Arc<Segment>], impl Fn(WriteAt) -> BTreeSet<usize>),
+        ripe_before: Timestamp,
+    ) -> Option<Self> {
+        let mut round = Self::default();
+        for (at, own) in writes {
+            let ripe = own.iter().filter(|tombstone| tombstone.decided_at < ripe_before);
+            let Some(first) = ripe.clone().map(|tombstone| tombstone.decided_at).min() else {
+                continue;
+            };
+            let holders = holders_of(*at);
+            let is_full =
+                round.segments.len() >= SEGMENTS_A_ROUND && !holders.is_subset(&round.segments);
+            let is_apart = holders.is_disjoint(&round.segments) && holders != round.segments;
+            if is_apart || is_full {
+                if round.is_due(segments) {
+                    return Some(round);
+                }
+                round = Self::default();
             }
-            round = Round { segments: start..end, ..Round::default() };
+            let runs = ripe.clone().flat_map(|tombstone| tombstone.ordinals.runs());
+            round.rows.insert(*at, Ordinals::of_runs(runs.cloned()));
+            round.epoch = ripe.map(|tombstone| tombstone.epoch).fold(round.epoch, Epoch::max);
+            round.segments.extend(holders);
+            round.is_overdue |= ripe_before.since(first) > LONGEST_WAIT;
         }
-        round.writes.push(*at);
-        round.segments.end = end;
-        for tombstone in ripe(own, oldest) {
-            round.deleted_rows += tombstone.ordinals.count();
-            round.is_overdue |= oldest.since(tombstone.decided_at) > LONGEST_WAIT;
-        }
+        round.is_due(segments).then_some(round)
     }
-    round.is_due(segments).then_some(round)
 }
 
-/// The rows that a round removes, and the newest epoch that deleted one of them.
-fn doomed(round: &Round, tombstones: &Tombstones, oldest: Timestamp) -> (RowSet, Epoch) {
-    let own = |at| ripe(&tombstones[at], oldest);
-    let rows = round.writes.iter().map(|at| {
-        let runs = own(at).flat_map(|tombstone| tombstone.ordinals.runs());
-        (*at, Ordinals::of_runs(runs.cloned()))
-    });
-    let epochs = round.writes.iter().flat_map(own).map(|tombstone| tombstone.epoch);
-    (rows.collect(), epochs.max().unwrap_or_default())
+/// The segments of guests whose bounds admit a write's rows.
+fn hosts_of(at: WriteAt, segments: &[Arc<Segment>]) -> BTreeSet<usize> {
+    let is = |column, value| Condition { column, test: Test::OneOf(vec![Value::Int(value)]) };
+    let filter =
+        Filter { conditions: vec![is(0, at.region.0.into()), is(1, at.position.0 as i64)] };
+    (0..segments.len()).filter(|&index| segments[index].may_match(&filter)).collect()
 }
 
 impl Region {
-    /// Does at most one round for a table. The caller holds the disk's lock.
-    pub(crate) fn purge(&self, table: &Relation, oldest: Timestamp) -> Result<()> {
-        let contents = self.contents.lock();
-        let Some(tombstones) = contents.tail.intents.tombstones.get(&table.id).cloned() else {
-            return Ok(());
-        };
-        let (flushed, before) = (contents.tail.flushed, contents.segments.clone());
-        drop(contents);
-        let own = before.tables.get(&table.id).map_or(&[][..], Vec::as_slice);
-        let at = |position| WriteAt { region: self.id, position };
-        let writes = tombstones.range(at(Position(0))..=at(flushed));
-        let Some(round) = first_due(writes, own, oldest) else { return Ok(()) };
-
-        let (rows, epoch) = doomed(&round, &tombstones, oldest);
-        let mut deleted = Deleted::default();
-        deleted.add(Arc::new(rows));
-        let mut rewritten = Vec::new();
-        for segment in &own[round.segments.clone()] {
-            let spans = segment.read_writes()?;
-            match deleted.survivors(self.id, &spans) {
-                None => rewritten.push(segment.clone()),
-                Some(kept) => rewritten.extend(self.rewrite(table, segment, kept.into())?),
-            }
-        }
-        let mut segments = Segments::clone(&before);
-        segments.tables.entry(table.id).or_default().splice(round.segments, rewritten);
-        segments.tables.retain(|_, own| !own.is_empty());
-
-        drop(tombstones);
-        let mut contents = self.contents.lock();
-        contents.segments = Arc::new(segments);
-        let intents = &mut contents.tail.intents;
-        intents.oldest_whole = intents.oldest_whole.max(epoch);
-        let left = Arc::make_mut(intents.tombstones.entry(table.id).or_default());
-        for at in &round.writes {
-            // One that was logged meanwhile may be as old, but is of a later epoch.
-            let is_gone = |own: &Tombstone| own.decided_at < oldest && own.epoch <= epoch;
-            left.entry(*at).or_default().retain(|own| !is_gone(own));
-        }
-        left.retain(|_, own| !own.is_empty());
-        intents.tombstones.retain(|_, own| !own.is_empty());
-        Ok(())
-    }
-
-    /// A segment of the rows that are `kept`, which is in log order, unless there are none.
-    pub(crate) fn rewrite(
+    /// Does at most one round for a table, and says whether it did. The caller holds the disk's
+    /// lock. The oldest readable epoch was pinned at `oldest`, and no later than the one that ends
+    /// at `pinned`.
+    pub(crate) fn purge(
         &self,
         table: &Relation,
-        segment: &Arc<Segment>,
-        kept: BooleanArray,
-    ) -> Result<Option<Arc<Segment>>> {
-        if kept.true_count() == 0 {
-            return Ok(None);
-        }
-        let _workspace = self.workspace(segment.info.rows, segment.info.plain_bytes);
-        let all = Merged::new(table, std::slice::from_ref(segment))?;
-        Segment::write(&self.dir, table, &Survivors { all, kept }).map(Arc::new).map(Some)
+        pinned: Position,
+        oldest: Timestamp,
+    ) -> Result<bool> {
+        let contents = self.contents.lock();
+        let tail = &contents.tail;
+        let Some(tombstones) = tail.intents.tombstones.get(&table.id).cloned() else {
+            return Ok(false);
+        };
+        let (flushed, before) = (tail.flushed, contents.segments.clone());
+        let unflushed = || tail.writes_through(tail.applied).flat_map(|write| &write.parts);
+        let has_all_guests = guests::host_of(table.id).is_some()
+            && tail.applied >= pinned
+            && unflushed().all(|part| part.table != table.id);
+        drop(contents);
+
+        let own = before.tables.get(&table.id).map_or(&[][..], Vec::as_slice);
+        let at = |position| WriteAt { region: self.id, position };
+        let holders_of = |at: WriteAt| {
+            let first = own.partition_point(|segment| segment.info.last < at.position);
+            (first..own.partition_point(|segment| segment.info.first <= at.position)).collect()
+        };
+        let local = tombstones.range(at(Position(0))..=at(flushed));
+        let foreign =
+            tombstones.iter().take_while(|_| has_all_guests).filter(|(at, _)| at.region != self.id);
+        let unmovable = Timestamp(oldest.0.saturating_sub(MOVE_LIFE.as_micros() as i64));
+        let due = Round::first_due(local, (own, holders_of), oldest).map(|round| (round, oldest));
+        let due = due.or_else(|| {
+            Some((Round::first_due(foreign, (own, |at| hosts_of(at, own)), unmovable)?, unmovable))
+        });
+        drop(tombstones);
+        let Some((round, ripe_before)) = due else { return Ok(false) };
+        let segments = self.rewrite_all(table, &before, &round)?;
+
+        let mut contents = self.contents.lock();
+        contents.segments = Arc::new(segments);
+        contents.tail.intents.forget(table.id, &round.rows, round.epoch, ripe_before);
+        Ok(true)
     }
+
+    fn rewrite_all(&self, table: &Relation, before: &Segments, round: &Round) -> Result<Segments> {
+        let (mut segments, mut deleted) = (before.clone(), Deleted::default());
+        deleted.add(Arc::new(round.rows.clone()));
+        let own = segments.tables.entry(table.id).or_default();
+        for &index in round.segments.iter().rev() {
+            let segment = own[index].clone();
+            let _workspace = self.workspace(segment.info.rows, segment.info.plain_bytes);
+            let read = || Merged::new(table, std::slice::from_ref(&segment));
+            let kept = match deleted.has_foreign(self.id) {
+                true => Some(surviving_guests(table, &read()?, &deleted)?),
+                false => deleted.survivors(self.id, &segment.read_writes()?),
+            };
+            match kept.map(BooleanArray::from).filter(|kept| kept.false_count() > 0) {
+                None => {}
+                Some(kept) if kept.true_count() == 0 => drop(own.remove(index)),
+                Some(kept) => {
+                    own[index] =
+                        Segment::write(&self.dir, table, &Survivors { all: read()?, kept })?.into()
+                }
+            }
+        }
+        segments.tables.retain(|_, own| !own.is_empty());
+        Ok(segments)
+    }
+}
+
+fn surviving_guests(table: &Relation, rows: &Merged, deleted: &Deleted) -> Result<BooleanBuffer> {
+    let identities = (0..IDENTITY_COLUMNS).map(|index| rows.column(table, index));
+    Ok(guests::survivors(deleted, &identities.collect::<Result<Vec<_>>>()?))
 }
 
 /// Some of a segment's rows, with the identities that they had.

@@ -14,13 +14,13 @@ use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{
     Budget, Code, Position, RegionId, RelationId, Reservation, Result, Timestamp, codec, env,
 };
-use tidemark_catalog::{Op, Relation};
+use tidemark_catalog::Relation;
 
 use crate::checkpoint::{Saved, Segments};
+use crate::guests::guests_of;
 use crate::intents::Cut;
 use crate::policy::Schedule;
 use crate::scan::Piece;
-use crate::segment::WriteSpan;
 use crate::tail::{Range, Tail};
 
 /// One replica of a region.
@@ -37,6 +37,8 @@ pub struct Region {
 pub(crate) struct Disk {
     pub saved: Option<Arc<Saved>>,
     pub schedule: Schedule,
+    /// The oldest readable time at which tombstones were last found not to be due.
+    pub nothing_due_at: Option<Timestamp>,
 }
 
 pub(crate) struct Contents {
@@ -73,7 +75,11 @@ impl Region {
         let tail = tail.unwrap_or_default();
         let segments = saved.as_ref().map(|saved| saved.segments.clone()).unwrap_or_default();
         let (durable, memory) = (tail.applied.0.into(), budget.charge(tail.memory_bytes()));
-        let disk = Mutex::new(Disk { saved: saved.map(Arc::new), schedule: Schedule::new() });
+        let disk = Mutex::new(Disk {
+            saved: saved.map(Arc::new),
+            schedule: Schedule::new(),
+            nothing_due_at: None,
+        });
         let contents = Mutex::new(Contents { tail, segments, memory });
         Ok(Self { id, dir: dir.to_owned(), budget, disk, contents, durable })
     }
@@ -96,44 +102,37 @@ impl Region {
 
     /// The greatest time, in its column's units, of the rows that retention has deleted here.
     pub fn expired_through(&self, table: RelationId) -> Option<i64> {
-        self.contents.lock().segments.expired_through.get(&table).copied()
+        let expired = &self.contents.lock().segments.expired_through;
+        expired.get(&table).max(expired.get(&guests_of(table))).copied()
     }
 
     /// A stream's rows at a cut. Fails with `40001` if this replica has not reached it.
     pub fn scan(&self, table: &Relation, cut: &Cut) -> Result<Vec<Piece>> {
-        let (mut parts, end) = (Vec::new(), cut.end);
-        let (segments, deleted) = {
-            let contents = self.contents.lock();
-            contents.tail.check_applied(cut.reach())?;
-            if cut.epoch < contents.tail.intents.oldest_whole {
-                let message = format!("epoch {} is older than epoch_history", cut.epoch);
-                return Err(Code::EPOCH_TOO_OLD.error(message));
-            }
-            let writes = contents.tail.writes_through(end);
-            for write in
-                writes.filter(|write| !(write.guarded && cut.rejected.contains(&write.position)))
-            {
-                let mut first_ordinal = 0;
-                for part in write.parts.iter().filter(|p| (p.table, p.op) == (table.id, Op::Insert))
-                {
-                    let span =
-                        WriteSpan { position: write.position, first_ordinal, rows: part.rows };
-                    parts.push((span, part.clone()));
-                    first_ordinal += part.rows;
-                }
-            }
-            (contents.segments.clone(), contents.tail.intents.deleted(table.id, cut))
-        };
-        if segments.purged.contains(&table.id) {
-            let message = format!("relation \"{}\" was dropped", table.name);
-            return Err(Code::UNDEFINED_TABLE.error(message));
+        let contents = self.contents.lock();
+        let tail = &contents.tail;
+        tail.check_applied(cut.reach())?;
+        if cut.epoch < tail.intents.oldest_whole {
+            let message = format!("epoch {} is older than epoch_history", cut.epoch);
+            return Err(Code::EPOCH_TOO_OLD.error(message));
         }
-        let own = segments.tables.get(&table.id).into_iter().flatten();
-        let visible = own.filter(|segment| segment.info.first <= end);
-        let flushed = visible.map(|segment| Piece::of_segment(self.id, segment, end));
-        let pieces = flushed.chain(Piece::of_tail(self.id, &parts));
-        let pieces = pieces.filter_map(|piece| piece.within(table.start_in(self.id), end));
-        Ok(pieces.map(|piece| piece.with_deleted(deleted.clone())).collect())
+        let own = |id| (id, tail.parts_at(id, cut), tail.intents.deleted(self.id, id, cut));
+        let (tables, segments) =
+            ([table.id, guests_of(table.id)].map(own), contents.segments.clone());
+        drop(contents);
+
+        let mut pieces = Vec::new();
+        for (id, parts, deleted) in tables {
+            if segments.purged.contains(&id) {
+                let message = format!("relation \"{}\" was dropped", table.name);
+                return Err(Code::UNDEFINED_TABLE.error(message));
+            }
+            let flushed = segments.tables.get(&id).into_iter().flatten();
+            let flushed = flushed.map(|segment| Piece::of_segment(self.id, segment, cut.end));
+            let all = flushed.chain(Piece::of_tail(self.id, &parts));
+            let visible = all.filter_map(|piece| piece.within(table.start_in(self.id), cut.end));
+            pieces.extend(visible.map(|piece| piece.with_deleted(deleted.clone())));
+        }
+        Ok(pieces)
     }
 
     /// Whether the tails of the regions that share the budget are past it, so that the node

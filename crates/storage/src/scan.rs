@@ -13,6 +13,7 @@ use tidemark_base::{Error, Position, RegionId, Result, RowSet, WriteAt};
 use tidemark_catalog::Relation;
 
 use crate::filter::{Bounds, Condition, Filter, Probe};
+use crate::guests;
 use crate::intents::Deleted;
 use crate::rows::{Part, batch_of, decode_column};
 use crate::segment::{Segment, WriteSpan, ranks_in_part};
@@ -31,12 +32,12 @@ pub type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 /// A share of a scan, and a unit of parallel work. It keeps its rows readable while it lives.
 #[derive(Clone, Debug)]
 pub struct Piece {
-    region: RegionId,
-    first: Position,
+    pub(crate) region: RegionId,
+    pub(crate) first: Position,
     last: Position,
     rows: usize,
     contents: Contents,
-    deleted: Deleted,
+    pub(crate) deleted: Deleted,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +110,20 @@ impl Piece {
         }
     }
 
+    /// Whether its rows were moved here. Its positions are then those of their arrival.
+    pub fn holds_guests(&self) -> bool {
+        let table = match &self.contents {
+            Contents::Segment(segment) => segment.info.table,
+            Contents::Tail(parts) => parts[0].1.table,
+        };
+        guests::host_of(table).is_some()
+    }
+
+    /// How large the writes were that its rows came in, on average.
+    pub fn rows_per_entry(&self) -> u64 {
+        self.amount_within(Position(0), self.last).rows / (self.last.0 - self.first.0 + 1)
+    }
+
     /// At most how many rows the piece has.
     pub fn rows(&self) -> u64 {
         self.rows as u64
@@ -116,6 +131,14 @@ impl Piece {
 
     /// Whether any row can pass the filter. Does not touch the disk.
     pub fn may_match(&self, table: &Relation, filter: &Filter) -> bool {
+        match &self.contents {
+            _ if !self.holds_guests() => self.may_match_stored(table, filter),
+            Contents::Segment(segment) => segment.may_match(&guests::filter(table, filter)),
+            Contents::Tail(_) => true,
+        }
+    }
+
+    fn may_match_stored(&self, table: &Relation, filter: &Filter) -> bool {
         let region = i64::from(self.region.0);
         let hidden = [
             Bounds::integers(region, region),
@@ -136,7 +159,20 @@ impl Piece {
     /// columns, n is `_region` (int), n + 1 is `_position` (bigint) and n + 2 is `_ordinal` (int).
     /// An empty projection gives batches with only a row count.
     pub fn read(&self, table: &Relation, projection: &[usize], filter: &Filter) -> Batches {
-        if !self.may_match(table, filter) {
+        match self.holds_guests() {
+            true => guests::read(self, table, projection, filter),
+            false => self.read_stored(table, projection, filter),
+        }
+    }
+
+    /// As [`Self::read`], given the table that the rows are stored as.
+    pub(crate) fn read_stored(
+        &self,
+        table: &Relation,
+        projection: &[usize],
+        filter: &Filter,
+    ) -> Batches {
+        if !self.may_match_stored(table, filter) {
             return Box::new(std::iter::empty());
         }
         let at = |position| WriteAt { region: self.region, position };

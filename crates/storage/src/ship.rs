@@ -16,6 +16,7 @@ use tidemark_base::{Code, Position, RelationId, Result, codec};
 use tidemark_catalog::Catalog;
 
 use crate::file::OwnedFile;
+use crate::guests::{IDENTITY_COLUMNS, host_of};
 use crate::policy::MIN_SHIPPED_ROWS;
 use crate::region::Region;
 use crate::segment::{self, Info, Segment};
@@ -86,7 +87,8 @@ impl Region {
         }
         // A merge under an older definition of the table would lose columns.
         let is_known = |Info { table, columns, .. }: &Info| {
-            catalog.get(*table).is_ok_and(|table| table.columns.len() >= columns.len())
+            let (stream, more) = host_of(*table).map_or((*table, 0), |id| (id, IDENTITY_COLUMNS));
+            catalog.get(stream).is_ok_and(|stream| stream.columns.len() + more >= columns.len())
         };
         if !flush.segments.iter().all(|segment| is_known(&segment.info)) {
             return Err(refusal(&"it does not know one of the tables as the leader does"));

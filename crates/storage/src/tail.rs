@@ -18,8 +18,9 @@ use tidemark_catalog::Op;
 
 use crate::dedup::Dedup;
 use crate::entry::{Entry, Header, Outcome, Token};
-use crate::intents::{Decision, Intents};
+use crate::intents::{Cut, Decision, Intents};
 use crate::rows::Part;
+use crate::segment::WriteSpan;
 
 /// About what ordinary rows take in an epoch, for each byte that they take here.
 const WORKING_PER_ENCODED_BYTE: usize = 8;
@@ -162,7 +163,10 @@ impl Tail {
             return Outcome::TableDropped;
         }
         let position = self.applied;
-        let guarded = parts.iter().any(|part| part.op != Op::Insert);
+        let guarded = parts.iter().any(|part| !part.op.adds_rows());
+        if let Some(&Part { table, op: Op::Arrive { deadline }, .. }) = parts.first() {
+            self.intents.expect(position, table, deadline);
+        }
         let hash = |name| tidemark_base::stable_hash(crate::producer_of(name).as_bytes()) as u32;
         let producer = header.name.as_deref().map(hash);
         let name = header.name.map(|name| (name, header.name_retention));
@@ -276,6 +280,22 @@ impl Tail {
 
     pub fn writes_through(&self, end: Position) -> impl Iterator<Item = &SavedWrite> {
         self.writes.range(..self.count_through(end))
+    }
+
+    /// The parts that hold a table's rows at a cut.
+    pub fn parts_at(&self, table: RelationId, cut: &Cut) -> Vec<(WriteSpan, Part)> {
+        let is_rejected =
+            |write: &SavedWrite| write.guarded && cut.rejected.contains(&write.position);
+        let mut parts = Vec::new();
+        for write in self.writes_through(cut.end).filter(|write| !is_rejected(write)) {
+            let mut first_ordinal = 0;
+            for part in write.parts.iter().filter(|it| it.table == table && it.op.adds_rows()) {
+                let span = WriteSpan { position: write.position, first_ordinal, rows: part.rows };
+                parts.push((span, part.clone()));
+                first_ordinal += part.rows;
+            }
+        }
+        parts
     }
 
     /// Costs only as much as there are writes after `end`.

@@ -2,27 +2,31 @@
 //! segments of dropped tables and of expired rows. Each replica can do it by itself, and no reader
 //! can tell.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidemark_base::{Position, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, ColumnType, Op, Relation};
+use tidemark_catalog::{Catalog, ColumnType, Relation};
 
 use crate::checkpoint::Segments;
 use crate::filter::{Bounds, Value};
+use crate::guests;
 use crate::policy::{Capacity, Schedule};
 use crate::region::{Disk, Region};
 use crate::segment::{Merged, Segment, Source, Unflushed, Workspace, WriteSpan};
 use crate::ship::Flush;
 use crate::tail::SavedWrite;
 
+/// Tombstones that were not due are looked at again after this long.
+const PURGE_EVERY: Duration = Duration::from_secs(2);
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// What is known of a table. The catalog may be older or newer than the region.
 enum Fate<'a> {
-    Live(&'a Relation),
+    Live(Cow<'a, Relation>),
     Dropped,
     /// Created after this catalog.
     Unknown,
@@ -35,9 +39,15 @@ struct Tables<'a> {
 
 impl Tables<'_> {
     fn fate(&self, id: RelationId) -> Fate<'_> {
+        if let Some(stream) = guests::host_of(id) {
+            return match self.fate(stream) {
+                Fate::Live(stream) => Fate::Live(Cow::Owned(guests::table(&stream))),
+                other => other,
+            };
+        }
         match self.catalog.get(id) {
             _ if self.dropped.contains(&id) => Fate::Dropped,
-            Ok(table) => Fate::Live(table),
+            Ok(table) => Fate::Live(Cow::Borrowed(table)),
             Err(_) if self.catalog.was_dropped(id) => Fate::Dropped,
             Err(_) => Fate::Unknown,
         }
@@ -59,7 +69,7 @@ impl Region {
         let mut disk = self.disk.lock();
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
-        let purged = self.purge_all(&tables, oldest);
+        let purged = self.purge_all(&mut disk, &tables, pinned, oldest);
 
         let is_dirty = self.is_dirty(&disk);
         let contents = self.contents.lock();
@@ -76,12 +86,27 @@ impl Region {
         merged.and(purged).map(|()| None)
     }
 
-    fn purge_all(&self, tables: &Tables, oldest: Timestamp) -> Result<()> {
-        let ids: Vec<_> = self.contents.lock().tail.intents.tombstones.keys().copied().collect();
+    fn purge_all(
+        &self,
+        disk: &mut Disk,
+        tables: &Tables,
+        pinned: Position,
+        oldest: Timestamp,
+    ) -> Result<()> {
+        let mut contents = self.contents.lock();
+        contents.tail.intents.age(self.id, oldest);
+        let ids: Vec<_> = contents.tail.intents.tombstones.keys().copied().collect();
+        drop(contents);
+        if ids.is_empty() || disk.nothing_due_at.is_some_and(|at| oldest.since(at) < PURGE_EVERY) {
+            return Ok(());
+        }
+        disk.nothing_due_at = Some(oldest);
         for id in ids {
             match tables.fate(id) {
-                Fate::Live(table) => self.purge(table, oldest)?,
-                // A scan of it must fail, or it would show the rows that are still in the tail.
+                Fate::Live(table) if self.purge(&table, pinned, oldest)? => {
+                    disk.nothing_due_at = None
+                }
+                // Until a scan of the table fails, it needs them for the rows in the tail.
                 Fate::Dropped if self.segments().purged.contains(&id) => {
                     self.contents.lock().tail.intents.tombstones.remove(&id);
                 }
@@ -134,7 +159,7 @@ impl Region {
                 Fate::Live(table) if table.is_stream() => {
                     for source in sources {
                         let _workspace = self.workspace(source.rows(), source.plain_bytes());
-                        flush.segments.push(Arc::new(Segment::write(&self.dir, table, &source)?));
+                        flush.segments.push(Arc::new(Segment::write(&self.dir, &table, &source)?));
                     }
                 }
                 // The rows of keyed tables are in view state, now that their epoch has committed.
@@ -175,7 +200,7 @@ impl Region {
         let mut ordinals = BTreeMap::new();
         for SavedWrite { position, parts, .. } in writes {
             ordinals.clear();
-            for part in parts.iter().filter(|part| part.op == Op::Insert) {
+            for part in parts.iter().filter(|part| part.op.adds_rows()) {
                 let ordinal = ordinals.entry(part.table).or_insert(0);
                 let span =
                     WriteSpan { position: *position, first_ordinal: *ordinal, rows: part.rows };
@@ -209,7 +234,7 @@ impl Region {
                 sizes[range.clone()].iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
             let _workspace = self.workspace(rows, bytes);
             let merged =
-                Segment::write(&self.dir, table, &Merged::new(table, &own[range.clone()])?)?;
+                Segment::write(&self.dir, &table, &Merged::new(&table, &own[range.clone()])?)?;
             let mut segments = Segments::clone(&self.segments());
             segments.tables.entry(*id).or_default().splice(range, [Arc::new(merged)]);
             self.set_segments(segments);
@@ -222,7 +247,7 @@ impl Region {
             Fate::Live(table) => {
                 let is_truncated = table.truncated.as_ref().is_some_and(|it| it.at < oldest)
                     && segment.info.last <= table.start_in(self.id);
-                is_truncated || has_expired(segment, table, oldest)
+                is_truncated || has_expired(segment, &table, oldest)
             }
             Fate::Dropped => true,
             Fate::Unknown => false,
@@ -237,7 +262,7 @@ impl Region {
         for segment in before.iter().filter(|segment| is_dead(segment)) {
             if let Fate::Live(table) = tables.fate(segment.info.table) {
                 let newest = segments.expired_through.entry(table.id).or_insert(i64::MIN);
-                *newest = newest_time(segment, table).unwrap_or(i64::MAX).max(*newest);
+                *newest = newest_time(segment, &table).unwrap_or(i64::MAX).max(*newest);
             }
         }
         segments.tables.retain(|_, own| {

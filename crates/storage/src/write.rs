@@ -56,7 +56,7 @@ impl WriteBuilder {
             .inspect_err(|_| self.parts.truncate(before))?;
         self.summary.rows = total_rows;
         self.summary.keyed_bytes = keyed_bytes;
-        self.summary.is_guarded |= op != Op::Insert;
+        self.summary.is_guarded |= !op.adds_rows();
         self.summary.touches_keyed |= !table.is_stream();
         Ok(())
     }

@@ -5,6 +5,7 @@ mod harness;
 mod views;
 
 use harness::Cluster;
+use harness::ledger::Ledger;
 use harness::load::Load;
 
 async fn crash_and_restart(cluster: &mut Cluster, load: &mut Load, index: usize) {
@@ -52,4 +53,22 @@ async fn a_node_that_comes_back_empty_is_filled_again() {
     // The refilled node is now one of the two that every write needs.
     crash_and_restart(&mut cluster, &mut load, 0).await;
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn kills_during_corrections_and_moves_lose_and_double_nothing() {
+    let mut cluster = Cluster::start(&[]).await;
+    let mut ledger = Ledger::start(&cluster).await;
+    ledger.advance(&cluster, "at the start").await;
+    let coordinator = cluster.coordinator().await;
+    for victims in [vec![coordinator], vec![0, 1, 2]] {
+        cluster.kill(&victims).await;
+        if victims.len() == 1 {
+            ledger.advance(&cluster, "without the coordinator").await;
+        }
+        victims.into_iter().for_each(|index| cluster.restart(index));
+        cluster.await_ready().await;
+        ledger.advance(&cluster, "after a restart").await;
+    }
+    ledger.finish(&cluster).await;
 }

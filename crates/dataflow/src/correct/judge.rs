@@ -14,7 +14,7 @@ use tidemark_state::KeyRange;
 use super::claims::Claims;
 use super::contest::{Entry, Site, Tally};
 use super::watch::{self, GroupId, MARKER, Mending, Replacement, Watch, Watched};
-use super::{Loss, Objection, Port, Submission};
+use super::{Effects, Loss, Objection, Port, Submission};
 use crate::arrangement::Overlay;
 use crate::mail::{Inbox, Outbox};
 use crate::plan::{CLAIMS, WATCHES};
@@ -33,8 +33,7 @@ pub(crate) struct Corrections {
     losses: Vec<(GroupId, Judged)>,
     /// Changes to the stored watches.
     edits: Edits,
-    pub enacted: Vec<WriteAt>,
-    pub decided: Vec<WriteAt>,
+    effects: Effects,
 }
 
 /// A loss, and what it does to its group.
@@ -189,10 +188,15 @@ impl Corrections {
             values(inbox, Port::Postponed)?.into_iter().collect();
         postponed.retain(|at| rejected.insert(*at));
         this.claims.store(&mut overlay.arrangement(CLAIMS), step.now, rejected)?;
-        for (at, intents) in values::<(WriteAt, Vec<WriteAt>)>(inbox, Port::Intents)? {
-            this.enacted.extend(intents.into_iter().filter(|_| !rejected.contains(&at)));
+        for (at, intents, homed) in
+            values::<(WriteAt, Vec<WriteAt>, Option<_>)>(inbox, Port::Intents)?
+        {
+            if !rejected.contains(&at) {
+                this.effects.enacted.extend(intents);
+                this.effects.homed.extend(homed.map(|(stream, epoch)| (stream, at.region, epoch)));
+            }
         }
-        this.decided = values::<Vec<WriteAt>>(inbox, Port::Decided)?.concat();
+        this.effects.decided = values::<Vec<WriteAt>>(inbox, Port::Decided)?.concat();
         if !this.submitted.is_empty() {
             this.end_watches(partition);
         }
@@ -252,7 +256,7 @@ impl Corrections {
     }
 
     /// Stores the watches as the epoch leaves them.
-    pub fn finish(overlay: &mut Overlay) -> Self {
+    pub fn finish(overlay: &mut Overlay) -> Effects {
         let mut this = std::mem::take(&mut overlay.corrections);
         let mut edits = std::mem::take(&mut this.edits);
         for (vertex, mending) in &this.sites {
@@ -263,6 +267,6 @@ impl Corrections {
             }
         }
         overlay.arrangement(WATCHES).write(edits);
-        this
+        this.effects
     }
 }

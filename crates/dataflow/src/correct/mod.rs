@@ -28,7 +28,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Epoch, PartitionId, RelationId, Result, RowSet, Timestamp, WriteAt,
+    ArrangementId, Epoch, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
     codec as stored,
 };
 use tidemark_catalog::Op;
@@ -55,6 +55,8 @@ pub struct Note {
     pub intents: Vec<WriteAt>,
     pub claims: BTreeMap<RelationId, Arc<RowSet>>,
     pub mends: Vec<Mend>,
+    /// For a move: the stream and the epoch whose last strays in this write's region it takes.
+    pub homed: Option<(RelationId, Epoch)>,
 }
 
 /// The runners-up of one group, as of the epoch that began to watch it.
@@ -65,6 +67,16 @@ pub struct Mend {
     since: Epoch,
     /// By contest. Absent for those that were not lost.
     best: Vec<Option<Vec<Entry>>>,
+}
+
+/// What the epoch's record must say of corrections and moves. Only partition 0 has any.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// The intents of the accepted writes.
+    pub enacted: Vec<WriteAt>,
+    /// The intents that their regions have logged as enacted.
+    pub decided: Vec<WriteAt>,
+    pub homed: Vec<(RelationId, RegionId, Epoch)>,
 }
 
 /// What a reader can tell of a correction by itself.
@@ -151,7 +163,7 @@ impl<'a> Correction<'a> {
         if objection.is_some() {
             return outbox.take_all();
         }
-        post(&mut outbox, Port::Intents, PartitionId(0), &[], &(at, &note.intents));
+        post(&mut outbox, Port::Intents, PartitionId(0), &[], &(at, &note.intents, note.homed));
         claims::post(at, &note, &mut outbox);
         let mut mends: BTreeMap<_, _> =
             note.mends.into_iter().map(|mend| ((mend.vertex, mend.key.clone()), mend)).collect();

@@ -11,7 +11,7 @@ use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
 use tidemark_catalog::{Op, Relation};
 use tidemark_node::{Deletions, Snapshot};
 use tidemark_query::Action;
-use tidemark_storage::WriteBuilder;
+use tidemark_storage::{IDENTITY_COLUMNS, WriteBuilder};
 use tokio::time::Instant;
 
 use super::plan::Running;
@@ -23,8 +23,6 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 /// How long an UPDATE or DELETE that is a whole transaction is tried again once it has its turn.
 const CONFLICT_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
-/// The columns that say which row of a stream a row is.
-const IDENTITY_COLUMNS: usize = 3;
 
 /// A transaction's rows, encoded.
 pub struct Unsaved {
@@ -166,7 +164,7 @@ impl Connection {
             rows.project(&range.collect::<Vec<_>>()).map_err(Error::internal)
         };
         let mut unsaved = self.take_unsaved();
-        unsaved.deletions.add(snapshot, stream, &rows.columns()[width..][..IDENTITY_COLUMNS]);
+        unsaved.deletions.add(snapshot, stream, rows.columns())?;
         self.transaction.unsaved = Some(unsaved);
         if rows.num_columns() > width + IDENTITY_COLUMNS {
             self.push(stream, Op::Insert, columns(width + IDENTITY_COLUMNS..rows.num_columns())?)

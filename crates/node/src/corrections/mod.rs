@@ -8,6 +8,7 @@
 //! every view together. Whoever stops halfway leaves only intents, which run out. A postponed write
 //! is sent again, with what a [`rescan`] has found.
 
+mod moving;
 mod reading;
 mod rescan;
 
@@ -15,19 +16,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{Int32Type, Int64Type};
+use arrow::array::ArrayRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Epoch, GroupId, Map, Ordinals, Position, RegionId, RelationId, Result, RowSet, Timestamp,
-    WriteAt, codec, env, stable_hash,
+    Code, Epoch, GroupId, Map, Ordinals, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
+    codec, env, stable_hash,
 };
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_dataflow::correct::Note;
-use tidemark_storage::{Intent, Write, intend_entry};
+use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use moving::run as move_strays;
 pub(crate) use reading::read_note;
 
 use crate::{Node, Snapshot};
@@ -49,8 +50,12 @@ pub struct Deletions {
     /// The first epoch that was read. Holding it keeps the later ones readable too.
     read: Option<Arc<Snapshot>>,
     definitions: BTreeMap<RelationId, u64>,
-    rows: BTreeMap<RelationId, Map<WriteAt, Vec<u32>>>,
+    /// A row is listed where it was written, and at its home, where it may have been moved.
+    rows: BTreeMap<Place, Map<WriteAt, Vec<u32>>>,
 }
+
+/// A stream or its guests, in one region.
+type Place = (RelationId, RegionId);
 
 /// A write's note as it is logged.
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,50 +77,68 @@ impl Deletions {
         self.rows.is_empty()
     }
 
-    /// Adds rows that were read at `snapshot`, given their `_region`, `_position` and `_ordinal`.
-    pub fn add(&mut self, snapshot: &Arc<Snapshot>, stream: &Relation, identities: &[ArrayRef]) {
+    /// Adds rows that were read at `snapshot`, given their columns and then their identities.
+    pub fn add(
+        &mut self,
+        snapshot: &Arc<Snapshot>,
+        stream: &Relation,
+        columns: &[ArrayRef],
+    ) -> Result<()> {
         self.read.get_or_insert_with(|| snapshot.clone());
         self.definitions.entry(stream.id).or_insert_with(|| fingerprint(&snapshot.catalog, stream));
-        let [regions, ordinals] = [0, 2].map(|index| identities[index].as_primitive::<Int32Type>());
-        let positions = identities[1].as_primitive::<Int64Type>().values();
-        for (row, &position) in positions.iter().enumerate() {
-            let (region, position) =
-                (RegionId(regions.value(row) as u32), Position(position as u64));
-            let own = self.rows.entry(stream.id).or_default();
-            own.entry(WriteAt { region, position }).or_default().push(ordinals.value(row) as u32);
+        let regions = snapshot.record().ends.len() as u32;
+        let homes = stream.shard_by().map(|key| homes(&columns[key], regions)).transpose()?;
+        for (row, (at, ordinal)) in identities(&columns[stream.columns.len()..]).enumerate() {
+            let home = homes.as_ref().map(|homes| homes[row]).filter(|home| *home != at.region);
+            let places = home.map(|home| (guests_of(stream.id), home)).into_iter();
+            for place in places.chain([(stream.id, at.region)]) {
+                self.rows.entry(place).or_default().entry(at).or_default().push(ordinal);
+            }
         }
+        Ok(())
     }
 
-    fn into_envelope(self) -> Envelope {
-        let set = |(stream, rows): (RelationId, Map<WriteAt, Vec<u32>>)| {
+    /// The write's note, and the rows that each region must bury.
+    fn finish(self) -> (Envelope, BTreeMap<Place, RowSet>) {
+        let set = |(place, rows): (Place, Map<WriteAt, Vec<u32>>)| {
             let rows = rows.into_iter().map(|(at, ordinals)| (at, ordinals.into_iter().collect()));
-            (stream, Arc::new(rows.collect()))
+            (place, rows.collect())
         };
-        let note = Note {
-            id: env::random(),
-            read_at: self.read.map(|snapshot| snapshot.pinned_at).unwrap_or_default(),
-            claims: self.rows.into_iter().map(set).collect(),
-            ..Note::default()
-        };
-        Envelope { note, definitions: self.definitions }
+        let rows: BTreeMap<Place, RowSet> = self.rows.into_iter().map(set).collect();
+        let read_at = self.read.map(|snapshot| snapshot.pinned_at).unwrap_or_default();
+        let mut note = Note { id: env::random(), read_at, ..Note::default() };
+        for ((stream, _), own) in
+            rows.iter().filter(|((id, _), _)| self.definitions.contains_key(id))
+        {
+            Arc::make_mut(note.claims.entry(*stream).or_default()).extend(own.clone());
+        }
+        (Envelope { note, definitions: self.definitions }, rows)
     }
 }
 
-/// Cuts a set of rows into the shares that go into one entry of one region.
-fn shares(rows: &RowSet) -> Vec<(RegionId, RowSet)> {
-    let (mut shares, mut runs) = (Vec::<(RegionId, RowSet)>::new(), 0);
+/// Intents to delete some rows in one region, each of which fits an entry.
+fn intents_for(
+    table: RelationId,
+    region: RegionId,
+    rows: &RowSet,
+    deadline: Timestamp,
+) -> Vec<(RegionId, Intent)> {
+    let (mut shares, mut runs) = (Vec::<RowSet>::new(), RUNS_AN_INTENT);
     for (at, ordinals) in rows {
         for some in ordinals.runs().chunks(RUNS_AN_INTENT) {
             runs += some.len();
-            if runs > RUNS_AN_INTENT || shares.last().is_none_or(|last| last.0 != at.region) {
-                shares.push((at.region, RowSet::new()));
+            if runs > RUNS_AN_INTENT {
+                shares.push(RowSet::new());
                 runs = some.len();
             }
             let last = shares.len() - 1;
-            shares[last].1.insert(*at, Ordinals::of_runs(some.iter().cloned()));
+            shares[last].insert(*at, Ordinals::of_runs(some.iter().cloned()));
         }
     }
     shares
+        .into_iter()
+        .map(|rows| (region, Intent { table, rows: Arc::new(rows), deadline }))
+        .collect()
 }
 
 impl Node {
@@ -127,13 +150,13 @@ impl Node {
         name: Option<String>,
         connection_producer: &str,
     ) -> Result<WriteAt> {
-        let (_held, mut envelope) = (deletions.read.clone(), deletions.into_envelope());
+        let (_held, (mut envelope, rows)) = (deletions.read.clone(), deletions.finish());
         let (started, mut intended, mut postponed_in, mut rescans) =
             (Instant::now(), None, Epoch(0), 0);
         loop {
             if intended.is_none_or(|at: Instant| at.elapsed() > INTENT_LIFE / 2) {
                 intended = Some(Instant::now());
-                self.intend(&mut envelope.note).await?;
+                self.intend(&mut envelope.note, &rows).await?;
             }
             let noted = write.with_note(codec::to_vec(&envelope).into())?;
             let refusal = match self.save(noted, name.clone(), connection_producer).await {
@@ -160,15 +183,12 @@ impl Node {
     }
 
     /// Logs a note's intents, and lists them in it.
-    async fn intend(&self, note: &mut Note) -> Result<()> {
+    async fn intend(&self, note: &mut Note, rows: &BTreeMap<Place, RowSet>) -> Result<()> {
         let now = Timestamp::now().max(self.known_epoch().unwrap_or_default().1);
         let deadline = Timestamp(now.0.saturating_add(INTENT_LIFE.as_micros() as i64));
-        let mut intents = Vec::new();
-        for (&table, rows) in &note.claims {
-            let intent =
-                |(region, rows)| (region, Intent { table, rows: Arc::new(rows), deadline });
-            intents.extend(shares(rows).into_iter().map(intent));
-        }
+        let intents =
+            rows.iter().flat_map(|(&(id, region), own)| intents_for(id, region, own, deadline));
+        let intents = intents.collect();
         (note.intents, note.deadline) = (self.log_intents(intents).await?, deadline);
         Ok(())
     }

@@ -106,10 +106,11 @@ impl Node {
         let (plan, epoch) = (&self.plan(snapshot)?, snapshot.epoch);
         let mend = |inquiry: Inquiry| async move {
             let (inquiry, plan) = (Arc::new(inquiry), plan.clone());
-            let scan = |regions: Vec<RegionId>| {
-                let deleted =
-                    deleted.iter().map(|(id, rows)| (*id, Arc::new(rows_in(rows, &regions))));
-                Scan { epoch, deleted: deleted.collect(), regions, inquiry: inquiry.clone() }
+            let scan = |regions| Scan {
+                epoch,
+                deleted: deleted.clone(),
+                regions,
+                inquiry: inquiry.clone(),
             };
             let found = self
                 .ask_replicas((0..self.regions()).map(RegionId), |id| GroupId::Region(*id), scan)
@@ -148,11 +149,6 @@ impl Node {
         found[0].has_gaps = has_gaps;
         Ok(found)
     }
-}
-
-fn rows_in(rows: &RowSet, regions: &[RegionId]) -> RowSet {
-    let own = rows.iter().filter(|(at, _)| regions.contains(&at.region));
-    own.map(|(at, ordinals)| (*at, ordinals.clone())).collect()
 }
 
 struct Source {

@@ -35,11 +35,7 @@ fn intend(replica: &mut Replica, rows: &Rows, deadline: i64) -> Position {
     }
     let rows =
         Arc::new(ordinals.into_iter().map(|(at, own)| (at, own.into_iter().collect())).collect());
-    replica.apply(intend_entry(Intent {
-        table: replica.table().id,
-        rows,
-        deadline: Timestamp(deadline),
-    }));
+    replica.apply(intend_entry(Intent { table: replica.table().id, rows, deadline: at(deadline) }));
     replica.applied()
 }
 
@@ -54,7 +50,11 @@ fn write(replica: &mut Replica, rows: &mut Rows, ids: std::ops::Range<i64>) {
     rows.extend(ids.into_iter().zip(0..).map(|(id, ordinal)| (id, (at.0 as i64, ordinal))));
 }
 
-/// Epoch n is pinned at time n.
+/// When an epoch is pinned.
+fn at(epoch: i64) -> Timestamp {
+    Timestamp(epoch * 1_000_000)
+}
+
 fn run(seed: u64) {
     let (mut random, mut replica) = (fastrand::Rng::with_seed(seed), Replica::new());
     let (mut rows, mut next_id, mut oldest) = (Rows::new(), 0, 0);
@@ -77,7 +77,7 @@ fn run(seed: u64) {
             }
             6 => _ = intend(&mut replica, &rows, now + 3),
             7..9 => {
-                let (enacted, pinned_at) = (std::mem::take(&mut listed), Timestamp(now - 1));
+                let (enacted, pinned_at) = (std::mem::take(&mut listed), at(now - 1));
                 replica.apply(decide_entry(Decision { enacted, pinned_at }));
                 end = replica.applied();
             }
@@ -90,7 +90,7 @@ fn run(seed: u64) {
             replica.region.flush(end, &replica.catalog).unwrap();
         }
         oldest = random.i64(0..=now).max(oldest);
-        replica.region.maintain(end, &replica.catalog, Timestamp(oldest)).unwrap();
+        replica.region.maintain(end, &replica.catalog, at(oldest)).unwrap();
         let (cut, expected) = &epochs[random.usize(..epochs.len())];
         match rows_at(&replica, cut) {
             Ok(found) => assert_eq!(&found, expected, "seed {seed}"),
@@ -98,11 +98,11 @@ fn run(seed: u64) {
         }
         assert_eq!(rows_at(&replica, &epochs[now as usize].0).unwrap(), rows, "seed {seed}");
     }
-    replica.apply(decide_entry(Decision { enacted: listed, pinned_at: Timestamp(200) }));
+    replica.apply(decide_entry(Decision { enacted: listed, pinned_at: at(200) }));
     assert!(!replica.region.has_overdue_intents(Timestamp(i64::MAX)));
     replica.flush();
     for _ in 0..100 {
-        replica.region.maintain(replica.applied(), &replica.catalog, Timestamp(201)).unwrap();
+        replica.region.maintain(replica.applied(), &replica.catalog, at(201)).unwrap();
     }
     assert_eq!(rows_at(&replica, &Cut::through(replica.applied())).unwrap(), rows);
     assert_eq!(replica.region.stats().segment_rows, rows.len() as u64, "seed {seed}");

@@ -3,6 +3,7 @@
 mod damage;
 mod deletes;
 mod encoding;
+mod guests;
 mod history;
 mod pruning;
 mod replies;

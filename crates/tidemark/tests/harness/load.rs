@@ -22,7 +22,7 @@ const ROWS_PER_WRITE: u64 = 20;
 /// Enough for a region to flush at once, so that restarts open segments and not only the log.
 const HISTORY_ROWS: u64 = 1_400_000;
 /// The errors that a fault may cause. Any other is a failure.
-const TRANSIENT: [&str; 5] = ["40001", "40003", "57P01", "57P03", "08006"];
+pub const TRANSIENT: [&str; 5] = ["40001", "40003", "57P01", "57P03", "08006"];
 
 const SCHEMA: [&str; 9] = [
     "CREATE TABLE events (producer int NOT NULL, seq bigint NOT NULL, item int NOT NULL)
@@ -86,19 +86,19 @@ fn check(answer: &[String]) -> (u64, [u64; PRODUCERS]) {
 }
 
 /// A client that moves on to the next node whenever something fails.
-struct Roaming {
+pub struct Roaming {
     urls: Vec<String>,
     index: usize,
     client: Option<Client>,
 }
 
 impl Roaming {
-    fn new(cluster: &Cluster, index: usize) -> Self {
+    pub fn new(cluster: &Cluster, index: usize) -> Self {
         let urls = cluster.nodes.iter().map(|node| node.sql.clone()).collect();
         Self { urls, index, client: None }
     }
 
-    fn move_on(&mut self) {
+    pub fn move_on(&mut self) {
         (self.index, self.client) = (self.index + 1, None);
     }
 
@@ -116,7 +116,7 @@ impl Roaming {
     }
 
     /// Runs the statements until all succeed on one connection. Returns the rows of the last.
-    async fn run(&mut self, statements: &[String]) -> Vec<String> {
+    pub async fn run(&mut self, statements: &[String]) -> Vec<String> {
         let deadline = tokio::time::Instant::now() + PATIENCE;
         let mut last_error = None;
         while let Ok(outcome) = tokio::time::timeout_at(deadline, self.try_once(statements)).await {

@@ -6,6 +6,7 @@
 // Each test program uses a part of this.
 #![allow(dead_code)]
 
+pub mod ledger;
 pub mod load;
 
 use std::fs::{self, File};
@@ -127,6 +128,10 @@ impl Node {
 
     /// The status code of a `GET`, if the node answers.
     pub async fn get(&self, path: &str) -> Option<u16> {
+        self.response_to(path).await?.split(' ').nth(1)?.parse().ok()
+    }
+
+    async fn response_to(&self, path: &str) -> Option<String> {
         let address = self.http.strip_prefix("http://")?;
         let mut stream = tokio::net::TcpStream::connect(address).await.ok()?;
         let request =
@@ -134,7 +139,7 @@ impl Node {
         stream.write_all(request.as_bytes()).await.ok()?;
         let mut response = String::new();
         stream.read_to_string(&mut response).await.ok()?;
-        response.split(' ').nth(1)?.parse().ok()
+        Some(response)
     }
 }
 
@@ -204,6 +209,18 @@ impl Cluster {
     pub async fn status(&self) -> serde_json::Value {
         let ask = async || serde_json::from_slice(&self.command(&["status", "--json"]).stdout).ok();
         eventually("a node gives the status", ask).await
+    }
+
+    /// The sum of a metric over the nodes that answer.
+    pub async fn metric(&self, name: &str) -> f64 {
+        let mut sum = 0.0;
+        for node in &self.nodes {
+            let page = node.response_to("/metrics").await.unwrap_or_default();
+            let values =
+                page.lines().filter_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
+            sum += values.sum::<f64>();
+        }
+        sum
     }
 
     /// The index of the node that coordinates epochs.
