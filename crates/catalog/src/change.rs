@@ -112,7 +112,10 @@ impl Catalog {
 
     fn check_sources(&self, view: &Relation) -> Result<()> {
         for source in view.sources() {
-            let name = &self.get(source)?.name;
+            let Relation { name, retention, kind, .. } = &**self.get(source)?;
+            if retention.is_some() && matches!(kind, Kind::View { .. }) {
+                return Err(Error::unsupported("a view over a view that has a retention"));
+            }
             if self.suspended.contains_key(&source) {
                 return Err(wrong_state(format!("materialized view {name} is suspended")));
             }

@@ -266,7 +266,7 @@ impl Arrangement<'_> {
 }
 
 /// Entries of a scan, each with its range's index.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Chunk {
     pub keys: ByteRows,
     pub values: ByteRows,

@@ -1,17 +1,22 @@
-//! Which rows of a stream its retention has ended.
+//! Which rows of a stream or a view its retention has ended.
 //!
 //! Replicas delete them at different moments, so whatever reads stored rows, a query or the filling
 //! of a view, hides them by its epoch's time. A row without a time never expires.
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use std::time::Duration;
+
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
-use tidemark_base::Timestamp;
+use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
+
+use crate::Batch;
 
 const DAY_US: i64 = 86_400_000_000;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Expiry {
     pub column: usize,
     /// In the column's own units.
@@ -21,32 +26,39 @@ pub struct Expiry {
 impl Expiry {
     pub fn of(relation: &Relation, now: Timestamp) -> Option<Self> {
         let (column, retention) = relation.time_column.zip(relation.retention)?;
-        let oldest_us = now.0.saturating_sub(retention.as_micros().try_into().unwrap_or(i64::MAX));
         let is_date = relation.columns[column].data_type == ColumnType::Date;
-        Some(Self {
-            column,
-            oldest_kept: if is_date {
-                oldest_us.saturating_add(DAY_US - 1).div_euclid(DAY_US)
-            } else {
-                oldest_us
-            },
-        })
+        Some(Self::new(column, is_date, retention, now))
+    }
+
+    pub(crate) fn new(column: usize, is_date: bool, retention: Duration, now: Timestamp) -> Self {
+        let oldest_us = now.0.saturating_sub(retention.as_micros().try_into().unwrap_or(i64::MAX));
+        let oldest_day = oldest_us.saturating_add(DAY_US - 1).div_euclid(DAY_US);
+        Self { column, oldest_kept: if is_date { oldest_day } else { oldest_us } }
+    }
+
+    /// Whether each of these times has expired.
+    pub(crate) fn expired(self, times: &dyn Array) -> Result<BooleanBuffer> {
+        let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
+        let times = times.as_primitive::<Int64Type>();
+        let is_old = |row| times.value(row) < self.oldest_kept && times.is_valid(row);
+        Ok(BooleanBuffer::collect_bool(times.len(), is_old))
+    }
+
+    pub(crate) fn unexpired(self, rows: &Batch) -> Result<Batch> {
+        let expired = self.expired(&rows.columns[self.column])?;
+        match expired.count_set_bits() {
+            0 => Ok(rows.clone()),
+            _ => Ok(rows.take(&(!&expired).set_indices_u32().collect::<Vec<_>>())),
+        }
     }
 
     /// The first `width` columns of the rows that have not expired. Column `time` has their times.
-    pub fn keep(
-        self,
-        batch: &RecordBatch,
-        time: usize,
-        width: usize,
-    ) -> arrow::error::Result<RecordBatch> {
-        let times = cast(batch.column(time), &DataType::Int64)?;
-        let times = times.as_primitive::<Int64Type>();
-        let wanted = batch.project(&(0..width).collect::<Vec<_>>())?;
-        if arrow::compute::min(times).is_none_or(|oldest| oldest >= self.oldest_kept) {
+    pub fn keep(self, batch: &RecordBatch, time: usize, width: usize) -> Result<RecordBatch> {
+        let expired = self.expired(batch.column(time))?;
+        let wanted = batch.project(&(0..width).collect::<Vec<_>>()).map_err(Error::internal)?;
+        if expired.count_set_bits() == 0 {
             return Ok(wanted);
         }
-        let kept = times.iter().map(|time| Some(time.is_none_or(|time| time >= self.oldest_kept)));
-        filter_record_batch(&wanted, &kept.collect::<BooleanArray>())
+        filter_record_batch(&wanted, &BooleanArray::from(!&expired)).map_err(Error::internal)
     }
 }

@@ -38,6 +38,7 @@ mod plan;
 mod read;
 mod reader;
 mod report;
+mod retention;
 mod scalar;
 mod shortlist;
 mod table;

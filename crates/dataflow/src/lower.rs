@@ -16,6 +16,7 @@ use crate::import::Import;
 use crate::map::Mapper;
 use crate::plan::{Plan, errors_of, state_of};
 use crate::read::{Store, Stored};
+use crate::retention::{Sweep, lifetimes};
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::top::Ranking;
 use crate::{
@@ -104,9 +105,16 @@ impl<'a> Lowering<'a> {
         let (tasks, schemas, finished, exchanges) = Default::default();
         let mut lowering =
             Self { plan, graph, catalog, cohorts, is_live, tasks, schemas, finished, exchanges };
+        let lifetimes = lifetimes(graph, &views);
         for (id, vertex) in lowering.live().collect::<Vec<_>>() {
             if !lowering.tasks.contains_key(&id) {
                 lowering.lower(id, vertex)?;
+            }
+            if let Vertex::Aggregate(_) | Vertex::Rollup(_) | Vertex::Arrange { .. } = vertex
+                && let Some(&lifetime) = lifetimes.get(&id)
+                && let Some(sweep) = Sweep::new(graph, id, lowering.store(id).0, lifetime)
+            {
+                lowering.plan.sweeps.insert(state_of(graph.cohort, id), sweep);
             }
             for (view, output) in views.iter().filter(|(_, output)| output.vertex == id) {
                 lowering.publish(view, output)?;
@@ -407,7 +415,7 @@ impl<'a> Lowering<'a> {
         }
     }
 
-    fn publish(&mut self, view: &Relation, output: &Output) -> Result<()> {
+    fn publish(&mut self, view: &Arc<Relation>, output: &Output) -> Result<()> {
         let (input, (store, keys, partition_keys)) =
             (self.tasks[&output.vertex], self.store(output.vertex));
         let mapper =
@@ -421,6 +429,8 @@ impl<'a> Lowering<'a> {
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));
+        self.plan.sweeps.entry(state).and_modify(|sweep| sweep.views.push(id));
+        self.plan.expiring.extend(view.retention.map(|_| (view.id, Arc::clone(view))));
         if self.catalog.filling(self.graph.cohort).is_none() {
             self.plan.relations.insert(view.id, (id, stored));
         }

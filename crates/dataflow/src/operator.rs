@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use tidemark_base::{ArrangementId, Error, PartitionId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
-use crate::{Batch, Rows, codec};
+use crate::{Batch, Expiry, Rows, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements.
 pub trait Operator: Debug + Send + Sync {
@@ -54,6 +54,8 @@ pub struct Context<'a> {
     pub(crate) partitions: u32,
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Option<Timestamp>,
+    /// Which of the vertex's stored rows take no more changes.
+    pub(crate) expiry: Option<Expiry>,
 }
 
 impl Context<'_> {

@@ -92,6 +92,7 @@ impl Owner {
         let run = self.run.take().filter(|run| run.next_stage == run.step.stages());
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
+        run.sweep()?;
         let (views, errors) = run.tally.reports(&run.step.plan, &mut run.overlay)?;
         let effects = Corrections::finish(&mut run.overlay);
         let runs = run.overlay.finish();
@@ -170,6 +171,24 @@ impl Run {
         }
     }
 
+    /// Deletes expired rows, and takes them and their errors off their views' counts.
+    fn sweep(&mut self) -> Result<()> {
+        let plan = Arc::clone(&self.step.plan);
+        for (&state, sweep) in &plan.sweeps {
+            let deleted = sweep.run(&mut self.overlay, state, self.step.now)?;
+            for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
+                let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
+                let mut errors = Errors::new();
+                let columns = stored.mapper.computed_columns();
+                let rows = stored.decode(deleted.clone(), &columns, &mut errors)?;
+                self.tally.row_deltas[id] -= rows.weights.iter().sum::<i64>();
+                errors.values_mut().for_each(|weight| *weight = -*weight);
+                self.store_errors(&plan.tasks[id], &errors)?;
+            }
+        }
+        Ok(())
+    }
+
     fn try_task(&mut self, id: TaskId, task: &Task) -> Result<()> {
         if !self.step.duties.isolates_bugs || task.cohort.is_none() {
             return self.run_task(id, task);
@@ -186,6 +205,7 @@ impl Run {
             partition: self.partition,
             partitions: self.step.partitions,
             now: self.step.now,
+            expiry: self.step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(self.step.now)),
             previous_now: (!self.step.is_new(id)).then_some(self.step.previous_now),
         };
         let (inbox, outbox, flows) = (&mut self.inbox, &mut self.outbox, &mut self.flows[..]);
@@ -288,8 +308,10 @@ impl Turn<'_> {
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?
             }
             (Work::Arrange(rows), Some(input)) => {
-                rows.update(&mut context.arrangement(0), input.rows())?;
-                input.rows().clone()
+                let kept = context.expiry.map(|expiry| expiry.unexpired(input.rows()));
+                let changes = kept.unwrap_or_else(|| Ok(input.rows().clone()))?;
+                rows.update(&mut context.arrangement(0), &changes)?;
+                changes
             }
             (Work::Top(ranking, port), _) => {
                 let letters = letters(*port).unwrap_or_default();

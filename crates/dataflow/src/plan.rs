@@ -12,9 +12,10 @@ use crate::correct::Site;
 use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
+use crate::retention::Sweep;
 use crate::table::Table;
 use crate::task::{READERS, Task, TaskId, Work};
-use crate::{Context, Graph, RowLayout, VertexId};
+use crate::{Context, Expiry, Graph, RowLayout, VertexId};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
 const TABLE_BIT: u64 = 1 << 63;
@@ -43,6 +44,10 @@ pub struct Plan {
     /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,
     pub(crate) cohorts: BTreeSet<CohortId>,
+    /// For each stored vertex whose rows expire, by its first arrangement.
+    pub(crate) sweeps: BTreeMap<ArrangementId, Sweep>,
+    /// The views that have a retention.
+    pub(crate) expiring: BTreeMap<RelationId, Arc<Relation>>,
     /// For each stage, its tasks in order.
     pub(crate) stages: Vec<Vec<TaskId>>,
     /// For each stream, the readers' tasks that its rows reach, in order.
@@ -149,7 +154,7 @@ impl Plan {
             .collect()
     }
 
-    /// Prepares to read a view or keyed table. `filters` name its columns; they prune partitions
+    /// Prepares to read a view or keyed table at an epoch pinned at `now`. `filters` name its columns; they prune partitions
     /// and key ranges, and may let extra rows pass.
     pub fn read(
         &self,
@@ -157,6 +162,7 @@ impl Plan {
         projection: &[usize],
         filters: &[Expr],
         partitions: u32,
+        now: Timestamp,
     ) -> Result<Read> {
         let missing = || {
             Code::UNDEFINED_TABLE.error(format!("relation {relation} is not a view or keyed table"))
@@ -166,6 +172,7 @@ impl Plan {
             projection,
             filters,
             partitions,
+            self.expiring.get(&relation).and_then(|view| Expiry::of(view, now)),
         )
     }
 }

@@ -17,7 +17,7 @@ use crate::map::Mapper;
 use crate::table::Table;
 use crate::task::{BATCH_ROWS, Flow};
 use crate::top::Ranking;
-use crate::{Arrangement, Batch, Entries, Errors, Multiset, codec};
+use crate::{Arrangement, Batch, Entries, Errors, Expiry, Multiset, codec};
 
 /// A read scans at most this many ranges. Conditions that would make more are not used.
 const MAX_RANGES: usize = 4096;
@@ -76,7 +76,9 @@ impl Stored {
 #[derive(Debug)]
 pub struct Read {
     stored: Arc<Stored>,
+    /// Followed by the time column, if rows expire.
     projection: Vec<usize>,
+    expiry: Option<Expiry>,
     schema: SchemaRef,
     /// Ascending and disjoint.
     ranges: Vec<KeyRange>,
@@ -89,6 +91,7 @@ impl Read {
         projection: &[usize],
         filters: &[Expr],
         partitions: u32,
+        expiry: Option<Expiry>,
     ) -> Result<Self> {
         let conditions: Vec<&Expr> = filters.iter().flat_map(split_conjunction).collect();
         let mut prefixes = vec![Vec::new()];
@@ -128,7 +131,8 @@ impl Read {
         let ranges = prefixes.iter().map(|prefix| bounds.range(prefix));
         Ok(Self {
             stored: Arc::clone(stored),
-            projection: projection.to_vec(),
+            projection: projection.iter().copied().chain(expiry.map(|it| it.column)).collect(),
+            expiry: expiry.map(|expiry| Expiry { column: projection.len(), ..expiry }),
             schema: Arc::new(stored.schema.project(projection).map_err(Error::internal)?),
             ranges: ranges.filter(|range| range.reaches(&range.start)).collect(),
             partitions: owners,
@@ -150,9 +154,13 @@ impl Read {
             |visit| state.scan(self.stored.state, &self.ranges, visit),
             |chunk| {
                 let mut errors = Errors::new();
-                let rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
+                let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
                 if let Some((error, _)) = errors.pop_first() {
                     return Err(error);
+                }
+                if let Some(expiry) = self.expiry {
+                    rows = expiry.unexpired(&rows)?;
+                    rows.columns.pop();
                 }
                 if rows.weights.iter().all(|&weight| weight == 1) {
                     return Ok(rows.is_empty() || emit(self.record_batch(rows)?));

@@ -37,9 +37,7 @@ pub struct NewView {
 
 impl ViewOptions {
     fn apply(self, view: &mut Relation) -> Result<()> {
-        if self.retention.is_some() {
-            return Err(Error::unsupported("retention on a materialized view"));
-        }
+        view.retention = self.retention;
         let Some(name) = self.time_column else { return Ok(()) };
         view.time_column = view.columns.iter().position(|column| column.name == name);
         match view.time_column.map(|index| view.columns[index].data_type) {

@@ -119,7 +119,7 @@ fn feed(
             let mut rows = replicas.watch_for_damage(GroupId::Region(*region), rows)?;
             count += rows.num_rows() as u64;
             if let Some(expiry) = expiry {
-                rows = expiry.keep(&rows, expiry.column, columns.len()).map_err(Error::internal)?;
+                rows = expiry.keep(&rows, expiry.column, columns.len())?;
             }
             if rows.num_rows() > 0 {
                 reader.push_history(cohort, stream.id, &rows)?;

@@ -196,7 +196,14 @@ pub(crate) fn plan_read(
     filters: &[Expr],
 ) -> Result<Read> {
     let node = &context.engine.node;
-    node.plan(context.snapshot()?)?.read(relation.id, projection, filters, node.partitions())
+    let snapshot = context.snapshot()?;
+    node.plan(snapshot)?.read(
+        relation.id,
+        projection,
+        filters,
+        node.partitions(),
+        snapshot.pinned_at,
+    )
 }
 
 /// The rows of some partitions of a view or keyed table. State is read through a callback, so that

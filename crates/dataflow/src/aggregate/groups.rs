@@ -5,6 +5,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, NullArray};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use tidemark_base::Result;
 use tidemark_state::RunBuilder;
@@ -55,6 +56,8 @@ pub(crate) struct Groups {
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
     key_columns: OnceCell<Vec<ArrayRef>>,
+    /// Whether each group is past its retention, if any can be.
+    frozen: Option<BooleanBuffer>,
 }
 
 /// The partial results that an epoch added to some groups.
@@ -91,6 +94,7 @@ impl Groups {
             mended: None,
             exists,
             key_columns: OnceCell::new(),
+            frozen: None,
         }
     }
 
@@ -118,7 +122,11 @@ impl Groups {
             groups.versions.copy(old(group), new(group));
             groups.exists[old(group)] = groups.is_row(old(group));
         })?;
-        outcome.map(|()| Self { keys, ..groups })
+        let mut groups = outcome.map(|()| Self { keys, ..groups })?;
+        if let Some(expiry) = context.expiry {
+            groups.frozen = Some(expiry.expired(&groups.key_columns()?[expiry.column])?);
+        }
+        Ok(groups)
     }
 
     #[inline]
@@ -132,6 +140,11 @@ impl Groups {
             RunBuilder::with_capacity(self.keys.len() * (self.versions.group_bytes() * 2 / 3 + 8));
         for (group, key) in self.keys.iter().enumerate() {
             let (old, new) = (old(group), new(group));
+            if self.frozen.as_ref().is_some_and(|frozen| frozen.value(group)) {
+                self.versions.copy(old, new);
+                (self.exists[old], self.exists[new]) = (false, false);
+                continue;
+            }
             self.exists[new] = self.is_row(new);
             if self.exists[old] == self.exists[new] && self.versions.are_equal(old, new) {
                 continue;

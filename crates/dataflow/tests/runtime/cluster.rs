@@ -189,8 +189,10 @@ impl Cluster {
     /// The rows that a read gives, and how many partitions it asks.
     pub fn read_where(&self, relation: &Relation, filters: &[Expr]) -> (Vec<Row>, usize) {
         let projection: Vec<usize> = (0..relation.columns.len()).collect();
-        let read =
-            self.plan.read(relation.id, &projection, filters, self.states.len() as u32).unwrap();
+        let read = self
+            .plan
+            .read(relation.id, &projection, filters, self.states.len() as u32, Timestamp(0))
+            .unwrap();
         let mut rows = Vec::new();
         for partition in read.partitions() {
             let mut emit = |batch: RecordBatch| {

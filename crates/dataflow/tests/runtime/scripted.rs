@@ -298,6 +298,34 @@ fn a_panic_in_a_kernel_is_an_error_of_its_rows() {
     crate::model::check(&cluster);
 }
 
+/// An operator with a bug.
+#[derive(Debug)]
+struct Broken;
+
+impl Operator for Broken {
+    fn shape(&self, inputs: &[Rows]) -> tidemark_base::Result<Shape> {
+        Ok(Shape { rows: inputs[0].clone(), needs: vec![Need::Anywhere], placed_by: None })
+    }
+
+    fn run(&self, _: &mut Context, _: Vec<Batch>) -> tidemark_base::Result<Batch> {
+        panic!("a bug")
+    }
+}
+
+#[test]
+fn a_bug_in_an_operator_can_be_laid_on_its_views_alone() {
+    let (mut cluster, table, mut graph, source) = setup(ColumnType::BigInt, keyed());
+    let broken = graph.add(Vertex::Operator { inputs: vec![source], operator: Arc::new(Broken) });
+    let views = [broken.unwrap(), source]
+        .map(|input| cluster.view(&mut graph, total(input, vec![sum(col(1), &[])])).1);
+    cluster.graphs.push(Arc::new(graph));
+    cluster.duties.isolates_bugs = true;
+    insert(&mut cluster, &table, &[(0, 13i64), (1, 4)]);
+    assert_eq!(failing(&cluster, &views), [0]);
+    assert_eq!(cluster.errors[&views[0].id].code, tidemark_catalog::SUSPENDED);
+    assert_eq!(cluster.read(&views[1]), ["17"]);
+}
+
 #[test]
 fn dropping_everything_frees_all_state() {
     let (mut cluster, table, mut graph, source) = setup(ColumnType::BigInt, keyed());

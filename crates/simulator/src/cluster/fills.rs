@@ -15,7 +15,7 @@ use crate::{one_in, pick};
 
 pub const TABLE: RelationId = RelationId(1);
 /// Each write stands for this many rows, so that history soon is too dear to join a cohort.
-pub const ROWS_PER_WRITE: u64 = 10_000;
+pub const ROWS_PER_WRITE: u64 = 4000;
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
 impl Database {
@@ -34,7 +34,11 @@ impl Database {
         }
         for (region, end) in cluster.unread(job.attempt(), regions).await? {
             tokio::time::sleep(Duration::from_millis(pick(&[0, 0, 30]))).await;
-            let start = Position(pick(&[0, end.0 / 3, end.0 - 1]));
+            let allowed = slice.rows.saturating_sub(fed.rows).div_ceil(ROWS_PER_WRITE);
+            if allowed == 0 {
+                break;
+            }
+            let start = Position(end.0.saturating_sub(pick(&[allowed, allowed, 1])));
             for write in self.scan(region, start, end)? {
                 parcels
                     .push(Letter { write, only: Some(slice.cohort) }.parcel(0, job.owners.len()));

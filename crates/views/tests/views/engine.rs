@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use tidemark_base::{
     CohortId, Epoch, Error, PartitionId, Position, RegionId, RelationId, Result, Timestamp, WriteAt,
 };
-use tidemark_catalog::{Catalog, Change, Op, Relation};
+use tidemark_catalog::{Catalog, Change, Op, Relation, Slice};
 use tidemark_dataflow::{Duties, Outcome, Owner, Parcel, Plan, Reader, Step};
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
@@ -32,7 +32,10 @@ pub struct Engine {
     pub costs: Costs,
     random: fastrand::Rng,
     readers: usize,
-    newest_cohort: CohortId,
+    counts: BTreeMap<(CohortId, RelationId), i64>,
+    /// The history that the filling cohort has yet to get, and whether it still imports rows.
+    unread: Vec<(RelationId, RecordBatch)>,
+    is_importing: bool,
     plan: Arc<Plan>,
     partitions: Vec<(Owner, Arc<MemoryState>)>,
     writes: Vec<(RelationId, Op, RecordBatch)>,
@@ -72,7 +75,9 @@ impl Engine {
             costs: Costs::default(),
             random: fastrand::Rng::with_seed(seed),
             readers,
-            newest_cohort: CohortId(0),
+            counts: BTreeMap::new(),
+            unread: Vec::new(),
+            is_importing: false,
             plan: Arc::default(),
             partitions: (0..partitions as u32)
                 .map(|p| (Owner::new(PartitionId(p)), Arc::default()))
@@ -106,17 +111,45 @@ impl Engine {
         self.writes.push((self.id(table), op, rows));
     }
 
+    /// Notes the history of a cohort that has just started to fill. Epochs give it out in slices.
+    #[allow(dead_code, reason = "the profile does not use it")]
+    pub fn keep_history_for_fill(&mut self) {
+        (self.unread, self.is_importing) = (self.history.clone().unwrap_or_default(), true);
+    }
+
+    /// Lets a cohort that has all its history take over, or else gives it a slice, or none.
+    fn next_slice(&mut self) -> Option<Slice> {
+        let (cohort, _) = self.catalog.fillings().next()?;
+        if self.unread.is_empty() && !self.is_importing {
+            self.catalog = self.catalog.successor();
+            self.catalog.finish_fill(cohort, self.now);
+            return None;
+        }
+        self.random
+            .choice([0, 1, 3, 12])
+            .filter(|rows| *rows > 0)
+            .map(|rows| Slice { cohort, rows })
+    }
+
     /// Runs and commits an epoch that is pinned `elapsed` after the last.
     pub fn commit(&mut self, elapsed: Duration) {
+        let duties = Duties { slice: self.next_slice(), ..Duties::default() };
         let plan = self.planner.plan(&self.catalog).unwrap();
         let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let (then, partitions) = (self.now, self.partitions.len() as u32);
         self.now = Timestamp(then.0 + elapsed.as_micros() as i64);
         self.epoch = self.epoch.next();
-        let step =
-            Step::new(plan, previous, self.epoch, self.now, then, partitions, Duties::default());
+        let step = Step::new(plan, previous, self.epoch, self.now, then, partitions, duties);
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
+        if let Some(Slice { cohort, rows }) = duties.slice {
+            let (mut reader, kept) =
+                (Reader::new(Arc::clone(&step)), self.unread.len().saturating_sub(rows as usize));
+            for (stream, rows) in self.unread.drain(kept..) {
+                reader.push_history(cohort, stream, &rows).unwrap();
+            }
+            parcels.extend(reader.finish().unwrap());
+        }
         parcels.extend(self.corrections.take().into_iter().flat_map(|read| read(&step)));
         self.rejected.clear();
         for (owner, state) in &mut self.partitions {
@@ -127,7 +160,7 @@ impl Engine {
         }
         assert!(parcels.is_empty(), "the last stage sends nothing");
         self.errors.clear();
-        self.forget_refilled_counts();
+        self.is_importing = false;
         let mut slowest = Duration::ZERO;
         for partition in 0..self.partitions.len() {
             let started = Instant::now();
@@ -143,7 +176,9 @@ impl Engine {
         let started = Instant::now();
         let mut readers: Vec<_> =
             (0..self.readers).map(|_| Reader::new(Arc::clone(step))).collect();
-        for cohort in step.new_cohorts() {
+        for cohort in
+            step.new_cohorts().into_iter().filter(|id| self.catalog.filling(*id).is_none())
+        {
             for (stream, rows) in self.history.iter().flatten() {
                 let reader = self.random.choice(&mut readers).unwrap();
                 reader.push_history(cohort, *stream, rows).unwrap();
@@ -212,23 +247,18 @@ impl Engine {
         sent
     }
 
-    /// A view in a new cohort counts its rows from zero.
-    fn forget_refilled_counts(&mut self) {
-        for (id, cohort) in &self.catalog.cohorts {
-            if *id > self.newest_cohort {
-                self.row_counts.extend(cohort.views.iter().map(|&view| (view, 0)));
-                self.newest_cohort = *id;
-            }
-        }
-    }
-
     fn apply(&mut self, partition: usize, outcome: Outcome) {
         self.rejected.extend(outcome.rejected);
         self.costs.change_bytes += outcome.changes.encoded_bytes();
         Arc::make_mut(&mut self.partitions[partition].1).apply(&outcome.changes);
         self.errors.extend(outcome.errors);
         for report in outcome.views {
-            *self.row_counts.entry(report.id).or_default() += report.row_delta;
+            let count = self.counts.entry((report.cohort, report.id)).or_default();
+            *count += report.row_delta;
+            self.is_importing |= report.is_importing;
+            if self.catalog.filling(report.cohort).is_none() {
+                self.row_counts.insert(report.id, *count);
+            }
             *self.costs.views.entry(report.id).or_default() += report.cpu;
         }
     }
@@ -240,7 +270,8 @@ impl Engine {
             return Err(error.clone());
         }
         let all: Vec<_> = (0..relation.columns.len()).collect();
-        let read = self.plan.read(relation.id, &all, &[], self.partitions.len() as u32)?;
+        let read =
+            self.plan.read(relation.id, &all, &[], self.partitions.len() as u32, self.now)?;
         let mut batches = Vec::new();
         for partition in read.partitions() {
             read.rows(&*self.partitions[partition.index()].1, &mut |batch| {

@@ -58,7 +58,7 @@ pub fn world(seed: u64) -> World {
 }
 
 /// The views to test, whose equivalents the world is told.
-fn views(world: &mut World) -> Vec<(&'static str, &'static str)> {
+pub fn views(world: &mut World) -> Vec<(&'static str, &'static str)> {
     for (view, next) in SCRIPT.lines().tuple_windows() {
         if let Some(query) = next.strip_prefix("-- Means:") {
             world.equivalents.insert(schema::views(view)[0].0.into(), query.into());

@@ -12,6 +12,7 @@ use datafusion::prelude::{SessionConfig, SessionContext};
 use itertools::Itertools;
 use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Kind, Op, Relation};
+use tidemark_dataflow::Expiry;
 use tidemark_sql::{Arguments, Table, Tables, Zone};
 
 use crate::engine::Engine;
@@ -128,6 +129,13 @@ impl World {
                 Kind::View { query, .. } => self.expected(&relation, query, &mut contents),
                 _ => Ok(vec![batch_of(&relation, &self.tables[name])]),
             };
+            let expiry = Expiry::of(&relation, self.engine.now).filter(|_| relation.is_view());
+            let unexpired = |rows: RecordBatch| match expiry {
+                Some(expiry) => expiry.keep(&rows, expiry.column, rows.num_columns()),
+                None => Ok(rows),
+            };
+            let expected = expected
+                .and_then(|rows| rows.into_iter().map(unexpired).collect::<Result<Vec<_>>>());
             let mut kept = expected.clone();
             if !relation.is_stream() {
                 let actual = self.engine.rows(name);
@@ -201,7 +209,9 @@ impl World {
         };
         assert!(agree, "{}\n{}", context(), difference(&actual, &expected));
         if let (Ok(rows), true) = (actual, relation.is_view()) {
-            assert_eq!(self.engine.row_counts[&relation.id], rows.len() as i64, "{}", context());
+            // Expired rows count until they are deleted.
+            let hidden = self.engine.row_counts[&relation.id] - rows.len() as i64;
+            assert!(hidden == 0 || hidden > 0 && relation.retention.is_some(), "{}", context());
             let most = self.most_rows.entry(relation.name.clone()).or_default();
             *most = rows.len().max(*most);
         }

@@ -1,0 +1,121 @@
+//! Views that are filled over many epochs while their sources change, and views whose rows expire.
+
+use std::time::Duration;
+
+use tidemark_base::Code;
+use tidemark_catalog::{Change, Refill};
+
+use crate::halvard::time;
+use crate::world::World;
+use crate::{schema, shapes};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Runs epochs until the cohort that is being filled serves its views, and returns how many.
+fn fill(world: &mut World) -> usize {
+    world.engine.keep_history_for_fill();
+    let mut epochs = 0;
+    while world.engine.catalog.is_filling() {
+        shapes::epoch(world);
+        epochs += 1;
+    }
+    epochs
+}
+
+/// Creates views in one cohort, whose history comes a little at a time.
+fn create_slowly(world: &mut World, views: &[(String, String)]) -> usize {
+    let engine = &mut world.engine;
+    for (name, query) in views {
+        let view = engine.planner.define(&engine.catalog, name, query).unwrap();
+        engine.catalog = engine.catalog.altered(Change::Create(view)).unwrap();
+    }
+    engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear).unwrap();
+    fill(world)
+}
+
+#[test]
+fn views_that_are_filled_in_slices_match_their_queries() {
+    for seed in crate::seeds(1) {
+        let mut world = shapes::world(seed);
+        (0..3).for_each(|_| shapes::epoch(&mut world));
+        let (mut of_tables, mut of_views, mut copies) = (Vec::new(), Vec::new(), Vec::new());
+        for (name, query) in shapes::views(&mut world) {
+            match world.engine.planner.define(&world.engine.catalog, name, query) {
+                Err(error) if error.code == Code::UNDEFINED_TABLE => of_views.push((name, query)),
+                _ => {
+                    of_tables.push((name.to_owned(), query.to_owned()));
+                    copies.push((format!("all_of_{name}"), format!("SELECT * FROM {name}")));
+                }
+            }
+        }
+        assert!(create_slowly(&mut world, &of_tables) > 1);
+        // These import every kind of stored vertex.
+        assert!(create_slowly(&mut world, &copies) > 1);
+        of_views.iter().for_each(|(name, query)| world.create_view(name, query));
+        shapes::epoch(&mut world);
+        let engine = &mut world.engine;
+        engine.catalog = engine.catalog.successor();
+        engine.catalog.start_merge(engine.now, |_| Refill::Cheap).unwrap();
+        fill(&mut world);
+        assert_eq!(world.engine.catalog.cohorts.len(), 1);
+    }
+}
+
+/// A stream `s`, a table `t`, and views of them with a `bucket` and a retention in minutes.
+fn world_with(views: &[(&str, Option<u32>, &str)]) -> World {
+    let mut world = World::new(3);
+    let script = "CREATE TABLE t (k int PRIMARY KEY, team int, bucket timestamptz);
+                  CREATE TABLE s (ts timestamptz, k int, n int)";
+    schema::tables(script).into_iter().for_each(|table| world.create_table(table));
+    for (name, minutes, query) in views {
+        let mut view = world.engine.planner.define(&world.engine.catalog, name, query).unwrap();
+        view.time_column = view.columns.iter().position(|column| column.name == "bucket");
+        view.retention = minutes.map(|minutes| MINUTE * minutes);
+        world.engine.create(view);
+    }
+    world
+}
+
+/// Rows of now and of long ago, and a changed row of the table.
+fn minute(world: &mut World) {
+    let (now, mut random) = (world.engine.now.0, world.random.fork());
+    let mut row = |age_s: i64| {
+        vec![time(now - age_s * 1_000_000), random.i32(0..8).into(), random.i32(0..9).into()]
+    };
+    world.insert("s", (0..40).map(|age| row(age * age)).collect());
+    world.insert("t", vec![vec![random.i32(0..8).into(), random.i32(0..3).into(), time(now)]]);
+    world.commit_and_check(MINUTE);
+}
+
+const BY_MINUTE: &str = "SELECT k, date_trunc('minute', ts) AS bucket, count(*) AS c, max(n) AS most FROM s GROUP BY 1, 2";
+
+#[test]
+fn a_views_expired_rows_are_hidden_and_its_state_stops_growing() {
+    let by_team = "SELECT team, date_bin('2 minutes', ts, '2000-01-01') AS bucket, sum(n) AS total, min(n) AS least
+                   FROM s JOIN t USING (k) GROUP BY 1, 2";
+    let mut world = world_with(&[
+        ("by_minute", Some(5), BY_MINUTE),
+        ("busy", Some(9), &format!("{BY_MINUTE} HAVING count(*) > 1")),
+        ("by_team", Some(7), by_team),
+        ("rows", Some(3), "SELECT n, ts AS bucket FROM s"),
+        ("of_table", Some(4), "SELECT bucket, max(team) AS most FROM t GROUP BY 1"),
+    ]);
+    let mut entries = Vec::new();
+    for _ in 0..50 {
+        minute(&mut world);
+        entries.push(world.engine.stored_entries());
+    }
+    assert!(world.always_empty().is_empty());
+    assert!(entries[49] < entries[19] * 5 / 4, "{entries:?}");
+    assert!(world.engine.row_counts[&world.engine.id("rows")] < 50);
+}
+
+#[test]
+fn groups_that_a_view_without_retention_shares_are_kept() {
+    let mut world = world_with(&[("brief", Some(2), BY_MINUTE), ("lasting", None, BY_MINUTE)]);
+    (0..8).for_each(|_| minute(&mut world));
+    let before = world.engine.stored_entries();
+    world.engine.drop("lasting");
+    minute(&mut world);
+    assert!(world.engine.stored_entries() < before / 4);
+}
