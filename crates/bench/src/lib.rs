@@ -105,6 +105,7 @@ pub async fn demo(args: DemoArgs) -> anyhow::Result<ExitCode> {
     say("Starting a cluster of three nodes.");
     let shape = Shape::default();
     let report = on_local_cluster(&shape, |target: Target| {
+        say(&format!("Watch it in a browser:  {}", target.http[0]));
         say(&format!("Connect while it runs:  psql {}", target.sql[0]));
         run::run(settings, target, Team::alone(), Progress::for_demo())
     });

@@ -1,4 +1,4 @@
-//! Client connections: the PostgreSQL protocol, Arrow Flight SQL, and HTTP for monitoring.
+//! Client connections: the PostgreSQL protocol, Arrow Flight SQL, and HTTP for the console.
 //!
 //! `postgres` and `flight` are protocols only. What SQL means for a client, with its transactions
 //! and settings, is in `connection`, which turns statements into calls on the node and the engine.
@@ -7,6 +7,7 @@ mod accept;
 mod connection;
 mod copy;
 mod flight;
+mod freshness;
 mod http;
 mod metrics;
 mod password;
@@ -84,6 +85,7 @@ impl Gateway {
         });
         let addresses = (sql.local_addr()?, http.local_addr()?, flight.local_addr()?);
         shared.spawn(postgres::listen(sql, shared.clone()));
+        shared.spawn(freshness::watch(shared.clone()));
         shared.spawn(http::listen(http, shared.clone()));
         shared.spawn(flight::listen(flight, shared.clone()));
         Ok(Self { sql: addresses.0, http: addresses.1, flight: addresses.2, shared })

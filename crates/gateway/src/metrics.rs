@@ -12,6 +12,7 @@ use tidemark_base::Timestamp;
 use tidemark_node::{Files, Traffic};
 
 use crate::Shared;
+use crate::freshness::Freshness;
 
 /// Counting files takes time, so a scrape reports the last count, and starts another if it is older
 /// than this.
@@ -38,6 +39,7 @@ pub struct Metrics {
     pub rows_written: Counter,
     pub rows_returned: Counter,
     pub conflict_retries: Counter,
+    pub freshness: Freshness,
     files: Mutex<FileCount>,
 }
 
@@ -96,10 +98,34 @@ pub fn render(shared: &Arc<Shared>) -> String {
         node.write_budget().used_bytes() as f64,
     );
     put("tidemark_query_bytes", "Memory held by queries", node.query_budget().used_bytes() as f64);
-    if let Some((epoch, pinned_at)) = node.known_epoch() {
-        put("tidemark_epoch", "The newest committed epoch that this node knows", epoch.0 as f64);
-        let age = Timestamp::now().since(pinned_at).as_secs_f64();
-        put("tidemark_epoch_age_seconds", "Time since that epoch was pinned", age);
+    if let Some(record) = node.known_record() {
+        let since_pin = |time: Timestamp| time.since(record.pinned_at).as_secs_f64();
+        put(
+            "tidemark_epoch",
+            "The newest committed epoch that this node knows",
+            record.epoch.0 as f64,
+        );
+        put(
+            "tidemark_epoch_age_seconds",
+            "Time since that epoch was pinned",
+            since_pin(Timestamp::now()),
+        );
+        put(
+            "tidemark_epoch_duration_seconds",
+            "From its pin to its commit",
+            since_pin(record.committed_at),
+        );
+        put("tidemark_epoch_attempts", "The attempts that it took", record.attempts.into());
+        put(
+            "tidemark_lagging_regions",
+            "Regions that it left behind",
+            record.lagging_regions.into(),
+        );
+        put(
+            "tidemark_failed_views",
+            "Views whose query fails in it",
+            record.view_errors.len() as f64,
+        );
     }
     put(
         "tidemark_coordinator",
@@ -125,5 +151,6 @@ pub fn render(shared: &Arc<Shared>) -> String {
         put("process_peak_resident_memory_bytes", "The most resident memory so far", peak_bytes);
     }
     put("process_resident_memory_bytes", "Resident memory", tidemark_node::resident_bytes() as f64);
+    metrics.freshness.render(&mut page).expect("a string grows");
     page
 }

@@ -1,8 +1,10 @@
-//! What a node uses of its machine, for its metrics.
+//! What a node uses and knows, for its metrics.
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
+use tidemark_meta::EpochRecord;
 pub use tidemark_net::Traffic;
 
 use crate::Node;
@@ -33,6 +35,11 @@ impl Node {
         let mut files = Files::default();
         self.scratch_dir().parent().into_iter().for_each(|dir| files.add(dir));
         files
+    }
+
+    /// The newest epoch that this node has heard of.
+    pub fn known_record(&self) -> Option<Arc<EpochRecord>> {
+        self.cluster().ok()?.newest_known().map(|known| known.record.clone())
     }
 
     /// Whether this node believes that it drives the epochs.

@@ -160,6 +160,14 @@ impl Context {
         stage
     }
 
+    /// The stages so far, and what the gateway and the finished tasks have done.
+    pub(crate) fn progress(&self) -> (usize, Tally) {
+        let mut tally = *self.tally.lock();
+        let stages = self.stages.lock();
+        stages.iter().for_each(|stage| tally.add(stage.counts.lock().tally));
+        (stages.len(), tally)
+    }
+
     /// Whether the query is planned but not run.
     pub(crate) fn only_plans(&self) -> bool {
         self.explain == Some(Explain::Plan)

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{NodeId, Timestamp, env};
 use tidemark_net::{Lane, Net, Request, Service};
 use tidemark_node::Node;
+
+use crate::run::Context;
+use crate::task::Tally;
 
 /// How much of a statement's text is kept.
 const MAX_SQL_BYTES: usize = 1024;
@@ -19,6 +22,18 @@ pub(crate) struct Query {
     pub(crate) sql: Arc<str>,
     pub(crate) is_queued: bool,
     pub(crate) started_at: Timestamp,
+    /// These two are filled in from `context` when the query is listed.
+    pub(crate) stages: usize,
+    pub(crate) tally: Tally,
+    #[serde(skip)]
+    context: Weak<Context>,
+}
+
+impl Query {
+    fn with_progress(self) -> Self {
+        let (stages, tally) = self.context.upgrade().map(|it| it.progress()).unwrap_or_default();
+        Self { stages, tally, ..self }
+    }
 }
 
 #[derive(Default)]
@@ -44,7 +59,8 @@ impl Registry {
         let registry = Arc::new(Self::default());
         let listed = registry.clone();
         net.serve(move |_, List| {
-            std::future::ready(Ok(listed.0.lock().values().cloned().collect()))
+            let queries: Vec<_> = listed.0.lock().values().cloned().collect();
+            std::future::ready(Ok(queries.into_iter().map(Query::with_progress).collect()))
         });
         registry
     }
@@ -56,14 +72,18 @@ impl Registry {
     pub(crate) fn enter(self: &Arc<Self>, sql: Arc<str>) -> Entry {
         // Ids are shown as `bigint`.
         let id = env::random() >> 1;
-        self.0.lock().insert(id, Query { id, sql, is_queued: true, started_at: Timestamp::now() });
+        let ((stages, tally, context), started_at) = (Default::default(), Timestamp::now());
+        let query = Query { id, sql, is_queued: true, started_at, stages, tally, context };
+        self.0.lock().insert(id, query);
         Entry { registry: self.clone(), id }
     }
 }
 
 impl Entry {
-    pub(crate) fn admit(&self) {
-        self.registry.0.lock().entry(self.id).and_modify(|query| query.is_queued = false);
+    pub(crate) fn admit(&self, context: &Arc<Context>) {
+        if let Some(query) = self.registry.0.lock().get_mut(&self.id) {
+            (query.is_queued, query.context) = (false, Arc::downgrade(context));
+        }
     }
 }
 

@@ -169,7 +169,7 @@ impl Run {
         if needs_turn {
             self.turn = self.context.lane().admit().await;
         }
-        self.entry.admit();
+        self.entry.admit(&self.context);
         for attempt in 1.. {
             match self.attempt().await {
                 Err(error) if error.code == Code::OUT_OF_MEMORY && self.may_try_frugally() => {}

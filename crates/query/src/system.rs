@@ -21,6 +21,7 @@ pub(crate) enum System {
     Queries,
     Tables,
     Columns,
+    ViewSources,
     PgTables,
     PgMatviews,
 }
@@ -36,6 +37,7 @@ impl System {
             }
             ("information_schema", "tables") => Some(Self::Tables),
             ("information_schema", "columns") => Some(Self::Columns),
+            ("information_schema", "view_table_usage") => Some(Self::ViewSources),
             ("pg_catalog", "pg_tables") => Some(Self::PgTables),
             ("pg_catalog", "pg_matviews") => Some(Self::PgMatviews),
             ("pg_catalog", _) if !name.starts_with("pg_") => None,
@@ -73,6 +75,10 @@ impl System {
                 ("sql", Text),
                 ("state", Text),
                 ("started_at", TimestampTz),
+                ("stages", Int),
+                ("finished_tasks", BigInt),
+                ("exchanged_rows", BigInt),
+                ("exchanged_bytes", BigInt),
             ],
             Self::Tables => [&TABLE[..], &[("table_type", Text)]].concat(),
             Self::Columns => {
@@ -89,6 +95,10 @@ impl System {
                     ("numeric_scale", Int),
                 ];
                 [&TABLE[..], &names, &sizes].concat()
+            }
+            Self::ViewSources => {
+                [[("view_catalog", Text), ("view_schema", Text), ("view_name", Text)], TABLE]
+                    .concat()
             }
             Self::PgTables => vec![("schemaname", Text), ("tablename", Text)],
             Self::PgMatviews => {
@@ -130,6 +140,10 @@ impl System {
                 (Self::Tables, _) => rows.push(texts(&["tidemark", "public", name, "BASE TABLE"])),
                 (Self::Columns, _) => rows
                     .extend((0..relation.columns.len()).map(|index| column_row(relation, index))),
+                (Self::ViewSources, Kind::View { sources, .. }) => {
+                    let row = |of| texts(&["tidemark", "public", name, "tidemark", "public", of]);
+                    rows.extend(sources.keys().map(|source| row(source)))
+                }
                 (Self::PgMatviews, Kind::View { query, .. }) => {
                     rows.push(texts(&["public", name, query]))
                 }
@@ -193,6 +207,10 @@ async fn queries(context: &Context) -> Vec<Row> {
             (*query.sql).into(),
             state.into(),
             started_at,
+            (query.stages as i32).into(),
+            (query.tally.tasks as i64).into(),
+            (query.tally.fetched_rows as i64).into(),
+            (query.tally.fetched_bytes as i64).into(),
         ]
     };
     queries.map(row).collect()

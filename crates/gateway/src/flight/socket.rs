@@ -3,8 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD_NO_PAD;
 use futures::{Stream, stream};
 use pgwire::api::auth::sasl::scram::random_nonce;
 use tidemark_base::{Code, Error, Result};
@@ -16,7 +14,7 @@ use tonic::transport::server::Connected;
 use super::session::Session;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket};
-use crate::password::wrong_password;
+use crate::password::check_basic;
 
 /// The most Flight connections to one node.
 const MAX_SOCKETS: usize = 5000;
@@ -61,22 +59,13 @@ impl Peer {
             return Err(crate::shutting_down());
         }
         let header = request.metadata().get("authorization").and_then(|value| value.to_str().ok());
-        match (header.and_then(|header| header.split_once(' ')), &peer.shared.password) {
-            (Some(("Bearer", token)), _) if token == &*peer.token => peer.has_token = true,
-            (Some(("Bearer", _)), _) => {
+        match header.and_then(|header| header.strip_prefix("Bearer ")) {
+            Some(token) if token == &*peer.token => peer.has_token = true,
+            Some(_) => {
                 let message = "the token belongs to another connection; connect again";
                 return Err(Code(*b"28000").error(message));
             }
-            (_, None) => {}
-            (Some(("Basic", encoded)), Some(verifier)) => {
-                let pair =
-                    STANDARD_NO_PAD.decode(encoded.trim_end_matches('=')).unwrap_or_default();
-                let password = pair.splitn(2, |&byte| byte == b':').nth(1);
-                password
-                    .filter(|password| verifier.accepts(password))
-                    .ok_or_else(wrong_password)?;
-            }
-            (_, Some(_)) => return Err(wrong_password()),
+            None => check_basic(peer.shared.password.as_ref(), header)?,
         }
         request.extensions_mut().insert(peer);
         Ok(request)

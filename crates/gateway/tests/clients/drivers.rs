@@ -174,6 +174,7 @@ async fn http_reports_health_and_counts() {
     };
     assert!(get("/healthz").await.starts_with("HTTP/1.0 200"));
     assert!(get("/metrics").await.contains("\ntidemark_rows_written_total 3\n"));
+    assert!(get("/metrics").await.contains("\ntidemark_freshness_seconds_count "));
     assert!(get("/status").await.contains("\"tables\":1"));
     while !get("/readyz").await.starts_with("HTTP/1.0 200") {
         tokio::time::sleep(Duration::from_millis(20)).await;

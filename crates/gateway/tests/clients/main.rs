@@ -2,6 +2,7 @@
 
 mod drivers;
 mod flight;
+mod http;
 mod messages;
 mod subscribe;
 

@@ -1,13 +1,17 @@
-//! The HTTP endpoints for monitoring.
+//! The HTTP port: the console, its SQL endpoint, and monitoring.
+
+mod console;
+mod guard;
+mod sql;
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::routing::{get, post};
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -15,13 +19,12 @@ use crate::accept::{Acceptor, Socket};
 use crate::{Shared, metrics};
 
 const MAX_SOCKETS: usize = 1000;
-const INDEX: &str = "Tidemark\n\n/healthz\n/readyz\n/status\n/metrics\n";
 
 /// Serves requests until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let closing = shared.closing.clone().cancelled_owned();
-    let routes = Router::new()
-        .route("/", get(INDEX))
+    let routes = console::routes()
+        .route("/sql", post(sql::post))
         .route("/healthz", get("alive\n"))
         .route("/readyz", get(ready))
         .route("/status", get(status))

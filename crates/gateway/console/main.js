@@ -1,0 +1,102 @@
+// The console's frame: the login, the tabs, and the page that the address names.
+
+import { fill, h } from "./dom.js";
+import { editorPage } from "./editor.js";
+import { count } from "./format.js";
+import { nodesPage } from "./nodes.js";
+import { overview } from "./overview.js";
+import { queriesPage } from "./queries.js";
+import { events, logIn, poll, select, trouble } from "./session.js";
+import { viewPage } from "./view.js";
+import { viewsPage } from "./views.js";
+
+/**
+ * A page's polls end with its signal.
+ * @type {Map<string, (signal: AbortSignal, detail?: string) => Node[]>}
+ */
+const PAGES = new Map([
+  ["Overview", overview],
+  ["Nodes", nodesPage],
+  ["Views", (signal, name) => (name ? viewPage(signal, name) : viewsPage(signal))],
+  ["Queries", queriesPage],
+  ["SQL", editorPage],
+]);
+
+const tabs = h("nav");
+const epoch = h("span", { class: "epoch" });
+const banner = h("p", { class: "error", role: "alert", hidden: true });
+const page = h("main", { class: "stack" });
+let visit = new AbortController();
+let hasTried = false;
+
+/** @param {string} text */
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+function show() {
+  visit.abort();
+  visit = new AbortController();
+  const { signal } = visit;
+  const [, path, detail] = location.hash.split("/").map(decoded);
+  const names = [...PAGES.keys()];
+  const name = names.find((name) => name.toLowerCase() === path) ?? "Overview";
+  const links = names.map((other) =>
+    h("a", { href: `#/${other.toLowerCase()}`, "aria-current": other === name && "page" }, other),
+  );
+  document.title = `${detail || name} · Tidemark`;
+  fill(tabs, ...links);
+  fill(page, ...(PAGES.get(name)?.(signal, detail) ?? []));
+  poll(signal, async () => {
+    const [row] = await select("SELECT current_epoch()", { id: Number }, signal);
+    fill(epoch, `epoch ${count(row?.id ?? Number.NaN)}`);
+  });
+}
+
+function askForPassword() {
+  if (visit.signal.aborted) return;
+  visit.abort();
+  const user = h("input", { value: "tidemark", autocomplete: "username", required: true });
+  const password = h("input", { type: "password", autocomplete: "current-password" });
+  /** @param {Event} event */
+  const submit = (event) => {
+    event.preventDefault();
+    logIn(user.value, password.value);
+    hasTried = true;
+    show();
+  };
+  const form = h(
+    "form",
+    { class: "card stack", submit },
+    h("h1", {}, "Log in"),
+    hasTried && h("p", { class: "error", role: "alert" }, "The node did not accept that login."),
+    h("label", {}, "User", user),
+    h("label", {}, "Password", password),
+    h("button", { class: "primary" }, "Log in"),
+  );
+  fill(epoch);
+  fill(page, form);
+  password.focus();
+}
+
+events.addEventListener("locked", askForPassword);
+events.addEventListener("trouble", () => {
+  const message = trouble();
+  banner.hidden = message === undefined;
+  epoch.classList.toggle("bad", !banner.hidden);
+  fill(banner, `${message} What is shown may be old.`);
+});
+addEventListener("hashchange", show);
+
+const brand = h(
+  "a",
+  { class: "brand", href: "#/" },
+  h("img", { src: "console/icon.svg", alt: "" }),
+  "Tidemark",
+);
+fill(document.body, h("header", {}, brand, tabs, epoch), banner, page);
+show();

@@ -1,0 +1,219 @@
+// The console, as a user meets it. The tests share one cluster, and the last one damages it.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { browser, cluster, lockedNode, otherSite } from "./nodes.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const PATIENCE_MS = 60_000;
+/** As markup this would run, and unquoted it would break a query. */
+const ODD = `<img src=x onerror="alert(1)">'/#%`;
+const ODD_NAME = `"${ODD.replaceAll('"', '""')}"`;
+
+const chrome = await browser();
+const { url, nodes, stop } = await cluster();
+after(() => Promise.all([chrome.close(), stop()]));
+
+/**
+ * Opens a page, and fails the test if it throws, breaks its policy or asks another host.
+ * @param {import("node:test").TestContext} context
+ * @param {string} address
+ */
+async function open(context, address) {
+  const page = await chrome.newPage();
+  /** @type {string[]} */
+  const faults = [];
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("dialog", (dialog) => faults.push(dialog.message()));
+  page.on("console", (line) => line.text().includes("Security Policy") && faults.push(line.text()));
+  page.on("request", (it) => it.url().startsWith(new URL(address).origin) || faults.push(it.url()));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(faults, []);
+  });
+  await page.goto(address);
+  return page;
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+const card = (page, name) => page.getByRole("region", { name, exact: true });
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+const follow = (page, name) => page.getByRole("link", { name, exact: true }).first().click();
+
+/**
+ * @param {Page} page
+ * @param {string} sql
+ */
+async function run(page, sql) {
+  await page.getByRole("textbox", { name: "SQL" }).fill(sql);
+  await page.keyboard.press("Control+Enter");
+  await page.getByRole("status").getByText("Took").waitFor();
+}
+
+test("the editor runs statements, and shows rows, NULLs and errors as text", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE TABLE events (at timestamptz, note text, n int)");
+  const literal = ODD.replaceAll("'", "''");
+  await run(
+    page,
+    `INSERT INTO events VALUES (now(), '${literal}', 3), (now() - interval '1 minute', NULL, 4)`,
+  );
+  await page.getByText("INSERT 0 2").waitFor();
+  await run(page, `FLUSH; SELECT note AS ${ODD_NAME}, n FROM events ORDER BY n`);
+  assert.deepEqual(await card(page, "2 rows").locator("td").allTextContents(), [
+    ODD,
+    "3",
+    "NULL",
+    "4",
+  ]);
+  await run(page, `SELECT ${ODD_NAME} FROM events`);
+  assert.match(await page.locator("main").getByRole("alert").innerText(), /^42703: .*<img src=x/);
+  await card(page, "Tables").getByRole("button", { name: "events" }).click();
+  await page.getByRole("button", { name: "Run" }).click();
+  await card(page, "2 rows").getByText("timestamp with time zone").waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+});
+
+test("a view has its cost, its lineage and a chart that moves", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const minutes = "SELECT date_trunc('minute', at) AS minute, sum(n) AS n FROM events GROUP BY 1";
+  await run(page, `CREATE MATERIALIZED VIEW ${ODD_NAME} AS ${minutes}`);
+  await run(page, `CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM ${ODD_NAME}`);
+  await follow(page, "Views");
+  await follow(page, ODD);
+  await card(page, "Query").getByText("date_trunc").waitFor();
+  assert.deepEqual(await card(page, "Lineage").locator(".box").allTextContents(), [
+    "eventstable",
+    ODD,
+    "total",
+  ]);
+  const live = card(page, "Live, by minute");
+  await live.getByText("4", { exact: true }).waitFor();
+  const sql = "INSERT INTO events VALUES (now(), NULL, 7000)";
+  assert.equal(
+    (await (await page.request.post(`${url}/sql`, { data: { sql } })).json()).error,
+    null,
+  );
+  await live.getByText("8K").waitFor();
+  await follow(page, "total");
+  await card(page, "Some rows").getByText("7007").waitFor();
+  await card(page, "Live").locator("circle").waitFor();
+});
+
+test("the overview draws epochs and freshness", async (context) => {
+  const page = await open(context, url);
+  await page.getByText("3 of 3").waitFor();
+  await page.getByRole("img", { name: "Freshness over time" }).locator("polyline").waitFor();
+  await page.getByRole("img", { name: "Epochs' times" }).locator("rect").first().waitFor();
+  await page.getByRole("img", { name: "Epochs' times" }).hover();
+  await page.getByText(/epoch \d+: .* attempt/).waitFor();
+});
+
+test("a running query is listed until it is cancelled", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE TABLE n (i int); INSERT INTO n SELECT * FROM generate_series(1, 5000)");
+  await run(page, "FLUSH");
+  const endless = "SELECT count(*) FROM n a, n b, n c, n d WHERE a.i + b.i + c.i + d.i < 0";
+  await page.getByRole("textbox", { name: "SQL" }).fill(endless);
+  await page.getByRole("button", { name: "Run" }).click();
+  await follow(page, "Queries");
+  // The numbers are its stages, tasks and rows. A query that has begun has a stage.
+  await card(page, "Statements")
+    .getByRole("row", { name: /d\.i < 0 [1-9]\d* \d+ [\d,]+ / })
+    .waitFor();
+  assert.equal(await card(page, "Exchange, of queries and epochs").locator("tbody tr").count(), 3);
+  await follow(page, "SQL");
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await page.getByText("Cancelled.").waitFor();
+  await follow(page, "Queries");
+  await page.getByText("No statement is running.").waitFor();
+});
+
+test("one node that is down stands out among 600", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  // The node still answers each query, over made-up tables of the fleet's size.
+  const tables = {
+    "system.nodes": `(SELECT i AS node_id, 'db' || i || ':7433' AS address, 'zone ' || i % 3 AS zone,
+      CASE i WHEN 417 THEN 'down' ELSE 'up' END AS state, 700000000 AS memory_bytes,
+      CASE i WHEN 2 THEN 'coordinator' END AS role FROM generate_series(1, 600) s (i)) n`,
+    "system.regions": `(SELECT i AS region_id, i % 600 + 1 AS leader_id,
+      CASE WHEN i % 600 BETWEEN 414 AND 416 THEN 2 ELSE 3 END AS caught_up_replicas,
+      concat_ws(',', i % 600 + 1, (i + 1) % 600 + 1, (i + 2) % 600 + 1) AS replicas
+      FROM generate_series(0, 11999) s (i)) r`,
+  };
+  await page.route("**/sql", (route) => {
+    const asked = route.request().postDataJSON();
+    const sql = Object.entries(tables).reduce(
+      (sql, [name, rows]) => sql.replace(name, rows),
+      asked.sql,
+    );
+    return route.continue({ postData: { ...asked, sql } });
+  });
+  await follow(page, "Nodes");
+  await page.getByText("599 of 600").waitFor();
+  assert.equal(await page.locator(".node").count(), 600);
+  assert.match(await card(page, "Nodes").locator("tbody tr").first().innerText(), /^417\s/);
+  assert.match(await card(page, "Regions").locator("tbody tr").first().innerText(), /2 of 3/);
+  await page.locator(".node.bad").click();
+  await card(page, "Regions on node 417").getByText("15 of 60").waitFor();
+});
+
+test("a password is asked for, and stored nowhere", async (context) => {
+  const node = await lockedNode("lösen:ord");
+  context.after(node.stop);
+  const page = await open(context, node.url);
+  await page.getByLabel("Password").fill("wrong");
+  await page.keyboard.press("Enter");
+  await page.getByText("did not accept").waitFor();
+  await page.getByLabel("Password").fill("lösen:ord");
+  await page.keyboard.press("Enter");
+  await page.getByText("1 of 1").waitFor();
+  assert.deepEqual(await page.context().storageState(), { cookies: [], origins: [] });
+  await page.reload();
+  await page.getByLabel("Password").waitFor();
+});
+
+test("a page on another site can neither send SQL nor frame the console", async (context) => {
+  const [site, page] = await Promise.all([otherSite(), chrome.newPage()]);
+  context.after(() => page.close().then(site.close));
+  await page.goto(`http://${site.address}`);
+  const outcomes = await page.evaluate(async (url) => {
+    const request = {
+      method: "POST",
+      body: JSON.stringify({ sql: "CREATE TABLE planted (a int)" }),
+    };
+    const frame = Object.assign(document.createElement("iframe"), { src: url });
+    await new Promise((loaded) =>
+      document.body.appendChild(frame).addEventListener("load", loaded),
+    );
+    const tries = await Promise.allSettled([
+      fetch(`${url}/sql`, { ...request, headers: { "content-type": "application/json" } }),
+      fetch(`${url}/sql`, { ...request, mode: "no-cors" }),
+    ]);
+    return tries.map((it) => it.status);
+  }, url);
+  assert.deepEqual(outcomes, ["rejected", "fulfilled"]);
+  assert.ok(page.frames().every((frame) => !frame.url().startsWith(url)));
+  const answer = await page.request.post(`${url}/sql`, { data: { sql: "SELECT * FROM planted" } });
+  assert.equal((await answer.json()).error.code, "42P01");
+});
+
+test("a dead node shows as down, and a console without its node says so", async (context) => {
+  const page = await open(context, `${url}/#/nodes`);
+  const [own, , other] = nodes;
+  assert.ok(own && other);
+  await page.getByText("are up").waitFor();
+  process.kill(other.pid, "SIGKILL");
+  await card(page, "Nodes").getByText("down").waitFor();
+  process.kill(own.pid, "SIGKILL");
+  await page.getByText("The node does not answer.").waitFor();
+});

@@ -1,0 +1,83 @@
+// Real nodes and a real browser, for the tests. TIDEMARK and CHROMIUM can name the programs.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { chromium } from "playwright-core";
+
+const BINARY =
+  process.env.TIDEMARK ?? join(import.meta.dirname, "../../../../target/debug/tidemark");
+
+export function browser() {
+  const find = "command -v chromium || command -v chromium-browser || command -v google-chrome";
+  const executablePath = process.env.CHROMIUM ?? execFileSync("sh", ["-c", find]).toString().trim();
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+}
+
+/** Serves one empty page on a free port. */
+export async function otherSite() {
+  const server = createServer((_, response) => response.end("<p>Another site")).listen(
+    0,
+    "127.0.0.1",
+  );
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  return { address: `127.0.0.1:${port}`, close: () => server.close().closeAllConnections() };
+}
+
+/**
+ * Runs the binary in a folder of its own, until it prints a line with `word`.
+ * @param {string[]} args
+ * @param {string} word
+ * @param {Record<string, string>} variables
+ */
+async function start(args, word, variables = {}) {
+  const dir = mkdtempSync(join(tmpdir(), "tidemark-console-"));
+  const env = { PATH: process.env.PATH, ...variables };
+  const child = spawn(BINARY, [...args, "--dir", dir, "--memory", "1GiB"], { env });
+  const exited = once(child, "exit");
+  await new Promise((resolve, reject) => {
+    let log = "";
+    for (const input of [child.stdout, child.stderr]) {
+      createInterface({ input }).on("line", (line) => {
+        log += `${line}\n`;
+        if (line.includes(word)) resolve(line);
+      });
+    }
+    exited.then(() => reject(new Error(log)), reject);
+  });
+  const stop = async () => {
+    child.kill("SIGINT");
+    await exited;
+    rmSync(dir, { recursive: true });
+  };
+  return { dir, stop };
+}
+
+/** Three nodes without a password. */
+export async function cluster() {
+  const { dir, stop } = await start(["up", "--port", "0"], "ready ");
+  /** @type {{ nodes: { id: number, pid: number, http: string }[] }} */
+  const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
+  return { nodes, url: nodes[0]?.http ?? "", stop };
+}
+
+/** One node that wants a password. @param {string} password */
+export async function lockedNode(password) {
+  const sites = await Promise.all([otherSite(), otherSite()]);
+  const [listen = "", http = ""] = sites.map((site) => site.address);
+  for (const site of sites) site.close();
+  const env = { TIDEMARK_SECRET: "a secret for the console's tests", TIDEMARK_PASSWORD: password };
+  const any = ["--sql", "127.0.0.1:0", "--flight", "127.0.0.1:0"];
+  const { stop } = await start(
+    ["node", "--listen", listen, "--http", http, ...any],
+    "started",
+    env,
+  );
+  execFileSync(BINARY, ["init", "--connect", listen], { env });
+  return { url: `http://${http}`, stop };
+}

@@ -1,0 +1,155 @@
+// One view: its cost, its lineage, its query, and a live chart of its rows.
+
+import { chart } from "./chart.js";
+import { card, choice, figures, fill, h } from "./dom.js";
+import { compact, count, duration } from "./format.js";
+import { now, poll, quoted, result, select } from "./session.js";
+import { isNumeric, resultTable } from "./table.js";
+import { readViews, viewLink } from "./views.js";
+
+/** @typedef {import("./chart.js").Point} Point */
+
+const SHOWN_ROWS = 10;
+const SHOWN_TIMES = 30;
+/** A value that is sampled is shown for this long. */
+const SAMPLED_S = 120;
+/** A relation shows once for each path to it, so the trees can be far larger than the catalog. */
+const MAX_LINEAGE_BOXES = 200;
+const EVERY_ROW = "*";
+
+/** A chart that is given one value at a time. @param {ReturnType<typeof chart>} picture */
+function sampler(picture) {
+  /** @type {Point[]} */
+  let points = [];
+  /** @param {number} value */
+  return (value) => {
+    points = [...points.filter((it) => it.time > now() - SAMPLED_S), { time: now(), value }];
+    picture.show(points, Math.min(points[0]?.time ?? 0, now() - 20), now());
+  };
+}
+
+/**
+ * The tree of what the view reads, the view, and the tree of what reads it.
+ * @param {string} name
+ * @param {{ view: string, source: string }[]} uses
+ */
+function lineage(name, uses) {
+  let boxesLeft = MAX_LINEAGE_BOXES;
+  /** @param {string} other */
+  const box = (other) =>
+    uses.some((use) => use.view === other)
+      ? h("span", { class: "box" }, viewLink(other))
+      : h("span", { class: "box" }, other, h("small", {}, "table"));
+  /**
+   * @param {string} of
+   * @param {"view" | "source"} side
+   * @returns {HTMLElement | null}
+   */
+  const branches = (of, side) => {
+    const next = uses.filter((use) => use[side === "view" ? "source" : "view"] === of);
+    if (!next.length) return null;
+    if (boxesLeft <= 0) return h("ul", { class: side }, h("li", {}, "…"));
+    boxesLeft -= next.length;
+    const items = next.map((use) => h("li", {}, box(use[side]), branches(use[side], side)));
+    return h("ul", { class: side }, ...items);
+  };
+  return [branches(name, "source"), h("b", { class: "box" }, name), branches(name, "view")];
+}
+
+/**
+ * A view with a time is drawn along it. Any other is sampled as it changes.
+ * @param {string} name
+ * @param {import("./session.js").Column[]} columns
+ * @param {AbortSignal} signal
+ */
+function liveChart(name, columns, signal) {
+  const time = columns.find(({ type }) => /^(timestamp|date)/.test(type));
+  const numbers = columns.filter(({ type }) => isNumeric(type)).map((column) => column.name);
+  const measures = numbers.filter((column) => !/(^|_)id$/.test(column));
+  const picture = chart("The view's values", compact, 220);
+  let watch = new AbortController();
+  const how = choice("Aggregate", ["sum", "avg", "min", "max"], start);
+  const what = choice("Column", [...new Set([...measures, ...numbers, EVERY_ROW])], start);
+
+  function start() {
+    watch.abort();
+    watch = new AbortController();
+    const own = AbortSignal.any([signal, watch.signal]);
+    how.hidden = what.value === EVERY_ROW;
+    const value = how.hidden ? "count(*)" : `${how.value}(${quoted(what.value)})`;
+    const sample = sampler(picture);
+    poll(own, async () => {
+      const sql = time
+        ? `SELECT ${value}, extract(epoch FROM ${quoted(time.name)}) FROM ${quoted(name)}
+           WHERE ${quoted(time.name)} IS NOT NULL GROUP BY 2 ORDER BY 2 DESC LIMIT ${SHOWN_TIMES}`
+        : `SELECT ${value} FROM ${quoted(name)}`;
+      const points = await select(sql, { value: parseFloat, time: Number }, own);
+      if (time) picture.show(points.reverse());
+      else sample(points[0]?.value ?? Number.NaN);
+    });
+  }
+  start();
+  const controls = h("span", { class: "spaced" }, how, what);
+  return card(time ? `Live, by ${time.name}` : "Live", controls, picture.element);
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} name
+ */
+export function viewPage(signal, name) {
+  const [totals, cost] = [figures(), chart("CPU for an epoch", duration, 220)];
+  const sampleCost = sampler(cost);
+  const [live, rows, query] = [h("div"), h("div"), h("pre")];
+  const [flow, error] = [h("div", { class: "lineage" }), h("p", { class: "error", hidden: true })];
+  let liveColumns = "";
+  let charting = new AbortController();
+
+  poll(signal, async () => {
+    const view = (await readViews(signal)).find((view) => view.name === name);
+    error.hidden = !!view && !view.error;
+    fill(error, view ? view.error : "There is no such view.");
+    if (!view) return;
+    sampleCost(view.lastCpu);
+    totals.show([
+      [
+        "State",
+        view.state,
+        view.progress >= 0 ? `${Math.floor(100 * view.progress)}%` : "",
+        !!view.error,
+      ],
+      ["Rows", count(view.rows), ""],
+      ["CPU, last epoch", duration(view.lastCpu), ""],
+      ["CPU, in all", duration(view.cpu), ""],
+    ]);
+    if (view.error || view.state === "backfilling") {
+      liveColumns = "";
+      return charting.abort();
+    }
+    const some = await result(`SELECT * FROM ${quoted(name)} LIMIT ${SHOWN_ROWS}`, signal);
+    fill(rows, resultTable(some));
+    if (liveColumns === JSON.stringify(some.columns)) return;
+    liveColumns = JSON.stringify(some.columns);
+    charting.abort();
+    charting = new AbortController();
+    fill(live, liveChart(name, some.columns, AbortSignal.any([signal, charting.signal])));
+  });
+  const describe = async () => {
+    const usage = "SELECT view_name, table_name FROM information_schema.view_table_usage";
+    fill(flow, ...lineage(name, await select(usage, { view: String, source: String }, signal)));
+    const sql = "SELECT matviewname, definition FROM pg_matviews";
+    const all = await select(sql, { name: String, text: String }, signal);
+    const text = all.find((view) => view.name === name)?.text ?? "";
+    if (query.textContent !== text) fill(query, text);
+  };
+  poll(signal, describe, 10_000);
+
+  return [
+    h("h1", {}, h("a", { href: "#/views" }, "Views"), " / ", name),
+    error,
+    totals.element,
+    h("div", { class: "halves" }, live, card("CPU for an epoch", null, cost.element)),
+    card("Lineage", null, flow),
+    h("div", { class: "halves" }, card("Query", null, query), card("Some rows", null, rows)),
+  ];
+}

@@ -1,0 +1,64 @@
+// All views, with what each costs.
+
+import { badge, card, h, meter } from "./dom.js";
+import { duration, most } from "./format.js";
+import { poll, select } from "./session.js";
+import { table } from "./table.js";
+
+/** @typedef {Awaited<ReturnType<typeof readViews>>[number]} View */
+
+/** Times are in seconds. @param {AbortSignal} signal */
+export const readViews = (signal) =>
+  select(
+    "SELECT name, state, error, row_count, cpu_ms / 1000.0, last_cpu_ms / 1000, progress FROM system.views",
+    {
+      name: String,
+      state: String,
+      error: String,
+      rows: Number,
+      cpu: Number,
+      lastCpu: Number,
+      progress: parseFloat,
+    },
+    signal,
+  );
+
+/** @param {string} name */
+export const viewLink = (name) => h("a", { href: `#/views/${encodeURIComponent(name)}` }, name);
+
+/** @param {View} view */
+const stateOf = ({ state, progress }) =>
+  h("span", {}, badge(state), progress >= 0 && ` ${Math.floor(100 * progress)}%`);
+
+/** @param {boolean} isBrief Only the costliest few. */
+export function viewTable(isBrief) {
+  let mostCpu = 0;
+  /** @type {import("./table.js").Column<View>[]} */
+  const columns = [
+    { name: "View", value: (view) => view.name, cell: (view) => viewLink(view.name) },
+    { name: "State", value: (view) => view.state, cell: stateOf },
+    { name: "Rows", value: (view) => view.rows },
+    { name: "CPU, last epoch", value: (view) => view.lastCpu, cell: (it) => duration(it.lastCpu) },
+    {
+      name: "CPU, in all",
+      value: (view) => view.cpu,
+      cell: (view) => meter(view.cpu / mostCpu, duration(view.cpu)),
+    },
+  ];
+  const chosen = isBrief ? columns.filter((_, at) => at % 2 === 0) : columns;
+  const empty = "There are no views yet. CREATE MATERIALIZED VIEW makes one.";
+  const list = table(chosen, { empty, by: "CPU, in all", isFalling: true, pageRows: 200 });
+  /** @param {View[]} views */
+  const show = (views) => {
+    mostCpu = most(views.map((view) => view.cpu));
+    list.show(isBrief ? views.toSorted((a, b) => b.cpu - a.cpu).slice(0, 5) : views);
+  };
+  return { ...list, show };
+}
+
+/** @param {AbortSignal} signal */
+export function viewsPage(signal) {
+  const list = viewTable(false);
+  poll(signal, async () => list.show(await readViews(signal)), 2000);
+  return [card("Views", list.filter, list.element)];
+}

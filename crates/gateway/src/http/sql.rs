@@ -1,0 +1,197 @@
+//! `POST /sql`: the console's only way to data.
+//!
+//! A request is a connection of its own that runs one text, as a simple query would. Values are
+//! PostgreSQL's text. A request that is dropped cancels its statement.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use bytes::BytesMut;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Error, Result, Timestamp};
+use tokio::time::timeout;
+
+use super::guard;
+use crate::Shared;
+use crate::connection::{Block, Connection, Output, Reply, Settings, timed_out};
+use crate::statement::Statement;
+use crate::value::{ColumnWriter, Format};
+
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+const BODY_LIMIT: std::time::Duration = std::time::Duration::from_secs(30);
+const DEFAULT_MAX_ROWS: usize = 1000;
+/// An answer is built in memory, so its results are cut where they reach this together.
+const MAX_ANSWER_BYTES: usize = 8 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Question {
+    sql: String,
+    /// For each result.
+    max_rows: Option<usize>,
+}
+
+#[derive(Default, Serialize)]
+pub struct Answer {
+    /// Of the statements before the error, if there is one.
+    results: Vec<Outcome>,
+    notices: Vec<String>,
+    error: Option<Failure>,
+    /// The node's clock, which a browser's need not agree with.
+    unix_s: f64,
+}
+
+#[derive(Default, Serialize)]
+struct Outcome {
+    tag: String,
+    columns: Vec<Heading>,
+    rows: Vec<Vec<Option<String>>>,
+    is_cut: bool,
+}
+
+#[derive(Serialize)]
+struct Heading {
+    name: String,
+    r#type: String,
+}
+
+#[derive(Serialize)]
+struct Failure {
+    code: String,
+    message: String,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { code: error.code.as_str().into(), message: error.message }
+    }
+}
+
+/// The status is 200 whenever the SQL was tried, whatever came of it.
+pub async fn post(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> (StatusCode, Json<Answer>) {
+    let (status, mut answer) = match question(&shared, request).await {
+        Ok(question) => (StatusCode::OK, answer(shared, question).await),
+        Err((status, error)) => (status, Answer { error: Some(error.into()), ..Answer::default() }),
+    };
+    answer.unix_s = Timestamp::now().0 as f64 / 1e6;
+    (status, Json(answer))
+}
+
+/// The body is read only once the sender is known.
+async fn question(shared: &Shared, request: Request) -> Result<Question, (StatusCode, Error)> {
+    guard::admit(shared, request.headers())?;
+    let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(request.into_body(), MAX_REQUEST_BYTES)).await
+    else {
+        let message =
+            format!("a request must come whole, and in at most {MAX_REQUEST_BYTES} bytes");
+        return Err((StatusCode::PAYLOAD_TOO_LARGE, Code::LIMIT_EXCEEDED.error(message)));
+    };
+    let malformed = |error| Code::PROTOCOL_VIOLATION.error(format!("malformed request: {error}"));
+    serde_json::from_slice(&body).map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))
+}
+
+async fn answer(shared: Arc<Shared>, question: Question) -> Answer {
+    let mut run = Run {
+        connection: Connection::new(shared.clone(), Settings::default()),
+        max_rows: question.max_rows.unwrap_or(DEFAULT_MAX_ROWS),
+        bytes_left: MAX_ANSWER_BYTES,
+    };
+    let mut answer = Answer::default();
+    let ran = shared.closed.run_until_cancelled(run.text(&question.sql, &mut answer.results)).await;
+    if let Err(error) = ran.unwrap_or_else(|| Err(crate::shutting_down())) {
+        answer.error = Some(run.connection.fail(error).into());
+    }
+    answer.notices = run.connection.take_notices().into_iter().map(|it| it.message).collect();
+    shared.metrics.rows_returned.add(answer.results.iter().map(|it| it.rows.len() as u64).sum());
+    answer
+}
+
+struct Run {
+    connection: Connection,
+    max_rows: usize,
+    bytes_left: usize,
+}
+
+impl Run {
+    async fn text(&mut self, sql: &str, results: &mut Vec<Outcome>) -> Result<()> {
+        let mut statements = self.connection.parse(sql.as_bytes()).await?.into_iter();
+        while let Some(statement) = statements.next() {
+            let limit = self.connection.settings().statement_timeout;
+            let step = self.statement(statement, statements.len() == 0);
+            results.extend(match limit {
+                Some(limit) => timeout(limit, step).await.map_err(|_| timed_out())??,
+                None => step.await?,
+            });
+            tokio::task::consume_budget().await;
+        }
+        match self.connection.block() {
+            Block::None => Ok(()),
+            _ => Err(Code::ACTIVE_TRANSACTION.error(
+                "the transaction is rolled back: over HTTP, BEGIN and COMMIT must be sent together",
+            )),
+        }
+    }
+
+    async fn statement(&mut self, statement: Statement, is_last: bool) -> Result<Option<Outcome>> {
+        if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
+            return Err(Error::unsupported("COPY over HTTP"));
+        }
+        let prepared = self.connection.prepare(statement, &[]).await?;
+        if !prepared.parameters.is_empty() {
+            return Err(Code(*b"42P02").error("there is no parameter $1"));
+        }
+        let done = |tag: String| Some(Outcome { tag, ..Outcome::default() });
+        let outcome = match self.connection.execute(&prepared, Vec::new(), is_last).await? {
+            Reply::Done(tag) | Reply::Forget(_, tag) => done(tag.into()),
+            Reply::Wrote(tag, rows) => done(format!("{tag} {rows}")),
+            Reply::Rows(output) => Some(self.rows(output).await?),
+            Reply::Empty | Reply::CopyIn(_) | Reply::CopyOut(..) => None,
+        };
+        if is_last {
+            self.connection.sync().await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn rows(&mut self, Output { columns, mut rows, tag }: Output) -> Result<Outcome> {
+        let heading = |column: tidemark_catalog::Column| Heading {
+            name: column.name,
+            r#type: column.data_type.to_string(),
+        };
+        let columns = columns.into_iter().map(heading).collect();
+        let mut outcome =
+            Outcome { tag: tag.unwrap_or("SELECT").into(), columns, ..Outcome::default() };
+        while let Some(batch) = rows.try_next().await? {
+            let zone = self.connection.settings().zone;
+            let columns = ColumnWriter::all(&batch, |_| Format::Text, zone)?;
+            for row in 0..batch.num_rows() {
+                if outcome.rows.len() >= self.max_rows || self.bytes_left == 0 {
+                    return Ok(Outcome { is_cut: true, ..outcome });
+                }
+                let cells = columns.iter().map(|column| cell(column, row));
+                let cells: Vec<_> = cells.collect::<Result<_>>()?;
+                let text_bytes: usize = cells.iter().flatten().map(String::len).sum();
+                let bytes = text_bytes + size_of_val(&cells) + size_of_val(&cells[..]);
+                self.bytes_left = self.bytes_left.saturating_sub(bytes);
+                outcome.rows.push(cells);
+            }
+        }
+        Ok(outcome)
+    }
+}
+
+fn cell(column: &ColumnWriter, row: usize) -> Result<Option<String>> {
+    if column.is_null(row) {
+        return Ok(None);
+    }
+    let mut text = BytesMut::new();
+    column.put(row, &mut text)?;
+    Ok(Some(String::from_utf8_lossy(&text).into_owned()))
+}

@@ -1,0 +1,40 @@
+# Example Prometheus alerts, for the default epoch_interval of 1 s. Each cluster is one job, whose
+# name starts with "tidemark". docs/monitoring.md describes the metrics.
+groups:
+  - name: tidemark
+    rules:
+      # The least over the nodes, so that one node that is cut off does not speak for all.
+      - alert: TidemarkEpochsStalled
+        expr: min by (job) (tidemark_epoch_age_seconds) > 15
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Epochs have stopped, and so have all views. `tidemark status` says why.
+
+      - alert: TidemarkViewsStale
+        expr: min by (job) (histogram_quantile(0.99, rate(tidemark_freshness_seconds_bucket[5m]))) > 3
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Views are often over 3 s behind. Look for a costly view or a slow node.
+
+      - alert: TidemarkRegionsLagging
+        expr: min by (job) (tidemark_lagging_regions) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Epochs go on without some regions, whose new rows are in no view.
+
+      - alert: TidemarkViewsFailing
+        expr: min by (job) (tidemark_failed_views) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Some views give errors to their readers. `system.views` has them.
+
+      - alert: TidemarkNodeUnwell
+        expr: up{job=~"tidemark.*"} == 0 or tidemark_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down, or has not caught up."
