@@ -10,6 +10,7 @@ mod corrections;
 mod definitions;
 mod history;
 mod memory;
+mod paces;
 mod plans;
 mod reading;
 mod reads;
@@ -53,9 +54,10 @@ pub use usage::{Files, Traffic};
 
 use crate::compute::Dataflow;
 use crate::memory::Budgets;
+use crate::paces::Paces;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
-use crate::writes::{Paces, Tokens};
+use crate::writes::Tokens;
 
 /// A node that is told to stop waits this long for others to take its leaderships.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(3);
@@ -133,7 +135,7 @@ impl Node {
             plans: Arc::default(),
             tokens: Tokens::new(),
             moved_rows: AtomicU64::new(0),
-            paces: Paces::new(),
+            paces: Paces::default(),
             cluster: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
         });

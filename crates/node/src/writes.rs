@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env, stable_hash};
+use tidemark_base::{Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env};
 use tidemark_cluster::{Need, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
@@ -18,32 +18,6 @@ use crate::reads::EPOCH_PATIENCE;
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
 const UNDECIDED_PAUSE: Duration = Duration::from_millis(50);
 const UNDECIDED_PATIENCE: Duration = Duration::from_secs(60);
-/// A connection that pauses this long between writes is not held up by their latency.
-const PATIENT_PAUSE: Duration = Duration::from_millis(80);
-/// Connections share this many notes of when they last wrote. Two that collide only wait less.
-const PACE_SLOTS: usize = 1 << 14;
-
-/// Tells the connections that write by their own clock from those that wait for each answer to send
-/// the next. The first kind's writes may wait for company. That would slow the second kind down.
-pub(crate) struct Paces(Mutex<Vec<Option<Instant>>>);
-
-impl Paces {
-    pub fn new() -> Self {
-        Self(Mutex::new(vec![None; PACE_SLOTS]))
-    }
-
-    /// Notes that a write begins or ends, and judges by the time since the last such note.
-    fn note(&self, connection: &str) -> Pace {
-        let slot = stable_hash(connection.as_bytes()) as usize % PACE_SLOTS;
-        let last = self.0.lock()[slot].replace(Instant::now());
-        if last.is_some_and(|at| at.elapsed() >= PATIENT_PAUSE) {
-            Pace::Patient
-        } else {
-            Pace::Prompt
-        }
-    }
-}
-
 /// Numbers this process's writes, so that a region drops its retries.
 pub(crate) struct Tokens {
     source: u64,
@@ -91,6 +65,7 @@ impl Node {
         connection_producer: &str,
     ) -> Result<WriteAt> {
         let cluster = self.cluster()?;
+        let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
         let header = Header {
             name,
             token: self.tokens.next(region),
@@ -102,9 +77,9 @@ impl Node {
         let awaits_epoch = is_guarded || write.touches_keyed();
         // The entries are a copy, and a write's memory is reserved only once.
         drop(write);
-        let pace = if awaits_epoch { Pace::Prompt } else { self.paces.note(connection_producer) };
+        let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer) };
         let (at, is_repeat) = self.append(region, &entries, pace).await?;
-        self.paces.note(connection_producer);
+        self.paces.end(&producer);
         if awaits_epoch {
             let need = Need { covering: vec![at], ..Need::default() };
             cluster.await_epoch(need, EPOCH_PATIENCE).await.map_err(in_doubt)?;
