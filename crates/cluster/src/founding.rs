@@ -114,7 +114,7 @@ impl Lobby {
             let mut state = a.state.lock();
             match hello {
                 Hello::Newcomer { node, .. } => {
-                    drop(state.waiting.insert(node.address, Instant::now()))
+                    state.waiting.insert(node.address, Instant::now());
                 }
                 Hello::Member { address, .. } => state.member = Some(address),
             }

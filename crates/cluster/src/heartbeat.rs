@@ -192,28 +192,32 @@ impl Cluster {
     }
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
-        let mut quiet_since = Instant::now();
+        let (mut quiet_since, mut answered_at) = (Instant::now(), Instant::now());
         loop {
             self.uploads.drop_abandoned();
+            // Patience grows with the silence, or a leader that is overloaded would get ever more.
+            let patience = (answered_at.elapsed() / 2).clamp(REPORT_PATIENCE, IN_TOUCH_FOR);
             // A node whose disk hangs falls silent, and so counts as down.
-            if self.host.is_healthy() && !self.report().await {
+            if self.host.is_healthy() && !self.report(patience).await {
                 if quiet_since.elapsed() >= COMPLAIN_EVERY {
                     tracing::warn!("{}", self.leaderless(GroupId::Meta));
                     quiet_since = Instant::now();
                 }
-                let cluster = self.clone();
-                tokio::spawn(async move {
-                    cluster.ask_around().await.inspect(|topology| cluster.adopt(topology));
-                });
+                if !self.known.borrow().is_in_touch() {
+                    let cluster = self.clone();
+                    tokio::spawn(async move {
+                        cluster.ask_around().await.inspect(|topology| cluster.adopt(topology));
+                    });
+                }
                 continue;
             }
-            quiet_since = Instant::now();
+            (quiet_since, answered_at) = (Instant::now(), Instant::now());
             let nodes = self.topology().nodes.len() as u32;
             sleep((LEADER_TIME_PER_REPORT * nodes).clamp(REPORT_EVERY, LONGEST_PAUSE)).await;
         }
     }
 
-    async fn report(&self) -> bool {
+    async fn report(&self, patience: Duration) -> bool {
         let led = self.host.statuses().into_iter().filter(|(_, status)| status.leads);
         // A node that has been away must have the topology before it acts on any news.
         let is_relayed = self.squads().is_some() && self.known.borrow().is_in_touch();
@@ -229,7 +233,7 @@ impl Cluster {
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),
         };
-        let Ok((news, topology)) = self.ask(report, REPORT_PATIENCE).await else { return false };
+        let Ok((news, topology)) = self.ask(report, patience).await else { return false };
         topology.inspect(|topology| self.adopt(topology));
         self.known.send_modify(|known| {
             known.settling_reports = match known.has_heard() && !known.is_in_touch() {

@@ -151,6 +151,7 @@ impl Cluster {
             let valid_for = DIGEST_TIME_PER_NODE * state.topology.nodes.len() as u32;
             let digest = roster.digest.take().filter(|(at, ..)| at.elapsed() < valid_for);
             let digest = digest.unwrap_or_else(|| {
+                roster.adapt_patience(&state.topology);
                 (Instant::now(), roster.down(&state.topology), horizon(state, roster))
             });
             let (_, down, horizon) = roster.digest.insert(digest).clone();

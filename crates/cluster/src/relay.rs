@@ -20,7 +20,7 @@ use crate::routing::PATIENCE;
 /// How long each relay has before the next is asked too, or at last the leader.
 const RELAY_PATIENCE: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(700)];
 /// Added to a request's service when it goes to a relay.
-const RELAY_SERVICES: u16 = 30;
+const RELAY_SERVICES: u16 = 1 << 15;
 
 #[derive(Serialize, Deserialize)]
 struct ToRelay<R>(R);

@@ -14,6 +14,10 @@ use crate::heartbeat::{Horizon, Report};
 
 /// A node that has not reported for this long is down.
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
+/// While most nodes are late, the fault is the leader's or the network's, and giving up on them
+/// all would stop epochs. A node then has this many times the median silence, up to a limit.
+const MEDIAN_SILENCES: u32 = 4;
+const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
 /// A node's holds on old epochs count for this long after its last report.
 const HOLDS_LAST: Duration = Duration::from_secs(5);
 /// A clock that is this far from most others has jumped.
@@ -85,6 +89,7 @@ pub struct Outlook {
 pub(crate) struct Roster {
     pub term: u64,
     since: Instant,
+    down_after: Duration,
     reports: BTreeMap<NodeId, (Instant, Report)>,
     /// Each region's bytes a second, as of a time.
     heat: Map<GroupId, (Instant, f64)>,
@@ -95,7 +100,7 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn new(term: u64) -> Self {
         let (reports, heat, digest) = Default::default();
-        Self { term, since: Instant::now(), reports, heat, digest }
+        Self { term, since: Instant::now(), down_after: DOWN_AFTER, reports, heat, digest }
     }
 
     pub fn hear(&mut self, node: NodeId, report: Report) {
@@ -123,7 +128,15 @@ impl Roster {
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
-        self.silence(node) >= DOWN_AFTER
+        self.silence(node) >= self.down_after
+    }
+
+    pub fn adapt_patience(&mut self, topology: &Topology) {
+        let mut silences: Vec<_> = topology.nodes.keys().map(|node| self.silence(*node)).collect();
+        silences.sort();
+        let median =
+            silences.get(silences.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.down_after = (median * MEDIAN_SILENCES).clamp(DOWN_AFTER, LONGEST_PATIENCE);
     }
 
     pub fn down(&self, topology: &Topology) -> BTreeSet<NodeId> {
@@ -173,7 +186,7 @@ impl Roster {
     /// Each group's leader of the highest term, with its members.
     fn leaders(&self) -> Map<GroupId, (u64, NodeId, &[Member])> {
         let mut leaders = Map::<_, (u64, _, _)>::default();
-        for (node, report) in self.recent(DOWN_AFTER) {
+        for (node, report) in self.recent(self.down_after) {
             for led in &report.led {
                 if leaders.get(&led.group).is_none_or(|(term, ..)| *term < led.term) {
                     leaders.insert(led.group, (led.term, node, &led.members[..]));
@@ -187,7 +200,7 @@ impl Roster {
         let state = |node| Some((node, self.state(node, topology.nodes.get(&node)?)));
         let is_unheard = |node: &NodeId| !self.reports.contains_key(node) && !self.is_down(*node);
         Outlook {
-            nodes: self.recent(DOWN_AFTER).filter_map(|(node, _)| state(node)).collect(),
+            nodes: self.recent(self.down_after).filter_map(|(node, _)| state(node)).collect(),
             unheard: topology.nodes.keys().copied().filter(is_unheard).collect(),
             leaders: self
                 .leaders()
@@ -233,7 +246,7 @@ impl Roster {
         let is_usable = |(id, record): &(&NodeId, &NodeRecord)| {
             self.reports.contains_key(id) && takes_replicas(self.state(**id, record))
         };
-        let is_lost = |node: &NodeId| self.silence(*node) >= replace_after.max(DOWN_AFTER);
+        let is_lost = |node: &NodeId| self.silence(*node) >= replace_after.max(self.down_after);
         let unsettled = topology.placement.iter().filter(|(id, placed)| !is_settled(**id, placed));
         Health {
             usable: topology.nodes.iter().filter(is_usable).map(|(id, _)| *id).collect(),
@@ -252,6 +265,22 @@ mod tests {
     use tidemark_base::env;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_node_is_down_unless_most_are_late() {
+        let record = |n| NodeRecord::new(format!("host:{n}"), "");
+        let topology = Topology::found((0..5).map(record).collect(), 1, 1);
+        let mut roster = Roster::new(1);
+        let mut down_after = async |seconds, heard: &[u32]| {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            heard.iter().for_each(|node| roster.hear(NodeId(*node), Report::default()));
+            roster.adapt_patience(&topology);
+            roster.down(&topology).into_iter().map(|node| node.0).collect::<Vec<_>>()
+        };
+        assert_eq!(down_after(2, &[1, 2, 3]).await, [4, 5]);
+        assert_eq!(down_after(2, &[1]).await, [0; 0]);
+        assert_eq!(down_after(4, &[1]).await, [2, 3, 4, 5]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn one_clock_that_jumps_is_outvoted() {
