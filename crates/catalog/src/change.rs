@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
-use crate::{Catalog, Kind, Purpose, Refill, Relation, SUSPENDED};
+use crate::{Catalog, Column, Kind, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED};
 
 const SKIPPED_IDS: u32 = 1000;
 
@@ -24,6 +24,8 @@ pub enum Change {
     Cancel(RelationId),
     /// Empties streams, and fills the views that read them again.
     Truncate(Vec<RelationId>),
+    /// Adds a last column to a table. It is NULL in the rows that were written without it.
+    AddColumn(RelationId, Column),
     Suspend(RelationId),
     /// Fills a suspended view again, with the suspended views that it reads or that read it.
     Resume(RelationId),
@@ -40,6 +42,7 @@ impl Catalog {
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
             Change::Truncate(streams) => next.truncate(&streams)?,
+            Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {
                 next.suspend(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
@@ -237,6 +240,22 @@ impl Catalog {
             self.cohorts.retain(|_, cohort| !cohort.filling.as_ref().is_some_and(is_outdated));
             self.truncating.insert(id);
         }
+        Ok(())
+    }
+
+    fn add_column(&mut self, id: RelationId, column: Column) -> Result<()> {
+        let mut table = Relation::clone(self.get(id)?);
+        if table.columns.iter().any(|other| other.name == column.name) {
+            let (column, table) = (column.name, table.name);
+            let message = format!("column \"{column}\" of relation \"{table}\" already exists");
+            return Err(Code::DUPLICATE_COLUMN.error(message));
+        }
+        if table.columns.len() == MAX_COLUMNS {
+            let message = format!("a table has at most {MAX_COLUMNS} columns");
+            return Err(Code::LIMIT_EXCEEDED.error(message));
+        }
+        table.columns.push(column);
+        self.relations.insert(id, Arc::new(table));
         Ok(())
     }
 

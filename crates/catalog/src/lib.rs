@@ -24,6 +24,8 @@ pub use cohort::{Cohort, Filling, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
 pub use types::{ColumnType, UTC};
 
+pub const MAX_COLUMNS: usize = 1600;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
@@ -55,6 +57,9 @@ pub struct Relation {
     pub retention: Option<Duration>,
     pub dropped: bool,
     pub truncated: Option<Truncation>,
+    /// How many columns each table that a view reads had when the view was defined. The view never
+    /// sees the later ones, so neither its `*` nor the layout of its state changes.
+    pub source_widths: BTreeMap<RelationId, usize>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -119,6 +124,16 @@ impl Catalog {
         pending.map(|id| &self.relations[id]).find(|view| view.name == name)
     }
 
+    /// A view's sources, as they were when it was defined.
+    pub fn as_seen_by(&self, view: &Relation) -> Self {
+        let narrowed = |id: RelationId| {
+            let mut source = Relation::clone(&self.relations[&id]);
+            source.columns.truncate(view.source_widths.get(&id).copied().unwrap_or(usize::MAX));
+            (id, Arc::new(source))
+        };
+        Self { relations: view.sources().into_iter().map(narrowed).collect(), ..Self::default() }
+    }
+
     /// Whether a relation is gone for good, as opposed to live or not yet created.
     pub fn was_dropped(&self, id: RelationId) -> bool {
         id <= self.last_relation && self.relations.get(&id).is_none_or(|known| known.dropped)
@@ -134,8 +149,8 @@ impl Catalog {
 impl Relation {
     pub fn new(name: impl Into<String>, columns: Vec<Column>, kind: Kind) -> Self {
         let (id, name) = (RelationId(0), name.into());
-        let (time_column, retention, truncated) = Default::default();
-        Self { id, name, columns, kind, time_column, retention, dropped: false, truncated }
+        let (time_column, retention, dropped, truncated, source_widths) = Default::default();
+        Self { id, name, columns, kind, time_column, retention, dropped, truncated, source_widths }
     }
 
     /// The position in a region after which the stream's rows begin.

@@ -82,6 +82,12 @@ impl Batch {
     }
 
     #[must_use]
+    /// Without the columns that were added to a table after a view was defined.
+    pub fn narrowed(mut self, width: usize) -> Self {
+        self.columns.truncate(width);
+        self
+    }
+
     pub fn negated(mut self) -> Self {
         self.weights.iter_mut().for_each(|weight| *weight = -*weight);
         self

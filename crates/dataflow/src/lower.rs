@@ -153,6 +153,13 @@ impl<'a> Lowering<'a> {
     fn lower(&mut self, id: VertexId, vertex: &Vertex) -> Result<()> {
         let (task, placed_by) = match vertex {
             Vertex::Source(stream) if stream.is_stream() => {
+                // A route's first task has all of the stream's columns, and a view may know fewer.
+                let columns = &self.catalog.relations[&stream.id].columns;
+                if columns.len() > stream.columns.len() {
+                    let whole = self.push(Work::Stream(stream.id), Vec::new(), false);
+                    self.plan.tasks[whole].types =
+                        columns.iter().map(|it| it.data_type.arrow()).collect();
+                }
                 (self.push(Work::Stream(stream.id), Vec::new(), false), None)
             }
             Vertex::Source(relation) => self.import(relation)?,

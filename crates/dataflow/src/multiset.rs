@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, new_null_array};
 use arrow::datatypes::DataType;
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next, RunBuilder};
@@ -55,6 +55,27 @@ impl RowLayout {
         };
         let keys = codec::decode_keys(&types(&self.keys), rows)?;
         let rest = codec::decode_values(&types(&self.rest), rows)?;
+        Ok(assemble([(&self.keys[..], keys), (&self.rest, rest)]))
+    }
+
+    /// The same for rows that nothing follows. One that was stored before its table got its last
+    /// columns ends early, and is NULL in those.
+    pub fn decode_padded(&self, rows: &mut [&[u8]]) -> Result<Vec<ArrayRef>> {
+        let types: Vec<_> = self.keys.iter().map(|&key| self.types[key].clone()).collect();
+        let (keys, mut rest) = (codec::decode_keys(&types, rows)?, Vec::new());
+        for types in self.rest.iter().map(|&column| &self.types[column..=column]) {
+            if rows.iter().all(|row| !row.is_empty()) {
+                rest.extend(codec::decode_values(types, rows)?);
+                continue;
+            }
+            let null = codec::encode_values(&[new_null_array(&types[0], 1)], 1);
+            let mut padded: Vec<_> =
+                rows.iter().map(|&it| if it.is_empty() { null.get(0) } else { it }).collect();
+            rest.extend(codec::decode_values(types, &mut padded)?);
+            rows.iter_mut()
+                .zip(padded)
+                .for_each(|(row, left)| *row = &row[row.len() - left.len()..]);
+        }
         Ok(assemble([(&self.keys[..], keys), (&self.rest, rest)]))
     }
 }

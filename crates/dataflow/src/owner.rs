@@ -222,11 +222,8 @@ impl Run {
             }
             Work::SlicedImport(import) => {
                 let changes = task.inputs.last().and_then(|&input| turn.flows[input].as_ref());
-                Some(Flow::Rows(import.run(
-                    &mut turn.context,
-                    changes,
-                    self.step.slice_rows(task),
-                )?))
+                let rows = import.run(&mut turn.context, changes, self.step.slice_rows(task))?;
+                Some(Flow::Rows(rows.narrowed(task.types.len())))
             }
             _ => turn.run()?,
         };
@@ -272,9 +269,9 @@ impl Turn<'_> {
         };
         let rows = match (work, flow(0)) {
             (Work::Import(stored), _) if is_new => {
-                stored.all_rows(&context.overlay.arrangement(stored.state))?
+                stored.all_rows(&context.overlay.arrangement(stored.state))?.narrowed(types.len())
             }
-            (Work::Import(_), Some(input)) => input.rows().clone(),
+            (Work::Import(_), Some(input)) => input.rows().clone().narrowed(types.len()),
             (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
             (Work::Map(mapper), Some(input)) => {
                 input.map(mapper, &mapper.all_columns(), &mut context.errors)?

@@ -167,6 +167,9 @@ impl Lane {
             let mut inputs =
                 task.inputs.iter().filter_map(|input| flows.get(input).map(|rows| &**rows));
             let flow = match &task.work {
+                Work::Stream(_) if task.types.len() < rows.columns.len() => {
+                    rows.clone().narrowed(task.types.len())
+                }
                 Work::Stream(_) => {
                     flows.insert(id, Cow::Borrowed(rows));
                     continue;

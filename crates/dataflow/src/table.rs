@@ -124,12 +124,10 @@ impl Table {
         let keys: Vec<&[u8]> = lasts.iter().map(|row| row.key).collect();
         let (mut changes, mut is_new) = (Entries::default(), vec![true; keys.len()]);
         arrangement.get_many(&keys, |index, value| {
-            is_new[index] = split(value)
-                .ok()
-                .map(|stored| stored.0)
-                .is_none_or(|old| lasts[index].rest != Some(old));
+            let old = split(value).ok().map(|stored| stored.0);
+            is_new[index] = old.is_none_or(|old| lasts[index].rest != Some(old));
             if is_new[index] {
-                changes.push(keys[index], value);
+                changes.push(keys[index], old.unwrap_or_default());
             }
         })?;
         let (mut edits, mut weights) = (Edits::default(), vec![-1; changes.0.len()]);
@@ -146,11 +144,12 @@ impl Table {
             }
         }
         arrangement.write(edits);
-        Ok(Batch::new(self.0.decode(&mut changes.0.slices())?, weights))
+        Ok(Batch::new(self.0.decode_padded(&mut changes.0.slices())?, weights))
     }
 
     pub fn decode_stored(&self, keys: &ByteRows, values: &ByteRows) -> Result<Batch> {
         let rows = keys.joined_with(values);
-        Ok(Batch::new(self.0.decode(&mut rows.slices())?, vec![1; rows.len()]))
+        let mut rows = rows.iter().map(|row| Ok(split(row)?.0)).collect::<Result<Vec<_>>>()?;
+        Ok(Batch::new(self.0.decode_padded(&mut rows)?, vec![1; rows.len()]))
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, env};
-use tidemark_catalog::{Catalog, Change, ColumnType, Relation};
+use tidemark_catalog::{Catalog, Change, Column, ColumnType, Relation};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting};
@@ -64,13 +64,17 @@ impl Node {
         options: ViewOptions,
     ) -> Result<NewView> {
         let (catalog, plans) = (self.catalog().await?, self.plans.clone());
-        let (name, query) = (name.to_owned(), query.to_owned());
+        let (name, query, known) = (name.to_owned(), query.to_owned(), catalog.clone());
         let mut view =
-            compute_off_thread(move || plans.planner.define(&catalog, &name, &query)).await?;
+            compute_off_thread(move || plans.planner.define(&known, &name, &query)).await?;
         let change = if options.replaces { Change::Replace } else { Change::Create };
         options.apply(&mut view)?;
         let cluster = self.cluster()?;
         let covering = cluster.read_indexes().await?;
+        // A row that is saved and has expired must be history, or the view would take it as new.
+        if view.sources().iter().any(|id| catalog.relations[id].retention.is_some()) {
+            self.snapshot(&covering).await?;
+        }
         let catalog = self.alter(change(view.clone())).await?;
         let defined = cluster.catalog_at(catalog).await.map_err(in_doubt)?;
         let id = defined
@@ -103,6 +107,11 @@ impl Node {
         let (catalog, plans) = (self.catalog().await?, self.plans.clone());
         let view = catalog.find_even_pending(name)?.id;
         compute_off_thread(move || plans.planner.explain(&catalog, view)).await
+    }
+
+    pub async fn add_column(&self, table: RelationId, column: Column) -> Result<()> {
+        let version = self.alter(Change::AddColumn(table, column)).await?;
+        self.take_effect(version).await.map_err(in_doubt)
     }
 
     pub async fn suspend_view(&self, id: RelationId) -> Result<()> {

@@ -197,7 +197,7 @@ impl Feed {
                 // Gateways write only to tables of committed epochs, so a missing one was dropped.
                 let Ok(table) = catalog.get(part.table) else { continue };
                 if write.guarded || !table.is_stream() {
-                    self.push(at, write.guarded, table, part.op, &part.decode()?)?;
+                    self.push(at, write.guarded, table, part.op, &part.decode(table)?)?;
                     continue;
                 }
                 let appends = waiting.entry(table.id).or_insert(Appends {
@@ -221,7 +221,7 @@ impl Feed {
 
     fn append(&mut self, table: &Relation, appends: Option<Appends>) -> Result<()> {
         let Some(Appends { at, parts, .. }) = appends else { return Ok(()) };
-        self.push(at, false, table, Op::Insert, &Part::decode_all(&parts)?)
+        self.push(at, false, table, Op::Insert, &Part::decode_all(&parts, table)?)
     }
 
     fn push(

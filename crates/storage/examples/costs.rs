@@ -115,11 +115,11 @@ fn round(catalog: &Catalog, batches: &[RecordBatch], times: &mut Times) -> Resul
     let range = times.measure("pin", || region.pin(Position(0), usize::MAX))?;
     let parts: Vec<_> = range.writes.iter().flat_map(|write| &write.parts).collect();
     times.measure("decode each write", || {
-        parts.iter().try_for_each(|part| part.decode().map(drop))
+        parts.iter().try_for_each(|part| part.decode(table).map(drop))
     })?;
     let mut groups = parts.chunks(8192usize.div_ceil(batches[0].num_rows()));
     times.measure("decode together", || {
-        groups.try_for_each(|parts| Part::decode_all(parts).map(drop))
+        groups.try_for_each(|parts| Part::decode_all(parts, table).map(drop))
     })?;
 
     let scan = |key: Option<i64>| {

@@ -87,7 +87,7 @@ fn hosts_of(at: WriteAt, segments: &[Arc<Segment>]) -> BTreeSet<usize> {
     let is = |column, value| Condition { column, test: Test::OneOf(vec![Value::Int(value)]) };
     let filter =
         Filter { conditions: vec![is(0, at.region.0.into()), is(1, at.position.0 as i64)] };
-    (0..segments.len()).filter(|&index| segments[index].may_match(&filter)).collect()
+    (0..segments.len()).filter(|&index| segments[index].may_match(&filter, usize::MAX)).collect()
 }
 
 impl Region {

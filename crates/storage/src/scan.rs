@@ -133,7 +133,9 @@ impl Piece {
     pub fn may_match(&self, table: &Relation, filter: &Filter) -> bool {
         match &self.contents {
             _ if !self.holds_guests() => self.may_match_stored(table, filter),
-            Contents::Segment(segment) => segment.may_match(&guests::filter(table, filter)),
+            Contents::Segment(segment) => {
+                segment.may_match(&guests::filter(table, filter), usize::MAX)
+            }
             Contents::Tail(_) => true,
         }
     }
@@ -150,7 +152,9 @@ impl Piece {
             bounds.is_none_or(|bounds| test.may_match(bounds))
         });
         match &self.contents {
-            Contents::Segment(segment) => hidden_may_match && segment.may_match(filter),
+            Contents::Segment(segment) => {
+                hidden_may_match && segment.may_match(filter, table.columns.len())
+            }
             Contents::Tail(_) => hidden_may_match,
         }
     }

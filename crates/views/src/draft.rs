@@ -74,7 +74,7 @@ impl Spec {
 /// Whether a node can serve as `new`, once it has grown.
 fn serves(known: &Node, new: &Node) -> bool {
     match (known, new) {
-        (Node::Source(a), Node::Source(b)) => a.id == b.id,
+        (Node::Source(a), Node::Source(b)) => a.id == b.id && a.columns.len() == b.columns.len(),
         (Node::Aggregate(a), Node::Aggregate(b)) => {
             (a.input, a.partition_keys, &a.keys) == (b.input, b.partition_keys, &b.keys)
         }

@@ -82,7 +82,10 @@ impl Planner {
         let kind = Kind::View { query: query.into(), sources: planned.sources };
         // As in PostgreSQL, a view promises nothing about NULL.
         let columns = planned.columns.into_iter().map(|column| Column { nullable: true, ..column });
-        let view = Relation::new(name, columns.collect(), kind);
+        let mut view = Relation::new(name, columns.collect(), kind);
+        let tables = view.sources().into_iter().map(|id| &catalog.relations[&id]);
+        let tables = tables.filter(|source| !source.is_view());
+        view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
         // A view in the catalog that cannot be planned would stop every epoch, so all of it is tried.
         let draft = cohort::plan(&[(&view, &normalize(&planned.plan)?)])?;
         draft.finish(CohortId::default())?;
@@ -155,7 +158,7 @@ impl Cache {
         let Kind::View { query, sources } = &view.kind else {
             return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
         };
-        let planned = tidemark_sql::plan_view(catalog, query, Some(sources))?;
+        let planned = tidemark_sql::plan_view(&catalog.as_seen_by(view), query, Some(sources))?;
         let normal = Arc::new(normalize(&planned.plan)?);
         self.views.insert(view.id, Arc::clone(&normal));
         Ok(normal)

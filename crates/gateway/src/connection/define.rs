@@ -71,23 +71,27 @@ impl Connection {
             Drop { .. } if targets.is_empty() => Ok(()),
             Drop { cascade, .. } => node.drop_relations(targets, *cascade).await,
             Truncate(streams) => node.truncate(streams.clone()).await,
+            AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
             SuspendView(_) => node.suspend_view(targets[0]).await,
             ResumeView(_) => node.resume_view(targets[0]).await,
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
         };
-        if outcome.is_ok() && matches!(definition, Drop { .. }) {
+        if outcome.is_ok() && matches!(definition, Drop { .. } | AddColumn { .. }) {
             announce_drop(node).await;
         }
         self.awaits_outcome = false;
-        let may_exist = matches!(
-            definition,
-            CreateTable { if_not_exists: true, .. } | CreateView { if_not_exists: true, .. }
-        );
+        let may_exist = match definition {
+            CreateTable { if_not_exists: true, .. } | CreateView { if_not_exists: true, .. } => {
+                Some(Code::DUPLICATE_TABLE)
+            }
+            AddColumn { if_not_exists: true, .. } => Some(Code::DUPLICATE_COLUMN),
+            _ => None,
+        };
         match outcome {
             Ok(()) => self.transaction.has_defined = true,
-            Err(error) if may_exist && error.code == Code::DUPLICATE_TABLE => self.skip(error),
+            Err(error) if may_exist == Some(error.code) => self.skip(error),
             Err(error) => return Err(error),
         }
         Ok(())
@@ -113,13 +117,16 @@ impl Connection {
             SuspendView(name) | ResumeView(name) => {
                 ids.push(check_kind(self.shared.node.catalog().await?.find(name)?, true)?.id);
             }
+            AddColumn { table, .. } => {
+                ids.push(check_kind(self.shared.node.catalog().await?.find(table)?, false)?.id);
+            }
             Truncate(streams) => ids.extend(streams),
             _ => {}
         }
         let unsaved = self.transaction.unsaved.as_ref();
         if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {
             return Err(Error::unsupported(
-                "dropping or truncating a table after writing it in the same transaction",
+                "dropping, altering or truncating a table after writing it in the same transaction",
             ));
         }
         Ok(ids)

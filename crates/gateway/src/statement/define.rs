@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Code, Error, NodeId, Result};
-use tidemark_catalog::{Column, ColumnType, Kind, Relation};
+use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
 use tidemark_sql::{column_type, identifier};
@@ -15,7 +15,6 @@ use super::{
 use crate::copy::find_columns;
 use crate::value::{excerpt, parse_duration};
 
-pub const MAX_COLUMNS: usize = 1600;
 pub const MAX_NAME_BYTES: usize = 63;
 const HIDDEN_COLUMNS: [&str; 3] = ["_region", "_position", "_ordinal"];
 
@@ -37,6 +36,8 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Definition>> {
         create_view(lexer, true)?
     } else if lexer.words("alter materialized view") {
         alter_view(lexer)?
+    } else if lexer.words("alter table") {
+        alter_table(lexer)?
     } else if lexer.words("drop table") {
         drop(lexer, false)?
     } else if lexer.words("drop materialized view") {
@@ -200,6 +201,30 @@ fn drop(lexer: &mut Lexer, are_views: bool) -> Result<Definition> {
     let names = lexer.list(relation_name)?;
     let cascade = !lexer.words("restrict") && lexer.words("cascade");
     Ok(Definition::Drop { names, are_views, if_exists, cascade })
+}
+
+fn alter_table(lexer: &mut Lexer) -> Result<Definition> {
+    let other = || Error::unsupported("ALTER TABLE other than adding one column that may be NULL");
+    lexer.words("only");
+    let table = relation_name(lexer)?;
+    if !lexer.words("add") {
+        return Err(other());
+    }
+    lexer.words("column");
+    let if_not_exists = lexer.words("if not exists");
+    let mut ahead = *lexer;
+    while !ahead.is_at_end() {
+        if ahead.symbol(b',') && ahead.words("add") {
+            return Err(other());
+        }
+        ahead.next();
+    }
+    match columns_and_key(&format!("{}\n", lexer.take_rest()))? {
+        (mut columns, None) if columns.len() == 1 && columns[0].nullable => {
+            Ok(Definition::AddColumn { table, column: columns.remove(0), if_not_exists })
+        }
+        _ => Err(other()),
+    }
 }
 
 fn alter_view(lexer: &mut Lexer) -> Result<Definition> {

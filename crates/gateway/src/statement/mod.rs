@@ -11,15 +11,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result};
-use tidemark_catalog::Relation;
+use tidemark_catalog::{Column, Relation};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::MAX_SQL_BYTES;
 use tidemark_sql::sqlparser::ast;
 
 use crate::copy::{Columns, Options};
-pub use define::MAX_COLUMNS;
 pub use lexer::unescape;
 use lexer::{Lexer, Token};
+pub use tidemark_catalog::MAX_COLUMNS;
 
 /// The most statements in one text.
 pub const MAX_STATEMENTS: usize = 100_000;
@@ -91,6 +91,11 @@ pub enum Definition {
     },
     /// Of streams, once their names are known to be such.
     Truncate(Vec<RelationId>),
+    AddColumn {
+        table: String,
+        column: Column,
+        if_not_exists: bool,
+    },
     SuspendView(String),
     ResumeView(String),
     SetSystem(Setting, Duration),
@@ -130,6 +135,7 @@ impl Definition {
             Self::Drop { are_views: false, .. } => "DROP TABLE",
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
             Self::Truncate(_) => "TRUNCATE TABLE",
+            Self::AddColumn { .. } => "ALTER TABLE",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",
         }

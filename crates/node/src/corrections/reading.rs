@@ -26,7 +26,7 @@ pub(crate) fn read_note(
     let mut correction = Correction::new(&planned.step, at(write.position))?;
     for part in &write.parts {
         if objection.is_none() && envelope.definitions.contains_key(&part.table) {
-            correction.push(part.table, part.op, &part.decode()?);
+            correction.push(part.table, part.op, &part.decode(planned.catalog.get(part.table)?)?);
         }
     }
     Ok(correction.finish(envelope.note, objection))

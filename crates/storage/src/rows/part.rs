@@ -1,13 +1,12 @@
 //! A part: some rows of one table, as `length (4) | head | where each column ends (4 each) | columns`.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::compute::concat;
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, RelationId, Result, codec};
-use tidemark_catalog::{ColumnType, Op, Relation};
+use tidemark_catalog::{Column, ColumnType, Op, Relation};
 
 use super::column::{self, Encoded};
 use super::fixed::Fixed;
@@ -161,21 +160,18 @@ impl Part {
         self.plain_bytes() + self.rows as usize * ROW_OVERHEAD_BYTES
     }
 
-    /// The rows, with the table's Arrow types. Fields are nullable, and named by their index.
-    pub fn decode(&self) -> Result<RecordBatch> {
-        Self::decode_all(&[self])
+    /// The rows, with the table's columns.
+    pub fn decode(&self, table: &Relation) -> Result<RecordBatch> {
+        Self::decode_all(&[self], table)
     }
 
     /// Decodes consecutive parts of one table into one batch, which is much cheaper for small ones.
-    pub fn decode_all(parts: &[&Part]) -> Result<RecordBatch> {
-        let (mut fields, mut arrays) = (Vec::new(), Vec::new());
-        for index in 0..parts.first().map_or(0, |part| part.width as usize) {
-            let data_type = parts[0].column(index)?.data_type();
-            fields.push(Field::new(index.to_string(), data_type.arrow(), true));
-            arrays.push(decode_column(parts.iter().copied(), index, data_type)?);
-        }
-        let rows = parts.iter().map(|part| part.rows as usize).sum();
-        batch_of(Arc::new(Schema::new(fields)), arrays, rows)
+    pub fn decode_all(parts: &[&Part], table: &Relation) -> Result<RecordBatch> {
+        let decode = |(index, column): (usize, &Column)| {
+            decode_column(parts.iter().copied(), index, column.data_type)
+        };
+        let arrays = table.columns.iter().enumerate().map(decode).collect::<Result<_>>()?;
+        batch_of(table.schema(), arrays, parts.iter().map(|part| part.rows as usize).sum())
     }
 
     fn column(&self, index: usize) -> Result<Encoded<'_>> {
@@ -191,14 +187,31 @@ impl Part {
     }
 }
 
-/// Decodes one column of several parts into one array.
+/// Decodes one column of several parts into one array. It is NULL in the parts that were written
+/// before it was added.
 pub fn decode_column<'a>(
     parts: impl Iterator<Item = &'a Part>,
     index: usize,
     data_type: ColumnType,
 ) -> Result<ArrayRef> {
-    let columns: Vec<_> = parts.map(|part| part.column(index)).collect::<Result<_>>()?;
-    column::decode(&columns, data_type)
+    let (parts, has_column) =
+        (parts.collect::<Vec<_>>(), |part: &Part| index < part.width as usize);
+    let decode = |alike: &[&Part]| match alike.first().is_none_or(|part| has_column(part)) {
+        true => {
+            let columns: Vec<_> =
+                alike.iter().map(|part| part.column(index)).collect::<Result<_>>()?;
+            column::decode(&columns, data_type)
+        }
+        false => {
+            Ok(new_null_array(&data_type.arrow(), alike.iter().map(|it| it.rows as usize).sum()))
+        }
+    };
+    if parts.iter().all(|part| has_column(part)) {
+        return decode(&parts);
+    }
+    let arrays: Vec<_> =
+        parts.chunk_by(|a, b| has_column(a) == has_column(b)).map(decode).collect::<Result<_>>()?;
+    concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(malformed)
 }
 
 /// Decodes a column of floats as the decimals of a shape that [`fixed_of`] gave.

@@ -29,6 +29,7 @@ use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Position, RelationId};
+use tidemark_catalog::Column;
 
 pub use sort::ranks_in_part;
 pub use source::{Merged, Source, Unflushed};
@@ -78,6 +79,8 @@ pub struct Info {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ColumnInfo {
+    /// A reader's catalog may be older than the column.
+    definition: Column,
     pub bounds: Bounds,
     pub has_nulls: bool,
     /// The shape of the decimals that a column of doubles is stored as, if it is.

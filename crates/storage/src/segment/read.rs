@@ -4,7 +4,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int32Array};
+use arrow::array::{ArrayRef, AsArray, Int32Array, new_null_array};
 use arrow::datatypes::{DataType, Int32Type};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -18,17 +18,22 @@ use tidemark_catalog::{Kind, Relation};
 use super::checked::{Opened, Pages};
 use super::keys::KeyFilter;
 use super::numbering::Numbering;
-use super::{Segment, WriteSpan, ZONE_ROWS, layout};
+use super::{ColumnInfo, Segment, WriteSpan, ZONE_ROWS, layout};
 use crate::filter::{Bounds, Condition, Filter, Test};
 use crate::rows::fixed::Fixed;
 use crate::scan::{BATCH_ROWS, Batches, Output};
 
 impl Segment {
-    /// Whether the segment's bounds let any row pass.
-    pub fn may_match(&self, filter: &Filter) -> bool {
+    /// Whether the segment's bounds let any row pass. The columns from `width` on are hidden ones.
+    pub fn may_match(&self, filter: &Filter, width: usize) -> bool {
         filter.conditions.iter().all(|Condition { column, test }| {
-            self.info.columns.get(*column).is_none_or(|column| test.may_match(&column.bounds))
+            self.column(*column, width).is_none_or(|column| test.may_match(&column.bounds))
         })
+    }
+
+    /// A visible column that the segment has. It may have fewer columns than the table, or more.
+    fn column(&self, index: usize, width: usize) -> Option<&ColumnInfo> {
+        self.info.columns.get(index).filter(|_| index < width)
     }
 
     /// The rows of the writes at these positions.
@@ -122,7 +127,7 @@ impl Segment {
 
         let mut zones: Vec<_> = (0..self.info.rows.div_ceil(ZONE_ROWS)).collect();
         for Condition { column, test } in conditions {
-            let Some(info) = self.info.columns.get(*column) else { continue };
+            let Some(info) = self.column(*column, table.columns.len()) else { continue };
             let narrowed = if is_key(*column) { self.narrow(opened, test)? } else { None };
             let test = narrowed.as_ref().unwrap_or(test);
             if zones.is_empty() || !test.may_match(&info.bounds) {
@@ -147,11 +152,12 @@ impl Segment {
 struct Reader {
     parquet: ParquetRecordBatchReader,
     pages: Pages,
-    types: Vec<(DataType, Option<Fixed>)>,
+    /// For each column, its type, whether it is stored, and the shape of its decimals.
+    types: Vec<(DataType, bool, Option<Fixed>)>,
 }
 
 impl Reader {
-    /// `columns` and `ranges` ascend.
+    /// `columns` and `ranges` ascend. The column after the table's last numbers the rows.
     fn new(
         segment: &Segment,
         opened: Opened,
@@ -159,18 +165,32 @@ impl Reader {
         columns: &[usize],
         ranges: Vec<Range<usize>>,
     ) -> Result<Self> {
-        let fixed = |index: usize| segment.info.columns.get(index).and_then(|column| column.fixed);
-        let own_type = |index: usize| table.columns.get(index).map(|c| c.data_type.arrow());
-        let types = columns.iter().map(|&c| (own_type(c).unwrap_or(DataType::Int32), fixed(c)));
+        let (stored, width) = (&segment.info.columns, table.columns.len());
+        let place = |index| {
+            if index == width {
+                Some(stored.len())
+            } else {
+                (index < stored.len()).then_some(index)
+            }
+        };
+        let types = columns.iter().map(|&index| {
+            let own = table.columns.get(index).map_or(DataType::Int32, |it| it.data_type.arrow());
+            (own, place(index).is_some(), segment.column(index, width).and_then(|it| it.fixed))
+        });
+        let written = stored.iter().map(|it| it.definition.clone()).collect();
+        let written = Relation::new("", written, Kind::Stream { shard_by: None });
         let options = ArrowReaderOptions::new()
-            .with_schema(layout::schema(table, fixed))
+            .with_schema(layout::schema(&written, |index| stored[index].fixed))
             .with_offset_index_policy(PageIndexPolicy::Required);
         let selection =
             RowSelection::from_consecutive_ranges(ranges.into_iter(), segment.info.rows);
         let pages = opened.into_pages()?;
         let parquet = ParquetRecordBatchReaderBuilder::try_new_with_options(pages.clone(), options)
             .and_then(|builder| {
-                let mask = ProjectionMask::roots(builder.parquet_schema(), columns.iter().copied());
+                let mask = ProjectionMask::roots(
+                    builder.parquet_schema(),
+                    columns.iter().filter_map(|&it| place(it)),
+                );
                 let builder = builder.with_projection(mask).with_batch_size(BATCH_ROWS);
                 let builder = builder.with_row_selection_policy(RowSelectionPolicy::Selectors);
                 builder.with_row_selection(selection).build()
@@ -186,8 +206,13 @@ impl Iterator for Reader {
 
     fn next(&mut self) -> Option<Self::Item> {
         let batch = self.parquet.next()?.and_then(|batch| {
-            let arrays = (batch.columns().iter().zip(&self.types))
-                .map(|(array, (own, fixed))| layout::from_stored(array.clone(), own, *fixed));
+            let mut stored = batch.columns().iter();
+            let arrays = self.types.iter().map(|(own, is_stored, fixed)| {
+                match is_stored.then(|| stored.next()).flatten() {
+                    Some(array) => layout::from_stored(array.clone(), own, *fixed),
+                    None => Ok(new_null_array(own, batch.num_rows())),
+                }
+            });
             Ok((arrays.collect::<Result<_, _>>()?, batch.num_rows()))
         });
         Some(batch.map_err(|error| self.pages.explain(error)))

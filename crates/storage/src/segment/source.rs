@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::{concat, take};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Relation;
 
 use super::{Segment, WriteSpan, layout};
@@ -92,6 +92,11 @@ pub struct Merged<'a> {
 
 impl<'a> Merged<'a> {
     pub fn new(table: &Relation, segments: &'a [Arc<Segment>]) -> Result<Self> {
+        if segments.iter().any(|segment| segment.info.columns.len() > table.columns.len()) {
+            return Err(
+                Code::RETRY.error("this node has yet to hear of a column that a segment has")
+            );
+        }
         let mut places = vec![0; segments.iter().map(|segment| segment.info.rows).sum()];
         let mut place = 0;
         for segment in segments {
@@ -116,8 +121,8 @@ impl Source for Merged<'_> {
     }
 
     fn fixed(&self, index: usize) -> Option<Fixed> {
-        let mut columns = self.segments.iter().map(|segment| &segment.info.columns[index]);
-        columns.try_fold(Fixed::default(), |all, column| all.join(column.fixed?))
+        let mut columns = self.segments.iter().map(|segment| segment.info.columns.get(index));
+        columns.try_fold(Fixed::default(), |all, column| all.join(column?.fixed?))
     }
 
     fn column(&self, table: &Relation, index: usize) -> Result<ArrayRef> {

@@ -49,9 +49,11 @@ impl Segment {
         let checksums = block_checksums(file.inner());
         let checksums = append(&mut file, &checksums)?;
         let mut columns = Vec::new();
-        for Written { zones, has_nulls, fixed } in written {
+        for (Written { zones, has_nulls, fixed }, column) in written.into_iter().zip(&table.columns)
+        {
             let bounds = zones.iter().fold(Bounds::Empty, Bounds::join);
             columns.push(ColumnInfo {
+                definition: column.clone(),
                 bounds,
                 has_nulls,
                 fixed,

@@ -130,7 +130,11 @@ fn every_type_keeps_its_bits_whatever_the_rows_are_sorted_by() {
             let range = replica.region.pin(start, usize::MAX).unwrap();
             let parts: Vec<_> = range.writes.iter().flat_map(|write| &write.parts).collect();
             let both = concat_batches(&table.schema(), &batches).unwrap();
-            assert_eq!(Part::decode_all(&parts).unwrap().columns(), both.columns(), "seed {seed}");
+            assert_eq!(
+                Part::decode_all(&parts, &table).unwrap().columns(),
+                both.columns(),
+                "seed {seed}"
+            );
             written.push(both);
             if round < 9 {
                 replica.flush();
@@ -164,7 +168,7 @@ fn garbled_entries_never_panic() {
         let start = replica.applied();
         replica.apply(codec::seal(payload));
         for write in replica.region.pin(start, usize::MAX).unwrap().writes {
-            for error in write.parts.iter().filter_map(|part| part.decode().err()) {
+            for error in write.parts.iter().filter_map(|part| part.decode(&table).err()) {
                 assert_eq!(error.code, Code::CORRUPTED);
             }
         }
