@@ -159,11 +159,16 @@ pub async fn listen(owner: router::Owner, mut listener: Listener) {
 }
 
 /// Takes a dialer through the handshake, and hands its connection to its lane's runtime.
-async fn greet(router: Arc<Router>, mut stream: Stream, _turn: OwnedSemaphorePermit) {
-    let hello = timeout(HANDSHAKE_LIMIT, handshake::accept(&router, &mut stream));
+async fn greet(router: Arc<Router>, stream: Stream, _turn: OwnedSemaphorePermit) {
+    let hello = timeout(HANDSHAKE_LIMIT, async {
+        let mut stream = stream.secure().await.map_err(frame::broken)?;
+        Ok((handshake::accept(&router, &mut stream).await?, stream))
+    });
     let Some(hello) = router.stopped.run_until_cancelled(hello).await else { return };
     match hello.unwrap_or_else(|_| Err(frame::violation("the handshake took too long"))) {
-        Ok(hello) => drop(router.runtime(hello.lane).spawn(incoming(router, stream, hello))),
+        Ok((hello, stream)) => {
+            drop(router.runtime(hello.lane).spawn(incoming(router, stream, hello)))
+        }
         Err(error) => report(&error),
     }
 }

@@ -152,7 +152,7 @@ pub async fn write(writer: &mut (impl AsyncWrite + Unpin), frames: &[&Frame]) ->
             written => IoSlice::advance_slices(&mut rest, written),
         }
     }
-    Ok(())
+    writer.flush().await.map_err(broken)
 }
 
 pub fn violation(what: &str) -> Error {

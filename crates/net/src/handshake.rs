@@ -3,8 +3,8 @@
 //! ```text
 //! dialer   -> Hello { nonce, who it is, whom it wants, the lane }
 //! listener -> its own nonce
-//! dialer   -> HMAC(secret, "dialer", hello, nonce)
-//! listener -> HMAC(secret, "listener", hello, nonce), or why it refuses
+//! dialer   -> HMAC(secret, "dialer", hello, nonce, binding)
+//! listener -> HMAC(secret, "listener", hello, nonce, binding), or why it refuses
 //! ```
 //! Fresh nonces rule out replays and the labels rule out reflection. The listener says nothing of
 //! itself before the dialer's proof.
@@ -17,12 +17,15 @@ use tidemark_base::{ClusterId, Code, Error, NodeId, Result, codec};
 use crate::Lane;
 use crate::frame::{self, Frame, Kind};
 use crate::router::Router;
+use crate::tls::Binding;
 use crate::transport::Stream;
 
 /// What a stranger can make this node allocate.
 const MAX_HANDSHAKE_BYTES: usize = 1 << 10;
 
 type Nonce = [u8; 16];
+/// The listener's nonce, and the TLS session if there is one.
+type Challenge = (Nonce, Option<Binding>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
@@ -43,7 +46,7 @@ pub async fn dial(
     let (identity, address) = (router.identity(), router.address.clone());
     let hello = Hello { nonce: nonce()?, identity, address, wanted, lane };
     send(stream, &hello).await?;
-    let challenge: Nonce = receive(stream).await?;
+    let challenge = (receive(stream).await?, stream.binding()?);
     on_answer();
     send(stream, &prove(router, "dialer", &hello, challenge)).await?;
     let proof = receive::<Result<Bytes>>(stream).await??;
@@ -53,8 +56,8 @@ pub async fn dial(
 
 pub async fn accept(router: &Router, stream: &mut Stream) -> Result<Hello> {
     let hello: Hello = receive(stream).await?;
-    let challenge = nonce()?;
-    send(stream, &challenge).await?;
+    let challenge = (nonce()?, stream.binding()?);
+    send(stream, &challenge.0).await?;
     let proof: Bytes = receive(stream).await?;
     let verdict = verify(router, "dialer", &hello, challenge, &proof)
         .and_then(|()| hello.check(router.identity()))
@@ -80,7 +83,7 @@ impl Hello {
     }
 }
 
-fn prove(router: &Router, role: &str, hello: &Hello, challenge: Nonce) -> Bytes {
+fn prove(router: &Router, role: &str, hello: &Hello, challenge: Challenge) -> Bytes {
     let tag = hmac::sign(&router.secret, &codec::to_vec(&(role, hello, challenge)));
     Bytes::copy_from_slice(tag.as_ref())
 }
@@ -89,7 +92,7 @@ fn verify(
     router: &Router,
     role: &str,
     hello: &Hello,
-    challenge: Nonce,
+    challenge: Challenge,
     proof: &[u8],
 ) -> Result<()> {
     hmac::verify(&router.secret, &codec::to_vec(&(role, hello, challenge)), proof)

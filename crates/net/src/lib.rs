@@ -9,7 +9,7 @@
 //!   simulated network also repeats and reorders messages, so protocols may rely on neither.
 //! - A call's handler runs at most once, and runs to its end even if the caller goes away. The
 //!   call fails with `08006` when its connection breaks or the peer falls silent.
-//! - Both ends prove the cluster's secret. Traffic is checksummed but not encrypted.
+//! - Both ends prove the cluster's secret. Traffic is checksummed, and encrypted off loopback.
 
 mod connection;
 mod frame;
@@ -18,6 +18,7 @@ mod handshake;
 mod link;
 mod router;
 pub mod sim;
+mod tls;
 mod traffic;
 mod transport;
 
@@ -66,12 +67,13 @@ impl Net {
     /// Listens on `listen`. Peers are told `advertise`, or else the address that was bound.
     pub async fn bind(listen: &str, advertise: Option<String>, secret: &[u8]) -> Result<Net> {
         let (listener, bound) = Listener::bind_tcp(listen).await?;
-        Ok(Self::start(Dialer::Tcp, Some(listener), advertise.unwrap_or(bound), secret))
+        let address = advertise.unwrap_or_else(|| bound.to_string());
+        Ok(Self::start(Dialer::beside(bound), Some(listener), address, secret))
     }
 
     /// Makes calls but takes none.
     pub fn client(secret: &[u8]) -> Net {
-        Self::start(Dialer::Tcp, None, String::new(), secret)
+        Self::start(Dialer::Tcp { is_local: false }, None, String::new(), secret)
     }
 
     fn start(dialer: Dialer, listener: Option<Listener>, address: String, secret: &[u8]) -> Net {

@@ -1,13 +1,15 @@
-//! Where byte streams come from: TCP, or the simulated network.
+//! Where byte streams come from: TCP, which is encrypted off loopback, or the simulated network.
 
 use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
 
 use tidemark_base::{Code, Result};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 
-use crate::sim;
+use crate::{sim, tls};
 
 /// Every peer may dial at once when a node starts.
 const BACKLOG: u32 = 4096;
@@ -17,13 +19,28 @@ pub type Writer<'a> = Box<dyn AsyncWrite + Send + Unpin + 'a>;
 
 pub enum Stream {
     Tcp(TcpStream),
+    Tls(Box<tls::Stream>),
     Simulated { reader: Reader<'static>, writer: Writer<'static> },
 }
 
 impl Stream {
-    fn tcp(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        Ok(Self::Tcp(stream))
+    /// Takes an accepted connection into TLS, which only a dialer on loopback may do without.
+    pub async fn secure(self) -> io::Result<Self> {
+        let Self::Tcp(stream) = self else { return Ok(self) };
+        let mut first = [0];
+        if is_loopback(stream.peer_addr()?) {
+            stream.peek(&mut first).await?;
+            if first != [tls::FIRST_BYTE] {
+                return Ok(Self::Tcp(stream));
+            }
+        }
+        Ok(Self::Tls(tls::accept(stream).await?.into()))
+    }
+
+    /// What ties a proof to this connection, if it is encrypted.
+    pub fn binding(&self) -> Result<Option<tls::Binding>> {
+        let Self::Tls(stream) = self else { return Ok(None) };
+        tls::binding(stream).map(Some)
     }
 
     pub fn halves(&mut self) -> (Reader<'_>, Writer<'_>) {
@@ -32,29 +49,54 @@ impl Stream {
                 let (reader, writer) = stream.split();
                 (Box::new(reader), Box::new(writer))
             }
+            Self::Tls(stream) => {
+                let (reader, writer) = tokio::io::split(stream);
+                (Box::new(reader), Box::new(writer))
+            }
             Self::Simulated { reader, writer } => (Box::new(reader), Box::new(writer)),
         }
     }
 
     /// Has the current runtime watch the socket, in place of the one that accepted it.
-    pub fn move_here(self) -> io::Result<Self> {
-        match self {
-            Self::Tcp(stream) => TcpStream::from_std(stream.into_std()?).map(Self::Tcp),
-            simulated => Ok(simulated),
-        }
+    pub fn move_here(mut self) -> io::Result<Self> {
+        let socket = match &mut self {
+            Self::Tcp(stream) => stream,
+            Self::Tls(stream) => stream.get_mut().0,
+            Self::Simulated { .. } => return Ok(self),
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(self)
     }
 }
 
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 pub enum Dialer {
-    Tcp,
+    /// Only nodes that listen on loopback talk to each other in the clear. For any other, a port on
+    /// loopback may be forwarded to another machine.
+    Tcp {
+        is_local: bool,
+    },
     Simulated(sim::Network),
 }
 
 impl Dialer {
+    pub fn beside(listener: SocketAddr) -> Self {
+        Self::Tcp { is_local: is_loopback(listener) }
+    }
+
     pub async fn dial(&self, from: &str, to: &str) -> io::Result<Stream> {
-        match self {
-            Self::Tcp => Stream::tcp(TcpStream::connect(to).await?),
-            Self::Simulated(network) => network.dial(from, to).await,
+        let is_local = match self {
+            Self::Tcp { is_local } => *is_local,
+            Self::Simulated(network) => return network.dial(from, to).await,
+        };
+        let stream = TcpStream::connect(to).await?;
+        stream.set_nodelay(true)?;
+        match is_local && is_loopback(stream.peer_addr()?) {
+            true => Ok(Stream::Tcp(stream)),
+            false => Ok(Stream::Tls(tls::connect(stream).await?.into())),
         }
     }
 }
@@ -66,7 +108,7 @@ pub enum Listener {
 
 impl Listener {
     /// Returns the listener and the address that it got.
-    pub async fn bind_tcp(listen: &str) -> Result<(Self, String)> {
+    pub async fn bind_tcp(listen: &str) -> Result<(Self, SocketAddr)> {
         let bind = async {
             let address = tokio::net::lookup_host(listen).await?.next();
             let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -74,7 +116,7 @@ impl Listener {
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             let listener = socket.listen(BACKLOG)?;
-            let bound = listener.local_addr()?.to_string();
+            let bound = listener.local_addr()?;
             io::Result::Ok((Self::Tcp(listener), bound))
         };
         bind.await
@@ -83,7 +125,10 @@ impl Listener {
 
     pub async fn accept(&mut self) -> io::Result<Stream> {
         match self {
-            Self::Tcp(listener) => Stream::tcp(listener.accept().await?.0),
+            Self::Tcp(listener) => {
+                let (stream, _) = listener.accept().await?;
+                stream.set_nodelay(true).map(|()| Stream::Tcp(stream))
+            }
             Self::Simulated(dialed) => {
                 dialed.recv().await.ok_or(io::ErrorKind::NotConnected.into())
             }

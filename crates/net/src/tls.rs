@@ -1,0 +1,178 @@
+//! Encryption between nodes, with no certificate to manage.
+//!
+//! A listener shows a throwaway certificate, which proves nothing. The cluster's secret does: the
+//! handshake's proofs cover a value that only the two ends of one TLS session share, so whoever
+//! stands between two nodes can neither pass the proofs on nor make them.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use tidemark_base::{Error, Result};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::client::danger::{
+    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
+};
+use tokio_rustls::rustls::crypto::{self, CryptoProvider};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{
+    self, ClientConfig, DigitallySignedStruct, ServerConfig, SignatureScheme,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+/// The same at both ends of a session, and in no other.
+pub type Binding = [u8; 32];
+
+/// No frame of ours begins as a TLS session does.
+pub const FIRST_BYTE: u8 = 0x16;
+const BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but is the one library in use"
+)]
+static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| crypto::ring::default_provider().into());
+
+static ACCEPTOR: LazyLock<Result<TlsAcceptor>> = LazyLock::new(|| {
+    let made = rcgen::generate_simple_self_signed(Vec::new()).map_err(Error::internal)?;
+    let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .and_then(|it| it.with_no_client_auth().with_single_cert(vec![made.cert.into()], key))
+        .map_err(Error::internal)?;
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+});
+
+static CONNECTOR: LazyLock<Result<TlsConnector>> = LazyLock::new(|| {
+    let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(Error::internal)?;
+    let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(AnyCertificate));
+    Ok(Arc::new(builder.with_no_client_auth()).into())
+});
+
+pub async fn accept(stream: TcpStream) -> io::Result<Stream> {
+    Ok(ACCEPTOR.clone().map_err(io::Error::other)?.accept(stream).await?.into())
+}
+
+pub async fn connect(stream: TcpStream) -> io::Result<Stream> {
+    let name = ServerName::from(stream.peer_addr()?.ip());
+    Ok(CONNECTOR.clone().map_err(io::Error::other)?.connect(name, stream).await?.into())
+}
+
+pub fn binding(stream: &Stream) -> Result<Binding> {
+    let output = Binding::default();
+    match stream {
+        Stream::Client(it) => it.get_ref().1.export_keying_material(output, BINDING_LABEL, None),
+        Stream::Server(it) => it.get_ref().1.export_keying_material(output, BINDING_LABEL, None),
+    }
+    .map_err(Error::internal)
+}
+
+/// Takes any certificate whose key the peer holds. Something else must show who the peer is.
+#[derive(Debug)]
+struct AnyCertificate;
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        crypto::verify_tls12_signature(message, certificate, signed, algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        crypto::verify_tls13_signature(message, certificate, signed, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::{Deserialize, Serialize};
+    use tidemark_base::{ClusterId, Code, NodeId};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{Lane, Net, Request, Service};
+
+    #[derive(Serialize, Deserialize)]
+    struct Echo(String);
+
+    impl Request for Echo {
+        const SERVICE: Service = Service(1);
+        const LANE: Lane = Lane::Raft;
+        type Reply = String;
+    }
+
+    /// A node, and a listener to stand before it.
+    async fn node_and_proxy() -> (Net, TcpListener, String) {
+        let node = Net::bind("127.0.0.1:0", None, b"secret").await.unwrap();
+        node.set_identity(ClusterId(1), NodeId(1));
+        node.serve(|_, Echo(text)| async { Ok(text) });
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = proxy.local_addr().unwrap().to_string();
+        (node, proxy, address)
+    }
+
+    #[tokio::test]
+    async fn a_call_arrives_whole_and_cannot_be_read_on_the_way() {
+        let ((node, proxy, address), mut seen) = (node_and_proxy().await, Vec::new());
+        let tap = async {
+            let (mut near_in, mut near_out) = proxy.accept().await.unwrap().0.into_split();
+            let far = TcpStream::connect(node.address()).await.unwrap();
+            let (mut far_in, mut far_out) = far.into_split();
+            tokio::spawn(async move { copy(&mut far_in, &mut near_out).await });
+            loop {
+                let before = seen.len();
+                near_in.read_buf(&mut seen).await.unwrap();
+                far_out.write_all(&seen[before..]).await.unwrap();
+            }
+        };
+        let (client, text) = (Net::client(b"secret"), "reading ".repeat(500_000));
+        tokio::select! {
+            reply = client.call_address(&address, Echo(text.clone())) => assert!(reply.unwrap() == text),
+            () = tap => {}
+        }
+        assert!(seen.len() > text.len() && !seen.windows(8).any(|bytes| bytes == b"reading "));
+    }
+
+    #[tokio::test]
+    async fn a_proof_cannot_be_passed_on_to_another_session() {
+        let (node, proxy, address) = node_and_proxy().await;
+        let far = TcpStream::connect(node.address()).await.unwrap();
+        tokio::spawn(async move {
+            let mut near = accept(proxy.accept().await?.0).await?;
+            copy_bidirectional(&mut near, &mut connect(far).await?).await
+        });
+        let refusal = Net::client(b"secret").call_address(&address, Echo(String::new())).await;
+        assert_eq!(refusal.unwrap_err().code, Code::INVALID_PASSWORD);
+    }
+}
