@@ -92,7 +92,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", group = "running", conflicts_with_all = ["metrics", "flight"])]
     pub connect_file: Option<PathBuf>,
     /// Does one part of the run, such as 2/12. All parts need the same settings, and the first reports.
-    #[arg(long, value_name = "I/N", requires_all = ["meet", "running"], conflicts_with = "mixed")]
+    #[arg(long, value_name = "I/N", requires_all = ["meet", "running"])]
     pub share: Option<Share>,
     /// Where the first share listens for the others.
     #[arg(long, value_name = "HOST:PORT", requires = "share")]

@@ -52,6 +52,8 @@ pub async fn run(
     };
     let (drained, dealt) = tokio::join!(watch(&load, clients, &mut progress), deal);
     let cpu_s = own_cpu_s() - cpu_s;
+    // Its node may have been lost during the load.
+    client.disconnect();
     bench.team.wait().await?;
     let flush = async { Ok(client.insist(&Execute("FLUSH"), PATIENCE).await) };
     let flushed = bench.team.announce(flush).await?;

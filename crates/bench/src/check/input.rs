@@ -9,9 +9,9 @@ use tokio::task::spawn_blocking;
 use super::model::Model;
 use super::queries::Gathered;
 use crate::clock::Micros;
-use crate::load::{Content, Entry, Epochs, Load, Presence};
+use crate::load::{Bench, Content, Entry, Epochs, Load, Presence};
 use crate::workload::{
-    Batch, Change, Correction, Generator, Grid, Query, Question, Reading, Workload,
+    Batch, Change, Correction, Generator, Grid, Query, Question, Reading, SUBSTATIONS, Workload,
 };
 
 /// About how many readings are in memory at once while a model is made.
@@ -27,6 +27,8 @@ pub struct Input {
     batches: Vec<Batch>,
     /// Each with the time when it was due.
     corrections: Vec<(Micros, Correction)>,
+    /// By substation, whether its rows are wanted. Empty if all are.
+    wanted: Vec<bool>,
 }
 
 pub fn contents<'e>(entries: impl Iterator<Item = &'e Entry>) -> (Vec<Batch>, Changes) {
@@ -49,7 +51,13 @@ impl Input {
                 change => change.apply(&mut grid),
             }
         }
-        Self { grid, generator: workload.generator.clone(), batches, corrections }
+        Self {
+            grid,
+            generator: workload.generator.clone(),
+            batches,
+            corrections,
+            wanted: Vec::new(),
+        }
     }
 
     /// All saved writes. `None` if some share has a write that may or may not be saved.
@@ -90,12 +98,25 @@ impl Input {
         Ok(changes.map(|changes| Self::new(&load.bench.workload, (batches, changes.concat()))))
     }
 
+    /// Makes this the input of the share's own substations. If writes are mixed, every share's
+    /// have rows of them, so each share makes all rows again and keeps its own.
+    pub async fn of_own_substations(mut self, bench: &Bench) -> anyhow::Result<Self> {
+        if bench.settings.mixed && bench.team.share.count > 1 {
+            let runs = bench.team.swap(self.generator.runs(&self.batches)).await?;
+            self.batches =
+                runs.iter().flatten().flat_map(|run| self.generator.of_run(run)).collect();
+            self.wanted = (0..=SUBSTATIONS.into()).map(|id| bench.owns_substation(id)).collect();
+        }
+        Ok(self)
+    }
+
     pub fn rows(&self, batch: &Batch) -> impl Iterator<Item = Reading> {
         let later =
             &self.corrections[self.corrections.partition_point(|(due, _)| *due <= batch.due)..];
         let corrected =
             |row| later.iter().try_fold(row, |row, (_, correction)| correction.apply(row));
-        self.generator.rows(batch).filter_map(corrected)
+        let is_wanted = |row: &Reading| self.wanted.get(row.substation as usize) != Some(&false);
+        self.generator.rows(batch).filter(is_wanted).filter_map(corrected)
     }
 
     pub fn model(mut self) -> Model {

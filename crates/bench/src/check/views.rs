@@ -41,6 +41,7 @@ async fn latest_moment(client: &mut Client) -> Result<Moment, Failure> {
 
 /// This share's model. The first share's also has every other's latest values.
 async fn model_of(load: &Load, input: Input) -> anyhow::Result<Arc<Model>> {
+    let input = input.of_own_substations(&load.bench).await?;
     let mut model = spawn_blocking(move || input.model()).await?;
     let latest: Vec<_> = model.latest().map(|(id, latest)| (id, latest.clone())).collect();
     model.adopt(load.bench.team.gather(latest).await?.into_iter().flatten());

@@ -101,7 +101,8 @@ impl Bench {
         self.nodes.client(number / share.count + share.index, limit)
     }
 
-    /// Whether this share's producers write the substation's readings. Any number is some share's.
+    /// Whether this share checks the substation: unless writes are mixed, whether its producers
+    /// write for it. Any number is some share's.
     pub fn owns_substation(&self, id: i64) -> bool {
         self.team.share.owns((id.abs_diff(1) % u64::from(self.settings.producers)) as usize)
     }

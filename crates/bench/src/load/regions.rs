@@ -39,8 +39,8 @@ pub(super) async fn run(load: Arc<Load>) {
             for row in &table.rows {
                 let [region, leader, replicas, caught_up] = row.as_slice() else { continue };
                 // A region that is moving has a fourth replica for a time.
-                let is_short = caught_up.integer() < replicas.integer().min(REPLICAS);
-                census.under_replicated += u64::from(is_short);
+                let wanted = replicas.integer().max(bench.nodes.count() as i64).min(REPLICAS);
+                census.under_replicated += u64::from(caught_up.integer() < wanted);
                 if *leader == Value::Null {
                     census.leaderless += 1;
                 } else if let Some(last) = leaders.insert(region.integer(), leader.integer()) {

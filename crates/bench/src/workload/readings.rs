@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_distr::{Gamma, StandardNormal};
+use serde::{Deserialize, Serialize};
 
 use super::{Change, Grid, Kind, Purpose, SUBSTATIONS, Scheduled, random};
 use crate::args::Settings;
@@ -54,7 +55,7 @@ impl Reading {
 }
 
 /// One write of readings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Batch {
     pub producer: u32,
     /// Counts from 0 at the start of the load. Preloaded history is negative.
@@ -62,6 +63,16 @@ pub struct Batch {
     /// When it is to be sent. Its rows were measured in the period before, unless it is a backlog.
     pub due: Micros,
     pub rows: u32,
+}
+
+/// Evenly spaced writes of one producer, in a few bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    producer: u32,
+    /// Of the load or the history that they are in.
+    start: Micros,
+    numbers: Range<i64>,
+    step: i64,
 }
 
 /// Substations, and how to draw one by its traffic.
@@ -135,6 +146,43 @@ impl Generator {
         start: Micros,
         seconds: Range<i64>,
     ) -> impl Iterator<Item = Batch> {
+        let writes_per_s = SECOND / self.period;
+        self.numbered(producer, start, seconds.start * writes_per_s..seconds.end * writes_per_s)
+    }
+
+    /// The same writes in less room, if each producer's come together and in order.
+    pub fn runs(&self, batches: &[Batch]) -> Vec<Run> {
+        let mut runs = Vec::<Run>::new();
+        for &Batch { producer, number, due, .. } in batches {
+            let start = due - self.offset(producer, number);
+            if let Some(run) =
+                runs.last_mut().filter(|r| (r.producer, r.start) == (producer, start))
+            {
+                let step = number - (run.numbers.end - 1);
+                if step == run.step || step > 0 && run.numbers.start + 1 == run.numbers.end {
+                    (run.step, run.numbers.end) = (step, number + 1);
+                    continue;
+                }
+            }
+            runs.push(Run { producer, start, numbers: number..number + 1, step: 1 });
+        }
+        runs
+    }
+
+    pub fn of_run(&self, run: &Run) -> impl Iterator<Item = Batch> {
+        self.numbered(
+            run.producer,
+            run.start,
+            run.numbers.clone().step_by(run.step.max(1) as usize),
+        )
+    }
+
+    fn numbered(
+        &self,
+        producer: u32,
+        start: Micros,
+        numbers: impl Iterator<Item = i64>,
+    ) -> impl Iterator<Item = Batch> {
         let weight = self.share(producer).map_or(0.0, |share| share.weight);
         let sharers = f64::from(self.producers) / self.shares.len() as f64;
         let writes_per_s = SECOND / self.period;
@@ -142,7 +190,7 @@ impl Generator {
         // The golden ratio spreads the producers' roundings, so the total rate is even.
         let rounding = (f64::from(producer) * 0.618_033_988_749_895).fract();
         let rows_before = move |number: i64| (number as f64 * rows_per_write + rounding).floor();
-        (seconds.start * writes_per_s..seconds.end * writes_per_s)
+        numbers
             .map(move |number| Batch {
                 producer,
                 number,
@@ -328,6 +376,18 @@ mod tests {
         let settings = Settings { offered_rows_per_s: 10_000, ..Settings::of(Profile::Fleet, 2) };
         let rows: usize = writes(&settings).1.iter().map(|(_, rows)| rows.len()).sum();
         assert_near(rows as f64, 20_000.0, 0.02);
+    }
+
+    #[test]
+    fn runs_give_back_their_writes() {
+        let generator = Workload::new(&Settings::of(Profile::Small, 1), START).generator;
+        let thinned = generator.batches(7, START - HOUR, -60..0).step_by(9);
+        let with_a_gap = generator.batches(7, START, 0..60).filter(|batch| batch.number != 100);
+        let all: Vec<_> =
+            thinned.chain(with_a_gap).chain(generator.batches(8, START, 60..61)).collect();
+        let runs = generator.runs(&all);
+        assert_eq!(runs.len(), 4);
+        assert_eq!(runs.iter().flat_map(|run| generator.of_run(run)).collect::<Vec<_>>(), all);
     }
 
     #[test]
