@@ -6,6 +6,7 @@
 //! in a checkpoint, so every replica gives the same one.
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -152,8 +153,16 @@ impl Ledger {
         }
     }
 
-    /// Takes one entry. The reply to any but an attempt's last is `Incomplete` at best.
-    pub fn stage(&mut self, header: Header, chunk: Bytes) -> Staged {
+    /// All of an attempt's chunks, if this is the last and the others are here.
+    pub fn ended_by(&self, header: &Header, chunk: &Bytes) -> Option<Vec<Bytes>> {
+        let earlier = self.chunks.get(..header.chunk as usize)?;
+        (earlier.len() + 1 >= header.chunks as usize)
+            .then(|| [earlier, slice::from_ref(chunk)].concat())
+    }
+
+    /// Takes one entry, and what the chunks that it ends decode to. The reply to any but an
+    /// attempt's last is `Incomplete` at best.
+    pub fn stage(&mut self, header: Header, chunk: Bytes, changes: Option<Changes>) -> Staged {
         self.logged_bytes += chunk.len();
         let Tip { committed, pending, highest_seen: latest } = self.tip();
         if header.attempt < latest || header.attempt <= header.base {
@@ -173,12 +182,12 @@ impl Ledger {
             self.chunks.clear();
         }
         self.progress.latest = header.attempt;
-        let staged = self.add_chunk(header, chunk);
+        let staged = self.add_chunk(header, chunk, changes);
         self.chunks_charge.resize(self.chunks.iter().map(Bytes::len).sum());
         staged
     }
 
-    fn add_chunk(&mut self, header: Header, chunk: Bytes) -> Staged {
+    fn add_chunk(&mut self, header: Header, chunk: Bytes, changes: Option<Changes>) -> Staged {
         if header.chunk as usize != self.chunks.len() {
             return Staged::Incomplete;
         }
@@ -186,9 +195,8 @@ impl Ledger {
         if self.chunks.len() < header.chunks as usize {
             return Staged::Incomplete;
         }
-        let Ok(changes) = Changes::from_chunks(&std::mem::take(&mut self.chunks)) else {
-            return Staged::Incomplete;
-        };
+        self.chunks.clear();
+        let Some(changes) = changes else { return Staged::Incomplete };
         let mut version = Version::clone(&self.versions[&header.base]);
         version.stacks.retain(|id, _| !changes.dropped.iter().any(|range| range.contains(id)));
         let is_large =
@@ -221,6 +229,11 @@ impl Ledger {
 
     /// Takes out the versions that had been replaced by `oldest`, for the caller to drop.
     pub fn expire(&mut self, oldest: Attempt) -> BTreeMap<Attempt, Arc<Version>> {
+        // Looking at every layer is dear, so the dead go only when they would make the list grow.
+        if self.layers.len() > self.layers.capacity() / 4 * 3 {
+            self.layers.retain(|layer| layer.strong_count() > 0);
+            self.layers.reserve(self.layers.len());
+        }
         let reachable = self.versions.range(..=oldest.min(self.progress.committed));
         let Some(first_kept) = reachable.map(|(attempt, _)| *attempt).next_back() else {
             return BTreeMap::new();
@@ -230,8 +243,7 @@ impl Ledger {
     }
 
     /// Every layer that is alive, oldest first.
-    pub fn layers(&mut self) -> Vec<Arc<Layer>> {
-        self.layers.retain(|layer| layer.strong_count() > 0);
+    pub fn layers(&self) -> Vec<Arc<Layer>> {
         self.layers.iter().filter_map(Weak::upgrade).collect()
     }
 }

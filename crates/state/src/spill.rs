@@ -34,7 +34,11 @@ impl Spill {
         self.file = None;
     }
 
-    /// `layers` are all of the store's, oldest first. `newest` are those of its newest versions.
+    pub fn is_due(budget: &Budget) -> bool {
+        budget.used_bytes() > budget.limit_bytes() / 8 * HISTORY_EIGHTHS
+    }
+
+    /// `layers` are all of the store's, oldest first, if a spill is due. `newest` are those of its newest versions.
     pub fn relieve(
         &mut self,
         files: &mut Files,

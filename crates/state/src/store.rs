@@ -21,7 +21,7 @@ use crate::run::malformed;
 use crate::scrub::Scrub;
 use crate::spill::Spill;
 use crate::version::distinct_layers;
-use crate::{Staged, StateRead, changes};
+use crate::{Changes, Staged, StateRead, changes};
 
 const MANIFEST: &str = "manifest";
 
@@ -217,8 +217,9 @@ impl Store {
     }
 
     fn relieve(&self, upkeep: &mut Upkeep) -> Result<()> {
-        let mut ledger = self.ledger.lock();
-        let (layers, image, versions) = (ledger.layers(), ledger.image(), ledger.version_count());
+        let ledger = self.ledger.lock();
+        let layers = Spill::is_due(&self.budget).then(|| ledger.layers()).unwrap_or_default();
+        let (image, versions) = (ledger.image(), ledger.version_count());
         drop(ledger);
         let newest = distinct_layers(image.versions.values());
         let relieved = upkeep.spill.relieve(&mut upkeep.files, &self.budget, &layers, &newest);
@@ -257,11 +258,15 @@ impl Store {
 impl StateMachine for Store {
     fn apply(&self, position: Position, entry: Bytes) -> Bytes {
         let opened = (!entry.is_empty()).then(|| changes::open_entry(&entry));
+        // Copying an attempt's runs takes long enough to hold up every read, so it has no lock.
+        let last = opened.as_ref().and_then(|opened| opened.as_ref().ok());
+        let chunks = last.and_then(|(header, chunk)| self.ledger.lock().ended_by(header, chunk));
+        let changes = chunks.as_ref().and_then(|chunks| Changes::from_chunks(chunks).ok());
         let mut ledger = self.ledger.lock();
         ledger.set_applied(position);
         match opened {
             None => Bytes::new(),
-            Some(Ok((header, chunk))) => codec::encode(&ledger.stage(header, chunk)),
+            Some(Ok((header, chunk))) => codec::encode(&ledger.stage(header, chunk, changes)),
             Some(Err(error)) => {
                 tracing::error!(%position, %error, "an entry of view state is unreadable");
                 codec::encode(&Staged::Incomplete)

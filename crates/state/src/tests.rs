@@ -24,6 +24,15 @@ fn key(number: u16) -> Vec<u8> {
     key
 }
 
+/// Some of these are long, and differ only at their ends.
+fn mixed_key(number: u16) -> Vec<u8> {
+    let mut key = key(number);
+    if (512..768).contains(&number) {
+        key.splice(1..1, [0; 22]);
+    }
+    key
+}
+
 /// Hot keys, a range anywhere, or scattered ones, with few deletes or many.
 fn random_run(random: &mut Rng) -> Run {
     let start = random.choice([0, random.clone().u16(..KEYS)]).unwrap();
@@ -35,7 +44,7 @@ fn random_run(random: &mut Rng) -> Run {
             true => vec![random.u8(..); random.usize(..60)],
             false => (0..random.usize(..8)).map(|_| random.u8(..)).collect(),
         };
-        run.push(&key(number), (random.f64() >= delete_share).then_some(&value));
+        run.push(&mixed_key(number), (random.f64() >= delete_share).then_some(&value));
     }
     run.finish()
 }
@@ -55,7 +64,7 @@ type Sighting = (usize, Vec<u8>, Vec<u8>);
 fn observe(state: &dyn StateRead, seed: u64) -> tidemark_base::Result<Vec<Sighting>> {
     let (mut random, mut seen) = (Rng::with_seed(seed), Vec::new());
     for id in (0..ARRANGEMENTS).map(ArrangementId) {
-        let keys: Vec<_> = (0..KEYS).filter(|_| random.u8(..4) == 0).map(key).collect();
+        let keys: Vec<_> = (0..KEYS).filter(|_| random.u8(..4) == 0).map(mixed_key).collect();
         let keys: Vec<_> = keys.iter().map(Vec::as_slice).collect();
         let first = seen.len();
         state.get_many(id, &keys, &mut |index, value| {
@@ -66,7 +75,7 @@ fn observe(state: &dyn StateRead, seed: u64) -> tidemark_base::Result<Vec<Sighti
         let between = KeyRange { start: key(start), end: Some(key(start + random.u16(..200))) };
         let mut ranges = vec![KeyRange::all(), KeyRange::prefix(&[random.u8(..8)])];
         ranges.extend([between.clone(), between]);
-        ranges.extend((start..KEYS).step_by(7).take(9).map(|at| KeyRange::prefix(&key(at))));
+        ranges.extend((start..KEYS).step_by(7).take(9).map(|at| KeyRange::prefix(&mixed_key(at))));
         state.scan(id, &ranges, &mut |index, key, value| {
             seen.push((index, key.to_vec(), value.to_vec()));
             match random.u8(..) {
