@@ -1,7 +1,7 @@
 //! A group's accumulators as bytes, for letters and for state.
 //!
 //! ```text
-//! group = 2 bits for each word | a byte for each sum | words | sums | 0, or 1 and the rare parts
+//! group = 2 bits for each word, and a flag | a byte for each sum | words | sums | rare parts, if flagged
 //! ```
 //! Each byte is written to three logs, so a few cycles to save one are well spent. The sizes come
 //! first, so that reading one number never waits for the one before. They cannot be predicted, so
@@ -12,6 +12,7 @@ use std::hint::select_unpredictable as select;
 
 use tidemark_base::{Result, codec as stored};
 
+use super::exact::FRACTION_BITS;
 use super::layout::{Layout, Slot};
 use super::states::{Rare, States};
 use crate::codec::malformed;
@@ -20,20 +21,28 @@ use crate::codec::malformed;
 const COUNT_BYTES: [usize; 4] = [0, 1, 3, 8];
 const EXTREME_BYTES: [usize; 4] = [0, 2, 3, 8];
 const WHOLE: usize = 3;
+/// In the last byte of the words' codes.
+const HAS_RARE: u8 = 0x80;
 /// Most measurements are decimals, which fill a double's mantissa. So an extreme is kept as a count
 /// of thousandths, where that is small and gives back every bit.
 const SCALE: f64 = 1000.0;
 /// Adding this rounds a double to a whole number, and leaves that in its low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
-/// A sum's code is `first << 4 | last`, the bytes that are kept. This one keeps none.
+/// A plain sum's code is `first << 4 | last`, the bytes that are kept. This one keeps none.
 const ZERO_SUM: u8 = 0x10;
+/// The exact sum of such doubles misses a count of thousandths by a few of their last places. Its
+/// code is this, `form << 5` and that place, and it is kept as `thousandths << bits | miss`.
+const DECIMAL_SUM: u8 = 0x80;
+/// For each form, its bytes and the bits of its miss.
+const DECIMAL_FORMS: [(usize, u32); 4] = [(3, 4), (5, 12), (6, 14), (7, 16)];
+const LEAST_PLACE: u32 = 16;
 /// Numbers are read and written in windows of up to this size, whatever part of one they fill.
 const WINDOW_BYTES: usize = 16;
 
-/// For each code of a sum: the bits that are kept, and the one that is the sign.
-static SUM_BITS: [(u128, u128); 256] = {
-    let (mut table, mut code) = ([(0, 0); 256], 0);
-    while code < 256 {
+/// For each code of a plain sum: the bits that are kept, and the one that is the sign.
+static SUM_BITS: [(u128, u128); 128] = {
+    let (mut table, mut code) = ([(0, 0); 128], 0);
+    while code < 128 {
         let (first, last) = (code >> 4, code & 15);
         if first <= last {
             table[code] = (!0 << (8 * first) & !0 >> (120 - 8 * last), 1 << (8 * last + 7));
@@ -77,24 +86,72 @@ fn unpack_extreme(code: usize, raw: u64) -> u64 {
     select(code == WHOLE, raw, select(code == 0, 0, small))
 }
 
-/// A sum's code, and the number whose low bytes are kept.
+/// Writes a sum at the front of `out`. Returns its code and size.
 #[inline(always)]
-fn pack_sum(sum: i128) -> (u8, i128) {
-    let first = sum.trailing_zeros() / 8 % 16;
-    let last = (128 - (sum ^ (sum >> 127)).leading_zeros()) / 8;
-    (select(sum == 0, ZERO_SUM, (first << 4 | last) as u8), sum >> (8 * first))
+fn put_sum(sum: i128, out: &mut [u8]) -> (u8, usize) {
+    let zeros = sum.trailing_zeros();
+    let (first, last) = ((zeros / 8).min(7), (128 - (sum ^ (sum >> 127)).leading_zeros()) / 8);
+    let code = select(sum == 0, ZERO_SUM, (first << 4 | last) as u8);
+    if let Some((code, bytes, number)) = decimal(sum, zeros).filter(|it| it.1 < plain_bytes(code)) {
+        out[..8].copy_from_slice(&number.to_le_bytes());
+        return (code, bytes);
+    }
+    out[..16].copy_from_slice(&(sum >> (8 * first)).to_le_bytes());
+    (code, plain_bytes(code))
+}
+
+/// Reads the sum at `*at`, and moves past it.
+#[inline(always)]
+fn take_sum(code: u8, bytes: &[u8], at: &mut usize) -> i128 {
+    if code < DECIMAL_SUM {
+        let (kept, sign) = SUM_BITS[usize::from(code)];
+        let raw = u128::from_le_bytes(window(bytes, *at - usize::from(code >> 4)));
+        *at += plain_bytes(code);
+        return (raw & kept ^ sign).wrapping_sub(sign) as i128;
+    }
+    let ((size, miss_bits), raw) =
+        (DECIMAL_FORMS[usize::from(code >> 5 & 3)], i64::from_le_bytes(window(bytes, *at)));
+    *at += size;
+    let (place, unused_bits) = (LEAST_PLACE + u32::from(code & 31), 64 - 8 * size as u32);
+    let miss = raw << (64 - miss_bits) >> (64 - miss_bits);
+    let near = units_of(raw << unused_bits >> (unused_bits + miss_bits));
+    (near + i128::from((miss << place) + (1 << (place - 1)) - 1)) & i128::from(-1i64 << place)
 }
 
 #[inline(always)]
-fn sum_bytes(code: u8) -> usize {
+fn plain_bytes(code: u8) -> usize {
     usize::from((code & 15) + 1).saturating_sub(usize::from(code >> 4))
+}
+
+/// About this many thousandths, in a sum's units.
+#[inline(always)]
+fn units_of(thousandths: i64) -> i128 {
+    i128::from(thousandths).wrapping_mul((1 << (FRACTION_BITS + 20)) / 1000) >> 20
+}
+
+/// The code, size and number of a sum that is near enough to a count of thousandths.
+#[inline(always)]
+fn decimal(sum: i128, zeros: u32) -> Option<(u8, usize, i64)> {
+    let place = zeros.checked_sub(LEAST_PLACE)?.min(31) + LEAST_PLACE;
+    let coarse = i64::try_from(sum >> (FRACTION_BITS - 20)).ok()?.checked_mul(1000)?;
+    let thousandths = ((coarse >> 19) + 1) >> 1;
+    let distance = i64::try_from(sum - units_of(thousandths)).ok()?;
+    let miss = ((distance >> (place - 1)) + 1) >> 1;
+    let bits = |number: i64| 65 - (number ^ (number >> 63)).leading_zeros();
+    let fits = |&(bytes, miss_bits): &(usize, u32)| {
+        (bits(miss) <= miss_bits) & (bits(thousandths) <= 8 * bytes as u32 - miss_bits)
+    };
+    let form = DECIMAL_FORMS.iter().filter(|form| !fits(form)).count();
+    let &(bytes, miss_bits) = DECIMAL_FORMS.get(form)?;
+    let code = DECIMAL_SUM | (form << 5) as u8 | (place - LEAST_PLACE) as u8;
+    Some((code, bytes, thousandths << miss_bits | miss & ((1 << miss_bits) - 1)))
 }
 
 /// Where a group's words start, after the codes, and room for all of it and a window more.
 #[inline(always)]
 fn extent(layout: &Layout) -> (usize, usize) {
     let words = layout.is_count.len();
-    let codes_bytes = words.div_ceil(4) + layout.sums;
+    let codes_bytes = words / 4 + 1 + layout.sums;
     (codes_bytes, codes_bytes + 8 * words + WINDOW_BYTES * (layout.sums + 1))
 }
 
@@ -125,14 +182,13 @@ impl States {
             at += if is_count { COUNT_BYTES[code] } else { EXTREME_BYTES[code] };
         }
         for (&sum, code) in self.sums_of(group).iter().zip(sum_codes) {
-            let raw;
-            (*code, raw) = pack_sum(sum);
-            numbers[at..at + 16].copy_from_slice(&raw.to_le_bytes());
-            at += sum_bytes(*code);
+            let bytes;
+            (*code, bytes) = put_sum(sum, &mut numbers[at..]);
+            at += bytes;
         }
         let rare = self.rare_of(group);
-        numbers[at] = rare.is_some().into();
-        out.truncate(start + codes_bytes + at + 1);
+        word_codes[layout.is_count.len() / 4] |= if rare.is_some() { HAS_RARE } else { 0 };
+        out.truncate(start + codes_bytes + at);
         if let Some(rare) = rare {
             let slots = layout.parts.iter().filter_map(|(_, slot)| rare.get_key_value(slot));
             out.extend(stored::to_vec(&slots.collect::<BTreeMap<_, _>>()));
@@ -161,23 +217,12 @@ impl States {
                 at += EXTREME_BYTES[code];
             }
         }
-        self.add_sums(
-            group,
-            sum_codes.iter().map(|&code| {
-                let (kept, sign) = SUM_BITS[usize::from(code)];
-                let raw = u128::from_le_bytes(window(padded, at - usize::from(code >> 4)));
-                at += sum_bytes(code);
-                (raw & kept ^ sign).wrapping_sub(sign) as i128
-            }),
-        );
+        self.add_sums(group, sum_codes.iter().map(|&code| take_sum(code, padded, &mut at)));
         self.scratch = scratch;
-        let Some([has_rare, rest @ ..]) = all.get(at - WINDOW_BYTES..) else {
-            return Err(malformed());
-        };
-        *bytes = rest;
-        if *has_rare != 0 {
+        *bytes = all.get(at - WINDOW_BYTES..).ok_or_else(malformed)?;
+        if word_codes[self.words_each / 4] & HAS_RARE != 0 {
             let rare: BTreeMap<Slot, Rare>;
-            (rare, *bytes) = stored::split(rest)?;
+            (rare, *bytes) = stored::split(bytes)?;
             rare.iter().for_each(|(&slot, rare)| self.add_rare(group, slot, rare, 1));
         }
         Ok(())
@@ -191,6 +236,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::aggregate::exact;
     use crate::codec::float_order;
 
     fn word() -> impl Strategy<Value = u64> {
@@ -199,7 +245,28 @@ mod tests {
         prop_oneof![Just(0), short, prop_oneof![decimal, any::<f64>()].prop_map(float_order)]
     }
 
+    fn sum_of(thousandths: &[i32]) -> i128 {
+        thousandths.iter().filter_map(|&n| exact::to_fixed(f64::from(n) / SCALE)).sum()
+    }
+
+    #[test]
+    fn a_sum_of_decimals_is_short() {
+        let volts: Vec<i32> = (0..300).map(|row| 225_000 + 100 * (row * 37 % 100)).collect();
+        assert_eq!(put_sum(sum_of(&volts), &mut [0; WINDOW_BYTES]).1, 5);
+    }
+
     fn sum() -> impl Strategy<Value = i128> {
+        let terms =
+            prop::collection::vec((any::<i32>(), 0..24).prop_map(|(n, by)| n >> by), 0..300);
+        let near = (terms, -70_000..70_000i128, 10..60u32, any::<bool>());
+        let near = near.prop_map(|(terms, miss, place, is_off)| match is_off {
+            true => ((sum_of(&terms) >> place) + (miss >> (miss & 15))) << place,
+            false => sum_of(&terms[..terms.len() / 100]),
+        });
+        prop_oneof![near, plain_sum()]
+    }
+
+    fn plain_sum() -> impl Strategy<Value = i128> {
         (any::<i128>(), 0..128u32, 0..128u32).prop_map(|(n, down, up)| n >> down << up)
     }
 
