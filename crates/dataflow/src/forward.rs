@@ -16,8 +16,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
-use arrow::ipc::reader::StreamReader;
+use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use tidemark_base::{Error, PartitionId, Result};
 
@@ -237,7 +238,7 @@ pub(crate) fn receive(
 }
 
 fn decode(value: &[u8], types: &[DataType]) -> Result<RecordBatch> {
-    let batch = StreamReader::try_new(value, None).and_then(|mut stream| stream.next().transpose());
+    let batch = StreamDecoder::new().decode(&mut Buffer::from(value));
     let fits = |batch: &RecordBatch| batch.columns().iter().map(|it| it.data_type()).eq(types);
     batch.map_err(Error::internal)?.filter(fits).ok_or_else(codec::malformed)
 }

@@ -112,6 +112,11 @@ impl Selection {
         self.count == self.mask.len()
     }
 
+    /// Whether a pass over all rows costs less than one over a list of the chosen ones.
+    pub fn is_dense(&self) -> bool {
+        self.count * 3 >= self.mask.len() * 2
+    }
+
     pub fn rows(&self) -> &[u32] {
         self.rows.get_or_init(|| {
             let mut rows = Vec::with_capacity(self.count);

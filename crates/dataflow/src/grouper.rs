@@ -15,6 +15,8 @@ use crate::take_rows;
 
 /// The most slots that pairs have for each number on their larger side.
 const MAX_STRIDE: usize = 16;
+/// Set in a slot's number if the map has that pair too.
+const IS_MAPPED: u32 = 1 << 31;
 /// About what a key takes in a table and its list.
 const KEY_BYTES: usize = 40;
 
@@ -128,7 +130,7 @@ impl Numbering {
 /// Numbers pairs of numbers.
 ///
 /// The *major* side is the one with more values. Each of those has a few slots, among which the
-/// minor side chooses. A slot holds the newest pair that chose it, and a map holds those that were
+/// minor side chooses. A slot holds the last pair that chose it, and a map holds those that were
 /// displaced. So a time bucket, which has many values but one at a time, is seldom hashed either.
 #[derive(Default)]
 struct Pairs {
@@ -142,6 +144,7 @@ struct Pairs {
 }
 
 impl Pairs {
+    #[inline(never)]
     fn assign(&mut self, firsts: &[u32], seconds: &[u32], counts: [usize; 2]) -> Vec<u32> {
         if self.firsts.is_empty() {
             let minors = counts[0].min(counts[1]);
@@ -154,22 +157,28 @@ impl Pairs {
         };
         let (mut slots, stride) = (std::mem::take(&mut self.slots), self.stride);
         slots.resize(count * stride, (NONE, NONE));
-        let number = |(&major, &minor): (&u32, &u32)| {
-            let slot = &mut slots[major as usize * stride + (minor as usize & (stride - 1))];
-            if slot.0 == minor { slot.1 } else { self.find(slot, major, minor) }
-        };
-        let numbers = majors.iter().zip(minors).map(number).collect();
+        let (mut numbers, all) = (minors.to_vec(), &mut slots[..]);
+        for (number, &major) in numbers.iter_mut().zip(majors) {
+            let minor = *number;
+            let slot = &mut all[major as usize * stride + (minor as usize & (stride - 1))];
+            *number =
+                if slot.0 == minor { slot.1 & !IS_MAPPED } else { self.find(slot, major, minor) };
+        }
         self.slots = slots;
         numbers
     }
 
-    #[inline(never)]
+    #[cold]
     fn find(&mut self, slot: &mut (u32, u32), major: u32, minor: u32) -> u32 {
         if slot.0 != NONE {
-            if let Some(&number) = self.displaced.get(&(major, minor)) {
+            let known = self.displaced.get(&(major, minor)).copied();
+            if slot.1 & IS_MAPPED == 0 {
+                self.displaced.insert((major, slot.0), slot.1);
+            }
+            if let Some(number) = known {
+                *slot = (minor, number | IS_MAPPED);
                 return number;
             }
-            self.displaced.insert((major, slot.0), slot.1);
         }
         *slot = (minor, self.firsts.len() as u32);
         let (first, second) = if self.is_first_major { (major, minor) } else { (minor, major) };

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::SortOptions;
 
-use crate::aggregate::{Feeds, extreme, route_groups};
-use crate::frame::{ExprId, Program};
+use crate::aggregate::{Feeds, Grouped, extreme, route_groups};
+use crate::frame::{ExprId, Program, Selection};
 use crate::grouper::{KeyId, Numbering};
 use crate::mail::{Address, Outbox};
 use crate::top::{Chains, Ranking};
@@ -62,14 +62,30 @@ impl Shortlist {
         if passed.count() == 0 {
             return;
         }
-        let (ranking, grouped) = (&*self.top.ranking, feeds.group(self.key, &passed));
+        let (ranking, grouped) = (&self.top.ranking, feeds.group(self.key, &passed));
         let column = |&column: &usize| {
             feeds.frame.whole(self.top.columns[column]).expect("it cannot fail").clone()
         };
         let columns: Vec<ArrayRef> =
             ranking.order.iter().chain(&ranking.rest).map(column).collect();
+        let rows = self.weed(feeds, &grouped, &passed, &columns);
+        let weights = rows.iter().map(|&row| feeds.weight(row as usize)).collect();
+        let listed = Batch::new(take_rows(&columns, &rows), weights);
+        let bytes = listed.columns.iter().map(|column| column.get_buffer_memory_size());
+        self.listed_bytes += bytes.sum::<usize>() + 40 * rows.len();
+        self.batches.push(listed);
+    }
+
+    /// Ranks the rows that passed, and lists and returns those that are still contenders.
+    fn weed(
+        &mut self,
+        feeds: &mut Feeds,
+        grouped: &Grouped,
+        passed: &Selection,
+        columns: &[ArrayRef],
+    ) -> Vec<u32> {
         let groups = &grouped.groups[..];
-        let order = columns.iter().zip(&ranking.options);
+        let order = columns.iter().zip(&self.top.ranking.options);
         let mut order = order.take_while(|it| extreme::fits_word(it.0.data_type())).fuse();
         let firsts = match order.next() {
             Some((values, order)) => {
@@ -77,10 +93,7 @@ impl Shortlist {
             }
             None => Rc::new(vec![0; groups.len()]),
         };
-        let offer = |row: u32| (groups[row as usize], firsts[row as usize]);
-        self.firsts.offer(grouped.count, passed.rows().iter().copied().map(offer));
-        let rows = keep(passed.rows().iter().copied(), |row| self.firsts.admits(offer(row)));
-
+        let rows = self.firsts.sift(grouped, passed, &firsts);
         let seconds = match order.next() {
             Some((values, order)) => {
                 let values = take_rows(std::slice::from_ref(values), &rows).remove(0);
@@ -90,7 +103,7 @@ impl Shortlist {
         };
         // NULL shares its word with a real value, and the second column must not order those two.
         let rank = |(&row, &second): (&u32, &u64)| {
-            let (group, first) = offer(row);
+            let (group, first) = (groups[row as usize], firsts[row as usize]);
             let second = if first.wrapping_add(1) <= 1 { 0 } else { second };
             (group, u128::from(first) << 64 | u128::from(second))
         };
@@ -98,12 +111,7 @@ impl Shortlist {
         self.ranks.offer(grouped.count, offers.iter().copied());
         let kept = keep(0..rows.len() as u32, |at| self.ranks.admits(offers[at as usize]));
         self.listed.extend(kept.iter().map(|&at| offers[at as usize]));
-        let rows: Vec<u32> = kept.into_iter().map(|at| rows[at as usize]).collect();
-        let weights = rows.iter().map(|&row| feeds.weight(row as usize)).collect();
-        let listed = Batch::new(take_rows(&columns, &rows), weights);
-        let bytes = listed.columns.iter().map(|column| column.get_buffer_memory_size());
-        self.listed_bytes += bytes.sum::<usize>() + 40 * rows.len();
-        self.batches.push(listed);
+        kept.into_iter().map(|at| rows[at as usize]).collect()
     }
 
     pub fn send(self, numbering: &mut Numbering, from: Address, outbox: &mut Outbox) {
@@ -183,6 +191,27 @@ impl<T: Copy + Default + Ord> Leaders<T> {
     #[inline]
     fn admits(&self, (group, number): (u32, T)) -> bool {
         number >= self.best[(group as usize + 1) * self.limit - 1]
+    }
+}
+
+impl Leaders<u64> {
+    /// Offers the words of the rows that passed, and returns those rows that are then admitted.
+    fn sift(&mut self, grouped: &Grouped, passed: &Selection, words: &Rc<Vec<u64>>) -> Vec<u32> {
+        let groups = &grouped.groups[..];
+        if !passed.is_dense() {
+            let offer = |row: u32| (groups[row as usize], words[row as usize]);
+            self.offer(grouped.count, passed.rows().iter().copied().map(offer));
+            return keep(passed.rows().iter().copied(), |row| self.admits(offer(row)));
+        }
+        // It is cheaper to have the few other rows offer nothing than to list these.
+        let mut words = Rc::clone(words);
+        (!passed.mask()).set_indices().for_each(|row| Rc::make_mut(&mut words)[row] = 0);
+        let words = &words[..groups.len()];
+        self.offer(grouped.count, groups.iter().copied().zip(words.iter().copied()));
+        let is_admitted = |row: u32| self.admits((groups[row as usize], words[row as usize]));
+        let mut rows = keep(0..groups.len() as u32, is_admitted);
+        rows.retain(|&row| passed.mask().value(row as usize));
+        rows
     }
 }
 

@@ -61,10 +61,8 @@ pub(crate) fn words(values: &ArrayRef, is_max: bool) -> Vec<u64> {
 
 #[multiversion(targets("x86_64+avx2"))]
 fn double_words(values: &[f64], invert: u64) -> Vec<u64> {
-    let mut words = vec![0; values.len()];
-    for (word, value) in words.iter_mut().zip(values) {
-        *word = float_order(value + 0.0) ^ invert;
-    }
+    let mut words = Vec::new();
+    words.extend(values.iter().map(|value| float_order(value + 0.0) ^ invert));
     words
 }
 

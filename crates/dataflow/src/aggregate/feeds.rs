@@ -6,17 +6,20 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
+use smallvec::SmallVec;
 use tidemark_base::{Error, Map};
 
 use super::accumulate::number_wanted;
 use super::extreme;
-use super::lanes::{Scale, Terms};
+use super::lanes::Terms;
 use super::layout::Term;
 use crate::frame::{ExprId, Frame, Selection};
 use crate::grouper::{KeyId, Numbered, Numbering, Numbers};
 
 /// Keys are numbered for all rows, so that others can share them, once one in this many is wanted.
 const WORTH_SHARING: usize = 4;
+
+type Filter = SmallVec<[ExprId; 4]>;
 
 /// The rows that pass a filter and have a value, and every row's value.
 #[derive(Clone)]
@@ -38,7 +41,7 @@ pub(crate) struct Grouped {
 #[derive(Default)]
 pub(crate) struct Memory {
     pub numbering: Numbering,
-    scales: Map<(ExprId, Term), Scale>,
+    last_terms: Map<(ExprId, Term), Rc<Terms>>,
 }
 
 /// One batch, and everything that has been derived from it.
@@ -50,7 +53,7 @@ pub(crate) struct Feeds<'a> {
     pub load: u64,
     memory: &'a mut Memory,
     numbered: Numbered,
-    feeds: Map<Vec<ExprId>, Vec<(Option<ExprId>, Feed)>>,
+    feeds: Map<(Filter, Option<ExprId>), Feed>,
     /// By the address of the values, which the frame or `feeds` keeps alive.
     terms: Map<(*const (), Term), Rc<Terms>>,
     words: Map<(*const (), bool), Rc<Vec<u64>>>,
@@ -74,8 +77,8 @@ impl<'a> Feeds<'a> {
     }
 
     pub fn feed(&mut self, filter: &[ExprId], argument: Option<ExprId>) -> Feed {
-        let mut known = self.feeds.get(filter).into_iter().flatten();
-        if let Some((_, feed)) = known.find(|known| known.0 == argument) {
+        let key = (Filter::from_slice(filter), argument);
+        if let Some(feed) = self.feeds.get(&key) {
             return feed.clone();
         }
         let feed = match argument {
@@ -92,8 +95,7 @@ impl<'a> Feeds<'a> {
                 Feed { rows, values: Some(evaluated.values) }
             }
         };
-        self.feeds.entry(filter.to_vec()).or_default().push((argument, feed.clone()));
-        feed
+        self.feeds.entry(key).or_insert(feed).clone()
     }
 
     /// A retraction offers nothing to an extreme or a top that keeps only the best.
@@ -128,10 +130,12 @@ impl<'a> Feeds<'a> {
     /// `values` are a feed's, of the expression `argument`.
     pub(super) fn terms(&mut self, argument: ExprId, values: &ArrayRef, term: Term) -> Rc<Terms> {
         let new = || {
-            let scale = self.memory.scales.entry((argument, term)).or_default();
-            let terms = Terms::new(values, term, *scale);
-            *scale = terms.scale;
-            Rc::new(terms)
+            let last = self.memory.last_terms.entry((argument, term)).or_default();
+            let recycled = Rc::try_unwrap(std::mem::take(last));
+            let recycled =
+                recycled.unwrap_or_else(|used| Terms { scale: used.scale, ..Terms::default() });
+            *last = Rc::new(Terms::new(values, term, recycled));
+            Rc::clone(last)
         };
         Rc::clone(self.terms.entry((Arc::as_ptr(values).cast(), term)).or_insert_with(new))
     }

@@ -87,6 +87,7 @@ impl Outlier {
 }
 
 /// One term of each row. The lanes of outliers are zero.
+#[derive(Default)]
 pub(super) struct Terms {
     pub scale: Scale,
     pub lanes: Vec<Lanes>,
@@ -94,19 +95,20 @@ pub(super) struct Terms {
 }
 
 impl Terms {
-    /// Its scale is at least `scale`, and for numbers other than floats the default.
-    pub fn new(values: &ArrayRef, term: Term, scale: Scale) -> Self {
+    /// `last` is the same term of the last batch. Floats keep its scale or raise it, and take over
+    /// its memory, which saves clearing as much again.
+    pub fn new(values: &ArrayRef, term: Term, last: Self) -> Self {
         let widen = |to| cast(values, to).expect("numbers widen");
         match values.data_type() {
             DataType::Float32 | DataType::Float64 => {
                 let values = widen(&DataType::Float64);
                 let values = values.as_primitive::<Float64Type>().values().iter().copied();
                 match term {
-                    Term::Square => Self::of_floats(values.map(|value| value * value), scale),
+                    Term::Square => Self::of_floats(values.map(|value| value * value), last),
                     Term::SquareRemainder => {
-                        Self::of_floats(values.map(exact::square_remainder), scale)
+                        Self::of_floats(values.map(exact::square_remainder), last)
                     }
-                    _ => Self::of_floats(values, scale),
+                    _ => Self::of_floats(values, last),
                 }
             }
             DataType::Decimal128(..) => Self::of_decimals(&natives::<i128>(values)),
@@ -143,8 +145,9 @@ impl Terms {
         Self { scale: Scale::default(), lanes, outliers }
     }
 
-    fn of_floats(values: impl ExactSizeIterator<Item = f64> + Clone, scale: Scale) -> Self {
-        let (cut, mut lanes) = (scale.cutter(), vec![[0; 2]; values.len()]);
+    fn of_floats(values: impl ExactSizeIterator<Item = f64> + Clone, last: Self) -> Self {
+        let (scale, cut, mut lanes) = (last.scale, last.scale.cutter(), last.lanes);
+        lanes.resize(values.len(), [0; 2]);
         let flaws = cut_all(values.clone(), &cut, &mut lanes);
         let mut terms = Self { scale, lanes, outliers: Vec::new() };
         if flaws == 0 {
@@ -166,7 +169,7 @@ impl Terms {
         let (_, &mut needed, _) = large.select_nth_unstable_by(rare, |a, b| b.total_cmp(a));
         let mut larger = (scale.0..=MAX_SHIFT).step_by(SHIFT_STEP as usize).map(Scale);
         let scale = larger.find(|scale| needed < scale.limit()).expect("the largest holds it");
-        Self::of_floats(values, scale)
+        Self::of_floats(values, Self { scale, ..terms })
     }
 
     /// A row's term, for adding it without lanes.
@@ -213,7 +216,7 @@ mod tests {
             let edges = [scale.limit(), scale.limit().next_down(), -scale.limit(), -0.0, f64::NAN];
             let values = values.into_iter().flat_map(|(m, e, any)| [m * power_of_two(e), any]);
             let values: Vec<f64> = values.chain(edges).collect();
-            let terms = Terms::of_floats(values.iter().copied(), scale);
+            let terms = Terms::of_floats(values.iter().copied(), Terms { scale, ..Terms::default() });
             for (row, &value) in values.iter().enumerate() {
                 let outlier = terms.outliers.iter().find(|outlier| outlier.0 == row);
                 prop_assert!(terms.lanes[row].iter().all(|lane| lane.abs() <= 1 << LANE_BITS));
@@ -231,7 +234,7 @@ mod tests {
     #[test]
     fn the_scale_follows_common_values_and_not_rare_ones() {
         let values = (1..1001).map(|n| if n < 1000 { f64::from(n) * 1234.567 } else { 1e14 });
-        let terms = Terms::of_floats(values, Scale::default());
+        let terms = Terms::of_floats(values, Terms::default());
         assert_eq!(terms.outliers.iter().map(|outlier| outlier.0).collect::<Vec<_>>(), [999]);
     }
 }

@@ -27,7 +27,7 @@ pub(crate) use accumulate::route_groups;
 pub(crate) use call::kinds;
 pub(crate) use combine::Combine;
 pub(crate) use combiner::Combiner;
-pub(crate) use feeds::Feeds;
+pub(crate) use feeds::{Feeds, Grouped};
 pub(crate) use groups::{Groups, Schema};
 pub(crate) use layout::{Layout, Slot};
 pub(crate) use merge::{Gathered, Merge};

@@ -112,7 +112,7 @@ impl Tally {
 
     pub fn push(&mut self, feeds: &mut Feeds) {
         let mut filters: Vec<_> = self.parts.iter().map(|part| &part.0.filter).collect();
-        filters.dedup();
+        filters.dedup_by(|a, b| a.iter().eq(b.iter()));
         let selections: Vec<_> =
             filters.iter().map(|filter| feeds.feed(filter, None).rows).collect();
         let wanted = Selection::union(feeds.frame.rows, selections.iter().map(|rows| &**rows));
@@ -309,7 +309,7 @@ impl Targets<'_> {
             return known.clone();
         }
         let (mut groups, count) = (Rc::clone(&self.grouped.groups), self.grouped.count);
-        let is_dense = rows.count() * 3 >= groups.len() * 2;
+        let is_dense = rows.is_dense();
         if is_dense && !rows.is_all() {
             let groups = Rc::make_mut(&mut groups);
             (!rows.mask()).set_indices().for_each(|row| groups[row] = count as u32);
