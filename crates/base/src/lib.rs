@@ -7,6 +7,7 @@ pub mod env;
 pub mod error;
 pub mod fs;
 pub mod ids;
+pub mod intents;
 pub mod machine;
 pub mod rows;
 pub mod shelf;
@@ -15,6 +16,7 @@ pub use budget::{Budget, Reservation};
 pub use env::Timestamp;
 pub use error::{Code, Error, Result};
 pub use ids::*;
+pub use intents::{Cut, Decision, Fate};
 pub use rows::{Ordinals, RowSet};
 pub use shelf::Shelf;
 

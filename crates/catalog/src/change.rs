@@ -29,6 +29,8 @@ pub enum Change {
     Suspend(RelationId),
     /// Fills a suspended view again, with the suspended views that it reads or that read it.
     Resume(RelationId),
+    /// Gives up the fills that no one waits for, because they hold up a correction.
+    StopMerges,
 }
 
 impl Catalog {
@@ -41,6 +43,7 @@ impl Catalog {
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
+            Change::StopMerges => next.stop_merges(),
             Change::Truncate(streams) => next.truncate(&streams)?,
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {

@@ -24,6 +24,8 @@ pub struct Cohort {
     /// The [`Cohort::LAYOUT`] that it was created under.
     pub layout: u32,
     pub filling: Option<Filling>,
+    /// If some rows had expired when it was filled, when that was. It lacks those.
+    pub omits_expired_at: Option<Timestamp>,
 }
 
 impl Cohort {

@@ -96,9 +96,7 @@ impl Catalog {
         if !self.can_start_fill() {
             return None;
         }
-        let merges: Vec<_> =
-            self.fillings().map(|(id, _)| id).filter(|id| self.is_merge(*id)).collect();
-        self.cohorts.retain(|id, _| !merges.contains(id));
+        self.stop_merges();
         let mut views = self.gather();
         let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
         let filling = Filling { since, truncates };
@@ -112,7 +110,16 @@ impl Catalog {
                 views = joined;
             }
         }
-        Some(self.add_cohort(views, filling))
+        let is_lossy = cost(&self.sources_of(&views)) == Refill::Lossy;
+        let id = self.add_cohort(views, filling);
+        self.cohorts.entry(id).and_modify(|it| it.omits_expired_at = is_lossy.then_some(since));
+        Some(id)
+    }
+
+    pub(crate) fn stop_merges(&mut self) {
+        let merges: Vec<_> =
+            self.fillings().map(|(id, _)| id).filter(|id| self.is_merge(*id)).collect();
+        self.cohorts.retain(|id, _| !merges.contains(id));
     }
 
     /// The views to fill for what waits. A fill that has one of them, or a view that they read,
@@ -133,7 +140,13 @@ impl Catalog {
 
     pub(crate) fn add_cohort(&mut self, views: BTreeSet<RelationId>, filling: Filling) -> CohortId {
         let (views, departed) = (views.into_iter().collect(), BTreeSet::new());
-        let cohort = Cohort { views, departed, layout: Cohort::LAYOUT, filling: Some(filling) };
+        let cohort = Cohort {
+            views,
+            departed,
+            layout: Cohort::LAYOUT,
+            filling: Some(filling),
+            omits_expired_at: None,
+        };
         self.last_cohort = self.last_cohort.next();
         self.cohorts.insert(self.last_cohort, cohort);
         self.last_cohort

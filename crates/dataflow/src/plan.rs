@@ -30,6 +30,10 @@ pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
     ArrangementId(u64::from(cohort.0) << 32)
 }
 
+pub(crate) fn cohort_of(state: ArrangementId) -> CohortId {
+    CohortId((state.0 >> 32) as u32)
+}
+
 pub(crate) fn state_of(cohort: CohortId, vertex: VertexId) -> ArrangementId {
     ArrangementId(errors_of(cohort).0 + (vertex.0 as u64 + 1) * VERTEX_ARRANGEMENTS)
 }

@@ -14,7 +14,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, Reservation, Result};
 use tidemark_catalog::{Column, ColumnType, Relation};
-use tidemark_node::{Node, Snapshot};
+use tidemark_node::{Changes, Node, Snapshot};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -47,6 +47,7 @@ struct Delta {
     /// The rows as messages, in each form that a subscriber has asked for.
     messages: tokio::sync::Mutex<Vec<(Arc<Options>, Zone, Bytes)>>,
     memory: Mutex<Reservation>,
+    least_time: i64,
 }
 
 /// One subscriber's place in a feed. It follows the name, so it outlasts `CREATE OR REPLACE`.
@@ -56,6 +57,8 @@ pub struct Subscription {
     feed: Arc<Feed>,
     view: Arc<Relation>,
     last: Epoch,
+    /// As [`Changes::least_time`], at that epoch.
+    least_time: i64,
 }
 
 impl Subscription {
@@ -66,7 +69,7 @@ impl Subscription {
         feeds.retain(|_, feed| feed.strong_count() > 0);
         let feed = feeds.get(name).and_then(Weak::upgrade).unwrap_or_default();
         feeds.insert(name.into(), Arc::downgrade(&feed));
-        Ok(Self { node: node.clone(), feed, view, last: snapshot.epoch })
+        Ok(Self { node: node.clone(), feed, view, last: snapshot.epoch, least_time: i64::MIN })
     }
 
     pub fn columns(&self) -> Vec<Column> {
@@ -110,10 +113,12 @@ impl Subscription {
             });
             recent.entry(epoch).or_insert_with(|| (now, Arc::default())).1.clone()
         };
-        let delta = cell.get_or_try_init(|| gather(&self.node, &self.view.name, epoch)).await?;
+        let delta = cell
+            .get_or_try_init(|| gather(&self.node, &self.view.name, epoch, self.least_time))
+            .await?;
         check_columns(&self.view, &delta.columns[0])?;
         check_columns(&self.view, &delta.columns[1])?;
-        self.last = epoch;
+        (self.last, self.least_time) = (epoch, delta.least_time);
         Ok(delta.clone())
     }
 }
@@ -139,12 +144,13 @@ fn check_columns(view: &Relation, columns: &[Column]) -> Result<()> {
     Err(Code::WRONG_STATE.error(message))
 }
 
-async fn gather(node: &Node, name: &str, epoch: Epoch) -> Result<Arc<Delta>> {
+async fn gather(node: &Node, name: &str, epoch: Epoch, least_time: i64) -> Result<Arc<Delta>> {
     let before = node.snapshot_at(Epoch(epoch.0 - 1)).await?;
     let after = node.snapshot_held(epoch).await?;
     let (old, new) = (readable(&before, name)?, readable(&after, name)?);
     check_columns(&old, &new.columns)?;
-    let (changes, mut memory) = node.changes([(&before, &old), (&after, &new)]).await?;
+    let Changes { rows: changes, mut memory, least_time } =
+        node.changes([(&before, &old), (&after, &new)], least_time).await?;
     let mut rows = Vec::new();
     for sign in [-1, 1] {
         let own = (0..).zip(&changes.weights).filter(|(_, weight)| weight.signum() == sign);
@@ -154,7 +160,13 @@ async fn gather(node: &Node, name: &str, epoch: Epoch) -> Result<Arc<Delta>> {
     rows.push(closing(epoch, &new.columns)?);
     memory.resize(rows.iter().map(RecordBatch::get_array_memory_size).sum());
     let columns = [old.columns.clone(), new.columns.clone()];
-    Ok(Arc::new(Delta { columns, rows, messages: Default::default(), memory: memory.into() }))
+    Ok(Arc::new(Delta {
+        columns,
+        rows,
+        messages: Default::default(),
+        memory: memory.into(),
+        least_time,
+    }))
 }
 
 /// Puts an epoch and diffs in front of a view's columns.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, CatalogVersion, Code, Epoch, Error, PartitionId, Pin, Position, RegionId, RelationId,
-    Result, Timestamp, WriteAt, codec, stable_hash,
+    Attempt, CatalogVersion, Code, Cut, Decision, Epoch, Error, PartitionId, Pin, Position,
+    RegionId, RelationId, Result, Timestamp, WriteAt, codec, stable_hash,
 };
 use tidemark_catalog::{Slice, ViewReport};
 
@@ -60,10 +60,18 @@ impl EpochRecord {
         self.ends.get(write.region.index()).is_some_and(|end| write.position <= *end)
     }
 
-    pub fn enacted_in(&self, region: RegionId) -> Vec<(Position, Epoch)> {
+    /// A region as this epoch has it.
+    pub fn cut(&self, region: RegionId) -> Cut {
+        let enacted = self.decision(region).enacted.into_iter().map(|(at, _)| at).collect();
+        let (end, rejected) = (self.ends[region.index()], self.rejected_in(region));
+        Cut { epoch: self.epoch, end, rejected, enacted }
+    }
+
+    pub fn decision(&self, region: RegionId) -> Decision {
         let own = self.enacted.range(WriteAt { region, position: Position(0) }..);
         let own = own.take_while(|(at, _)| at.region == region);
-        own.map(|(at, epoch)| (at.position, *epoch)).collect()
+        let enacted = own.map(|(at, epoch)| (at.position, *epoch)).collect();
+        Decision { enacted, pinned_at: self.pinned_at }
     }
 
     /// Only the figures that describe the epoch as a whole.

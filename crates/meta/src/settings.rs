@@ -64,7 +64,7 @@ impl Setting {
             Self::EpochHistory | Self::ReplaceAfter => SECOND..=DAY,
             Self::WriteIdRetention => SECOND..=366 * DAY,
             Self::ViewTimeLimit => MILLISECOND..=DAY,
-            Self::CompactionDelay => Duration::ZERO..=366 * DAY,
+            Self::CompactionDelay => SECOND..=366 * DAY,
         }
     }
 

@@ -147,7 +147,10 @@ impl MetaState {
             // After a false start the new views go alone, in case the fault was another's.
             let is_alone = self.views.false_starts > 0;
             self.amend(|next, state| {
-                let cost = |ids: &[_]| if is_alone { Refill::Dear } else { state.cost(ids, now) };
+                let cost = |ids: &[_]| match state.cost(ids, now) {
+                    Refill::Cheap if is_alone => Refill::Dear,
+                    cost => cost,
+                };
                 next.start_fill(now, &last.ends, cost)
             })
         } else if self.views.unmergeable != catalog.version

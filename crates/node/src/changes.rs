@@ -2,15 +2,19 @@
 //!
 //! The cost follows the stored entries that changed. Only in the epoch in which a view moves to
 //! other state, because it is replaced or filled again, are both versions read whole.
+//! A view with a retention is also read whole in an epoch in which one of its rows may expire.
 
 use std::sync::Arc;
 
+use arrow::array::AsArray;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, GroupId, PartitionId, RelationId, Reservation, Result};
+use tidemark_base::{Code, Epoch, Error, GroupId, PartitionId, RelationId, Reservation, Result};
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
-use tidemark_dataflow::{Batch, ByteRows, Diff, codec};
+use tidemark_dataflow::{Batch, ByteRows, Diff, Expiry, codec};
 use tidemark_epoch::compute_off_thread;
 use tidemark_state::{KeyRange, Next};
 
@@ -29,6 +33,7 @@ type Sides = [Option<(Epoch, RelationId)>; 2];
 #[derive(Serialize, Deserialize)]
 struct Compare {
     sides: Sides,
+    window: Option<Window>,
     /// Each partition, with the key to go on from.
     starts: Vec<(PartitionId, Vec<u8>)>,
 }
@@ -38,6 +43,52 @@ struct Page {
     /// Each is a row's weight, then its values.
     rows: Vec<Bytes>,
     unfinished: Vec<(PartitionId, Vec<u8>)>,
+    /// The least time among the rows that are after the window.
+    next_time: Option<i64>,
+}
+
+/// The rows that count, by their time column in its own units. A row without a time is the latest.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Window {
+    column: usize,
+    from: i64,
+    until: Option<i64>,
+}
+
+impl Window {
+    fn unexpired((snapshot, view): (&Snapshot, &Relation)) -> Option<Self> {
+        let Expiry { column, oldest_kept } = Expiry::of(view, snapshot.pinned_at)?;
+        Some(Self { column, from: oldest_kept, until: None })
+    }
+
+    fn times(self, rows: &Batch) -> Result<Vec<i64>> {
+        let times = cast(&rows.columns[self.column], &DataType::Int64).map_err(Error::internal)?;
+        Ok(times.as_primitive::<Int64Type>().iter().map(|time| time.unwrap_or(i64::MAX)).collect())
+    }
+
+    /// The rows inside, and the least time after it.
+    fn apply(self, rows: &Batch) -> Result<(Batch, Option<i64>)> {
+        let (times, is_after) =
+            (self.times(rows)?, |time: &i64| self.until.is_some_and(|end| *time >= end));
+        let inside = (0..).zip(&times).filter(|(_, time)| **time >= self.from && !is_after(time));
+        Ok((
+            rows.take(&inside.map(|(row, _)| row).collect::<Vec<_>>()),
+            times.into_iter().filter(is_after).min(),
+        ))
+    }
+}
+
+/// The rows that a view lost and gained in one epoch, each listed once.
+pub struct Changes {
+    pub rows: Batch,
+    pub memory: Reservation,
+    /// If the view has a retention, none of its rows has an earlier time now.
+    pub least_time: i64,
+}
+
+struct Pages {
+    rows: Vec<Bytes>,
+    memory: Reservation,
 }
 
 requests! {
@@ -58,44 +109,67 @@ impl Node {
         heard.await.map(drop).map_err(|_| Code::SHUTTING_DOWN.error("this node is stopping"))
     }
 
-    /// The rows that a view lost and gained from one epoch to the next, each listed once, and the
-    /// memory that they take. Both relations have the same columns.
+    /// A view's changes from one epoch to the next. Both relations have the same columns.
+    /// `least_time` is that of the epoch before, or `i64::MIN` if it is not known.
     pub async fn changes(
         &self,
         sides: [(&Snapshot, &Relation); 2],
-    ) -> Result<(Batch, Reservation)> {
+        mut least_time: i64,
+    ) -> Result<Changes> {
         let place = |(snapshot, view): (&Snapshot, &Relation)| {
             Diff::new(&*self.plan(snapshot)?, view.id).map(|diff| (view.id, diff.arrangement()))
         };
         let [before, after] = sides.map(|(snapshot, view)| Some((snapshot.epoch, view.id)));
-        let comparisons = match place(sides[0])? == place(sides[1])? {
-            true => vec![[before, after]],
-            false => vec![[before, None], [None, after]],
-        };
-        let (mut rows, mut memory) = (Vec::new(), self.budgets.queries.charge(0));
-        for sides in comparisons {
-            let mut left: Vec<_> =
-                (0..self.partitions()).map(|id| (PartitionId(id), Vec::new())).collect();
-            while !left.is_empty() {
-                let (starts, group) =
-                    (std::mem::take(&mut left), |it: &(_, _)| GroupId::State(it.0));
-                for page in
-                    self.ask_replicas(starts, group, |starts| Compare { sides, starts }).await?
-                {
-                    memory.try_grow(
-                        page.rows.iter().map(Bytes::len).sum::<usize>() * WORKING_PER_ENCODED_BYTE,
-                    )?;
-                    rows.extend(page.rows);
-                    left.extend(page.unfinished);
-                }
+        let [old, new] = sides.map(Window::unexpired);
+        let mut pages = Pages { rows: Vec::new(), memory: self.budgets.queries.charge(0) };
+        if place(sides[0])? != place(sides[1])? {
+            self.gather_pages([before, None], old, &mut pages).await?;
+            self.gather_pages([None, after], new, &mut pages).await?;
+            least_time = i64::MIN;
+        } else {
+            self.gather_pages([before, after], new, &mut pages).await?;
+            if let Some((old, new)) = old.zip(new).filter(|(_, new)| least_time < new.from) {
+                let expiring = Some(Window { until: Some(new.from), ..old });
+                least_time = self.gather_pages([before, None], expiring, &mut pages).await?;
             }
         }
-        let types: Vec<_> =
-            sides[1].1.columns.iter().map(|column| column.data_type.arrow()).collect();
-        compute_off_thread(move || Ok((decode(&types, &rows)?.consolidated(), memory))).await
+        let types: Vec<_> = sides[1].1.columns.iter().map(|it| it.data_type.arrow()).collect();
+        compute_off_thread(move || {
+            let rows = decode(&types, &pages.rows)?.consolidated();
+            let times = new.map(|window| window.times(&rows)).transpose()?.unwrap_or_default();
+            let gained = times.into_iter().zip(&rows.weights).filter(|(_, weight)| **weight > 0);
+            let least_time = gained.map(|(time, _)| time).fold(least_time, i64::min);
+            Ok(Changes { rows, memory: pages.memory, least_time })
+        })
+        .await
     }
 
-    async fn compare(self: Arc<Self>, Compare { sides, starts }: Compare) -> Result<Page> {
+    /// Adds all partitions' rows, and returns the least time after the window.
+    async fn gather_pages(
+        &self,
+        sides: Sides,
+        window: Option<Window>,
+        pages: &mut Pages,
+    ) -> Result<i64> {
+        let mut left: Vec<_> =
+            (0..self.partitions()).map(|id| (PartitionId(id), Vec::new())).collect();
+        let mut next_time = i64::MAX;
+        while !left.is_empty() {
+            let (starts, group) = (std::mem::take(&mut left), |it: &(_, _)| GroupId::State(it.0));
+            for page in
+                self.ask_replicas(starts, group, |starts| Compare { sides, window, starts }).await?
+            {
+                let bytes: usize = page.rows.iter().map(Bytes::len).sum();
+                pages.memory.try_grow(bytes * WORKING_PER_ENCODED_BYTE)?;
+                pages.rows.extend(page.rows);
+                left.extend(page.unfinished);
+                next_time = page.next_time.map_or(next_time, |time| time.min(next_time));
+            }
+        }
+        Ok(next_time)
+    }
+
+    async fn compare(self: Arc<Self>, Compare { sides, window, starts }: Compare) -> Result<Page> {
         let (mut snapshots, mut page) = ([None, None], Page::default());
         for (snapshot, side) in snapshots.iter_mut().zip(sides) {
             if let Some((epoch, view)) = side {
@@ -108,8 +182,10 @@ impl Node {
         for (partition, start) in starts {
             let mut start = Some(start);
             while let Some(key) = start.take_if(|_| room_bytes > 0) {
-                let rows;
-                (rows, start) = self.compare_from(&snapshots, &diff, partition, key).await?;
+                let (rows, next_time);
+                (rows, next_time, start) =
+                    self.compare_from(&snapshots, (&diff, window), partition, key).await?;
+                page.next_time = page.next_time.into_iter().chain(next_time).min();
                 room_bytes = room_bytes.saturating_sub(rows.len());
                 page.rows.extend(Some(rows).filter(|rows| !rows.is_empty()));
             }
@@ -118,14 +194,15 @@ impl Node {
         Ok(page)
     }
 
-    /// The changes under some keys from `start` on, and the key to go on from if there are more.
+    /// The changes under some keys from `start` on, the least time after the window, and the key to
+    /// go on from if there are more.
     async fn compare_from(
         &self,
         sides: &[Option<(Arc<Snapshot>, RelationId)>; 2],
-        diff: &Arc<Diff>,
+        (diff, window): (&Arc<Diff>, Option<Window>),
         partition: PartitionId,
         start: Vec<u8>,
-    ) -> Result<(Bytes, Option<Vec<u8>>)> {
+    ) -> Result<(Bytes, Option<i64>, Option<Vec<u8>>)> {
         let versions = sides
             .each_ref()
             .map(|side| Some(side.as_ref()?.0.record().staged[partition.index()].version));
@@ -160,7 +237,9 @@ impl Node {
                 }
                 _ => {}
             }
-            Ok((encode(&diff.changes(states.each_ref().map(Option::as_deref), &keys)?), next))
+            let rows = diff.changes(states.each_ref().map(Option::as_deref), &keys)?;
+            let (rows, next_time) = window.map(|it| it.apply(&rows)).unwrap_or(Ok((rows, None)))?;
+            Ok((encode(&rows), next_time, next))
         });
         self.replicas.watch_for_damage(GroupId::State(partition), compared.await)
     }
@@ -175,7 +254,7 @@ fn encode(rows: &Batch) -> Bytes {
     bytes.into()
 }
 
-fn decode(types: &[arrow::datatypes::DataType], encoded: &[Bytes]) -> Result<Batch> {
+fn decode(types: &[DataType], encoded: &[Bytes]) -> Result<Batch> {
     let (mut rows, mut weights) = (Vec::new(), Vec::new());
     for mut rest in encoded.iter().map(|bytes| &bytes[..]) {
         while !rest.is_empty() {

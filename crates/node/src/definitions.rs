@@ -178,7 +178,7 @@ impl Node {
         cluster.command(&Command::Fenced(tables)).await.map(drop)
     }
 
-    async fn alter(&self, change: Change) -> Result<CatalogVersion> {
+    pub(crate) async fn alter(&self, change: Change) -> Result<CatalogVersion> {
         loop {
             let command = Command::Alter { request: env::random(), change: change.clone() };
             match self.cluster()?.command(&command).await? {

@@ -16,7 +16,6 @@ use tidemark_storage::{Amount, Filter, Piece, slice_start};
 
 use crate::compute::{Dataflow, into_parcels};
 use crate::reading::divide;
-use crate::reads::cut;
 use crate::replicas::Replicas;
 
 /// A slice decodes to at most this many times the encoded bytes that an epoch may read, which for
@@ -79,7 +78,7 @@ impl Dataflow {
         let mut allowed = Amount { rows: slice.rows, plain_bytes };
         let (mut ranges, mut shares) = (Vec::new(), Vec::new());
         for (region, end) in unread {
-            let (replica, cut) = (self.replicas.region(region)?, cut(&last.record, region));
+            let (replica, cut) = (self.replicas.region(region)?, last.record.cut(region));
             let pieces = streams.iter().map(|stream| replica.scan(stream, &cut));
             let pieces = pieces.collect::<Result<Vec<_>>>()?;
             let start = slice_start(pieces.iter().flatten(), end, allowed);

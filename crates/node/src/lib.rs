@@ -40,6 +40,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+pub use changes::Changes;
 pub use corrections::Deletions;
 pub use definitions::{NewView, ViewOptions};
 pub use memory::resident_bytes;

@@ -13,7 +13,7 @@ use tidemark_dataflow::Plan;
 use tidemark_meta::EpochRecord;
 use tidemark_meta::Topology;
 use tidemark_state::StateRead;
-use tidemark_storage::{Cut, Piece};
+use tidemark_storage::Piece;
 
 use crate::Node;
 
@@ -78,13 +78,6 @@ impl Placement {
     pub fn nodes(&self) -> usize {
         self.topology.nodes.len()
     }
-}
-
-/// A region as an epoch has it.
-pub(crate) fn cut(record: &EpochRecord, region: RegionId) -> Cut {
-    let enacted = record.enacted_in(region).into_iter().map(|(position, _)| position).collect();
-    let (end, rejected) = (record.ends[region.index()], record.rejected_in(region));
-    Cut { epoch: record.epoch, end, rejected, enacted }
 }
 
 impl Node {
@@ -153,7 +146,7 @@ impl Node {
         if region.index() >= record.ends.len() {
             return Err(Error::internal("no such region"));
         }
-        let cut = cut(record, region);
+        let cut = record.cut(region);
         self.reach(GroupId::Region(region), cut.reach()).await?;
         self.replicas.region(region)?.scan(table, &cut)
     }

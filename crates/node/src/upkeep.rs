@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_base::{Attempt, GroupId, Result, Timestamp};
 use tidemark_cluster::Cluster;
 use tidemark_meta::EpochRecord;
-use tidemark_storage::{Decision, Flush, decide_entry, settle_entry};
+use tidemark_storage::{Flush, decide_entry, settle_entry};
 use tokio::time::{Instant, timeout};
 
 use crate::compute::Dataflow;
@@ -130,9 +130,9 @@ fn settle(cluster: &Arc<Cluster>, replicas: &Replicas, record: &EpochRecord) {
         if region.needs_settling(end) {
             entries.push(settle_entry(end, &record.rejected_in(id)));
         }
-        let (enacted, pinned_at) = (record.enacted_in(id), record.pinned_at);
-        if !enacted.is_empty() || region.has_overdue_intents(pinned_at) {
-            entries.push(decide_entry(Decision { enacted, pinned_at }));
+        let decision = record.decision(id);
+        if !decision.enacted.is_empty() || region.has_overdue_intents(record.pinned_at) {
+            entries.push(decide_entry(decision));
         }
         if !entries.is_empty() && cluster.host().status(group).is_some_and(|s| s.leads) {
             let host = cluster.host().clone();

@@ -27,6 +27,8 @@ pub enum Check {
     ProbationEndsWhole,
     /// Promises 1 and 4: an epoch's views hold each write up to its pins exactly once.
     ExactlyOnce,
+    /// A correction takes effect in all its regions with the epoch that accepts it, or never.
+    AllOrNothing,
     /// Promise 2: an epoch is the same everywhere, and is never followed by an older one.
     EpochsInOrder,
     /// Promise 3: a query that ends well has all its blocks, in sequence.

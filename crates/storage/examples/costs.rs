@@ -125,7 +125,7 @@ fn round(catalog: &Catalog, batches: &[RecordBatch], times: &mut Times) -> Resul
     let scan = |key: Option<i64>| {
         let test = key.map(|key| Condition { column: 1, test: Test::OneOf(vec![Value::Int(key)]) });
         let (filter, all) = (Filter { conditions: Vec::from_iter(test) }, Vec::from_iter(0..9));
-        let pieces = region.scan(table, &tidemark_storage::Cut::through(end))?;
+        let pieces = region.scan(table, &tidemark_base::Cut::through(end))?;
         pieces
             .iter()
             .flat_map(|piece| piece.read(table, &all, &filter))

@@ -28,8 +28,8 @@ pub struct Segments {
     pub tables: BTreeMap<RelationId, Vec<Arc<Segment>>>,
     /// The dropped tables that have lost rows here, and so cannot be scanned.
     pub purged: BTreeSet<RelationId>,
-    /// For each table that retention has taken rows from, the greatest time among them.
-    pub expired_through: BTreeMap<RelationId, i64>,
+    /// For each table that retention has taken rows from, their greatest time and position.
+    pub expired_through: BTreeMap<RelationId, (i64, Position)>,
 }
 
 impl Segments {
@@ -49,7 +49,7 @@ struct Manifest {
     tail: String,
     segments: Vec<(String, Info)>,
     purged: BTreeSet<RelationId>,
-    expired_through: BTreeMap<RelationId, i64>,
+    expired_through: BTreeMap<RelationId, (i64, Position)>,
 }
 
 /// The files of one checkpoint, which stay on disk while it lives.

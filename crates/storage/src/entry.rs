@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Position, RelationId, Result, Timestamp, codec};
+use tidemark_base::{Decision, Position, RelationId, Result, Timestamp, codec};
 
-use crate::intents::{Decision, Intent};
+use crate::intents::Intent;
 
 /// The longest name of a write.
 pub const MAX_NAME_BYTES: usize = 512;

@@ -1,12 +1,7 @@
-//! Changes to stored rows that another region's write decides.
+//! A region's [intents](tidemark_base::intents), and the rows that they hide.
 //!
-//! A correction is one write, but the rows that it deletes lie in many regions. So each of those
-//! first logs an *intent*, which does nothing. The epoch that accepts the write *enacts* its
-//! intents, and epoch records list them until the region has logged that decision and an epoch has
-//! pinned it. An intent that no record lists by its deadline never will be, and is abandoned.
-//!
-//! An enacted intent leaves *tombstones*. They carry its epoch, so that older epochs still see the
-//! rows, and last until this replica has rewritten the segments without them.
+//! An enacted intent to delete leaves *tombstones*. They carry its epoch, so that older epochs still
+//! see the rows, and last until this replica has rewritten the segments without them.
 //!
 //! The write that brings moved rows is an intent too, the other way round: its rows are hidden
 //! before the epoch that enacts it, and for good if it is abandoned.
@@ -19,35 +14,15 @@ use std::time::Duration;
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Epoch, Ordinals, Position, RegionId, RelationId, RowSet, Timestamp, WriteAt};
+use tidemark_base::{
+    Cut, Decision, Epoch, Fate, Ordinals, Position, RegionId, RelationId, RowSet, Timestamp,
+    WriteAt,
+};
 
 use crate::segment::WriteSpan;
 
 /// A move's deadline is at most this long after the epoch that it read.
 pub const MOVE_LIFE: Duration = Duration::from_secs(120);
-
-/// One region as one epoch has it.
-#[derive(Clone, Debug, Default)]
-pub struct Cut {
-    pub epoch: Epoch,
-    pub end: Position,
-    /// The rejected writes whose settle entry may come after `end`.
-    pub rejected: Vec<Position>,
-    /// The enacted intents whose decision may come after `end`. So may the intents themselves.
-    pub enacted: Vec<Position>,
-}
-
-impl Cut {
-    /// Everything that the log has decided, in the writes up to `end`.
-    pub fn through(end: Position) -> Self {
-        Self { epoch: Epoch(u64::MAX), end, ..Self::default() }
-    }
-
-    /// How far a replica must have applied its log to be read at this cut.
-    pub fn reach(&self) -> Position {
-        self.enacted.iter().copied().fold(self.end, Position::max)
-    }
-}
 
 /// Rows that a write will delete, if an epoch that is pinned by `deadline` accepts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,14 +30,6 @@ pub struct Intent {
     pub table: RelationId,
     pub rows: Arc<RowSet>,
     pub deadline: Timestamp,
-}
-
-/// What an epoch record says of a region's intents.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Decision {
-    pub enacted: Vec<(Position, Epoch)>,
-    /// When the record's epoch was pinned. Other intents with an earlier deadline are abandoned.
-    pub pinned_at: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,24 +43,18 @@ pub(crate) struct Tombstone {
 /// One table's tombstones, by the write of their rows.
 pub(crate) type Tombstones = BTreeMap<WriteAt, Vec<Tombstone>>;
 
-/// A write of guests that some readable epoch may not see.
+/// An intent that has not been turned into tombstones or forgotten yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Arrival {
+struct Logged {
     table: RelationId,
+    /// The rows to delete. Absent for an arrival.
+    rows: Option<Arc<RowSet>>,
     fate: Fate,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Fate {
-    Open { deadline: Timestamp },
-    Enacted { epoch: Epoch, decided_at: Timestamp },
-    Abandoned,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Intents {
-    open: BTreeMap<Position, Intent>,
-    arrivals: BTreeMap<Position, Arrival>,
+    logged: BTreeMap<Position, Logged>,
     /// None is empty.
     pub tombstones: BTreeMap<RelationId, Arc<Tombstones>>,
     /// Rows that earlier epochs had are gone from this replica.
@@ -101,65 +62,58 @@ pub(crate) struct Intents {
 }
 
 impl Intents {
-    pub fn open(&mut self, position: Position, intent: Intent) {
-        self.open.insert(position, intent);
+    pub fn open(&mut self, position: Position, Intent { table, rows, deadline }: Intent) {
+        self.logged
+            .insert(position, Logged { table, rows: Some(rows), fate: Fate::Open { deadline } });
     }
 
     pub fn expect(&mut self, position: Position, table: RelationId, deadline: Timestamp) {
-        self.arrivals.insert(position, Arrival { table, fate: Fate::Open { deadline } });
+        self.logged.insert(position, Logged { table, rows: None, fate: Fate::Open { deadline } });
     }
 
     pub fn has_overdue(&self, pinned_at: Timestamp) -> bool {
-        self.open.values().any(|intent| intent.deadline < pinned_at)
-            || self
-                .arrivals
-                .values()
-                .any(|it| matches!(it.fate, Fate::Open { deadline } if deadline < pinned_at))
+        self.logged.values().any(|logged| logged.fate.is_overdue(pinned_at))
     }
 
-    /// The first decision on an intent stands, so a repeated or late entry changes nothing.
-    pub fn decide(&mut self, Decision { enacted, pinned_at }: &Decision) {
-        for &(position, epoch) in enacted {
-            if let Some(Arrival { fate: fate @ Fate::Open { .. }, .. }) =
-                self.arrivals.get_mut(&position)
-            {
-                *fate = Fate::Enacted { epoch, decided_at: *pinned_at };
-            }
-            let Some(Intent { table, rows, .. }) = self.open.remove(&position) else { continue };
-            for (at, ordinals) in Arc::unwrap_or_clone(rows) {
-                let own = Arc::make_mut(self.tombstones.entry(table).or_default());
-                let tombstone = Tombstone { epoch, decided_at: *pinned_at, ordinals };
-                own.entry(at).or_default().push(tombstone);
+    pub fn decide(&mut self, decision: &Decision) {
+        self.logged
+            .iter_mut()
+            .for_each(|(position, logged)| logged.fate.decide(*position, decision));
+        let is_decided =
+            |_: &_, it: &mut Logged| it.rows.is_some() && !matches!(it.fate, Fate::Open { .. });
+        for (_, Logged { table, rows, fate }) in
+            self.logged.extract_if(.., is_decided).collect::<Vec<_>>()
+        {
+            if let (Some(rows), Fate::Enacted { epoch, decided_at }) = (rows, fate) {
+                self.bury(table, Arc::unwrap_or_clone(rows), epoch, decided_at);
             }
         }
-        self.open.retain(|_, intent| intent.deadline >= *pinned_at);
-        for Arrival { fate, .. } in self.arrivals.values_mut() {
-            if matches!(fate, Fate::Open { deadline } if *deadline < *pinned_at) {
-                *fate = Fate::Abandoned;
-            }
+    }
+
+    fn bury(&mut self, table: RelationId, rows: RowSet, epoch: Epoch, decided_at: Timestamp) {
+        for (at, ordinals) in rows {
+            let own = Arc::make_mut(self.tombstones.entry(table).or_default());
+            own.entry(at).or_default().push(Tombstone { epoch, decided_at, ordinals });
         }
     }
 
     /// Forgets the arrivals that every readable epoch has, and buries those that none has.
     pub fn age(&mut self, region: RegionId, oldest: Timestamp) {
-        self.arrivals.retain(|&position, &mut Arrival { table, fate }| {
-            match fate {
-                Fate::Enacted { epoch, decided_at } if decided_at < oldest => {
-                    self.oldest_whole = self.oldest_whole.max(epoch);
-                }
-                Fate::Abandoned => {
-                    let all = Tombstone {
-                        epoch: Epoch(0),
-                        decided_at: Timestamp(0),
-                        ordinals: Ordinals::all(),
-                    };
-                    let own = Arc::make_mut(self.tombstones.entry(table).or_default());
-                    own.entry(WriteAt { region, position }).or_default().push(all);
-                }
-                _ => return true,
+        let is_past = |_: &_, logged: &mut Logged| match logged.fate {
+            Fate::Enacted { decided_at, .. } => decided_at < oldest,
+            fate => fate == Fate::Abandoned,
+        };
+        for (position, logged) in self.logged.extract_if(.., is_past).collect::<Vec<_>>() {
+            match logged.fate {
+                Fate::Enacted { epoch, .. } => self.oldest_whole = self.oldest_whole.max(epoch),
+                _ => self.bury(
+                    logged.table,
+                    [whole(region, position)].into(),
+                    Epoch(0),
+                    Timestamp(0),
+                ),
             }
-            false
-        });
+        }
     }
 
     /// Drops the tombstones of rows that are gone from the disk: those of these writes that were
@@ -178,21 +132,21 @@ impl Intents {
 
     /// The rows of a table that are deleted at a cut.
     pub fn deleted(&self, region: RegionId, table: RelationId, cut: &Cut) -> Deleted {
-        let enacted = cut.enacted.iter().filter_map(|position| self.open.get(position));
-        let sets = enacted.filter(|intent| intent.table == table).map(|intent| intent.rows.clone());
-        let tombstones = self.tombstones.get(&table).cloned();
-        let is_hidden = |(position, arrival): &(&Position, &Arrival)| match arrival.fate {
-            _ if arrival.table != table => false,
-            Fate::Open { .. } => !cut.enacted.contains(position),
-            Fate::Enacted { epoch, .. } => epoch > cut.epoch,
-            Fate::Abandoned => true,
-        };
-        let hidden = self.arrivals.iter().filter(is_hidden);
-        let hidden: RowSet =
-            hidden.map(|(&position, _)| (WriteAt { region, position }, Ordinals::all())).collect();
-        let hidden = (!hidden.is_empty()).then(|| Arc::new(hidden));
-        Deleted { tombstones, epoch: cut.epoch, sets: sets.chain(hidden).collect() }
+        let (mut sets, mut absent) = (Vec::new(), RowSet::new());
+        for (&position, logged) in self.logged.iter().filter(|(_, it)| it.table == table) {
+            match (&logged.rows, logged.fate.is_in_effect(position, cut)) {
+                (Some(rows), true) => sets.push(rows.clone()),
+                (None, false) => absent.extend([whole(region, position)]),
+                _ => {}
+            }
+        }
+        sets.extend((!absent.is_empty()).then(|| Arc::new(absent)));
+        Deleted { tombstones: self.tombstones.get(&table).cloned(), epoch: cut.epoch, sets }
     }
+}
+
+fn whole(region: RegionId, position: Position) -> (WriteAt, Ordinals) {
+    (WriteAt { region, position }, Ordinals::all())
 }
 
 /// The rows that a scan leaves out.

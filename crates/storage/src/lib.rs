@@ -45,7 +45,7 @@ pub use entry::{
 pub use filter::{Condition, Filter, Test, Value};
 pub use guests::{IDENTITY_COLUMNS, guests_of, identities};
 pub use home::{all_at_home, homes};
-pub use intents::{Cut, Decision, Intent, MOVE_LIFE};
+pub use intents::{Intent, MOVE_LIFE};
 pub use region::{Region, Stats};
 pub use rows::{MAX_ROW_BYTES, Part};
 pub use scan::{Batches, Piece};

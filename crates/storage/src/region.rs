@@ -12,13 +12,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{
-    Budget, Code, Position, RegionId, RelationId, Reservation, Result, Timestamp, codec, env,
+    Budget, Code, Cut, Position, RegionId, Reservation, Result, Timestamp, codec, env,
 };
 use tidemark_catalog::Relation;
 
 use crate::checkpoint::{Saved, Segments};
 use crate::guests::guests_of;
-use crate::intents::Cut;
 use crate::policy::Schedule;
 use crate::scan::Piece;
 use crate::tail::{Range, Tail};
@@ -101,9 +100,10 @@ impl Region {
     }
 
     /// The greatest time, in its column's units, of the rows that retention has deleted here.
-    pub fn expired_through(&self, table: RelationId) -> Option<i64> {
+    pub fn expired_through(&self, table: &Relation) -> Option<i64> {
         let expired = &self.contents.lock().segments.expired_through;
-        expired.get(&table).max(expired.get(&guests_of(table))).copied()
+        let own = [table.id, guests_of(table.id)].into_iter().filter_map(|id| expired.get(&id));
+        own.filter(|(_, last)| *last > table.start_in(self.id)).map(|(time, _)| *time).max()
     }
 
     /// A stream's rows at a cut. Fails with `40001` if this replica has not reached it.

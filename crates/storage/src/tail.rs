@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, Position, RelationId, Result, codec};
+use tidemark_base::{Code, Cut, Decision, Error, Position, RelationId, Result, codec};
 use tidemark_catalog::Op;
 
 use crate::dedup::Dedup;
 use crate::entry::{Entry, Header, Outcome, Token};
-use crate::intents::{Cut, Decision, Intents};
+use crate::intents::Intents;
 use crate::rows::Part;
 use crate::segment::WriteSpan;
 

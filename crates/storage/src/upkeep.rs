@@ -260,9 +260,13 @@ impl Region {
         let ids = segments.tables.keys().copied();
         segments.purged.extend(ids.filter(|&id| matches!(tables.fate(id), Fate::Dropped)));
         for segment in before.iter().filter(|segment| is_dead(segment)) {
-            if let Fate::Live(table) = tables.fate(segment.info.table) {
-                let newest = segments.expired_through.entry(table.id).or_insert(i64::MIN);
-                *newest = newest_time(segment, &table).unwrap_or(i64::MAX).max(*newest);
+            if let Fate::Live(table) = tables.fate(segment.info.table)
+                && let Some(time) = newest_time(segment, &table)
+                && has_expired(segment, &table, oldest)
+            {
+                let (newest, last) =
+                    segments.expired_through.entry(table.id).or_insert((time, Position(0)));
+                (*newest, *last) = (time.max(*newest), segment.info.last.max(*last));
             }
         }
         segments.tables.retain(|_, own| {

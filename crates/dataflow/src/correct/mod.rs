@@ -37,7 +37,7 @@ pub use claims::LONGEST_CORRECTION;
 pub(crate) use contest::Site;
 use contest::{Entry, Standings, Tally};
 pub(crate) use judge::Corrections;
-pub use rescan::{Findings, Inquiry, KeyValues, Postponement, Rescan};
+pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{mend_groups, mend_top};
 
 use crate::mail::{Address, Outbox, Parcel};

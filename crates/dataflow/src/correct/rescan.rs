@@ -1,18 +1,18 @@
 //! The writer's part in mending extremes: which groups to scan, and what their rows prove.
 //!
 //! A view keeps what expired rows gave it. Those may be gone from the disk, or be there although
-//! they had expired before the view was created. So a scan tallies them apart, and its result is
-//! used only if it is certain. Otherwise the correction is refused.
+//! they had expired before the view was filled. So a scan tallies rows by their [`Age`], and its
+//! result is used only if it is certain. Otherwise the correction is refused.
 
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ArrangementId, Code, Epoch, Error, RelationId, Result};
+use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result};
 use tidemark_state::{KeyRange, StateRead};
 
 use super::Mend;
 use super::contest::{Entry, Site, Standings, Tally};
 use super::watch::{self, MARKER};
-use crate::plan::WATCHES;
+use crate::plan::{WATCHES, cohort_of};
 use crate::{Batch, Plan, codec};
 
 /// What one partition holds of a postponed correction.
@@ -41,12 +41,27 @@ pub struct KeyValues {
     pub spread: i64,
 }
 
+impl KeyValues {
+    /// Whether the rows have these very values, and not others that are equal to them as keys.
+    pub fn is_exact(&self) -> bool {
+        self.spread == 0 && codec::key_is_lossless(self.values.data_type())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Age {
+    Live,
+    /// It has expired, but was live when the view was filled.
+    Expired,
+    /// The view has it only if it arrived after that.
+    Doubtful,
+}
+
 /// What some of the stream's rows hold for an inquiry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
-    /// By group and contest.
-    live: Vec<Vec<Tally>>,
-    expired: Vec<Vec<Tally>>,
+    /// By age, group and contest.
+    tallies: [Vec<Vec<Tally>>; 3],
     /// Retention may have deleted rows of these groups.
     pub has_gaps: bool,
 }
@@ -87,12 +102,14 @@ impl Plan {
         let has_gaps = findings.iter().any(|found| found.has_gaps);
         let mend = |(group, (key, lost)): (usize, (Vec<u8>, Vec<Option<Tally>>))| {
             let winners = |(contest, stored): (usize, Option<Tally>)| {
-                let (mut live, mut expired) = (Tally::default(), Tally::default());
-                for found in &findings {
-                    live.add(&found.live[group][contest], site.limit());
-                    expired.add(&found.expired[group][contest], site.limit());
-                }
-                let evidence = |stored| Evidence { stored, live, expired, has_gaps };
+                let by_age = [0, 1, 2].map(|age| {
+                    let mut sum = Tally::default();
+                    findings
+                        .iter()
+                        .for_each(|it| sum.add(&it.tallies[age][group][contest], site.limit()));
+                    sum
+                });
+                let evidence = |stored| Evidence { stored, by_age, has_gaps };
                 let proven =
                     |stored| evidence(stored).winners(site, contest).ok_or_else(unprovable);
                 stored.map(proven).transpose()
@@ -114,34 +131,37 @@ fn unprovable() -> Error {
 /// All that is known of one lost contest.
 struct Evidence {
     stored: Tally,
-    live: Tally,
-    expired: Tally,
+    by_age: [Tally; 3],
     has_gaps: bool,
 }
 
 impl Evidence {
-    /// The view has every live row, and of the expired ones any number.
+    /// The view has the *sure* rows, and any number of the others and of those that are gone.
     fn winners(self, site: &Site, contest: usize) -> Option<Vec<Entry>> {
-        let Self { stored, live, expired, has_gaps } = self;
-        let mut all = live.clone();
-        all.add(&expired, site.limit());
+        let Self { stored, by_age: [live, mut sure, mut all], has_gaps } = self;
+        sure.add(&live, site.limit());
+        all.add(&sure, site.limit());
         let favours_recent = site.paths.iter().all(|path| {
             let column = site.greatest_of[contest].and_then(|column| path.origin(column));
             let (own, first) = (&path.stream, &site.paths[0].stream);
             column.is_some() && column == own.time_column && own.retention == first.retention
         });
-        let live_rows_win = live.best == stored.best
-            || !has_gaps && all.best == live.best
+        let sure_rows_win = sure.best == stored.best
+            || !has_gaps && all.best == sure.best
             || favours_recent && live.best.len() == site.limit()
-            || site.is_aggregate() && live.rows == stored.rows;
-        if live_rows_win {
-            return Some(live.best);
+            || site.is_aggregate() && sure.rows == stored.rows;
+        if sure_rows_win {
+            return Some(sure.best);
         }
         (site.is_aggregate() && !has_gaps && all.rows == stored.rows).then_some(all.best)
     }
 }
 
 impl Inquiry {
+    pub fn cohort(&self) -> CohortId {
+        cohort_of(self.vertex)
+    }
+
     /// Joins the inquiries of each site, then cuts them into ones of at most `groups`.
     pub fn regroup(mut inquiries: Vec<Self>, groups: usize) -> Vec<Self> {
         inquiries.sort_by_key(|inquiry| inquiry.vertex);
@@ -163,15 +183,14 @@ impl Inquiry {
 pub struct Rescan<'a> {
     site: &'a Site,
     inquiry: &'a Inquiry,
-    live: Standings,
-    expired: Standings,
+    standings: [Standings; 3],
 }
 
 impl<'a> Rescan<'a> {
     pub fn new(plan: &'a Plan, inquiry: &'a Inquiry) -> Result<Self> {
         let site = plan.site_of(inquiry)?;
-        let [live, expired] = [(); 2].map(|()| Standings::of(site, inquiry.keys.iter()));
-        Ok(Self { site, inquiry, live, expired })
+        let standings = [(); 3].map(|()| Standings::of(site, inquiry.keys.iter()));
+        Ok(Self { site, inquiry, standings })
     }
 
     /// The streams to scan, each with what the groups' keys say of its wanted rows.
@@ -200,13 +219,12 @@ impl<'a> Rescan<'a> {
         Ok(streams)
     }
 
-    pub fn push(&mut self, stream: RelationId, rows: &RecordBatch, have_expired: bool) {
-        let standings = if have_expired { &mut self.expired } else { &mut self.live };
+    pub fn push(&mut self, stream: RelationId, rows: &RecordBatch, age: Age) {
+        let standings = &mut self.standings[age as usize];
         self.site.enter(stream, &Batch::inserting(rows), 1, standings);
     }
 
     pub fn finish(self) -> Findings {
-        let (live, expired) = (self.live.into_tallies(), self.expired.into_tallies());
-        Findings { live, expired, has_gaps: false }
+        Findings { tallies: self.standings.map(Standings::into_tallies), has_gaps: false }
     }
 }

@@ -88,6 +88,30 @@ async fn a_subscriber_gets_the_view_and_then_each_epochs_changes() {
 }
 
 #[tokio::test]
+async fn a_row_leaves_a_subscription_when_it_leaves_the_view_by_retention() {
+    let setup = "CREATE TABLE t (ts timestamptz, v int);
+        CREATE MATERIALIZED VIEW recent WITH (time_column = 'ts', retention = '1 hour') AS SELECT v, ts FROM t";
+    let (server, client) = Server::with(setup).await;
+    let mut subscriber = Subscriber::start(&server, "recent").await.unwrap();
+    let rows = "INSERT INTO t VALUES (now() - interval '2 hours', 1), (now() - interval '3598 seconds', 2),
+        (now(), 3), (NULL, 4); FLUSH";
+    client.batch_execute(rows).await.unwrap();
+    let mut copy = std::collections::BTreeSet::new();
+    while copy.is_empty() || copy.contains("2") {
+        for change in subscriber.changes().await.split(' ').filter(|it| it.contains(',')) {
+            match change.split(',').collect::<Vec<_>>()[..] {
+                ["1", v, _] => assert!(copy.insert(v.to_owned())),
+                ["-1", v, _] => assert!(copy.remove(v)),
+                _ => panic!("{change}"),
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(copy), ["3", "4"]);
+    assert_eq!(ask(&client, "SELECT v FROM recent ORDER BY v").await, "3;4");
+    server.stop().await;
+}
+
+#[tokio::test]
 async fn a_subscription_ends_with_an_error_or_is_refused() {
     let (server, client) = Server::with(SETUP).await;
     for (what, error) in [

@@ -20,10 +20,10 @@ use arrow::array::ArrayRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Epoch, GroupId, Map, Ordinals, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
-    codec, env, stable_hash,
+    Code, Epoch, Error, GroupId, Map, Ordinals, RegionId, RelationId, Result, RowSet, Timestamp,
+    WriteAt, codec, env, stable_hash,
 };
-use tidemark_catalog::{Catalog, Relation};
+use tidemark_catalog::{Catalog, Change, Relation};
 use tidemark_dataflow::correct::Note;
 use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry};
 use tokio::time::{Instant, sleep};
@@ -141,6 +141,12 @@ fn intents_for(
         .collect()
 }
 
+/// The error for a fault between two tries, after which the statement can simply be run again.
+fn not_saved(error: Error) -> Error {
+    let faults = [Code::CONNECTION_FAILURE, Code::EPOCH_TOO_OLD, Code::NOT_READY];
+    if faults.contains(&error.code) { Code::RETRY.error(error.message) } else { error }
+}
+
 impl Node {
     /// As [`Node::save`], for a write whose parts of `Op::Delete` for streams are these rows.
     pub async fn save_correction(
@@ -163,23 +169,35 @@ impl Node {
                 Err(error) if error.code == Code::RETRY => error,
                 outcome => return outcome,
             };
-            let postponement = self.postponement(envelope.note.id).await?;
+            let postponement = self.postponement(envelope.note.id).await.map_err(not_saved)?;
             let Some((snapshot, inquiries)) = postponement.filter(|it| it.0.epoch > postponed_in)
             else {
                 return Err(refusal);
             };
             postponed_in = snapshot.epoch;
-            if inquiries.is_empty() && started.elapsed() > FILL_PATIENCE {
-                return Err(Code::RETRY.error("a view of this table is still being filled"));
-            } else if inquiries.is_empty() {
-                sleep(FILL_PAUSE.min(started.elapsed())).await;
-                continue;
-            } else if rescans == MAX_RESCANS {
+            if inquiries.is_empty() {
+                self.wait_for_fills(&snapshot.catalog, started.elapsed()).await?;
+            } else if rescans < MAX_RESCANS {
+                rescans += 1;
+                let mends = self.rescan(&snapshot, inquiries, &envelope.note.claims).await;
+                envelope.note.mends = mends.map_err(not_saved)?;
+            } else {
                 return Err(refusal);
             }
-            rescans += 1;
-            envelope.note.mends = self.rescan(&snapshot, inquiries, &envelope.note.claims).await?;
         }
+    }
+
+    /// Pauses a correction that was postponed, and has nothing to look for.
+    async fn wait_for_fills(&self, catalog: &Catalog, waited: Duration) -> Result<()> {
+        if waited > FILL_PATIENCE {
+            return Err(Code::RETRY.error("a view of this table is still being filled"));
+        }
+        if catalog.fillings().any(|(cohort, _)| catalog.is_merge(cohort)) {
+            // If this fails, the next pause tries again.
+            let _ = self.alter(Change::StopMerges).await;
+        }
+        sleep(FILL_PAUSE.min(waited)).await;
+        Ok(())
     }
 
     /// Logs a note's intents, and lists them in it.

@@ -110,8 +110,8 @@ impl Mover {
             if self.debt > 0.0 || known.catalog.is_filling() {
                 break;
             }
-            let takes_all =
-                self.busy_at.elapsed() >= cluster.news().settings.get(Setting::CompactionDelay);
+            let takes_all = self.busy_at.elapsed() + LOOK_EVERY
+                >= cluster.news().settings.get(Setting::CompactionDelay);
             self.advance(node, &Snapshot::of(known), (stream, region), takes_all).await?;
         }
         Ok(())

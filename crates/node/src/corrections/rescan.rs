@@ -3,7 +3,7 @@
 //! The writer's node asks the partitions which groups lose their winners, and has one replica of
 //! each region scan for those groups. Nothing here is on an epoch's path.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet};
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
-use tidemark_dataflow::correct::{Findings, Inquiry, KeyValues, Mend, Postponement, Rescan};
+use tidemark_dataflow::correct::{Age, Findings, Inquiry, KeyValues, Mend, Postponement, Rescan};
 use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
-use tidemark_storage::{Condition, Filter, Piece, Test, Value};
+use tidemark_storage::{Condition, Filter, Piece, Test, Value, homes};
 
 use crate::upkeep::num_cores;
 use crate::{Node, Snapshot};
@@ -105,6 +105,7 @@ impl Node {
     ) -> Result<Vec<Mend>> {
         let (plan, epoch) = (&self.plan(snapshot)?, snapshot.epoch);
         let mend = |inquiry: Inquiry| async move {
+            let regions = self.regions_for(snapshot, &Rescan::new(plan, &inquiry)?)?;
             let (inquiry, plan) = (Arc::new(inquiry), plan.clone());
             let scan = |regions| Scan {
                 epoch,
@@ -112,9 +113,7 @@ impl Node {
                 regions,
                 inquiry: inquiry.clone(),
             };
-            let found = self
-                .ask_replicas((0..self.regions()).map(RegionId), |id| GroupId::Region(*id), scan)
-                .await?;
+            let found = self.ask_replicas(regions, |id| GroupId::Region(*id), scan).await?;
             compute_off_thread(move || plan.mends(Arc::unwrap_or_clone(inquiry), found.concat()))
                 .await
         };
@@ -122,20 +121,38 @@ impl Node {
         inquiries.map(mend).buffer_unordered(SCANS_AT_ONCE).try_concat().await
     }
 
+    /// The regions that may hold the rows of a rescan's groups, or have held them.
+    fn regions_for(&self, snapshot: &Snapshot, rescan: &Rescan) -> Result<BTreeSet<RegionId>> {
+        let mut regions = BTreeSet::new();
+        for (id, keys) in rescan.streams()? {
+            let shard_by = snapshot.catalog.get(id)?.shard_by();
+            match keys.iter().find(|key| Some(key.column) == shard_by && key.is_exact()) {
+                Some(key) => regions.extend(
+                    homes(&key.values, self.regions())?.into_iter().chain(snapshot.strays(id)),
+                ),
+                None => regions.extend((0..self.regions()).map(RegionId)),
+            }
+        }
+        Ok(regions)
+    }
+
     async fn answer_scan(self: Arc<Self>, scan: Scan) -> Result<Vec<Findings>> {
         let snapshot = self.snapshot_held(scan.epoch).await?;
         let (plan, mut pieces, mut has_gaps) = (self.plan(&snapshot)?, Vec::new(), false);
+        let cohort = snapshot.catalog.cohorts.get(&scan.inquiry.cohort());
+        let filled_at = cohort.and_then(|cohort| cohort.omits_expired_at);
         for (id, keys) in Rescan::new(&plan, &scan.inquiry)?.streams()? {
             let stream = snapshot.catalog.get(id)?.clone();
             let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
             let expiry = Expiry::of(&stream, snapshot.pinned_at);
-            let source = Arc::new(Source { stream, filter, expiry });
+            let at_fill = filled_at.and_then(|at| Expiry::of(&stream, at));
+            let source = Arc::new(Source { stream, filter, expiry, at_fill });
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
                 let all = self.scan_region(&snapshot, region, &source.stream).await?.into_iter();
                 let wanted = all.filter(|piece| piece.may_match(&source.stream, &source.filter));
                 pieces.extend(wanted.map(|piece| (source.clone(), piece.without(deleted.clone()))));
-                let gone = self.replicas.region(region)?.expired_through(id);
+                let gone = self.replicas.region(region)?.expired_through(&source.stream);
                 has_gaps |= gone.is_some_and(|newest| source.reaches_back_to(newest));
             }
         }
@@ -155,6 +172,8 @@ struct Source {
     stream: Arc<Relation>,
     filter: Filter,
     expiry: Option<Expiry>,
+    /// The rows that the view was filled without.
+    at_fill: Option<Expiry>,
 }
 
 impl Source {
@@ -170,19 +189,27 @@ impl Source {
         !self.filter.conditions.iter().any(is_later)
     }
 
-    /// The live rows and the expired ones.
-    fn split(&self, rows: RecordBatch) -> arrow::error::Result<[RecordBatch; 2]> {
+    /// The rows of each age.
+    fn split(&self, rows: RecordBatch) -> arrow::error::Result<Vec<(Age, RecordBatch)>> {
         let Some(Expiry { column, oldest_kept }) = self.expiry else {
-            return Ok([rows.clone(), rows.slice(0, 0)]);
+            return Ok(vec![(Age::Live, rows)]);
+        };
+        let age_of = |time: Option<i64>| match time.filter(|time| *time < oldest_kept) {
+            None => Age::Live,
+            Some(time) if self.at_fill.is_some_and(|it| time < it.oldest_kept) => Age::Doubtful,
+            Some(_) => Age::Expired,
         };
         let times = cast(rows.column(column), &DataType::Int64)?;
-        let those = |have_expired| {
-            let times = times.as_primitive::<Int64Type>().iter();
-            let mask =
-                times.map(|time| Some(time.is_some_and(|time| time < oldest_kept) == have_expired));
-            filter_record_batch(&rows, &mask.collect::<BooleanArray>())
+        let ages: Vec<Age> = times.as_primitive::<Int64Type>().iter().map(age_of).collect();
+        let those = |age: Age| {
+            let mask: BooleanArray = ages.iter().map(|own| Some(*own == age)).collect();
+            Ok((age, filter_record_batch(&rows, &mask)?))
         };
-        Ok([those(false)?, those(true)?])
+        [Age::Live, Age::Expired, Age::Doubtful]
+            .into_iter()
+            .filter(|age| ages.contains(age))
+            .map(those)
+            .collect()
     }
 }
 
@@ -191,10 +218,8 @@ fn tally(plan: &Plan, inquiry: &Inquiry, pieces: &[(Arc<Source>, Piece)]) -> Res
     for (source, piece) in pieces {
         let columns: Vec<_> = (0..source.stream.columns.len()).collect();
         for rows in piece.read(&source.stream, &columns, &source.filter) {
-            let halves =
-                source.split(rows?).map_err(Error::internal)?.into_iter().zip([false, true]);
-            for (rows, have_expired) in halves.filter(|(rows, _)| rows.num_rows() > 0) {
-                rescan.push(source.stream.id, &rows, have_expired);
+            for (age, rows) in source.split(rows?).map_err(Error::internal)? {
+                rescan.push(source.stream.id, &rows, age);
             }
         }
     }

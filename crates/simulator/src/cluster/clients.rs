@@ -20,7 +20,7 @@ use crate::{one_in, pick, random_time};
 /// A client gives up on a request after this long, and has this many open at most.
 const PATIENCE: Duration = Duration::from_secs(5);
 const MAX_OPEN_REQUESTS: usize = 6;
-const CATCH_UP_WITHIN: Duration = Duration::from_millis(500);
+pub const CATCH_UP_WITHIN: Duration = Duration::from_millis(500);
 const WRITES_PER_BLOCK: usize = 16;
 
 /// Asks for a region's writes up to `end`, in numbered blocks over the exchange.
@@ -58,7 +58,9 @@ impl Client {
 
     async fn request(self: Arc<Self>) {
         let calms = self.nodes.shared.lock().calms;
-        let (kind, result) = match fastrand::u32(..10) {
+        let (kind, result) = match fastrand::u32(..12) {
+            11 => ("decisions", self.decide().await),
+            10 => ("corrections", self.correct().await),
             9 => ("definitions", fills::define(&self.cluster).await),
             8 => ("stale commits sent", self.commit_stale().await),
             0 => ("flushes", self.flush().await),
@@ -76,6 +78,10 @@ impl Client {
     async fn write(&self) -> Result<()> {
         let region = RegionId(fastrand::u32(..self.nodes.regions));
         let write = self.nodes.shared.lock().new_number();
+        self.save(region, write).await.map(drop)
+    }
+
+    pub async fn save(&self, region: RegionId, write: u64) -> Result<WriteAt> {
         let entry = codec::to_vec(&(write, vec![0u8; pick(&[0, 100])])).into();
         let proposed = self.cluster.propose(GroupId::Region(region), &[entry]).await;
         let applied = proposed.map_err(|why| {
@@ -87,7 +93,7 @@ impl Client {
         ensure!(AnswerIsTrue, is_there, "write {write} is not at {at:?}");
         let newest = &mut self.nodes.shared.lock().acknowledged[region.index()];
         *newest = at.max(*newest);
-        Ok(())
+        Ok(at)
     }
 
     async fn flush(&self) -> Result<()> {
@@ -101,7 +107,7 @@ impl Client {
         self.check_views(record).await
     }
 
-    async fn current(&self) -> Result<Arc<EpochRecord>> {
+    pub async fn current(&self) -> Result<Arc<EpochRecord>> {
         let seen = self.nodes.shared.lock().epochs.keys().next_back().copied().unwrap_or_default();
         let record = self.cluster.current().await?.record.clone();
         let epoch = record.epoch;
@@ -154,6 +160,7 @@ impl Client {
     async fn check_views(&self, record: &EpochRecord) -> Result<()> {
         let catalog = self.cluster.catalog_at(record.catalog).await?;
         fills::check_homes(&catalog);
+        self.check_corrections(record).await?;
         let of_region = |(region, &end)| self.nodes.writes_in(RegionId(region), end);
         let writes: Vec<_> = (0..).zip(&record.ends).flat_map(of_region).collect();
         for partition in self.cluster.topology().partition_ids() {

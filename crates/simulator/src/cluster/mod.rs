@@ -2,6 +2,7 @@
 
 mod clients;
 mod fills;
+mod intents;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use tidemark_replication::Host;
 use tokio::time::sleep;
 
 use self::clients::Client;
+use self::intents::Corrections;
 use self::views::Database;
 use crate::check::ensure;
 use crate::disk::Disk;
@@ -31,6 +33,7 @@ pub struct Nodes {
     regions: u32,
     partitions: u32,
     histories: Histories,
+    corrections: Corrections,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -67,7 +70,8 @@ impl Nodes {
 
     async fn run_node(self, node: usize, net: Net, disk: Disk, is_founder: bool) {
         let count = self.shared.lock().clusters.len();
-        let database = Arc::new(Database::new(disk.clone(), self.histories.clone()));
+        let database =
+            Arc::new(Database::new(disk.clone(), self.histories.clone(), self.corrections.clone()));
         let joined = Cluster::join(Config {
             net: net.clone(),
             zone: String::new(),
@@ -113,6 +117,7 @@ impl Scenario for Nodes {
             regions,
             partitions,
             histories: Histories::default(),
+            corrections: Corrections::default(),
             shared: Arc::new(shared.into()),
         }
     }

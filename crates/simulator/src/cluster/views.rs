@@ -12,15 +12,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{
-    Attempt, Code, CohortId, Error, GroupId, PartitionId, Pin, Position, RegionId, Result, codec,
-    stable_hash,
+    Attempt, Code, CohortId, Error, GroupId, PartitionId, Pin, Position, RegionId, Result,
+    Timestamp, codec, stable_hash,
 };
 use tidemark_cluster::{Cluster, Tenant};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading};
-use tidemark_meta::{Intake, Staged};
+use tidemark_meta::{Intake, OwnerReport, Staged};
 use tidemark_replication::Machines;
 
 use super::fills::{ROWS_PER_WRITE, TABLE};
+use super::intents::Corrections;
 use crate::disk::Disk;
 use crate::toy::{Contents, Histories, Toy};
 
@@ -121,6 +122,7 @@ impl Contents for Partition {
 pub struct Database {
     disk: Disk,
     histories: Histories,
+    corrections: Corrections,
     cluster: OnceLock<Weak<Cluster>>,
     regions: Mutex<BTreeMap<GroupId, Arc<Toy<Region>>>>,
     partitions: Mutex<BTreeMap<GroupId, Arc<Toy<Partition>>>>,
@@ -142,9 +144,9 @@ fn read<C: Contents, T>(
 }
 
 impl Database {
-    pub fn new(disk: Disk, histories: Histories) -> Self {
+    pub fn new(disk: Disk, histories: Histories, corrections: Corrections) -> Self {
         let (cluster, regions, partitions) = Default::default();
-        Self { disk, histories, cluster, regions, partitions }
+        Self { disk, histories, corrections, cluster, regions, partitions }
     }
 
     pub fn attach(&self, cluster: &Arc<Cluster>) {
@@ -157,6 +159,12 @@ impl Database {
 
     pub fn scan(&self, region: RegionId, start: Position, end: Position) -> Result<Vec<u64>> {
         read(&self.regions, GroupId::Region(region), end, |_, it| it.writes(start, end))
+    }
+
+    /// All of the writes of a replica that has come as far as `position`.
+    pub fn log(&self, region: RegionId, position: Position) -> Result<BTreeMap<Position, u64>> {
+        let by_position = |_, it: &Region| it.0.iter().map(|(write, at)| (*at, *write)).collect();
+        read(&self.regions, GroupId::Region(region), position, by_position)
     }
 
     /// `None` if the replica has come far enough, and yet lacks the version.
@@ -240,7 +248,17 @@ impl Compute for Database {
         let tally = |id: &CohortId| (*id, before.cohorts.get(id).copied().unwrap_or_default());
         let after = Tallies { cohorts: catalog.cohorts.keys().map(tally).collect(), ..before };
         let (attempt, partitions) = (job.attempt(), job.owners.len());
-        Ok(Box::new(Counting { attempt, base: base.version, partitions, before, after }))
+        let (judge, report) =
+            ((self.corrections.clone(), job.open.pinned_at), OwnerReport::default());
+        Ok(Box::new(Counting {
+            attempt,
+            base: base.version,
+            partitions,
+            before,
+            after,
+            judge,
+            report,
+        }))
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
@@ -254,6 +272,8 @@ struct Counting {
     partitions: usize,
     before: Tallies,
     after: Tallies,
+    judge: (Corrections, Timestamp),
+    report: OwnerReport,
 }
 
 impl Fragment for Counting {
@@ -269,6 +289,9 @@ impl Fragment for Counting {
                 self.after.cohorts.iter_mut().filter(|it| only.is_none_or(|id| id == *it.0));
             let all = only.is_none().then_some(&mut self.after.all);
             cohorts.map(|(_, tally)| tally).chain(all).for_each(|tally| tally.add(stage, write));
+            if stage == 0 && only.is_none() {
+                self.judge.0.judge(write, self.judge.1, &mut self.report);
+            }
             parcels.extend((stage == 0).then(|| letter.parcel(1, self.partitions)));
         }
         Ok(parcels)
@@ -277,6 +300,6 @@ impl Fragment for Counting {
     fn finish(self: Box<Self>) -> Result<Finished> {
         let entry = codec::to_vec(&(self.attempt, self.base, &self.after)).into();
         let entries = if self.after == self.before { Vec::new() } else { vec![entry] };
-        Ok(Finished { entries, ..Finished::default() })
+        Ok(Finished { entries, report: self.report })
     }
 }

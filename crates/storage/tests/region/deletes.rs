@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::Int32Type;
-use tidemark_base::{Code, WriteAt};
-use tidemark_storage::{Decision, Intent, decide_entry, intend_entry};
+use tidemark_base::{Code, Decision, WriteAt};
+use tidemark_storage::{Intent, decide_entry, intend_entry};
 
 use super::*;
 

@@ -1,10 +1,9 @@
 //! Moves of rows into a region: hidden until enacted, with their identities, and deleted like others.
 
 use arrow::datatypes::Int32Type;
-use tidemark_base::{RowSet, WriteAt};
+use tidemark_base::{Decision, RowSet, WriteAt};
 use tidemark_storage::{
-    Condition, Decision, Departure, Intent, MOVE_LIFE, Test, Value, decide_entry, guests_of,
-    intend_entry,
+    Condition, Departure, Intent, MOVE_LIFE, Test, Value, decide_entry, guests_of, intend_entry,
 };
 
 use super::*;

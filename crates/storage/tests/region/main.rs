@@ -18,9 +18,9 @@ use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use tempfile::TempDir;
 use tidemark_base::machine::{Checkpoint, StateMachine};
-use tidemark_base::{Budget, Epoch, Position, RegionId, Result, Timestamp};
+use tidemark_base::{Budget, Cut, Epoch, Position, RegionId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Kind, Op, Relation, UTC};
-use tidemark_storage::{Cut, Filter, Header, Outcome, Region, Token, Write, WriteBuilder};
+use tidemark_storage::{Filter, Header, Outcome, Region, Token, Write, WriteBuilder};
 
 const REGION: RegionId = RegionId(3);
 const HOUR: Duration = Duration::from_secs(3600);

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use itertools::Itertools;
 use tidemark_base::{Position, RegionId, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Op, Relation};
-use tidemark_dataflow::correct::{Correction, Inquiry, Note, Rescan};
+use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Rescan};
 use tidemark_dataflow::{Parcel, Reader, Step};
 
 use crate::world::{Row, World, batch_of};
@@ -158,7 +158,11 @@ impl Race {
                     .rows(&stream.name)
                     .into_iter()
                     .filter(|row| !writer.ordinals.contains(&row.0));
-                rescan.push(id, &batch_of(&stream, &others.map(|row| row.1).collect_vec()), false);
+                rescan.push(
+                    id,
+                    &batch_of(&stream, &others.map(|row| row.1).collect_vec()),
+                    Age::Live,
+                );
             }
             let findings = vec![rescan.finish()];
             writer.note.mends.extend(plan.mends(inquiry, findings).unwrap());
