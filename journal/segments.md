@@ -119,4 +119,3 @@ ended with all of its 91 million rows, once each, on every node.
 
 - Damage is found only when it is read. Nothing scrubs cold segments.
 - Every checkpoint rewrites the manifest, which lists all of the region's segments.
-- Rows stay in their producer's region. Nothing moves them to the home of their key yet.

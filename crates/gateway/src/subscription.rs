@@ -129,9 +129,6 @@ fn readable(snapshot: &Snapshot, name: &str) -> Result<Arc<Relation>> {
     if view.is_stream() {
         return Err(Error::unsupported("SUBSCRIBE to a table without a primary key"));
     }
-    if view.retention.is_some() {
-        return Err(Error::unsupported("SUBSCRIBE to a view that has a retention"));
-    }
     snapshot.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
 }
 

@@ -23,6 +23,8 @@ use crate::Node;
 /// A place is lost if its writer does not ask again for this long.
 const LEASE: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(250);
+/// A writer goes ahead if the queue's node is silent for this long.
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// A holder keeps the others waiting for at most this long, and then queues again.
 const LONGEST_TURN: Duration = Duration::from_secs(30);
 
@@ -104,7 +106,9 @@ pub struct Renewal(JoinHandle<()>);
 
 impl Turn {
     pub async fn wait(&self) {
-        while let Ok(Ok(false)) = timeout(LEASE, self.net.call(self.keeper, self.ask)).await {}
+        while let Ok(Ok(false)) = timeout(ANSWER_WITHIN, self.net.call(self.keeper, self.ask)).await
+        {
+        }
     }
 
     /// For while the writer is at work. One that is idle soon loses its turn.

@@ -117,13 +117,51 @@ impl Claims {
         })?;
         let stored = self.keys(generation).into_iter().zip(self.stored(arrangement, generation)?);
         for ((_, claims), (key, (_, old))) in self.0.iter().zip(stored) {
-            let accepted = claims.iter().filter(|claim| !rejected.contains(&claim.at));
-            let new = accepted.fold(old.clone(), |all, claim| all.union(&claim.ordinals));
-            if new != old {
+            let mut accepted = claims.iter().filter(|it| !rejected.contains(&it.at)).peekable();
+            // A move claims the same token each time, so the time counts even if the rows stay.
+            if accepted.peek().is_some() {
+                let new = accepted.fold(old, |all, claim| all.union(&claim.ordinals));
                 edits.put(&key, &stored::to_vec(&(now, new)));
             }
         }
         arrangement.write(edits);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_base::{Position, RegionId};
+    use tidemark_state::{Changes, MemoryState};
+
+    use super::*;
+    use crate::arrangement::Overlay;
+    use crate::plan::CLAIMS;
+
+    #[test]
+    fn a_claim_rejects_those_that_read_before_it_was_last_made() {
+        let (mut state, hour) = (MemoryState::default(), LONGEST_CORRECTION.as_micros() as i64);
+        let mut is_accepted = |read_at, now, ordinal: u32| {
+            let (at, read_at) =
+                (WriteAt { region: RegionId(0), position: Position(1) }, Timestamp(read_at));
+            let claims = Claims(vec![(
+                vec![7],
+                vec![Claim { at, read_at, ordinals: [ordinal].into_iter().collect() }],
+            )]);
+            let (mut overlay, mut rejected) =
+                (Overlay::new(Arc::new(state.clone())), BTreeSet::new());
+            claims.judge(&overlay.arrangement(CLAIMS), Timestamp(now), &mut rejected).unwrap();
+            claims.store(&mut overlay.arrangement(CLAIMS), Timestamp(now), &rejected).unwrap();
+            state.apply(&Changes { runs: overlay.finish(), ..Changes::default() });
+            (rejected.is_empty(), state.arrangements[&CLAIMS].len())
+        };
+        assert_eq!(is_accepted(1, 2, 0), (true, 1));
+        assert_eq!(is_accepted(1, 3, 0), (false, 1));
+        assert_eq!(is_accepted(3, 5, 0), (true, 1));
+        assert_eq!(is_accepted(4, hour + 1, 0), (false, 1));
+        assert_eq!(is_accepted(4, hour + 1, 1), (true, 2));
+        assert_eq!(is_accepted(3 * hour, 3 * hour + 1, 0), (true, 1));
     }
 }
