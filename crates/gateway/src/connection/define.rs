@@ -97,7 +97,7 @@ impl Connection {
         Ok(())
     }
 
-    fn skip(&mut self, reason: Error) {
+    pub(super) fn skip(&mut self, reason: Error) {
         self.notices.push(NOTICE.error(format!("{reason}, skipping")));
     }
 

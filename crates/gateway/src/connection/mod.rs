@@ -15,6 +15,7 @@ mod plan;
 mod settings;
 mod show;
 mod subscribe;
+mod table_as;
 mod transaction;
 mod views;
 mod write;
@@ -205,6 +206,7 @@ impl Connection {
             }
             Statement::Truncate(names) => self.truncate(names, is_last).await,
             Statement::ExplainView(name) => self.explain_view(name).await.map(Reply::Rows),
+            Statement::CreateTableAs(table) => self.create_table_as(table).await,
             Statement::Define(definition) => {
                 self.define(definition).await.map(done(definition.tag()))
             }

@@ -19,11 +19,47 @@ pub const MAX_NAME_BYTES: usize = 63;
 const HIDDEN_COLUMNS: [&str; 3] = ["_region", "_position", "_ordinal"];
 
 /// What follows WITH.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Storage {
     shard_by: Option<String>,
     time_column: Option<String>,
     retention: Option<Duration>,
+}
+
+/// CREATE TABLE AS, whose columns are known once its query is bound.
+#[derive(Debug)]
+pub struct TableAs {
+    name: String,
+    storage: Storage,
+    pub query: String,
+    pub if_not_exists: bool,
+}
+
+impl TableAs {
+    pub fn table(&self, results: &[Column]) -> Result<Relation> {
+        let mut columns = Vec::new();
+        for result in results {
+            columns.push(new_column(result.name.clone(), result.data_type, &columns)?);
+        }
+        table_of(self.name.clone(), columns, None, self.storage.clone())
+    }
+}
+
+/// Reads CREATE TABLE AS, or takes nothing.
+pub fn create_table_as(lexer: &mut Lexer) -> Result<Option<TableAs>> {
+    let mut ahead = *lexer;
+    if !ahead.words("create table") {
+        return Ok(None);
+    }
+    let if_not_exists = ahead.words("if not exists");
+    let name = check_name(relation_name(&mut ahead)?)?;
+    let Ok(columns) = column_list(&mut ahead) else { return Ok(None) };
+    let storage = storage(&mut ahead)?;
+    if !ahead.words("as") {
+        return Ok(None);
+    }
+    *lexer = ahead;
+    Ok(Some(TableAs { name, storage, query: defining_query(lexer, &columns)?, if_not_exists }))
 }
 
 /// Reads such a command, or takes nothing.
@@ -61,6 +97,19 @@ fn create_table(lexer: &mut Lexer) -> Result<Definition> {
     let storage = storage(lexer)?;
     refuse_clause(lexer)?;
     let (columns, primary_key) = columns_and_key(body)?;
+    let table = table_of(name, columns, primary_key, storage)?;
+    Ok(Definition::CreateTable { table, if_not_exists })
+}
+
+fn table_of(
+    name: String,
+    columns: Vec<Column>,
+    primary_key: Option<Vec<String>>,
+    storage: Storage,
+) -> Result<Relation> {
+    if !(1..=MAX_COLUMNS).contains(&columns.len()) {
+        return Err(Code::LIMIT_EXCEEDED.error(format!("a table has 1 to {MAX_COLUMNS} columns")));
+    }
     let mut table = Relation::new(name, columns, Kind::Stream { shard_by: None });
     let find =
         |name: Option<String>| name.map(|name| find_columns(&table, &[name]).map(|found| found[0]));
@@ -88,7 +137,15 @@ fn create_table(lexer: &mut Lexer) -> Result<Definition> {
             format!("time_column \"{name}\" must be a date or timestamp, not {data_type}");
         return Err(Code::DATATYPE_MISMATCH.error(message));
     }
-    Ok(Definition::CreateTable { table, if_not_exists })
+    Ok(table)
+}
+
+fn new_column(name: String, data_type: ColumnType, earlier: &[Column]) -> Result<Column> {
+    if HIDDEN_COLUMNS.contains(&&*name) || earlier.iter().any(|column| column.name == name) {
+        let message = format!("column \"{name}\" is reserved or specified more than once");
+        return Err(Code::DUPLICATE_COLUMN.error(message));
+    }
+    Ok(Column::new(check_name(name)?, data_type, true))
 }
 
 fn refuse_clause(lexer: &mut Lexer) -> Result<()> {
@@ -105,17 +162,11 @@ fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
     let ast::Statement::CreateTable(table) = *planned(&format!("CREATE TABLE t ({body})"))? else {
         return Err(Error::internal("a table's definition parsed as another statement"));
     };
-    if !(1..=MAX_COLUMNS).contains(&table.columns.len()) {
-        return Err(Code::LIMIT_EXCEEDED.error(format!("a table has 1 to {MAX_COLUMNS} columns")));
-    }
     let (mut columns, mut keys) = (Vec::<Column>::new(), Vec::new());
-    for definition in &table.columns {
-        let name = check_name(identifier(&definition.name))?;
-        if HIDDEN_COLUMNS.contains(&&*name) || columns.iter().any(|column| column.name == name) {
-            let message = format!("column \"{name}\" is reserved or specified more than once");
-            return Err(Code::DUPLICATE_COLUMN.error(message));
-        }
-        let mut column = Column::new(name, column_type(&definition.data_type)?, true);
+    // One more than may be is enough to refuse them.
+    for definition in table.columns.iter().take(MAX_COLUMNS + 1) {
+        let data_type = column_type(&definition.data_type)?;
+        let mut column = new_column(identifier(&definition.name), data_type, &columns)?;
         for option in &definition.options {
             match &option.option {
                 ColumnOption::Null => {}
@@ -144,12 +195,19 @@ fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
 fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let if_not_exists = !replaces && lexer.words("if not exists");
     let name = check_name(relation_name(lexer)?)?;
-    let columns: Vec<_> = column_list(lexer)?.iter().map(|name| quote(name)).collect();
+    let columns = column_list(lexer)?;
     let Storage { shard_by, time_column, retention } = storage(lexer)?;
     if shard_by.is_some() {
         return Err(Error::unsupported("shard_by on a view"));
     }
     lexer.expect_words("as")?;
+    let query = defining_query(lexer, &columns)?;
+    let options = ViewOptions { time_column, retention, replaces };
+    Ok(Definition::CreateView { name, query, options, if_not_exists })
+}
+
+/// The query that follows AS, with its first columns under these names.
+fn defining_query(lexer: &mut Lexer, columns: &[String]) -> Result<String> {
     let (start, mut length) = (lexer.rest(), 0);
     loop {
         let mut ahead = *lexer;
@@ -164,10 +222,10 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let mut query = start[..length].trim_ascii_end().to_owned();
     planned(&query)?;
     if !columns.is_empty() {
+        let columns: Vec<_> = columns.iter().map(|name| quote(name)).collect();
         query = format!("SELECT * FROM ({query}\n) AS named ({})", columns.join(", "));
     }
-    let options = ViewOptions { time_column, retention, replaces };
-    Ok(Definition::CreateView { name, query, options, if_not_exists })
+    Ok(query)
 }
 
 fn storage(lexer: &mut Lexer) -> Result<Storage> {

@@ -17,6 +17,7 @@ use tidemark_sql::MAX_SQL_BYTES;
 use tidemark_sql::sqlparser::ast;
 
 use crate::copy::{Columns, Options};
+pub use define::TableAs;
 pub use lexer::unescape;
 use lexer::{Lexer, Token};
 pub use tidemark_catalog::MAX_COLUMNS;
@@ -67,6 +68,7 @@ pub enum Statement {
     Refresh(String),
     Truncate(Vec<String>),
     ExplainView(String),
+    CreateTableAs(TableAs),
     Define(Definition),
 }
 
@@ -197,6 +199,9 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     }
     if let Some(statement) = session::parse(lexer)? {
         return Ok(statement);
+    }
+    if let Some(table) = define::create_table_as(lexer)? {
+        return Ok(Statement::CreateTableAs(table));
     }
     if let Some(definition) = define::parse(lexer)? {
         return Ok(Statement::Define(definition));
