@@ -282,7 +282,8 @@ impl Lane {
     }
 
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
-        let physical = state.query_planner().create_physical_plan(plan, state).await;
+        let plan = crate::packing::pack_group_keys(plan.clone()).map_err(error)?;
+        let physical = state.query_planner().create_physical_plan(&plan, state).await;
         let streams = execute_stream_partitioned(physical.map_err(error)?, self.task.clone());
         Ok(streams.map_err(error)?.into_iter().map(|rows| rows.map_err(error).boxed()).collect())
     }

@@ -16,10 +16,22 @@ const MAX_LOOKUP_VALUES: usize = 16;
 
 pub(crate) fn storage_filter(relation: &Relation, conjuncts: &[Expr]) -> Filter {
     let schema = scan_schema(relation);
-    let conditions = conjuncts.iter().filter_map(test).filter_map(|(column, test)| {
-        Some(Condition { column: schema.index_of(&column.name).ok()?, test })
-    });
-    Filter { conditions: conditions.collect() }
+    let mut conditions = Vec::<Condition>::new();
+    for (column, test) in conjuncts.iter().filter_map(test) {
+        let Ok(column) = schema.index_of(&column.name) else { continue };
+        let mut earlier = conditions.iter_mut().filter(|it| it.column == column);
+        // Two bounds as one test are tried in one pass, and rule out more.
+        let is_joined = earlier.any(|earlier| match (&mut earlier.test, &test) {
+            (Test::Between { low: open @ None, .. }, Test::Between { low: end, high: None })
+            | (Test::Between { high: open @ None, .. }, Test::Between { low: None, high: end }) => {
+                *open = end.clone();
+                true
+            }
+            _ => false,
+        });
+        conditions.extend((!is_joined).then_some(Condition { column, test }));
+    }
+    Filter { conditions }
 }
 
 /// Whether one of the conditions confines a stream to a few values of its `shard_by`.

@@ -108,6 +108,7 @@ impl Scan {
         pieces.sort_by_key(|(_, piece)| std::cmp::Reverse(piece.rows()));
         let partitions = pieces.len().clamp(1, context.lane().partitions);
         let expiry = Expiry::of(relation, context.snapshot()?.pinned_at);
+        let expiry = expiry.filter(|expiry| !rules_out_expired(&filter, *expiry));
         let scan = Arc::new(StreamScan {
             context: context.clone(),
             relation: relation.clone(),
@@ -180,6 +181,14 @@ impl StreamScan {
             batches.map(move |batch| expiry.keep(&batch?, time, width).map_err(Error::internal)),
         )
     }
+}
+
+/// Whether the query's own conditions already drop every row that has expired.
+fn rules_out_expired(filter: &Filter, expiry: Expiry) -> bool {
+    filter.conditions.iter().any(|Condition { column, test }| {
+        *column == expiry.column
+            && matches!(test, Test::Between { low: Some(Value::Int(low)), .. } if *low >= expiry.oldest_kept)
+    })
 }
 
 /// The rows that a retention has ended.

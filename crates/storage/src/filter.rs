@@ -2,6 +2,8 @@
 //!
 //! Pruning errs one way only: when in doubt, rows may match.
 
+use std::ops::RangeInclusive;
+
 use arrow::array::{Array, AsArray, PrimitiveArray};
 use arrow::compute::{max, max_string, min, min_string};
 use arrow::datatypes::{
@@ -169,7 +171,29 @@ impl Probe {
 
     pub fn may_match(&self, array: &dyn Array) -> bool {
         let in_set = self.integers.as_ref().and_then(|set| with_integers(array, AnyOf(set)));
-        in_set.unwrap_or_else(|| self.test.may_match(&Bounds::of(array)))
+        let in_range = || with_integers(array, AnyWithin(self.integer_range()?));
+        in_set.or_else(in_range).unwrap_or_else(|| self.test.may_match(&Bounds::of(array)))
+    }
+
+    fn integer_range(&self) -> Option<RangeInclusive<i64>> {
+        let Test::Between { low, high } = &self.test else { return None };
+        let end = |end: &Option<Value>, open| match end {
+            Some(Value::Int(value)) => Some(*value),
+            Some(Value::Text(_)) => None,
+            None => Some(open),
+        };
+        Some(end(low, i64::MIN)?..=end(high, i64::MAX)?)
+    }
+}
+
+/// It stops at the first value that passes, which is mostly the first of all.
+struct AnyWithin(RangeInclusive<i64>);
+
+impl OnIntegers for AnyWithin {
+    type Output = bool;
+
+    fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(self, array: &PrimitiveArray<T>) -> bool {
+        array.values().iter().any(|&value| self.0.contains(&value.into()))
     }
 }
 
@@ -181,7 +205,10 @@ impl OnIntegers for AnyOf<'_> {
     fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(self, array: &PrimitiveArray<T>) -> bool {
         let mut values = array.values().iter().map(|&value| value.into());
         match self.0.iter().next() {
-            Some(&only) if self.0.len() == 1 => values.any(|value| value == only),
+            // Without an early exit, the comparisons are made many at a time.
+            Some(&only) if self.0.len() == 1 => {
+                values.fold(false, |any, value| any | (value == only))
+            }
             _ => values.any(|value| self.0.contains(&value)),
         }
     }

@@ -271,6 +271,8 @@ async fn many_nodes_are_reached_through_relays_and_only_where_the_rows_are() {
     let colocated = "SELECT count(*) FROM h a JOIN h b ON a.k = b.k AND a.v = b.v";
     assert_eq!(rows(&client, colocated).await.unwrap(), expected(&single, colocated).await);
     assert_eq!(stages(&client, colocated).await.len(), 2);
+    let without_columns = "SELECT count(*) FROM (SELECT k FROM f UNION ALL SELECT k FROM h) both_";
+    assert_eq!(rows(&client, without_columns).await.unwrap(), [(2 * FACTS).to_string()]);
     let before: u64 = rows(&client, lookup).await.unwrap()[0].parse().unwrap();
     client.batch_execute(stray).await.unwrap();
     assert_eq!(rows(&client, lookup).await.unwrap(), [(before + 1).to_string()]);

@@ -119,8 +119,9 @@ impl Held {
             worker::hold(context, vec![rows], self.keys.clone(), few_bytes).await?;
         let (bucket_rows, tally) = (Vec::new(), Tally::default());
         let mut done = Done { blocks, rest: None, bucket_rows, held_bytes: 0, tally };
-        let Some(Contents::Complete(runs)) = rest else {
-            return Ok(Finished { done, lease: None });
+        let runs = match rest {
+            Some(Contents::Complete(runs)) if !runs.is_empty() => runs,
+            _ => return Ok(Finished { done, lease: None }),
         };
         let (engine, node) = (&context.engine, context.engine.node.id());
         let holding = Holding { node, id: env::random() };

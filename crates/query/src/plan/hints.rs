@@ -55,23 +55,22 @@ pub(crate) async fn confine(
     let is_plain = |(key, _): &(&Expr, _)| key_column(key, large.schema()).is_some();
     let (keys, columns): (Vec<&Expr>, Vec<usize>) =
         keys.iter().zip(small.keys.iter().copied()).filter(is_plain).unzip();
-    let mut is_exact = false;
+    let selectivity = small.rows as f64 / size.unfiltered;
+    let (is_selective, mut is_exact) = (selectivity <= MAX_SIEVE_SELECTIVITY, false);
     for (key, &column) in keys.iter().zip(&columns) {
         let Some(rows) = small.collected() else { break };
         let values: Vec<_> = rows.batches.iter().map(|it| it.column(column).clone()).collect();
-        if let Some((hint, is_list)) = condition(key, &values)? {
+        // The range of a whole table's ids rules nothing out, but that of its times may.
+        let is_time = values.iter().any(|it| it.data_type().is_temporal());
+        let hint = condition(key, &values)?;
+        if let Some((hint, is_list)) = hint.filter(|it| it.1 || is_time || is_selective) {
             large = push(large, hint)?;
             is_exact = is_list && keys.len() == 1;
         }
     }
-    let selectivity = small.rows as f64 / size.unfiltered;
     let most_bytes = (MAX_SIEVE_TRAFFIC_BYTES / context.engine.node.placement()?.nodes().max(3))
         .min(context.memory_bytes() / 32);
-    if is_exact
-        || keys.is_empty()
-        || selectivity > MAX_SIEVE_SELECTIVITY
-        || Words::bytes_for(small.rows) > most_bytes
-    {
+    if is_exact || keys.is_empty() || !is_selective || Words::bytes_for(small.rows) > most_bytes {
         return Ok(large);
     }
     let sieve =

@@ -118,7 +118,7 @@ async fn gather(mut rows: Rows, reply_bytes: usize, tasks: usize) -> Result<Outp
     Ok((blocks::encode_all(&taken)?, None))
 }
 
-/// Takes all the rows. They go in the reply if they fit.
+/// Takes all the rows. They go in the reply if they take less than it may hold.
 pub(crate) async fn hold(
     context: &Context,
     streams: Vec<Rows>,
@@ -136,7 +136,7 @@ pub(crate) async fn hold(
     };
     let writers = try_join_all(streams.into_iter().map(write)).await?;
     if let Some(uncut) = writers.iter().map(Writer::uncut).collect::<Option<Vec<_>>>()
-        && uncut.iter().map(|(_, bytes)| bytes).sum::<usize>() <= reply_bytes
+        && uncut.iter().map(|(_, bytes)| bytes).sum::<usize>() < reply_bytes
     {
         let batches: Vec<_> = uncut.iter().flat_map(|(batches, _)| *batches).cloned().collect();
         return Ok((blocks::encode_all(&batches)?, None));

@@ -1,7 +1,8 @@
 //! Exact decimals. A value is a count of units of its type's last digit. Results are rounded half
 //! away from zero, and fail if they outgrow their type.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, Decimal128Array};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, i256};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Error, Result};
@@ -124,6 +125,9 @@ pub(super) fn scale_of(data_type: &DataType) -> i32 {
 pub(super) fn binary(op: Arithmetic, args: &Args, returns: ColumnType) -> Result<ArrayRef> {
     let target = Target::new(returns);
     let [a_scale, b_scale] = [0, 1].map(|index| scale_of(&args.values[index].data_type()));
+    if let Some(result) = of_small_values(op, args, [a_scale, b_scale], target)? {
+        return Ok(result);
+    }
     let wide = |units, places| {
         shift(i256::from_i128(units), places, Rounding::Nearest)
             .ok_or_else(|| out_of_range(returns))
@@ -148,6 +152,49 @@ pub(super) fn binary(op: Arithmetic, args: &Args, returns: ColumnType) -> Result
         }
     })?;
     Ok(finish_as(result, returns))
+}
+
+/// A sum, difference or exact product of values that fit 64 bits, which cannot overflow on the way.
+/// It gives up if any slot, even that of a NULL, is too large for that or for the result's type.
+fn of_small_values(
+    op: Arithmetic,
+    args: &Args,
+    [a_scale, b_scale]: [i32; 2],
+    target: Target,
+) -> Result<Option<ArrayRef>> {
+    fn each(
+        a: &[i128],
+        b: &[i128],
+        limit: i128,
+        f: impl Fn(i64, i64) -> i128,
+    ) -> Option<Vec<i128>> {
+        let mut all_fit = true;
+        let results = a.iter().zip(b).map(|(&a, &b)| {
+            let result = f(a as i64, b as i64);
+            all_fit &= (a == i128::from(a as i64)) & (b == i128::from(b as i64));
+            all_fit &= result.unsigned_abs() < limit as u128;
+            result
+        });
+        Some(results.collect()).filter(|_| all_fit)
+    }
+    let factor =
+        |scale| i64::try_from(*POWERS.get(usize::try_from(target.scale - scale).ok()?)?).ok();
+    let times = |a: i64, b: i64| i128::from(a) * i128::from(b);
+    let ((a, a_nulls), (b, b_nulls)) = (args.values::<i128>(0)?, args.values::<i128>(1)?);
+    let results = match (op, factor(a_scale).zip(factor(b_scale))) {
+        (Arithmetic::Add, Some((x, y))) => {
+            each(&a, &b, target.limit, |a, b| times(a, x) + times(b, y))
+        }
+        (Arithmetic::Subtract, Some((x, y))) => {
+            each(&a, &b, target.limit, |a, b| times(a, x) - times(b, y))
+        }
+        (Arithmetic::Multiply, _) if a_scale + b_scale == target.scale => {
+            each(&a, &b, target.limit, times)
+        }
+        _ => None,
+    };
+    let nulls = NullBuffer::union(a_nulls.as_ref(), b_nulls.as_ref());
+    Ok(results.map(|units| finish_as(Decimal128Array::new(units.into(), nulls), target.data_type)))
 }
 
 /// Rounds the first argument to as many digits after the point as the second says.
