@@ -68,8 +68,7 @@ pub async fn run(
     let check = async {
         fetched.into_iter().collect::<Result<(), _>>().context("reading the epochs")?;
         flushed.context("FLUSH after the load")?;
-        check::all(&load, &record, &mut checked).await?;
-        bench.pool_findings().await
+        check::all(&load, &record, &mut checked).await
     };
     match check.await {
         result if !share.is_first() => return result.map(|()| None),

@@ -55,15 +55,17 @@ pub struct Checked {
 /// Only the first share's `record` matters.
 pub async fn all(load: &Arc<Load>, record: &Record, checked: &mut Checked) -> anyhow::Result<()> {
     let team = &load.bench.team;
-    if team.share.count > 1 {
-        reads::order(load, record);
-    }
-    checked.dashboard_totals_checked = reads::totals(load, record).await?;
     (checked.views_checked, checked.view_rows_checked) = views::whole(load).await?;
     let closing = team.announce(async { Ok(answers::closing_round(load).await) }).await?;
     load.fetch_epochs(&mut load.bench.nodes.client(0, READ_LIMIT), PATIENCE).await?;
     checked.dashboard_answers_checked = views::sampled(load).await?;
     checked.analyst_answers_checked =
         answers::sample(load, &[&record.asked[..], &closing].concat()).await?;
+    // One wrong row spoils every later total, which must not crowd out the examples that name it.
+    load.bench.pool_findings().await?;
+    checked.dashboard_totals_checked = reads::totals(load, record).await?;
+    if team.share.count > 1 {
+        reads::order(load, record);
+    }
     Ok(())
 }
