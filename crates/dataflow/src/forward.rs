@@ -143,7 +143,10 @@ impl Forwarder {
             self.choice = needs.choose_key(&rows).map_or(Choice::Keep, Choice::Forward);
         }
         match &self.choice {
-            Choice::Forward(key) => post(&rows, key, &needs, Address::new(route[0], 0), outbox),
+            // A few very wide rows could make a letter that no block of the exchange holds.
+            Choice::Forward(key) if bytes_of(&rows.select(&needs.reads)) <= 2 * CHUNK_BYTES => {
+                post(&rows, key, &needs, Address::new(route[0], 0), outbox)
+            }
             _ => vec![rows],
         }
     }
