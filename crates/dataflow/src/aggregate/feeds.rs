@@ -41,7 +41,7 @@ pub(crate) struct Grouped {
 #[derive(Default)]
 pub(crate) struct Memory {
     pub numbering: Numbering,
-    last_terms: Map<(ExprId, Term), Rc<Terms>>,
+    last_terms: Map<(ExprId, Term), Arc<Terms>>,
 }
 
 /// One batch, and everything that has been derived from it.
@@ -55,7 +55,7 @@ pub(crate) struct Feeds<'a> {
     numbered: Numbered,
     feeds: Map<(Filter, Option<ExprId>), Feed>,
     /// By the address of the values, which the frame or `feeds` keeps alive.
-    terms: Map<(*const (), Term), Rc<Terms>>,
+    terms: Map<(*const (), Term), Arc<Terms>>,
     words: Map<(*const (), bool), Rc<Vec<u64>>>,
 }
 
@@ -128,16 +128,16 @@ impl<'a> Feeds<'a> {
     }
 
     /// `values` are a feed's, of the expression `argument`.
-    pub(super) fn terms(&mut self, argument: ExprId, values: &ArrayRef, term: Term) -> Rc<Terms> {
+    pub(super) fn terms(&mut self, argument: ExprId, values: &ArrayRef, term: Term) -> Arc<Terms> {
         let new = || {
             let last = self.memory.last_terms.entry((argument, term)).or_default();
-            let recycled = Rc::try_unwrap(std::mem::take(last));
+            let recycled = Arc::try_unwrap(std::mem::take(last));
             let recycled =
                 recycled.unwrap_or_else(|used| Terms { scale: used.scale, ..Terms::default() });
-            *last = Rc::new(Terms::new(values, term, recycled));
-            Rc::clone(last)
+            *last = Arc::new(Terms::new(values, term, recycled));
+            Arc::clone(last)
         };
-        Rc::clone(self.terms.entry((Arc::as_ptr(values).cast(), term)).or_insert_with(new))
+        Arc::clone(self.terms.entry((Arc::as_ptr(values).cast(), term)).or_insert_with(new))
     }
 
     /// [`extreme::words`] of a feed's or the frame's values.
