@@ -33,7 +33,7 @@ use crate::{Machines, Status, wire};
 const TICK: Duration = Duration::from_millis(100);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Patient proposals cause at most one turn in this time.
-const PATIENT_SPACING: Duration = Duration::from_millis(12);
+const PATIENT_SPACING: Duration = Duration::from_millis(20);
 const EVENTS_PER_TURN: usize = 1024;
 /// However tight the limits, this much may wait for the driver.
 const MIN_QUEUED_FRAME_BYTES: usize = 16 << 20;

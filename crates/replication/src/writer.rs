@@ -23,7 +23,7 @@ const BATCH_BYTES: usize = 32 << 20;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// Patient writes cause at most one sync in this time.
-const PATIENT_SPACING: Duration = Duration::from_millis(10);
+const PATIENT_SPACING: Duration = Duration::from_millis(14);
 
 /// Names a write. Tickets rise over a node's boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
@@ -48,7 +48,11 @@ impl Unsaved {
 
 /// The size of a batch's own rows, whatever buffers they share with others.
 pub fn size_bytes(rows: &RecordBatch) -> usize {
-    rows.columns().iter().flat_map(|array| array.to_data().get_slice_memory_size()).sum()
+    let bytes = |array: &ArrayRef| match array.data_type().primitive_width() {
+        Some(width) => width * array.len(),
+        None => array.to_data().get_slice_memory_size().unwrap_or(0),
+    };
+    rows.columns().iter().map(bytes).sum()
 }
 
 impl Connection {

@@ -8,54 +8,18 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Schema};
-use arrow_flight::FlightData;
-use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
-use arrow_flight::error::FlightError;
-use arrow_flight::sql::server::PeekableFlightDataStream;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use bytes::BytesMut;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Op, Relation};
 
+use super::batches::Incoming;
 use super::session::Call;
 use crate::connection::offload;
 use crate::copy::find_columns;
 use crate::statement::{check_schema, quote};
 use crate::value::{ColumnReader, ColumnWriter, Format, Zone};
-
-/// A client's batches. Its schema comes first, as a batch without rows.
-pub type Incoming = BoxStream<'static, Result<RecordBatch>>;
-
-pub fn decode(data: PeekableFlightDataStream) -> Incoming {
-    let data = data
-        .map_err(FlightError::from)
-        .try_filter(|data| future::ready(!data.data_header.is_empty()));
-    let data = data.and_then(|data| future::ready(refuse_compressed(data)));
-    let batches = FlightDataDecoder::new(data).try_filter_map(async |decoded| {
-        Ok(match decoded.payload {
-            DecodedPayload::None => None,
-            DecodedPayload::Schema(schema) => Some(RecordBatch::new_empty(schema)),
-            DecodedPayload::RecordBatch(batch) => Some(batch),
-        })
-    });
-    batches
-        .map_err(|error| Code::INVALID_BINARY.error(format!("cannot read the batches: {error}")))
-        .boxed()
-}
-
-/// A compressed buffer states its own size, which the decoder would allocate without a limit.
-fn refuse_compressed(data: FlightData) -> Result<FlightData, FlightError> {
-    let message = arrow::ipc::root_as_message(&data.data_header).ok();
-    let batch = message.and_then(|m| {
-        m.header_as_record_batch().or_else(|| m.header_as_dictionary_batch()?.data())
-    });
-    match batch.and_then(|batch| batch.compression()) {
-        Some(_) => Err(FlightError::protocol("compressed batches are not supported")),
-        None => Ok(data),
-    }
-}
 
 pub async fn run(
     call: &mut Call,

@@ -4,6 +4,7 @@
 //! without telling its caller, so the token from a handshake is good on its own socket only, and
 //! only a caller that sends one may keep a transaction block open between calls.
 
+mod batches;
 mod ingest;
 mod receipt;
 mod session;
@@ -142,7 +143,7 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<i64, Status> {
         let mut call = Call::begin(&request).await?;
-        let outcome = ingest::run(&mut call, command, ingest::decode(request.into_inner())).await;
+        let outcome = ingest::run(&mut call, command, batches::decode(request.into_inner())).await;
         call.end(outcome).await
     }
 
@@ -177,7 +178,7 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<DoPutPreparedStatementResult, Status> {
         let (mut call, handle) = (Call::resume(&request).await?, command.prepared_statement_handle);
-        let outcome = call.bind(&handle, ingest::decode(request.into_inner())).await;
+        let outcome = call.bind(&handle, batches::decode(request.into_inner())).await;
         call.pause(outcome)?;
         Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })
     }
@@ -189,7 +190,7 @@ impl FlightSqlService for Service {
     ) -> Result<i64, Status> {
         let (mut call, handle) = (Call::begin(&request).await?, command.prepared_statement_handle);
         let outcome = async {
-            call.bind(&handle, ingest::decode(request.into_inner())).await?;
+            call.bind(&handle, batches::decode(request.into_inner())).await?;
             call.run_prepared(&handle).await?.count().await
         };
         let outcome = outcome.await;

@@ -14,7 +14,8 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
 
-use super::ingest::{Incoming, normalize};
+use super::batches::Incoming;
+use super::ingest::normalize;
 use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;

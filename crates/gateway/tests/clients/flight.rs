@@ -1,11 +1,14 @@
 //! Arrow Flight SQL.
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::Int8Type;
 use arrow::util::display::array_value_to_string;
-use arrow_flight::FlightInfo;
-use arrow_flight::sql::CommandStatementIngest;
+use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
 use arrow_flight::sql::client::FlightSqlServiceClient;
+use arrow_flight::sql::{CommandStatementIngest, ProstMessageExt};
+use arrow_flight::{FlightDescriptor, FlightInfo};
 use futures::{TryStreamExt, stream};
+use prost::Message;
 use tonic::transport::{Channel, Endpoint};
 
 use super::*;
@@ -108,5 +111,34 @@ async fn a_token_is_good_on_its_own_connection_only() {
     assert_eq!(run(&mut client, "SELECT count(*) FROM t").await, "0");
     other.set_token(client.token().unwrap().clone());
     assert!(run(&mut other, "SELECT 1").await.contains("28000"));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_checks_text_that_it_does_not_convert_and_says_where_it_stands() {
+    let (server, _sql) = Server::with("CREATE TABLE t (code varchar(3), note text)").await;
+    let mut client = connect(&server).await;
+    let batch = |code: &str, note: &str| {
+        let text = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+        vec![("code", text(code)), ("note", text(note))]
+    };
+    for (code, note, refusal) in [("abcd", "", "22001"), ("a", "b\0", "22021")] {
+        let error = ingest(&mut client, "p:1", vec![batch(code, note)]).await.unwrap_err();
+        assert!(error.contains(refusal), "{error}");
+    }
+    assert_eq!(ingest(&mut client, "p:1", vec![batch("æøå", "x"), batch("a", "y")]).await, Ok(2));
+
+    let coded: DictionaryArray<Int8Type> = ["z", "z"].into_iter().collect();
+    let coded = RecordBatch::try_from_iter([("note", Arc::new(coded) as ArrayRef)]).unwrap();
+    let command = CommandStatementIngest { table: "t".into(), ..Default::default() };
+    let data = FlightDataEncoderBuilder::new()
+        .with_dictionary_handling(DictionaryHandling::Resend)
+        .with_flight_descriptor(Some(FlightDescriptor::new_cmd(command.as_any().encode_to_vec())))
+        .build(stream::iter([Ok(coded)]));
+    let data = stream::iter(data.try_collect::<Vec<_>>().await.unwrap());
+    let reply = client.inner_mut().do_put(data).await.unwrap();
+    let place = reply.metadata().get("last_write").unwrap().to_str().unwrap();
+    let saved = "SELECT count(*), min(_region || '/' || _position) FROM t WHERE note = 'z'";
+    assert_eq!(run(&mut client, saved).await, format!("2|{place}"));
     server.stop().await;
 }

@@ -1,0 +1,101 @@
+//! A client's Flight messages, as record batches.
+//!
+//! The library's decoder would verify each header twice, copy each body, and parse the schema of
+//! every call anew. For a write of a thousand rows that is more work than encoding them.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::buffer::Buffer;
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::ipc::convert::fb_to_schema;
+use arrow::ipc::reader::{read_dictionary, read_record_batch};
+use arrow::ipc::{MessageHeader, root_as_message};
+use arrow_flight::FlightData;
+use arrow_flight::sql::server::PeekableFlightDataStream;
+use futures::stream::BoxStream;
+use futures::{StreamExt, future};
+use tidemark_base::{Code, Result};
+
+/// A longer schema is not remembered.
+const MAX_REMEMBERED_BYTES: usize = 16 << 10;
+
+thread_local! {
+    /// The last schema that this thread read: its message, and a batch without rows.
+    static LAST_SCHEMA: RefCell<Option<(Vec<u8>, RecordBatch)>> = const { RefCell::new(None) };
+}
+
+/// A client's batches. Its schema comes first, as a batch without rows.
+pub type Incoming = BoxStream<'static, Result<RecordBatch>>;
+
+pub fn decode(messages: PeekableFlightDataStream) -> Incoming {
+    let mut decoder = Decoder::default();
+    let invalid =
+        |error: String| Code::INVALID_BINARY.error(format!("cannot read the batches: {error}"));
+    let batches = messages.filter_map(move |message| {
+        let message = message.map_err(|status| status.to_string());
+        let batch = message.and_then(|data| decoder.read(data).map_err(|error| error.to_string()));
+        future::ready(batch.map_err(invalid).transpose())
+    });
+    batches.boxed()
+}
+
+#[derive(Default)]
+struct Decoder {
+    schema: Option<SchemaRef>,
+    dictionaries: HashMap<i64, ArrayRef>,
+}
+
+impl Decoder {
+    fn read(&mut self, data: FlightData) -> Result<Option<RecordBatch>, ArrowError> {
+        let (header, body) = (&data.data_header[..], Buffer::from(data.data_body));
+        if header.is_empty() {
+            return Ok(None);
+        }
+        let known = LAST_SCHEMA.with_borrow(|last| {
+            last.as_ref().filter(|(bytes, _)| bytes == header).map(|(_, empty)| empty.clone())
+        });
+        if let Some(empty) = known {
+            return Ok(Some(self.begin(empty)));
+        }
+        let message = root_as_message(header).map_err(refusal)?;
+        if let Some(schema) = message.header_as_schema() {
+            let empty = RecordBatch::new_empty(fb_to_schema(schema).into());
+            if header.len() <= MAX_REMEMBERED_BYTES {
+                LAST_SCHEMA.set(Some((header.to_vec(), empty.clone())));
+            }
+            return Ok(Some(self.begin(empty)));
+        }
+        let dictionary = message.header_as_dictionary_batch();
+        let Some(batch) = message.header_as_record_batch().or_else(|| dictionary?.data()) else {
+            let is_blank = message.header_type() == MessageHeader::NONE;
+            return if is_blank {
+                Ok(None)
+            } else {
+                Err(refusal("a message is of an unknown kind"))
+            };
+        };
+        // A compressed buffer states its own size, which would be allocated without a limit.
+        if batch.compression().is_some() {
+            return Err(refusal("compressed batches are not supported"));
+        }
+        let schema =
+            self.schema.clone().ok_or_else(|| refusal("a batch comes before the schema"))?;
+        let (dictionaries, version) = (&mut self.dictionaries, &message.version());
+        match dictionary {
+            Some(own) => read_dictionary(&body, own, &schema, dictionaries, version).map(|()| None),
+            None => read_record_batch(&body, batch, schema, dictionaries, None, version).map(Some),
+        }
+    }
+
+    fn begin(&mut self, empty: RecordBatch) -> RecordBatch {
+        *self = Self { schema: Some(empty.schema()), dictionaries: HashMap::new() };
+        empty
+    }
+}
+
+fn refusal(why: impl ToString) -> ArrowError {
+    ArrowError::IpcError(why.to_string())
+}
