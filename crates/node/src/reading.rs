@@ -105,9 +105,12 @@ impl Dataflow {
         mut reading: Reading,
     ) -> Result<(Reading, Vec<Parcel>)> {
         let (planned, regions) = (self.plan(job).await?, self.cluster.topology().regions);
+        let max_threads = self.budgets.threads;
         let threads = divide(shares, Share::rows, self.budgets.threads).into_iter().map(|shares| {
             let (replicas, planned) = (self.replicas.clone(), planned.clone());
-            compute_off_thread(move || Feed::new(planned, regions).run(&replicas, shares))
+            compute_off_thread(move || {
+                Feed::new(planned, regions, max_threads).run(&replicas, shares)
+            })
         });
         let mut parcels = Vec::new();
         for (intake, more) in try_join_all(threads).await? {
@@ -154,6 +157,7 @@ struct Feed {
     reader: Reader,
     intake: BTreeMap<RelationId, Intake>,
     regions: u32,
+    max_threads: usize,
     /// What the notes of corrections call for.
     noted: Vec<tidemark_dataflow::Parcel>,
 }
@@ -167,9 +171,9 @@ struct Appends<'a> {
 }
 
 impl Feed {
-    fn new(planned: Planned, regions: u32) -> Self {
+    fn new(planned: Planned, regions: u32, max_threads: usize) -> Self {
         let reader = Reader::new(planned.step.clone());
-        Self { reader, planned, intake: BTreeMap::new(), regions, noted: Vec::new() }
+        Self { reader, planned, intake: BTreeMap::new(), regions, max_threads, noted: Vec::new() }
     }
 
     fn run(
@@ -192,7 +196,7 @@ impl Feed {
         writes.sort_by_key(|write| write.producer);
         for write in writes {
             let at = WriteAt { region, position: write.position };
-            self.noted.extend(read_note(&self.planned, region, write)?);
+            self.noted.extend(read_note(&self.planned, region, write, self.max_threads)?);
             for part in &write.parts {
                 // Gateways write only to tables of committed epochs, so a missing one was dropped.
                 let Ok(table) = catalog.get(part.table) else { continue };

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use arrow::array::Array;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ArrangementId, Map, PartitionId, RelationId, Result};
+use tidemark_base::{ArrangementId, Map, PartitionId, RelationId, Result, Set};
 use tidemark_catalog::Relation;
 
+use super::best::Best;
 use crate::aggregate::{Schema, Slot, States, extreme};
 use crate::frame::{ExprId, Frame, Program};
 use crate::map::Mapper;
@@ -24,72 +25,55 @@ use crate::{
     Aggregate, Batch, ByteRows, Errors, Function, Graph, Vertex, VertexId, codec, col, position_of,
 };
 
-/// Less is better.
-pub(super) type Entry = Vec<u8>;
-
 /// Some rows of one contest.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Tally {
     /// A top does not store how many it has.
     pub rows: u64,
-    /// Ascending.
-    pub best: Vec<Entry>,
-}
-
-/// Keeps `entry` if it is among the least `limit`.
-pub(super) fn offer(best: &mut Vec<Entry>, entry: &[u8], limit: usize) {
-    if best.len() < limit || entry < &best[limit - 1][..] {
-        best.insert(best.partition_point(|other| &other[..] <= entry), entry.to_vec());
-        best.truncate(limit);
-    }
+    pub best: Best,
 }
 
 impl Tally {
     pub fn add(&mut self, more: &Self, limit: usize) {
         self.rows += more.rows;
-        more.best.iter().for_each(|entry| offer(&mut self.best, entry, limit));
+        self.best.offer_all(&more.best, limit);
     }
 
     /// Forgets a removed extreme if the same write adds one that is as good.
     pub fn offset(&mut self, added: &Self) {
         if added.best.first().is_some_and(|added| Some(added) <= self.best.first()) {
-            self.best.clear();
+            self.best = Best::default();
         }
     }
 }
 
-/// The tallies of some groups of one site.
+/// The tallies of some groups of one site, by contest.
 #[derive(Default)]
 pub(super) struct Standings {
     places: Map<Vec<u8>, usize>,
     groups: Vec<(PartitionId, Vec<Tally>)>,
-    /// Whether rows of other groups are ignored.
-    is_closed: bool,
 }
 
 impl Standings {
-    /// For these groups alone, which keep their order.
-    pub fn of<'a>(site: &Site, keys: impl Iterator<Item = &'a Vec<u8>>) -> Self {
-        let places: Map<_, _> = keys.cloned().zip(0..).collect();
-        let groups = vec![(PartitionId(0), vec![Tally::default(); site.contests()]); places.len()];
-        Self { places, groups, is_closed: true }
-    }
-
     pub fn get(&self, key: &[u8]) -> Option<&[Tally]> {
         Some(&self.groups[*self.places.get(key)?].1)
     }
 
-    pub fn into_tallies(self) -> Vec<Vec<Tally>> {
-        self.groups.into_iter().map(|(_, tallies)| tallies).collect()
-    }
-
     pub fn into_groups(self) -> impl Iterator<Item = (Vec<u8>, PartitionId, Vec<Tally>)> {
-        let Self { places, mut groups, .. } = self;
+        let Self { places, mut groups } = self;
         places.into_iter().map(move |(key, place)| {
             let (owner, tallies) = std::mem::take(&mut groups[place]);
             (key, owner, tallies)
         })
     }
+}
+
+/// Which groups' rows are tallied.
+#[derive(Clone, Copy)]
+pub(super) enum Wanted<'a> {
+    /// All, each with its owner among so many partitions.
+    All(u32),
+    Only(&'a Set<&'a [u8]>),
 }
 
 /// One way in which a stream's rows reach a site.
@@ -245,45 +229,45 @@ impl Site {
         &self,
         stream: RelationId,
         rows: &Batch,
-        partitions: u32,
+        wanted: Wanted,
         standings: &mut Standings,
     ) {
         for path in self.paths.iter().filter(|path| path.stream.id == stream) {
             let map =
                 |rows, map: &Mapper| map.map_rows(&rows, &map.all_columns(), &mut Errors::new());
             let rows = path.maps.iter().fold(rows.clone(), map);
-            let places = self.place(&rows, partitions, standings);
-            let wanted: Vec<u32> =
+            let places = self.place(&rows, wanted, standings);
+            let placed: Vec<u32> =
                 (0..rows.len() as u32).filter(|&row| places[row as usize].is_some()).collect();
-            if wanted.is_empty() {
+            if placed.is_empty() {
                 continue;
             }
             let (places, limit): (Vec<usize>, _) =
                 (places.into_iter().flatten().collect(), self.limit());
-            self.visit_entries(&rows.take(&wanted), &mut |contest, row, entry| {
+            self.visit_entries(&rows.take(&placed), &mut |contest, row, entry| {
                 let tally = &mut standings.groups[places[row]].1[contest];
                 tally.rows += 1;
-                offer(&mut tally.best, entry, limit);
+                tally.best.offer(entry, limit);
             });
         }
     }
 
     /// Each row's group among the standings.
-    fn place(
-        &self,
-        rows: &Batch,
-        partitions: u32,
-        standings: &mut Standings,
-    ) -> Vec<Option<usize>> {
+    fn place(&self, rows: &Batch, wanted: Wanted, standings: &mut Standings) -> Vec<Option<usize>> {
         let frame = Frame::new(&self.program, &rows.columns, rows.len());
         let all = frame.select(&[]);
         let columns: Vec<_> = self.keys.iter().map(|&key| frame.values(key, &all).values).collect();
         let keys = codec::encode_keys(&columns, rows.len());
-        if standings.is_closed {
-            return keys.iter().map(|key| standings.places.get(key).copied()).collect();
-        }
-        let owners = codec::partitions_of(&columns[..self.partition_keys], rows.len(), partitions);
+        let owners = match wanted {
+            Wanted::All(all) => {
+                codec::partitions_of(&columns[..self.partition_keys], rows.len(), all)
+            }
+            Wanted::Only(_) => vec![PartitionId(0); rows.len()],
+        };
         let place = |(key, owner): (&[u8], PartitionId)| {
+            if matches!(wanted, Wanted::Only(keys) if !keys.contains(key)) {
+                return None;
+            }
             standings.places.get(key).copied().or_else(|| {
                 standings.places.insert(key.to_vec(), standings.groups.len());
                 standings.groups.push((owner, vec![Tally::default(); self.contests()]));
@@ -341,7 +325,7 @@ impl Site {
         let Form::Groups(schema, extremes) = &self.form else {
             let mut tally = Tally::default();
             while !value.is_empty() {
-                tally.best.push(codec::take_bytes(&mut value)?.to_vec());
+                tally.best.push(codec::take_bytes(&mut value)?);
             }
             return Ok(vec![tally]);
         };
@@ -349,7 +333,7 @@ impl Site {
         states.add_encoded(0, &mut value)?;
         let tally = |extreme: &Extreme| match states.count(0, extreme.count) as u64 {
             0 => Tally::default(),
-            rows => Tally { rows, best: entry_in(&states, 0, extreme.slot).into_iter().collect() },
+            rows => Tally { rows, best: best_in(&states, 0, extreme.slot) },
         };
         Ok(extremes.iter().map(tally).collect())
     }
@@ -363,9 +347,9 @@ fn entry_of_word(word: u64) -> [u8; 9] {
 }
 
 /// A group's extreme. A word of no rows is that of the worst value, which beats nothing.
-pub(super) fn entry_in(states: &States, group: usize, slot: Slot) -> Option<Entry> {
+pub(super) fn best_in(states: &States, group: usize, slot: Slot) -> Best {
     match slot {
-        Slot::Word(_) => Some(entry_of_word(states.word(group, slot)).into()),
-        _ => states.long(group, slot).map(Vec::from),
+        Slot::Word(_) => [&entry_of_word(states.word(group, slot))[..]].into_iter().collect(),
+        _ => states.long(group, slot).into_iter().collect(),
     }
 }

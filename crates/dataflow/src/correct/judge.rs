@@ -11,8 +11,9 @@ use serde::de::DeserializeOwned;
 use tidemark_base::{ArrangementId, PartitionId, Result, Timestamp, WriteAt, codec as stored};
 use tidemark_state::KeyRange;
 
+use super::best::Best;
 use super::claims::Claims;
-use super::contest::{Entry, Site, Tally};
+use super::contest::{Site, Tally};
 use super::watch::{self, GroupId, MARKER, Mending, Replacement, Watch, Watched};
 use super::{Effects, Loss, Objection, Port, Submission};
 use crate::arrangement::Overlay;
@@ -72,17 +73,11 @@ impl Judged {
 }
 
 /// What is left of a contest, if all its rows are stored or all are removed.
-fn survivors(site: &Site, stored: &Tally, removed: &Tally) -> Option<Vec<Entry>> {
+fn survivors(site: &Site, stored: &Tally, removed: &Tally) -> Option<Best> {
     if site.is_aggregate() {
-        return (removed.rows == stored.rows).then(Vec::new);
+        return (removed.rows == stored.rows).then(Best::default);
     }
-    let mut left = (stored.best.len() < site.limit()).then(|| stored.best.clone())?;
-    for entry in &removed.best {
-        if let Ok(place) = left.binary_search(entry) {
-            left.remove(place);
-        }
-    }
-    Some(left)
+    (stored.best.len() < site.limit()).then(|| stored.best.without(&removed.best))
 }
 
 fn values<T: DeserializeOwned>(inbox: &mut Inbox, port: Port) -> Result<Vec<T>> {
@@ -245,8 +240,7 @@ impl Corrections {
         let others = self.sites.get_mut(&site.vertex).and_then(|own| own.watches.get_mut(&key));
         for watch in others.into_iter().flat_map(BTreeMap::values_mut) {
             for (watched, removed) in watch.contests.iter_mut().zip(&judged.removed) {
-                let best = removed.best.first().cloned();
-                watched.removed = watched.removed.take().into_iter().chain(best).min();
+                watched.removed.offer_all(&removed.best, 1);
             }
             watch.is_changed = true;
         }

@@ -16,6 +16,7 @@
 //! 3. It sends the write again with the runners-up. Together with the watch they give the group's
 //!    extremes at any later epoch, unless one of them has been deleted, which postpones it again.
 
+mod best;
 mod claims;
 mod contest;
 mod judge;
@@ -23,25 +24,26 @@ mod rescan;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Epoch, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
-    codec as stored,
+    ArrangementId, Epoch, Error, Map, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp,
+    WriteAt, codec as stored,
 };
 use tidemark_catalog::Op;
 
 pub use claims::LONGEST_CORRECTION;
 pub(crate) use contest::Site;
-use contest::{Entry, Standings, Tally};
+use contest::{Standings, Tally, Wanted};
 pub(crate) use judge::Corrections;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{mend_groups, mend_top};
 
 use crate::mail::{Address, Outbox, Parcel};
-use crate::{Batch, Step};
+use crate::{Batch, Step, codec};
 
 /// What the epoch needs to know of a correction, besides its rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,19 +56,23 @@ pub struct Note {
     pub deadline: Timestamp,
     pub intents: Vec<WriteAt>,
     pub claims: BTreeMap<RelationId, Arc<RowSet>>,
-    pub mends: Vec<Mend>,
+    pub mends: Vec<Mends>,
     /// For a move: the stream and the epoch whose last strays in this write's region it takes.
     pub homed: Option<(RelationId, Epoch)>,
 }
 
-/// The runners-up of one group, as of the epoch that began to watch it.
+/// Some groups of one site, each as its key and its [`Mend`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mend {
+pub struct Mends {
     vertex: ArrangementId,
-    key: Vec<u8>,
+    encoded: Bytes,
+}
+
+/// The runners-up of one group's lost contests, as of the epoch that began to watch it.
+#[derive(Serialize, Deserialize)]
+struct Mend {
     since: Epoch,
-    /// By contest. Absent for those that were not lost.
-    best: Vec<Option<Vec<Entry>>>,
+    best: watch::Replacement,
 }
 
 /// What the epoch's record must say of corrections and moves. Only partition 0 has any.
@@ -126,68 +132,77 @@ struct Loss {
     mend: Option<Mend>,
 }
 
+/// Gives each part of a write that has rows of a corrected stream to a visitor.
+pub type Parts<'a> = dyn Fn(&mut dyn FnMut(RelationId, Op, &RecordBatch)) -> Result<()> + Sync + 'a;
+
 /// A reader's work on one correction, beside giving its rows to a [`Reader`](crate::Reader).
 pub struct Correction<'a> {
-    step: &'a Step,
-    at: WriteAt,
-    /// For each of the plan's sites, the rows that are deleted and those that are inserted.
-    standings: Vec<(&'a Site, [Standings; 2])>,
+    pub step: &'a Step,
+    pub at: WriteAt,
+    pub note: &'a Note,
+    pub parts: &'a Parts<'a>,
 }
 
-impl<'a> Correction<'a> {
-    pub fn new(step: &'a Step, at: WriteAt) -> Result<Self> {
-        let standings = step.plan.sites()?.values().map(|site| (&**site, Default::default()));
-        Ok(Self { step, at, standings: standings.collect() })
-    }
-
-    /// Takes one part of the write.
-    pub fn push(&mut self, table: RelationId, op: Op, rows: &RecordBatch) {
-        let rows = Batch::inserting(rows);
-        for (site, standings) in &mut self.standings {
-            site.enter(
-                table,
-                &rows,
-                self.step.partitions,
-                &mut standings[usize::from(op == Op::Insert)],
-            );
-        }
-    }
-
-    pub fn finish(self, note: Note, objection: Option<Objection>) -> Vec<Parcel> {
-        let Self { step, at, standings } = self;
+impl Correction<'_> {
+    /// Up to `threads` work on the plan's sites, one site each at a time.
+    pub fn read(&self, objection: Option<Objection>, threads: usize) -> Result<Vec<Parcel>> {
+        let Self { step, at, note, .. } = *self;
         let mut outbox = Outbox::new(step.partitions);
         let is_late = step.now > note.deadline || step.now.since(note.read_at) > LONGEST_CORRECTION;
         let objection = if is_late { Some(Objection::Conflict) } else { objection };
         let submission = stored::to_vec(&Submission { at, id: note.id, objection });
         outbox.broadcast(Port::Submissions.into(), &[], &submission);
         if objection.is_some() {
-            return outbox.take_all();
+            return Ok(outbox.take_all());
         }
         post(&mut outbox, Port::Intents, PartitionId(0), &[], &(at, &note.intents, note.homed));
-        claims::post(at, &note, &mut outbox);
-        let mut mends: BTreeMap<_, _> =
-            note.mends.into_iter().map(|mend| ((mend.vertex, mend.key.clone()), mend)).collect();
-        for (site, [removed, added]) in standings {
-            for (key, owner, mut removed) in removed.into_groups() {
-                if let Some(added) = added.get(&key).filter(|_| site.is_aggregate()) {
-                    removed
-                        .iter_mut()
-                        .zip(added)
-                        .for_each(|(removed, added)| removed.offset(added));
-                }
-                if removed.iter().any(|tally| !tally.best.is_empty()) {
-                    let (vertex, mend) = (site.vertex, mends.remove(&(site.vertex, key.clone())));
-                    post(
-                        &mut outbox,
-                        Port::Losses,
-                        owner,
-                        &key,
-                        &Loss { at, vertex, removed, mend },
-                    );
-                }
+        claims::post(at, note, &mut outbox);
+        let is_touched =
+            |site: &&Arc<Site>| site.paths.iter().any(|it| note.claims.contains_key(&it.stream.id));
+        let sites = Mutex::new(step.plan.sites()?.values().filter(is_touched));
+        let work = |mut outbox| {
+            let next = || sites.lock().ok()?.next();
+            std::iter::from_fn(next).try_for_each(|site| self.post_losses(site, &mut outbox))?;
+            Ok::<_, Error>(outbox.take_all())
+        };
+        std::thread::scope(|scope| {
+            let start = |_| scope.spawn(|| work(Outbox::new(step.partitions)));
+            let (others, mut parcels): (Vec<_>, _) =
+                ((1..threads).map(start).collect(), work(outbox)?);
+            for other in others {
+                parcels.extend(
+                    other.join().map_err(|_| Error::internal("a reader's thread panicked"))??,
+                );
+            }
+            Ok(parcels)
+        })
+    }
+
+    fn post_losses(&self, site: &Site, outbox: &mut Outbox) -> Result<()> {
+        let (mut removed, mut added) = (Standings::default(), Standings::default());
+        let wanted = Wanted::All(self.step.partitions);
+        (self.parts)(&mut |table, op, rows| match op {
+            Op::Insert if !site.is_aggregate() => {}
+            Op::Insert => site.enter(table, &Batch::inserting(rows), wanted, &mut added),
+            _ => site.enter(table, &Batch::inserting(rows), wanted, &mut removed),
+        })?;
+        let mut mends = Map::<&[u8], &[u8]>::default();
+        for Mends { encoded, .. } in self.note.mends.iter().filter(|it| it.vertex == site.vertex) {
+            let mut rest = &encoded[..];
+            while !rest.is_empty() {
+                mends.insert(codec::take_bytes(&mut rest)?, codec::take_bytes(&mut rest)?);
             }
         }
-        outbox.take_all()
+        for (key, owner, mut removed) in removed.into_groups() {
+            let added = added.get(&key).unwrap_or_default();
+            removed.iter_mut().zip(added).for_each(|(removed, added)| removed.offset(added));
+            if removed.iter().any(|tally| !tally.best.is_empty()) {
+                let mend = mends.get(&key[..]).map(|mend| stored::from_slice(mend)).transpose()?;
+                let loss = Loss { at: self.at, vertex: site.vertex, removed, mend };
+                post(outbox, Port::Losses, owner, &key, &loss);
+            }
+        }
+        Ok(())
     }
 }
 

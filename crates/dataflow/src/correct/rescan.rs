@@ -6,12 +6,15 @@
 
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result};
+use tidemark_base::{
+    ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result, Set, codec as stored,
+};
 use tidemark_state::{KeyRange, StateRead};
 
-use super::Mend;
-use super::contest::{Entry, Site, Standings, Tally};
+use super::best::Best;
+use super::contest::{Site, Standings, Tally, Wanted};
 use super::watch::{self, MARKER};
+use super::{Mend, Mends};
 use crate::plan::{WATCHES, cohort_of};
 use crate::{Batch, Plan, codec};
 
@@ -29,6 +32,7 @@ pub struct Postponement {
 pub struct Inquiry {
     vertex: ArrangementId,
     since: Epoch,
+    /// Ascending, once regrouped.
     keys: Vec<Vec<u8>>,
     /// By group and contest: the winners of a lost contest, and how many rows will be left in it.
     lost: Vec<Vec<Option<Tally>>>,
@@ -60,8 +64,8 @@ pub enum Age {
 /// What some of the stream's rows hold for an inquiry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
-    /// By age, group and contest.
-    tallies: [Vec<Vec<Tally>>; 3],
+    /// By age: the groups that have rows, each with its tallies by contest.
+    tallies: [Vec<(Vec<u8>, Vec<Tally>)>; 3],
     /// Retention may have deleted rows of these groups.
     pub has_gaps: bool,
 }
@@ -97,27 +101,32 @@ impl Plan {
     }
 
     /// Turns what all of the streams' rows hold into mends, or fails with `55000`.
-    pub fn mends(&self, inquiry: Inquiry, findings: Vec<Findings>) -> Result<Vec<Mend>> {
+    pub fn mends(&self, inquiry: Inquiry, findings: Vec<Findings>) -> Result<Mends> {
         let (site, Inquiry { vertex, since, keys, lost }) = (self.site_of(&inquiry)?, inquiry);
         let has_gaps = findings.iter().any(|found| found.has_gaps);
-        let mend = |(group, (key, lost)): (usize, (Vec<u8>, Vec<Option<Tally>>))| {
-            let winners = |(contest, stored): (usize, Option<Tally>)| {
-                let by_age = [0, 1, 2].map(|age| {
-                    let mut sum = Tally::default();
-                    findings
-                        .iter()
-                        .for_each(|it| sum.add(&it.tallies[age][group][contest], site.limit()));
-                    sum
-                });
-                let evidence = |stored| Evidence { stored, by_age, has_gaps };
-                let proven =
-                    |stored| evidence(stored).winners(site, contest).ok_or_else(unprovable);
-                stored.map(proven).transpose()
+        let mut sums = vec![<[Tally; 3]>::default(); keys.len() * site.contests()];
+        for (age, groups) in findings.iter().flat_map(|found| found.tallies.iter().enumerate()) {
+            for (key, tallies) in groups {
+                let group = keys.binary_search(key).map_err(|_| codec::malformed())?;
+                for (sum, tally) in sums[group * site.contests()..].iter_mut().zip(tallies) {
+                    sum[age].add(tally, site.limit());
+                }
+            }
+        }
+        let (mut sums, mut encoded) = (sums.into_iter(), Vec::new());
+        for (key, lost) in keys.iter().zip(lost) {
+            let winners = |((contest, stored), by_age): ((usize, Option<Tally>), _)| {
+                let evidence = stored.map(|stored| Evidence { stored, by_age, has_gaps });
+                evidence.map(|it| it.winners(site, contest).ok_or_else(unprovable)).transpose()
             };
-            let best = lost.into_iter().enumerate().map(winners).collect::<Result<_>>()?;
-            Ok(Mend { vertex, key, since, best })
-        };
-        keys.into_iter().zip(lost).enumerate().map(mend).collect()
+            let best = lost.into_iter().enumerate().zip(&mut sums).map(winners);
+            codec::put_bytes(&mut encoded, key);
+            codec::put_bytes(
+                &mut encoded,
+                &stored::to_vec(&Mend { since, best: best.collect::<Result<_>>()? }),
+            );
+        }
+        Ok(Mends { vertex, encoded: encoded.into() })
     }
 }
 
@@ -137,7 +146,7 @@ struct Evidence {
 
 impl Evidence {
     /// The view has the *sure* rows, and any number of the others and of those that are gone.
-    fn winners(self, site: &Site, contest: usize) -> Option<Vec<Entry>> {
+    fn winners(self, site: &Site, contest: usize) -> Option<Best> {
         let Self { stored, by_age: [live, mut sure, mut all], has_gaps } = self;
         sure.add(&live, site.limit());
         all.add(&sure, site.limit());
@@ -183,14 +192,15 @@ impl Inquiry {
 pub struct Rescan<'a> {
     site: &'a Site,
     inquiry: &'a Inquiry,
+    keys: Set<&'a [u8]>,
     standings: [Standings; 3],
 }
 
 impl<'a> Rescan<'a> {
     pub fn new(plan: &'a Plan, inquiry: &'a Inquiry) -> Result<Self> {
         let site = plan.site_of(inquiry)?;
-        let standings = [(); 3].map(|()| Standings::of(site, inquiry.keys.iter()));
-        Ok(Self { site, inquiry, standings })
+        let keys = inquiry.keys.iter().map(Vec::as_slice).collect();
+        Ok(Self { site, inquiry, keys, standings: Default::default() })
     }
 
     /// The streams to scan, each with what the groups' keys say of its wanted rows.
@@ -221,10 +231,12 @@ impl<'a> Rescan<'a> {
 
     pub fn push(&mut self, stream: RelationId, rows: &RecordBatch, age: Age) {
         let standings = &mut self.standings[age as usize];
-        self.site.enter(stream, &Batch::inserting(rows), 1, standings);
+        self.site.enter(stream, &Batch::inserting(rows), Wanted::Only(&self.keys), standings);
     }
 
     pub fn finish(self) -> Findings {
-        Findings { tallies: self.standings.map(Standings::into_tallies), has_gaps: false }
+        let list =
+            |it: Standings| it.into_groups().map(|(key, _, tallies)| (key, tallies)).collect();
+        Findings { tallies: self.standings.map(list), has_gaps: false }
     }
 }

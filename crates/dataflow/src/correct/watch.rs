@@ -11,7 +11,8 @@ use tidemark_base::{ArrangementId, Epoch, Result, Timestamp, codec as stored};
 use tidemark_state::{KeyRange, Next, Visit};
 
 use super::Mend;
-use super::contest::{Entry, Form, Site, entry_in, offer};
+use super::best::Best;
+use super::contest::{Form, Site, best_in};
 use crate::aggregate::groups::{self, Added};
 use crate::aggregate::{Groups, States};
 use crate::mail::Letters;
@@ -23,7 +24,7 @@ pub(super) const MARKER: ArrangementId = ArrangementId(0);
 /// A group of a site.
 pub(super) type GroupId = (ArrangementId, Vec<u8>);
 /// By contest, the entries that replace a group's. Absent for those that stay.
-pub(super) type Replacement = Vec<Option<Vec<Entry>>>;
+pub(super) type Replacement = Vec<Option<Best>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Watch {
@@ -39,23 +40,23 @@ pub(super) struct Watch {
 pub(super) struct Watched {
     /// How many rows the correction removes, if the contest is lost to it.
     pub losing: Option<u64>,
-    pub added: Vec<Entry>,
+    pub added: Best,
     /// The best entry that other corrections have removed.
-    pub removed: Option<Entry>,
+    pub removed: Best,
 }
 
 impl Watch {
     /// The winners of a contest now, if the mend and the watch together prove them.
-    pub fn winners(&self, mend: &Mend, contest: usize, limit: usize) -> Option<Vec<Entry>> {
+    pub fn winners(&self, mend: &Mend, contest: usize, limit: usize) -> Option<Best> {
         let mut best = mend.best.get(contest)?.clone().filter(|_| mend.since == self.since)?;
         let Watched { added, removed, .. } = self.contests.get(contest)?;
-        added.iter().for_each(|entry| offer(&mut best, entry, limit));
-        let is_beaten = |removed| best.get(limit - 1).is_some_and(|last| last < removed);
-        removed.as_ref().is_none_or(is_beaten).then_some(best)
+        best.offer_all(added, limit);
+        let is_beaten = |removed| best.len() == limit && best.last() < Some(removed);
+        removed.first().is_none_or(is_beaten).then_some(best)
     }
 
     fn note_added(&mut self, contest: usize, entry: &[u8], limit: usize) {
-        offer(&mut self.contests[contest].added, entry, limit);
+        self.contests[contest].added.offer(entry, limit);
         self.is_changed = true;
     }
 }
@@ -119,12 +120,12 @@ pub(crate) fn mend_groups(
         for (from, _) in added.targets[first..].iter().take_while(|it| it.1 as usize == group) {
             sum.merge(0, &added.states, *from as usize, &added.mapping, 1);
         }
-        extremes.iter().map(|extreme| entry_in(&sum, 0, extreme.slot)).collect::<Vec<_>>()
+        extremes.iter().map(|extreme| best_in(&sum, 0, extreme.slot)).collect::<Vec<_>>()
     };
     for (group, watches) in watches.iter_mut().filter_map(|(key, own)| Some((find(key)?, own))) {
-        for (contest, entry) in added_to(group).into_iter().enumerate() {
-            let Some(entry) = entry else { continue };
-            watches.values_mut().for_each(|watch| watch.note_added(contest, &entry, 1));
+        for (contest, added) in added_to(group).iter().enumerate() {
+            let Some(entry) = added.first() else { continue };
+            watches.values_mut().for_each(|watch| watch.note_added(contest, entry, 1));
         }
     }
     let whole = schema.layout.mapping_from(&schema.layout);
@@ -134,8 +135,8 @@ pub(crate) fn mend_groups(
         targets.push((targets.len() as u32, group as u32));
         for ((extreme, best), added) in extremes.iter().zip(replacement).zip(added_to(group)) {
             let Some(best) = best else { continue };
-            let best = best.iter().cloned().chain(added).min();
-            groups.versions.set_extreme(groups::new(group), extreme.slot, best.as_deref());
+            let best = best.iter().chain(added.iter()).min();
+            groups.versions.set_extreme(groups::new(group), extreme.slot, best);
         }
     }
     let (states, mapping) = (Arc::new(before), Arc::new(whole));

@@ -1,6 +1,8 @@
 //! A reader's part in corrections, beside passing on their rows like any other write's.
 
-use tidemark_base::{Position, RegionId, Result, WriteAt, codec};
+use arrow::array::RecordBatch;
+use tidemark_base::{Position, RegionId, RelationId, Result, WriteAt, codec};
+use tidemark_catalog::Op;
 use tidemark_dataflow::Parcel;
 use tidemark_dataflow::correct::{Correction, Objection, report_decided};
 use tidemark_storage::SavedWrite;
@@ -8,11 +10,15 @@ use tidemark_storage::SavedWrite;
 use super::{Envelope, fingerprint};
 use crate::compute::Planned;
 
+/// Another thread works on a correction for this many more rows.
+const ROWS_PER_THREAD: usize = 4096;
+
 /// The parcels that a write's note calls for, if it has one.
 pub(crate) fn read_note(
     planned: &Planned,
     region: RegionId,
     write: &SavedWrite,
+    max_threads: usize,
 ) -> Result<Vec<Parcel>> {
     let Some(note) = write.parts.last().and_then(|part| part.note()) else { return Ok(Vec::new()) };
     let at = |position| WriteAt { region, position };
@@ -22,14 +28,20 @@ pub(crate) fn read_note(
         return Ok(report_decided(&planned.step, &decided));
     }
     let envelope: Envelope = codec::from_slice(note)?;
-    let objection = objection(planned, &envelope);
-    let mut correction = Correction::new(&planned.step, at(write.position))?;
-    for part in &write.parts {
-        if objection.is_none() && envelope.definitions.contains_key(&part.table) {
-            correction.push(part.table, part.op, &part.decode(planned.catalog.get(part.table)?)?);
+    let parts = |visit: &mut dyn FnMut(RelationId, Op, &RecordBatch)| {
+        for part in write.parts.iter().filter(|it| envelope.definitions.contains_key(&it.table)) {
+            visit(part.table, part.op, &part.decode(planned.catalog.get(part.table)?)?);
         }
-    }
-    Ok(correction.finish(envelope.note, objection))
+        Ok(())
+    };
+    let rows: usize = write.parts.iter().map(|part| part.rows as usize).sum();
+    let correction = Correction {
+        step: &planned.step,
+        at: at(write.position),
+        note: &envelope.note,
+        parts: &parts,
+    };
+    correction.read(objection(planned, &envelope), (rows / ROWS_PER_THREAD).min(max_threads))
 }
 
 fn objection(Planned { catalog, .. }: &Planned, envelope: &Envelope) -> Option<Objection> {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet};
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
-use tidemark_dataflow::correct::{Age, Findings, Inquiry, KeyValues, Mend, Postponement, Rescan};
+use tidemark_dataflow::correct::{Age, Findings, Inquiry, KeyValues, Mends, Postponement, Rescan};
 use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
 use tidemark_storage::{Condition, Filter, Piece, Test, Value, homes};
@@ -24,7 +24,7 @@ use crate::upkeep::num_cores;
 use crate::{Node, Snapshot};
 
 /// One scan looks for at most this many groups, which bounds its messages.
-const GROUPS_A_SCAN: usize = 16_384;
+const GROUPS_A_SCAN: usize = 65_536;
 const SCANS_AT_ONCE: usize = 4;
 /// A scan takes one core in this many on each node.
 const CORES_PER_THREAD: usize = 8;
@@ -102,7 +102,7 @@ impl Node {
         snapshot: &Snapshot,
         inquiries: Vec<Inquiry>,
         deleted: &Deleted,
-    ) -> Result<Vec<Mend>> {
+    ) -> Result<Vec<Mends>> {
         let (plan, epoch) = (&self.plan(snapshot)?, snapshot.epoch);
         let mend = |inquiry: Inquiry| async move {
             let regions = self.regions_for(snapshot, &Rescan::new(plan, &inquiry)?)?;
@@ -118,7 +118,7 @@ impl Node {
                 .await
         };
         let inquiries = stream::iter(Inquiry::regroup(inquiries, GROUPS_A_SCAN));
-        inquiries.map(mend).buffer_unordered(SCANS_AT_ONCE).try_concat().await
+        inquiries.map(mend).buffer_unordered(SCANS_AT_ONCE).try_collect().await
     }
 
     /// The regions that may hold the rows of a rescan's groups, or have held them.

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use itertools::Itertools;
 use tidemark_base::{Position, RegionId, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Op, Relation};
-use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Rescan};
+use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Parts, Rescan};
 use tidemark_dataflow::{Parcel, Reader, Step};
 
 use crate::world::{Row, World, batch_of};
@@ -31,15 +31,17 @@ struct Writer {
 impl Writer {
     fn read(&self, step: &Arc<Step>) -> Vec<Parcel> {
         let Some(at) = self.at else { return Vec::new() };
-        let (mut reader, mut correction) =
-            (Reader::new(step.clone()), Correction::new(step, at).unwrap());
+        let mut reader = Reader::new(step.clone());
         let delete = Op::Delete { read_at: Default::default() };
-        for (op, rows) in [(delete, &self.old), (Op::Insert, &self.new)] {
-            let rows = batch_of(&self.stream, rows);
-            reader.push(at, true, self.stream.id, op, &rows).unwrap();
-            correction.push(self.stream.id, op, &rows);
-        }
-        [reader.finish().unwrap(), correction.finish(self.note.clone(), None)].concat()
+        let (id, parts) = (self.stream.id, [(delete, &self.old), (Op::Insert, &self.new)]);
+        let parts = parts.map(|(op, rows)| (op, batch_of(&self.stream, rows)));
+        parts.iter().for_each(|(op, rows)| reader.push(at, true, id, *op, rows).unwrap());
+        let parts: &Parts = &|visit| {
+            parts.iter().for_each(|(op, rows)| visit(id, *op, rows));
+            Ok(())
+        };
+        let correction = Correction { step, at, note: &self.note, parts };
+        [reader.finish().unwrap(), correction.read(None, 2).unwrap()].concat()
     }
 }
 
@@ -165,7 +167,7 @@ impl Race {
                 );
             }
             let findings = vec![rescan.finish()];
-            writer.note.mends.extend(plan.mends(inquiry, findings).unwrap());
+            writer.note.mends.push(plan.mends(inquiry, findings).unwrap());
         }
         self.writers.push(writer);
     }
@@ -180,7 +182,7 @@ impl Race {
             race.epoch(&write);
         }
         println!(
-            "{} accepted, {} groups mended, {} conflicts",
+            "{} accepted, {} rescans, {} conflicts",
             race.accepted, race.mended, race.conflicts
         );
     }
