@@ -29,6 +29,10 @@ use crate::task::{Method, codec};
 /// A side that is guessed to be smaller than this runs first even if it could stay at home, because
 /// its keys may rule out most regions.
 const MIN_COLOCATED_ROWS: f64 = 10_000.0;
+/// What a row of the smaller side is taken to need in a join's table.
+const BUILT_ROW_BYTES: f64 = 128.0;
+/// A side that is guessed to be this many times smaller than the other will likely be broadcast.
+const SURELY_BROADCAST_RATIO: f64 = 32.0;
 /// The most that is broadcast to one node if memory is ample, and to all without further reason.
 const MAX_BROADCAST_BYTES: usize = 128 << 20;
 const FREE_BROADCAST_BYTES: u64 = 16 << 20;
@@ -141,7 +145,9 @@ impl Sides {
         let Place::Nodes(fragment) = &small.place else { return false };
         let pair = home_pair(fragment, &self.small_keys).map(|pair| &self.large_keys[pair]);
         let key = pair.and_then(|key| key_column(key, large.schema()));
+        let tasks = fragment.tasks(context).unwrap_or(1);
         small.size.rows >= MIN_COLOCATED_ROWS
+            && small.size.rows * BUILT_ROW_BYTES / tasks as f64 <= context.memory_bytes() as f64
             && !context.is_frugal()
             && key.is_some_and(|key| {
                 home_keys(context, large).are_among(&[Expr::Column(key.clone())])
@@ -320,8 +326,14 @@ fn home_keys(context: &Context, plan: &LogicalPlan) -> Keys {
             _ => Keys::default(),
         },
         (LogicalPlan::Join(join), [left, right]) => {
-            let is_left = context.estimate(left).rows >= context.estimate(right).rows;
-            let mut keys = home_keys(context, if is_left { left } else { right });
+            let [left_rows, right_rows] = [left, right].map(|side| context.estimate(side).rows);
+            let side = if left_rows < right_rows { JoinSide::Left } else { JoinSide::Right };
+            let sides = Sides::new(join.clone(), side);
+            let (small, large) = sides.order(left, right);
+            let (small_rows, large_rows) = sides.order(left_rows, right_rows);
+            let stays = small_rows * SURELY_BROADCAST_RATIO <= large_rows
+                || home_keys(context, small).are_among(&sides.small_keys);
+            let mut keys = if stays { home_keys(context, large) } else { Keys::default() };
             keys.equate(&join.on);
             keys
         }
