@@ -35,8 +35,8 @@ class Cluster:
 
 
 @contextmanager
-def start(binary: str, folder: Path) -> Iterator[Cluster]:
-    command = [binary, "up", "--port", "0", "--dir", str(folder)]
+def start(binary: str, folder: Path, *arguments: str) -> Iterator[Cluster]:
+    command = [binary, "up", "--port", "0", "--dir", str(folder), *arguments]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
         try:
             if not any(line.startswith("ready ") for line in up.stdout or []):

@@ -1,0 +1,244 @@
+"""Runs TPC-H's 22 queries on a local cluster and on other engines, and checks every answer.
+
+The other engines each run in one process, on the same cores, over the Parquet files that the
+cluster was loaded from. DuckDB's answers are the reference. A time is the median of the runs that
+follow an untimed one, and ends when the client has the whole result.
+"""
+
+import argparse
+import math
+import os
+import signal
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+from adbc_driver_manager import Error as RefusedError
+
+from measure import binary, clickhouse, cluster, tpch_data
+
+Engine = Callable[[str], pa.Table]
+Files = dict[str, Path]
+
+# Engines keep different numbers of digits in a quotient, some as few as the dividend has.
+TOLERANCE = {"rel_tol": 1e-9, "abs_tol": 1e-6}
+RIVAL_TOLERANCE = {"rel_tol": 1e-6, "abs_tol": 0.011}
+READY_WITHIN_S = 120
+
+
+@contextmanager
+def with_duckdb(files: Files) -> Iterator[Engine]:
+    settings = {"autoinstall_known_extensions": False, "threads": len(os.sched_getaffinity(0))}
+    with duckdb.connect(config=dict(settings)) as session:
+        for table, path in files.items():
+            session.sql(f"CREATE VIEW {table} AS FROM '{path}'")
+        yield lambda sql: session.sql(sql).to_arrow_table()
+
+
+@contextmanager
+def with_datafusion(files: Files) -> Iterator[Engine]:
+    import datafusion  # noqa: PLC0415
+
+    config = datafusion.SessionConfig().set("datafusion.sql_parser.parse_float_as_decimal", "true")
+    session = datafusion.SessionContext(config)
+    for table, path in files.items():
+        session.register_parquet(table, str(path))
+    yield lambda sql: session.sql(sql).to_arrow_table()
+
+
+@contextmanager
+def with_chdb(files: Files) -> Iterator[Engine]:
+    with tempfile.TemporaryDirectory() as folder:
+        connection = clickhouse.Engine(Path(folder)).connect()
+        try:
+            connection.query("SET join_use_nulls = 1, max_execution_time = 60")
+            for table, path in files.items():
+                connection.query(f"CREATE VIEW {table} AS SELECT * FROM file('{path}')")
+            # It would add these constants as floats, and miss the rows at the bounds.
+            yield lambda sql: connection.query(
+                sql.replace("0.06 - 0.01", "0.05").replace("0.06 + 0.01", "0.07"), "ArrowTable"
+            )
+        finally:
+            connection.close()
+
+
+RIVALS = {"datafusion": with_datafusion, "duckdb": with_duckdb, "chdb": with_chdb}
+
+
+@contextmanager
+def with_tidemark(nodes: cluster.Cluster) -> Iterator[Engine]:
+    with nodes.cursor(0) as cursor:
+
+        def run(sql: str) -> pa.Table:
+            cursor.execute(sql)
+            return cursor.fetch_arrow_table()
+
+        yield run
+
+
+def agree(ours: pa.Table, expected: pa.Table, tolerance: dict[str, float]) -> bool:
+    def is_same(a: Any, b: Any) -> bool:
+        if isinstance(a, float | Decimal) and isinstance(b, int | float | Decimal):
+            return math.isclose(a, b, **tolerance)
+        return bool(a == b)
+
+    return ours.shape == expected.shape and all(
+        all(map(is_same, a.to_pylist(), b.to_pylist()))
+        for a, b in zip(ours.columns, expected.columns, strict=True)
+    )
+
+
+@dataclass
+class Suite:
+    queries: dict[int, str]
+    expected: dict[int, pa.Table]
+    runs: int
+
+    def time(self, name: str, engine: Engine) -> dict[int, float | str]:
+        """Each query's seconds, or what went wrong."""
+        tolerance = TOLERANCE if name == "tidemark" else RIVAL_TOLERANCE
+
+        def timed(number: int) -> float | str:
+            seconds = []
+            for _ in range(1 + self.runs):
+                began = time.perf_counter()
+                try:
+                    answer = engine(self.queries[number])
+                except Exception as error:
+                    print(f"{name}, query {number}: {str(error)[:300]}")
+                    return "failed"
+                seconds.append(time.perf_counter() - began)
+                if not agree(answer, self.expected[number], tolerance):
+                    return "wrong"
+            return statistics.median(seconds[1:])
+
+        return {number: timed(number) for number in self.queries}
+
+    def kill_during_each(self, nodes: cluster.Cluster, times: dict[int, float | str]) -> list[str]:
+        """Kills a node other than the gateway halfway through each query, then restarts it."""
+        outcomes = []
+        with ExitStack() as restarted, with_tidemark(nodes) as engine:
+            for number, seconds in times.items():
+                victim = nodes.nodes[1 + number % (len(nodes.nodes) - 1)]
+                delay_s = seconds / 2 if isinstance(seconds, float) else 0
+                kill = threading.Timer(delay_s, os.kill, [victim["pid"], signal.SIGKILL])
+                kill.start()
+                try:
+                    is_right = agree(engine(self.queries[number]), self.expected[number], TOLERANCE)
+                    outcomes.append("right" if is_right else "wrong")
+                except RefusedError as error:
+                    print(f"query {number}, with a kill: {error}")
+                    outcomes.append("failed")
+                kill.join()
+                restarted.enter_context(running(victim, nodes))
+        return outcomes
+
+
+@contextmanager
+def running(node: dict[str, Any], nodes: cluster.Cluster) -> Iterator[None]:
+    """Starts a killed node again, and waits until the next may be killed."""
+    with suppress(ChildProcessError):
+        os.waitpid(node["pid"], 0)
+    while Path(f"/proc/{node['pid']}").exists():
+        time.sleep(0.05)
+    with open(node["log"], "a") as log, subprocess.Popen(node["argv"], stderr=log) as process:
+        node["pid"] = process.pid
+        try:
+            deadline = time.time() + READY_WITHIN_S
+            while not all(map(is_ready, nodes.nodes)) and time.time() < deadline:
+                time.sleep(0.2)
+            yield
+        finally:
+            process.kill()
+
+
+def is_ready(node: dict[str, Any]) -> bool:
+    with suppress(OSError):
+        tpch_data.get(node["http"] + "/readyz")
+        return True
+    return False
+
+
+def peak_mib(nodes: cluster.Cluster) -> int:
+    lines = (Path(f"/proc/{node['pid']}/status").read_text() for node in nodes.nodes)
+    return max(int(text.split("VmHWM:")[1].split()[0]) for text in lines) >> 10
+
+
+def report(times: dict[str, dict[int, float | str]]) -> None:
+    def cell(value: float | str) -> str:
+        return f"{value:>12.3f}" if isinstance(value, float) else f"{value:>12}"
+
+    def total(own: dict[int, float | str]) -> float | str:
+        seconds = [value for value in own.values() if isinstance(value, float)]
+        return sum(seconds) if len(seconds) == len(own) else f"{sum(seconds):.2f} ({len(seconds)})"
+
+    print("query" + "".join(map(cell, times)))
+    for number in times["tidemark"]:
+        print(f"{number:>5}" + "".join(cell(own[number]) for own in times.values()))
+    print("total" + "".join(cell(total(own)) for own in times.values()))
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/tpch", description=__doc__)
+    binary.add_options(parser)
+    parser.add_argument("--scale", type=float, default=1, help="TPC-H's scale factor (default: 1)")
+    parser.add_argument("--nodes", type=binary.positive, default=3, help="default: 3")
+    parser.add_argument("--memory", help="each node's cap, such as 1GiB")
+    parser.add_argument("--runs", type=binary.positive, default=3, help="default: 3")
+    parser.add_argument("--queries", type=int, nargs="+", choices=range(1, 23), metavar="N")
+    parser.add_argument("--rivals", nargs="*", choices=RIVALS, default=list(RIVALS))
+    parser.add_argument(
+        "--settle", type=float, default=80, help="seconds for the load to be flushed (default: 80)"
+    )
+    parser.add_argument("--away", action="store_true", help="keep rows from moving to their homes")
+    parser.add_argument("--kill", action="store_true", help="also kill a node during each query")
+    options = parser.parse_args()
+    if options.kill and options.nodes < 3:
+        parser.error("--kill needs at least three nodes")
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    program = binary.prepare(options)
+    queries = tpch_data.queries(options.scale)
+    queries = {number: queries[number] for number in options.queries or queries}
+    arguments = [f"--nodes={options.nodes}", *[f"--memory={options.memory}"] * bool(options.memory)]
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder:
+        files = tpch_data.generate(options.scale, Path(folder))
+        with with_duckdb(files) as engine:
+            suite = Suite(queries, {n: engine(sql) for n, sql in queries.items()}, options.runs)
+        with cluster.start(program, Path(folder) / "cluster", *arguments) as nodes:
+            began = time.time()
+            tpch_data.load(nodes, files, goes_home=not options.away)
+            print(f"loaded in {time.time() - began:.0f} s", flush=True)
+            time.sleep(options.settle)
+            cpu_s = nodes.cpu_s()
+            with with_tidemark(nodes) as engine:
+                times = {"tidemark": suite.time("tidemark", engine)}
+            cpu_s = (nodes.cpu_s() - cpu_s) / (1 + options.runs)
+            notes = [f"{cpu_s:.1f} CPU-seconds a round; a node's peak was {peak_mib(nodes)} MiB"]
+            killed = suite.kill_during_each(nodes, times["tidemark"]) if options.kill else []
+        for name in options.rivals:
+            with RIVALS[name](files) as engine:
+                times[name] = suite.time(name, engine)
+    report(times)
+    if killed:
+        notes.append(f"with a node killed, {killed.count('right')} of {len(killed)} were right")
+    print("tidemark: " + "; ".join(notes))
+    if "wrong" in killed or any(isinstance(it, str) for it in times["tidemark"].values()):
+        raise SystemExit("an answer was wrong or missing")
+
+
+if __name__ == "__main__":
+    main()
