@@ -13,7 +13,7 @@ use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::prelude::SessionContext;
 use fastrand::Rng;
-use futures::SinkExt;
+use futures::{SinkExt, TryStreamExt};
 use harness::{Cluster, eventually, rows};
 use nix::sys::signal::Signal;
 use tidemark_base::RegionId;
@@ -25,6 +25,9 @@ const WRITES: usize = 24;
 const KEYS: i32 = 3000;
 const REGIONS: u32 = 32;
 const SEEDS: u64 = 100;
+/// With this much, a stream is too large to broadcast, and this join deals both sides into buckets.
+const LITTLE_MEMORY: &str = "384MiB";
+const SHUFFLED: &str = "FROM f a JOIN h b ON a.id = b.id";
 
 fn integers(rng: &mut Rng, rows: usize, below: i32) -> ArrayRef {
     Arc::new(
@@ -246,10 +249,9 @@ async fn random_queries_agree_with_one_process() {
     compare_random_queries(&start("4", "4GiB").await, 0).await;
 }
 
-/// With little memory, the same tables are too large to broadcast or to bring to the gateway.
 #[tokio::test(flavor = "multi_thread")]
 async fn random_queries_agree_when_they_shuffle_and_spill() {
-    compare_random_queries(&start("4", "384MiB").await, 1 << 20).await;
+    compare_random_queries(&start("4", LITTLE_MEMORY).await, 1 << 20).await;
 }
 
 /// The headings of a query's stages.
@@ -273,6 +275,12 @@ async fn many_nodes_are_reached_through_relays_and_only_where_the_rows_are() {
     assert_eq!(stages(&client, colocated).await.len(), 2);
     let without_columns = "SELECT count(*) FROM (SELECT k FROM f UNION ALL SELECT k FROM h) both_";
     assert_eq!(rows(&client, without_columns).await.unwrap(), [(2 * FACTS).to_string()]);
+    let keyed = "SELECT k, g FROM d WHERE g = 7";
+    let frozen = (cluster.coordinator().await + 7) % 29 + 1;
+    cluster.nodes[frozen].signal(Signal::SIGSTOP);
+    assert_eq!(rows(&client, keyed).await.unwrap().len(), expected(&single, keyed).await.len());
+    assert_eq!(rows(&client, joined).await.unwrap(), expected(&single, joined).await);
+    cluster.nodes[frozen].signal(Signal::SIGCONT);
     let before: u64 = rows(&client, lookup).await.unwrap()[0].parse().unwrap();
     client.batch_execute(stray).await.unwrap();
     assert_eq!(rows(&client, lookup).await.unwrap(), [(before + 1).to_string()]);
@@ -280,9 +288,11 @@ async fn many_nodes_are_reached_through_relays_and_only_where_the_rows_are() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_outlives_a_silent_or_dead_node() {
-    let mut cluster = start("3", "1GiB").await;
+    let mut cluster = start("3", LITTLE_MEMORY).await;
     let single = load(&cluster).await;
-    let query = "SELECT d.g, count(*), sum(f.v) FROM f JOIN d ON d.k = f.k GROUP BY 1 ORDER BY 1";
+    let query = &format!(
+        "SELECT d.g, count(*), sum(b.v) {SHUFFLED} JOIN d ON d.k = a.k GROUP BY 1 ORDER BY 1"
+    );
     let (answer, coordinator) = (expected(&single, query).await, cluster.coordinator().await);
     let (client, victim) = (cluster.connect(coordinator).await, (coordinator + 1) % 3);
     cluster.nodes[victim].signal(Signal::SIGSTOP);
@@ -303,7 +313,7 @@ async fn a_query_outlives_a_silent_or_dead_node() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_abandoned_query_stops_everywhere() {
-    let cluster = start("3", "1GiB").await;
+    let mut cluster = start("3", "1GiB").await;
     load(&cluster).await;
     let (client, watcher) = (cluster.connect(0).await, cluster.connect(1).await);
     let endless = "SELECT count(*) FROM f a JOIN f b ON a.id + b.id = -a.v - 1";
@@ -316,10 +326,60 @@ async fn an_abandoned_query_stops_everywhere() {
     };
     let (outcome, ()) = tokio::join!(rows(&client, endless), cancel);
     assert_eq!(outcome.unwrap_err().code().unwrap().code(), "57014");
-    let busy =
-        format!("{listed} UNION ALL SELECT node_id FROM system.exchange WHERE open_channels > 0");
+    assert_nothing_is_left(&cluster).await;
+
+    let query = tokio::spawn(async move { rows(&client, endless).await });
+    let has_memory = async || (cluster.metric("tidemark_query_bytes").await > 0.0).then_some(());
+    eventually("the query runs", has_memory).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    cluster.kill(&[0]).await;
+    query.await.unwrap().unwrap_err();
+    assert_nothing_is_left(&cluster).await;
+}
+
+async fn assert_nothing_is_left(cluster: &Cluster) {
+    let watcher = cluster.connect(1).await;
+    let busy = "SELECT node_id FROM system.queries WHERE sql NOT LIKE '%system.queries%' \
+        UNION ALL SELECT node_id FROM system.exchange WHERE open_channels > 0";
     eventually("nothing is left", async || {
-        rows(&watcher, &busy).await.unwrap().is_empty().then_some(())
+        let is_idle = rows(&watcher, busy).await.is_ok_and(|busy| busy.is_empty());
+        (is_idle && cluster.metric("tidemark_query_bytes").await == 0.0).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_ends_early_leaves_no_sender_parked() {
+    let cluster = start("3", LITTLE_MEMORY).await;
+    load(&cluster).await;
+    let client = cluster.connect(0).await;
+    let limited = format!("SELECT a.id, repeat(b.s, 200) {SHUFFLED} LIMIT 20000");
+    assert_eq!(rows(&client, &limited).await.unwrap().len(), 20_000);
+    let one_side_empty = format!("SELECT a.id {SHUFFLED} JOIN d ON d.k = b.v WHERE d.g < 0");
+    assert!(rows(&client, &one_side_empty).await.unwrap().is_empty());
+    // One task fails, and its error is not hidden by those of the channels that then close.
+    let failing = format!("SELECT a.id, 1 / (a.id + b.id - 400000) {SHUFFLED}");
+    assert_eq!(rows(&client, &failing).await.unwrap_err().code().unwrap().code(), "22012");
+    assert_nothing_is_left(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_merge_waits_for_a_paused_client_and_gateway() {
+    let cluster = start("4", LITTLE_MEMORY).await;
+    load(&cluster).await;
+    let gateway = (cluster.coordinator().await + 1) % 4;
+    let client = cluster.connect(gateway).await;
+    let query = format!("SELECT a.id, lpad(b.s, 200) {SHUFFLED} ORDER BY 1");
+    let mut result = std::pin::pin!(client.query_raw(&query, [0; 0]).await.unwrap());
+    for id in 0..FACTS as i32 {
+        assert_eq!(result.try_next().await.unwrap().unwrap().get::<_, i32>(0), id);
+        if id == 0 {
+            // Longer than a call lasts in silence.
+            cluster.nodes[gateway].signal(Signal::SIGSTOP);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            cluster.nodes[gateway].signal(Signal::SIGCONT);
+        }
+    }
+    assert!(result.try_next().await.unwrap().is_none());
+    assert_nothing_is_left(&cluster).await;
 }

@@ -230,8 +230,10 @@ impl Engine {
         let released = CancellationToken::new();
         let entry = Entry { contents: Contents::Running, released: released.clone() };
         self.holdings.0.lock().insert(id, entry);
-        if owner.caller != self.node.id() {
-            let watch = watch(Arc::downgrade(self), id, owner);
+        let mut others =
+            [owner.caller, owner.gateway].into_iter().filter(|it| *it != self.node.id());
+        if let Some(caller) = others.next() {
+            let watch = watch(Arc::downgrade(self), id, Owner { caller, ..owner });
             tokio::spawn(released.clone().run_until_cancelled_owned(watch));
         }
         released
