@@ -95,8 +95,7 @@ So the next real gain is to change fewer stored rows, or to replicate them less 
   the moved row must have held the extreme, and it is not measured beyond an hour of history.
 - Kernels fail whole batches, so failing rows are found by halving. If most rows fail, that is two
   calls a row, which slows the epoch for every view.
-- An epoch's working memory follows its changes but is not reserved from a budget, and a new cohort is
-  filled in one epoch.
+- An epoch's working memory follows its changes but is not reserved from a budget.
 
 ## From other engines
 

@@ -60,6 +60,8 @@ pub struct ViewReport {
     pub row_delta: i64,
     /// The view's share of the owner's time. Shared work is split equally.
     pub cpu: Duration,
+    /// Its share of the partition's state before the epoch, split in the same way.
+    pub state_bytes: u64,
     /// The cohort has yet to get some rows of a keyed table or a view that this view reads.
     pub is_importing: bool,
     /// An error with the code [`SUSPENDED`].

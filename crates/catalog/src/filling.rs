@@ -170,9 +170,9 @@ impl Catalog {
     fn remove_truncated_rows(&mut self, filling: Filling, at: Timestamp) {
         for (stream, ends) in filling.truncates {
             if self.truncating.remove(&stream) {
-                self.relations
-                    .entry(stream)
-                    .and_modify(|it| Arc::make_mut(it).truncated = Some(Truncation { ends, at }));
+                self.relations.entry(stream).and_modify(|it| {
+                    Arc::make_mut(it).truncated = Some(Arc::new(Truncation { ends, at }))
+                });
             }
         }
     }

@@ -55,8 +55,10 @@ pub struct Relation {
     pub kind: Kind,
     pub time_column: Option<usize>,
     pub retention: Option<Duration>,
+    /// A view is suspended once its state is larger than this.
+    pub state_limit_bytes: Option<u64>,
     pub dropped: bool,
-    pub truncated: Option<Truncation>,
+    pub truncated: Option<Arc<Truncation>>,
     /// How many columns each table that a view reads had when the view was defined. The view never
     /// sees the later ones, so neither its `*` nor the layout of its state changes.
     pub source_widths: BTreeMap<RelationId, usize>,
@@ -148,9 +150,18 @@ impl Catalog {
 
 impl Relation {
     pub fn new(name: impl Into<String>, columns: Vec<Column>, kind: Kind) -> Self {
-        let (id, name) = (RelationId(0), name.into());
-        let (time_column, retention, dropped, truncated, source_widths) = Default::default();
-        Self { id, name, columns, kind, time_column, retention, dropped, truncated, source_widths }
+        Self {
+            id: RelationId(0),
+            name: name.into(),
+            columns,
+            kind,
+            time_column: None,
+            retention: None,
+            state_limit_bytes: None,
+            dropped: false,
+            truncated: None,
+            source_widths: BTreeMap::new(),
+        }
     }
 
     /// The position in a region after which the stream's rows begin.

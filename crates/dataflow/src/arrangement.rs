@@ -172,6 +172,12 @@ impl Overlay {
         Arrangement { id, state: &*self.state, written: self.written.entry(id).or_default() }
     }
 
+    /// The committed size of the vertex whose first arrangement this is.
+    pub(crate) fn stored_bytes(&self, first: ArrangementId) -> u64 {
+        let end = ArrangementId(first.0 + u64::from(crate::Context::ARRANGEMENTS));
+        self.state.stored_bytes(first..end)
+    }
+
     pub(crate) fn finish(self) -> BTreeMap<ArrangementId, Run> {
         let written = self.written.into_iter().filter(|(_, written)| !written.is_empty());
         written.map(|(id, written)| (id, written.into_run())).collect()

@@ -1,6 +1,6 @@
 //! What an owner tells the meta group of each view: its rows, its cost and its errors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{Code, Error, RelationId, Result};
@@ -9,7 +9,7 @@ use tidemark_catalog::{SUSPENDED, ViewReport};
 use crate::arrangement::Overlay;
 use crate::import::Import;
 use crate::plan::errors_of;
-use crate::task::{TaskId, Work};
+use crate::task::{Task, TaskId, Work};
 use crate::{Plan, errors};
 
 type ViewErrors = Vec<(RelationId, Error)>;
@@ -58,6 +58,13 @@ impl Tally {
                 importing.push(task.cohort);
             }
         }
+        // Several tasks may work on one vertex. A keyed table's state is its own.
+        let mut counted = BTreeSet::new();
+        let size = |task: &Task| match task.cohort.is_some() && counted.insert(task.state) {
+            true => overlay.stored_bytes(task.state),
+            false => 0,
+        };
+        let sizes: Vec<_> = plan.tasks.iter().map(size).collect();
         let (mut reports, mut view_errors) = (Vec::new(), Vec::new());
         for (&last, tasks) in &plan.views {
             let (&Work::View { id, .. }, Some(cohort)) =
@@ -77,6 +84,7 @@ impl Tally {
                 cohort,
                 row_delta: self.row_deltas[last],
                 cpu: tasks.iter().map(|&task| self.spent[task] / plan.sharers[task]).sum(),
+                state_bytes: tasks.iter().map(|&it| sizes[it] / u64::from(plan.sharers[it])).sum(),
                 is_importing: importing.contains(&Some(cohort)),
                 suspension: suspension.cloned(),
             });

@@ -139,6 +139,7 @@ impl<'a> Attempt<'a> {
             lagging_regions: lagging,
             settled,
             intake,
+            has_backlog,
             fed,
             owners,
             committed_at: self.cluster.wall_clock().map_err(deposed)?,

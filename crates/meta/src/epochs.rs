@@ -107,6 +107,8 @@ pub struct Commit {
     /// The settle entries inside the pins: their regions now know the verdicts up to these.
     pub settled: Vec<WriteAt>,
     pub intake: BTreeMap<RelationId, Intake>,
+    /// The cap on an epoch's width cut a range short.
+    pub has_backlog: bool,
     pub fed: Fed,
     /// One for each partition, in order.
     pub owners: Vec<OwnerReport>,
@@ -169,6 +171,7 @@ pub struct RelationStats {
     pub cpu: Duration,
     /// What the last epoch added to `cpu`.
     pub last_cpu: Duration,
+    pub state_bytes: u64,
 }
 
 impl RelationStats {

@@ -27,8 +27,14 @@ const SHORTEST_TARGET: Duration = Duration::from_millis(200);
 const LONGEST_TARGET: Duration = Duration::from_millis(700);
 /// An epoch that is longer than that without a slice is stretched by this much.
 const STRETCH_PERCENT: u32 = 133;
+/// A slice is taken to cost its epoch at most this many times what readers and owners measure of it.
+const COST_PER_MEASURED: u32 = 3;
+/// What a slice cannot have caused is put down to noise, up to this share of the usual epoch.
+const NOISE_PERCENT: u32 = 130;
 /// After this many slices an epoch goes without, to show what the live work takes by now.
 const SLICES_PER_PAUSE: u32 = 15;
+/// While new rows have a backlog they come first: this many epochs go without a slice, then one has.
+const YIELDED_EPOCHS: u32 = 3;
 
 /// The history that an epoch's readers took.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +44,8 @@ pub struct Fed {
     pub rows: u64,
     /// The rows of the reader that took the most.
     pub most_rows: u64,
+    /// The time of the slowest reader.
+    pub took: Duration,
     /// Why a reader took nothing.
     pub error: Option<Error>,
 }
@@ -47,6 +55,7 @@ impl Fed {
         self.ranges.extend(more.ranges);
         self.rows += more.rows;
         self.most_rows = self.most_rows.max(more.most_rows);
+        self.took = self.took.max(more.took);
         self.error = self.error.take().or(more.error);
     }
 }
@@ -120,9 +129,11 @@ impl Fill {
 /// Sizes slices to the time that epochs have to spare.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Pace {
-    /// A running mean of what an epoch takes without a slice.
+    /// What the last epoch without a slice took.
     calm: Duration,
     slices_in_a_row: u32,
+    /// How many epochs in a row have left a backlog.
+    backlogs: u32,
 }
 
 impl Pace {
@@ -133,7 +144,9 @@ impl Pace {
         skip: Option<CohortId>,
     ) -> Option<Slice> {
         let left = |Progress { fed, total }| total.saturating_sub(fed);
-        let turns = fills.iter().filter(|_| self.slices_in_a_row < SLICES_PER_PAUSE);
+        let is_due = self.slices_in_a_row < SLICES_PER_PAUSE
+            && self.backlogs.is_multiple_of(YIELDED_EPOCHS + 1);
+        let turns = fills.iter().filter(|_| is_due);
         let next = turns.min_by_key(|(id, fill)| (Some(**id) == skip, left(fill.progress)));
         next.map(|(&cohort, fill)| Slice { cohort, rows: fill.slice_rows })
     }
@@ -143,17 +156,24 @@ impl Pace {
         self.slices_in_a_row = 0;
     }
 
+    pub fn note_backlog(&mut self, has_backlog: bool) {
+        self.backlogs = if has_backlog { self.backlogs.wrapping_add(1) } else { 0 };
+    }
+
     pub fn note_calm(&mut self, took: Duration) {
-        (self.calm, self.slices_in_a_row) = ((self.calm + took) / 2, 0);
+        (self.calm, self.slices_in_a_row) = (took, 0);
     }
 
     /// How large the next slice should be, in percent of one that made its epoch take this long.
-    pub fn note_slice(&mut self, took: Duration, interval: Duration) -> u64 {
-        self.slices_in_a_row += 1;
-        self.calm = self.calm.min(took);
+    /// `measured` is the time that readers and owners spent on its cohort.
+    pub fn note_slice(&mut self, took: Duration, measured: Duration, interval: Duration) -> u64 {
         let target = (interval * INTERVAL_PERCENT / 100).clamp(SHORTEST_TARGET, LONGEST_TARGET);
-        let spare = target.max(self.calm * STRETCH_PERCENT / 100) - self.calm;
-        let used = (took - self.calm).as_micros().max(1);
-        (spare.as_micros() * 100 / used).clamp(25, 150) as u64
+        let noisiest = self.calm.max(target) * NOISE_PERCENT / 100;
+        let unexplained = took.saturating_sub(measured * COST_PER_MEASURED);
+        // Beyond noise, only an epoch without a slice can tell whether the live work has grown.
+        self.slices_in_a_row += if unexplained > noisiest { SLICES_PER_PAUSE / 3 } else { 1 };
+        let calm = self.calm.max(unexplained.min(noisiest)).min(took);
+        let spare = target.max(calm * STRETCH_PERCENT / 100) - calm;
+        (spare.as_micros() * 100 / (took - calm).as_micros().max(1)).clamp(25, 150) as u64
     }
 }

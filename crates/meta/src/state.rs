@@ -163,10 +163,18 @@ impl MetaState {
         {
             return Ok(Reply::Unfenced(old.version, *table));
         }
+        let yields = change == Change::StopMerges;
         let new = old.altered(change)?;
         let dropped = old.live().filter(|table| !table.is_view() && new.was_dropped(table.id));
         self.unfenced.extend(dropped.map(|table| (table.name.clone(), table.id)));
-        self.views.altered_at = self.epochs.current().clock;
+        let now = self.epochs.current().clock;
+        match yields {
+            true if old.fillings().any(|(id, _)| old.is_merge(id)) => {
+                self.views.postpone_merges(now)
+            }
+            true => {}
+            false => self.views.await_quiet(now),
+        }
         self.adopt(new);
         Ok(Reply::Altered(self.catalog().version))
     }

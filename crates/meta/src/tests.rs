@@ -17,6 +17,8 @@ struct Script {
     state: MetaState,
     now: Timestamp,
     requests: u64,
+    /// What an epoch takes without a slice.
+    live_us: i64,
 }
 
 impl Script {
@@ -25,7 +27,7 @@ impl Script {
         let (mut state, now) = (MetaState::default(), Timestamp(9 * HOUR_US));
         let topology = Topology::found(vec![NodeRecord::new("a:1", "")], 1, 1);
         state.apply(Command::Found { topology, at: now }).unwrap();
-        let mut script = Self { state, now, requests: 0 };
+        let mut script = Self { state, now, requests: 0, live_us: 100 * MILLISECOND_US };
         script.alter(table());
         script.create("old");
         script.settle();
@@ -63,10 +65,11 @@ impl Script {
                 ranges: (rows > 0).then_some(range).into_iter().collect(),
                 rows,
                 most_rows: rows,
+                took: Duration::from_micros(rows),
                 error: None,
             };
         }
-        self.now.0 += 100 * MILLISECOND_US + fed.rows as i64;
+        self.now.0 += self.live_us + fed.rows as i64;
         let start = self.state.epochs.current().ends[0];
         Commit {
             epoch: open.epoch,
@@ -141,6 +144,52 @@ fn slices_grow_into_the_spare_time_and_cover_the_history_once() {
     script.epoch();
     script.settle();
     assert_eq!(script.cohort_sizes(), [2], "the two are merged in the background");
+}
+
+#[test]
+fn a_fill_ends_however_slow_its_epochs_are() {
+    let mut script = Script::new(30_000_000);
+    script.live_us = 3000 * MILLISECOND_US;
+    script.create("new");
+    let slices = script.settle();
+    assert!(slices.len() < 100 && slices.iter().all(|rows| *rows < 1_100_000), "{slices:?}");
+}
+
+#[test]
+fn noise_in_the_epochs_does_not_keep_slices_small() {
+    let mut script = Script::new(30_000_000);
+    script.create("new");
+    for live_ms in [500, 850, 600, 880, 450, 800].into_iter().cycle().take(300) {
+        script.live_us = live_ms * MILLISECOND_US;
+        script.epoch();
+    }
+    assert!(script.state.catalog().find("new").is_ok());
+}
+
+#[test]
+fn a_fill_yields_to_a_backlog_of_new_rows_but_does_not_stop() {
+    let mut script = Script::new(30_000_000);
+    script.create("new");
+    let sliced = [(); 9].map(|()| {
+        let commit = Commit { has_backlog: true, ..script.begin() };
+        let rows = commit.fed.rows;
+        script.commit(commit).map(|_| u8::from(rows > 0)).unwrap()
+    });
+    assert_eq!(sliced, [1, 0, 0, 0, 1, 0, 0, 0, 1]);
+}
+
+#[test]
+fn a_merge_that_gives_way_waits_longer_each_time() {
+    let mut script = Script::new(30_000_000);
+    script.create("new");
+    script.settle();
+    for pause_s in [10, 20, 40] {
+        while !script.state.catalog().is_filling() {
+            script.epoch();
+        }
+        script.alter(Change::StopMerges);
+        assert!((0..pause_s).all(|_| script.epoch() == 0) && script.epoch() > 0);
+    }
 }
 
 #[test]

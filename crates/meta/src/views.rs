@@ -16,7 +16,7 @@ use tidemark_base::{
 use tidemark_catalog::{Catalog, Refill, SUSPENDED, Slice, ViewReport};
 
 use crate::fills::{CHEAP_ROWS, Fill, Pace, Progress};
-use crate::{Commit, MetaState, Setting};
+use crate::{Commit, MetaState, OwnerReport, Setting};
 
 /// Cohorts that no epoch has run yet are withdrawn once this many attempts in a row have failed.
 const ATTEMPTS_WITH_NEW_COHORTS: u64 = 4;
@@ -26,6 +26,8 @@ const MAX_FALSE_STARTS: u32 = 3;
 const MAX_FAILED_SLICES: u32 = 16;
 /// Cohorts are merged once no statement has changed the catalog for this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
+/// That time doubles, up to this, whenever a merge gives way to a correction.
+const LONGEST_MERGE_PAUSE: Duration = Duration::from_secs(3600);
 /// A view is suspended once this many epochs have passed `view_time_limit` for it.
 const MAX_SLOW_EPOCHS: u32 = 3;
 /// Its count starts again once it has had none for this long. Quick epochs between slow ones prove
@@ -42,12 +44,25 @@ pub(crate) struct Views {
     /// The fill whose last slice found no replica to read from.
     stalled: Option<CohortId>,
     false_starts: u32,
-    /// When a statement last changed the catalog, by the epochs' clock.
-    pub altered_at: Duration,
+    /// By the epochs' clock.
+    next_merge_at: Duration,
+    merge_pause: Duration,
     /// The last catalog in which there was nothing to merge, or in which a merge failed.
     unmergeable: CatalogVersion,
     /// How many each view has had lately, and when the last one ended.
     slow_epochs: BTreeMap<RelationId, (u32, Duration)>,
+}
+
+impl Views {
+    /// A statement has changed the catalog, and more may follow.
+    pub fn await_quiet(&mut self, now: Duration) {
+        (self.next_merge_at, self.merge_pause) = (now + MERGE_AFTER, MERGE_AFTER);
+    }
+
+    pub fn postpone_merges(&mut self, now: Duration) {
+        self.merge_pause = LONGEST_MERGE_PAUSE.min(self.merge_pause * 2);
+        self.next_merge_at = now + self.merge_pause;
+    }
 }
 
 impl MetaState {
@@ -154,7 +169,7 @@ impl MetaState {
                 next.start_fill(now, &last.ends, cost)
             })
         } else if self.views.unmergeable != catalog.version
-            && last.clock >= self.views.altered_at + MERGE_AFTER
+            && last.clock >= self.views.next_merge_at
             && !catalog.is_filling()
         {
             let mut next = catalog.successor();
@@ -226,10 +241,13 @@ impl MetaState {
     /// Takes in what the epoch that has just committed did to the views of its catalog.
     pub(crate) fn account(&mut self, commit: &Commit, catalog: &Catalog) {
         let reports = || commit.owners.iter().flat_map(|owner| &owner.views);
-        self.stats.values_mut().for_each(|stats| stats.last_cpu = Duration::ZERO);
+        for stats in self.stats.values_mut() {
+            (stats.last_cpu, stats.state_bytes) = (Duration::ZERO, 0);
+        }
         for report in reports() {
             let stats = self.stats.entry(report.id).or_default();
             (stats.cpu, stats.last_cpu) = (stats.cpu + report.cpu, stats.last_cpu + report.cpu);
+            stats.state_bytes += report.state_bytes;
             if let Some(fill) = self.views.fills.get_mut(&report.cohort) {
                 *fill.view_rows.entry(report.id).or_default() += report.row_delta;
             } else if catalog.filling(report.cohort).is_none() {
@@ -253,6 +271,7 @@ impl MetaState {
     fn advance_fill(&mut self, commit: &Commit, importing: &BTreeSet<CohortId>) {
         let (record, views) = (self.epochs.current(), &mut self.views);
         let took = record.committed_at.since(record.pinned_at);
+        views.pace.note_backlog(commit.has_backlog);
         let Some(Slice { cohort, .. }) = views.slice.take() else {
             return views.pace.note_calm(took);
         };
@@ -261,7 +280,15 @@ impl MetaState {
         let is_stalled = commit.fed.ranges.is_empty() && !importing.contains(&cohort);
         views.stalled = is_stalled.then_some(cohort);
         if !is_stalled {
-            let percent = views.pace.note_slice(took, self.settings.get(Setting::EpochInterval));
+            let of_cohort = |owner: &OwnerReport| {
+                owner.views.iter().filter(|it| it.cohort == cohort).map(|it| it.cpu).sum()
+            };
+            let slowest: Duration = commit.owners.iter().map(of_cohort).max().unwrap_or_default();
+            let percent = views.pace.note_slice(
+                took,
+                commit.fed.took + slowest,
+                self.settings.get(Setting::EpochInterval),
+            );
             fill.resize(commit.fed.most_rows, percent);
         }
         if let Some(error) = commit.fed.error.as_ref().filter(|error| error.code != Code::RETRY) {
@@ -303,11 +330,25 @@ impl MetaState {
         Some((slowest, SUSPENDED.error(why)))
     }
 
-    /// Suspends the views that owners have given up, and at most one that is too slow.
+    /// The views whose state in some cohort is past their own limit.
+    fn oversized_views<'a>(&self, reports: &[&'a ViewReport]) -> Vec<(&'a ViewReport, Error)> {
+        let mut sizes = BTreeMap::new();
+        let check = |report: &&'a ViewReport| {
+            let limit = self.catalog().relations.get(&report.id)?.state_limit_bytes?;
+            let size = sizes.entry((report.cohort, report.id)).or_insert(0);
+            *size += report.state_bytes;
+            let why = || format!("its state has passed its state_limit of {limit} bytes");
+            (*size > limit).then(|| (*report, SUSPENDED.error(why())))
+        };
+        reports.iter().filter_map(check).collect()
+    }
+
+    /// Suspends the views that owners have given up, those that are too large, and at most one that is too slow.
     fn suspend_culprits(&mut self, reports: Vec<&ViewReport>) {
         let slowest = self.note_slow_views(&reports);
         let given_up = reports.iter().filter_map(|it| Some((*it, it.suspension.clone()?)));
-        let mut culprits: Vec<_> = given_up.chain(slowest).collect();
+        let mut culprits: Vec<_> =
+            given_up.chain(self.oversized_views(&reports)).chain(slowest).collect();
         // A view comes before its readers, which are suspended in its name.
         culprits.sort_by_key(|(report, _)| report.id);
         for (&ViewReport { id, cohort, .. }, error) in culprits {

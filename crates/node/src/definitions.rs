@@ -24,6 +24,7 @@ const FENCES_AT_ONCE: usize = 256;
 pub struct ViewOptions {
     pub time_column: Option<String>,
     pub retention: Option<Duration>,
+    pub state_limit_bytes: Option<u64>,
     /// It takes the place of the view with its name, if there is one.
     pub replaces: bool,
 }
@@ -37,7 +38,7 @@ pub struct NewView {
 
 impl ViewOptions {
     fn apply(self, view: &mut Relation) -> Result<()> {
-        view.retention = self.retention;
+        (view.retention, view.state_limit_bytes) = (self.retention, self.state_limit_bytes);
         let Some(name) = self.time_column else { return Ok(()) };
         view.time_column = view.columns.iter().position(|column| column.name == name);
         match view.time_column.map(|index| view.columns[index].data_type) {

@@ -5,6 +5,7 @@
 //! those of the last epoch; no correction or move changes them while a cohort fills.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::future::try_join_all;
 use tidemark_base::{CohortId, Error, GroupId, Pin, Position, RegionId, Result, Timestamp};
@@ -45,6 +46,7 @@ impl Dataflow {
         slice: Slice,
         regions: Vec<RegionId>,
     ) -> Result<(Fed, Vec<Parcel>)> {
+        let started = Instant::now();
         let unread = self.cluster.unread(job.attempt(), regions).await?;
         if unread.is_empty() {
             return Ok(Default::default());
@@ -58,12 +60,15 @@ impl Dataflow {
         let (ranges, shares) = self.cut_slice(job, slice, &streams, unread).await?;
         let threads = divide(shares, |share| share.amount.rows, self.budgets.threads);
         let threads = threads.into_iter().map(|shares| {
-            let (replicas, reader) = (self.replicas.clone(), Reader::new(planned.step.clone()));
-            compute_off_thread(move || feed(reader, &replicas, (cohort, since), &shares))
+            let (replicas, step) = (self.replicas.clone(), planned.step.clone());
+            compute_off_thread(move || feed(Reader::new(step), &replicas, (cohort, since), &shares))
         });
         let (rows, parcels): (Vec<u64>, Vec<_>) = try_join_all(threads).await?.into_iter().unzip();
         let rows = rows.iter().sum();
-        Ok((Fed { ranges, rows, most_rows: rows, error: None }, parcels.concat()))
+        Ok((
+            Fed { ranges, rows, most_rows: rows, took: started.elapsed(), error: None },
+            parcels.concat(),
+        ))
     }
 
     async fn cut_slice(

@@ -88,6 +88,7 @@ impl SystemTable {
                 ("row_count", BigInt),
                 ("cpu_ms", BigInt),
                 ("last_cpu_ms", ColumnType::Double),
+                ("state_bytes", BigInt),
                 ("cohort", Int),
                 ("backfilled_rows", BigInt),
                 ("progress", ColumnType::Double),

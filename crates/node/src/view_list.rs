@@ -62,6 +62,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         numbers(&rows, |row| if row.cohort.is_some() { row.stats.rows() } else { 0 }),
         numbers(&rows, |row| row.stats.cpu.as_millis() as u64),
         floats(&rows, |row| Some(row.stats.last_cpu.as_secs_f64() * 1000.0)),
+        numbers(&rows, |row| row.stats.state_bytes),
         floats(&rows, |row| row.cohort.map(f64::from)),
         floats(&rows, |row| row.progress.map(|it| it.fed as f64)),
         floats(&rows, |row| row.progress.map(share)),

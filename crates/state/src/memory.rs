@@ -32,6 +32,14 @@ impl MemoryState {
 }
 
 impl StateRead for MemoryState {
+    /// Estimated from each arrangement's first entry.
+    fn stored_bytes(&self, arrangements: std::ops::Range<ArrangementId>) -> u64 {
+        let sizes = self.arrangements.range(arrangements).filter_map(|(_, entries)| {
+            entries.first_key_value().map(|(key, value)| (key.len() + value.len()) * entries.len())
+        });
+        sizes.sum::<usize>() as u64
+    }
+
     fn get_many(
         &self,
         arrangement: ArrangementId,

@@ -1,5 +1,7 @@
 //! How one version of a partition is read.
 
+use std::ops::Range;
+
 use tidemark_base::{ArrangementId, Result};
 
 use crate::order::compare;
@@ -22,6 +24,9 @@ pub trait StateRead: Send + Sync {
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()>;
+
+    /// The size of some arrangements, with the entries that wait to be merged away.
+    fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64;
 }
 
 /// Takes the index of a range, a key and its value.

@@ -85,6 +85,10 @@ impl Version {
 }
 
 impl StateRead for Version {
+    fn stored_bytes(&self, arrangements: std::ops::Range<ArrangementId>) -> u64 {
+        self.stacks.range(arrangements).flat_map(|(_, stack)| stack.iter()).map(|it| it.bytes).sum()
+    }
+
     fn get_many(
         &self,
         arrangement: ArrangementId,

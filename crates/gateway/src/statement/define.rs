@@ -24,6 +24,7 @@ struct Storage {
     shard_by: Option<String>,
     time_column: Option<String>,
     retention: Option<Duration>,
+    state_limit_bytes: Option<u64>,
 }
 
 /// CREATE TABLE AS, whose columns are known once its query is bound.
@@ -109,6 +110,9 @@ fn table_of(
 ) -> Result<Relation> {
     if !(1..=MAX_COLUMNS).contains(&columns.len()) {
         return Err(Code::LIMIT_EXCEEDED.error(format!("a table has 1 to {MAX_COLUMNS} columns")));
+    }
+    if storage.state_limit_bytes.is_some() {
+        return Err(invalid("only a materialized view has a state_limit".into()));
     }
     let mut table = Relation::new(name, columns, Kind::Stream { shard_by: None });
     let find =
@@ -196,13 +200,13 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let if_not_exists = !replaces && lexer.words("if not exists");
     let name = check_name(relation_name(lexer)?)?;
     let columns = column_list(lexer)?;
-    let Storage { shard_by, time_column, retention } = storage(lexer)?;
+    let Storage { shard_by, time_column, retention, state_limit_bytes } = storage(lexer)?;
     if shard_by.is_some() {
         return Err(Error::unsupported("shard_by on a view"));
     }
     lexer.expect_words("as")?;
     let query = defining_query(lexer, &columns)?;
-    let options = ViewOptions { time_column, retention, replaces };
+    let options = ViewOptions { time_column, retention, state_limit_bytes, replaces };
     Ok(Definition::CreateView { name, query, options, if_not_exists })
 }
 
@@ -241,6 +245,12 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
             "shard_by" => storage.shard_by.replace(value).is_some(),
             "time_column" => storage.time_column.replace(value).is_some(),
             "retention" => storage.retention.replace(parse_duration(&value)?).is_some(),
+            "state_limit" => {
+                let size = value.parse::<bytesize::ByteSize>();
+                let size =
+                    size.map_err(|_| invalid("state_limit is a size, such as '10GiB'".into()))?;
+                storage.state_limit_bytes.replace(size.as_u64()).is_some()
+            }
             _ => return Err(invalid(format!("unrecognized parameter \"{name}\""))),
         };
         match is_repeated {

@@ -47,6 +47,7 @@ impl Database {
             fed.ranges.push(Pin { region, start, end });
             check::note("slices read", (region, start, end));
         }
+        tracing::debug!(cohort = %slice.cohort, writes = parcels.len(), "read a slice");
         Ok((Fed { most_rows: fed.rows, ..fed }, parcels))
     }
 }

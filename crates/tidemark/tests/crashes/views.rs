@@ -82,11 +82,8 @@ async fn a_fill_and_a_replacement_survive_the_death_of_every_node() {
     await_midway(&cluster, "totals", "replacing").await;
     cluster.kill(&[coordinator]).await;
     let counts = "SELECT count(*), sum(rows) = (SELECT count(*) FROM big) FROM totals";
-    eventually("the view is replaced", async || match ask(&cluster, counts).await[0].as_str() {
-        "11 t" => None,
-        answer => Some(assert_eq!(answer, "101 t")),
-    })
-    .await;
+    let changed = async || Some(ask(&cluster, counts).await).filter(|answer| *answer != ["11 t"]);
+    assert_eq!(eventually("the view is replaced", changed).await, ["101 t"]);
     assert_equal(&cluster, "totals", &finer).await;
 }
 
@@ -182,4 +179,37 @@ async fn a_view_that_cannot_keep_up_is_suspended_alone_and_resumed() {
         client.batch_execute(statement).await.unwrap();
     }
     assert_eq!(rows(&client, "SELECT * FROM dear").await.unwrap(), ["999"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn epochs_that_outlast_their_interval_widen_and_do_not_queue() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    // Each epoch compares 2,000 rows with 2,000, which takes many times the interval.
+    let setup = [
+        "ALTER SYSTEM SET epoch_interval = '10ms'",
+        "CREATE TABLE t (n bigint)",
+        "INSERT INTO t SELECT * FROM generate_series(1, 2000)",
+        "CREATE MATERIALIZED VIEW clocked AS SELECT n, now() AS at FROM (SELECT DISTINCT n FROM t) d",
+        "CREATE MATERIALIZED VIEW slow AS
+           SELECT count(a.at) FROM clocked a JOIN t b ON a.n + b.n = 100",
+    ];
+    for statement in setup {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let epoch =
+        async || rows(&client, "SELECT current_epoch()").await.unwrap()[0].parse::<u64>().unwrap();
+    let first = epoch().await;
+    eventually("some epochs have passed", async || (epoch().await > first + 10).then_some(()))
+        .await;
+    // However many ticks were missed, a write is in one of the next few epochs.
+    client.batch_execute("INSERT INTO t VALUES (0)").await.unwrap();
+    let other = cluster.connect(1).await;
+    let saved_by = rows(&other, "SELECT current_epoch()").await.unwrap()[0].parse::<u64>().unwrap();
+    eventually("three more epochs have passed", async || {
+        (epoch().await >= saved_by + 3).then_some(())
+    })
+    .await;
+    let then = format!("SET read_epoch = {}; SELECT * FROM slow", saved_by + 3);
+    assert_eq!(rows(&other, &then).await.unwrap(), ["101"]);
 }
