@@ -12,6 +12,7 @@ mod compaction;
 mod diff;
 mod files;
 mod heads;
+mod held;
 mod layer;
 mod ledger;
 mod memory;
