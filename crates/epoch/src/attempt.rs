@@ -16,12 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::assign::{Squads, Suspects};
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
 use crate::stragglers::{Role, Stint};
-use crate::{Job, Keeping, Reading};
-
-/// View state is saved at least once in this many epochs.
-pub static SAVE_EVERY: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    std::env::var("TIDEMARK_SAVE_EVERY").ok().and_then(|epochs| epochs.parse().ok()).unwrap_or(1)
-});
+use crate::{Job, Reading};
 
 /// How often a running attempt checks that its nodes still report.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
@@ -55,8 +50,6 @@ pub struct Attempt<'a> {
     outlook: Outlook,
     began: Instant,
     last: Arc<EpochRecord>,
-    /// The epoch that it builds on: the last, or for a replay the last that was saved.
-    base: Arc<EpochRecord>,
     /// No epoch has run its plan yet, so a bug that a reader meets may be that cohort's.
     has_new_cohort: bool,
     job: Job,
@@ -98,7 +91,7 @@ impl<'a> Attempt<'a> {
             let best = suspects.rank(&topology, &outlook, group).first().copied();
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
-        let owners: Vec<_> = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
+        let owners = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
         let setback = cluster.leader().trouble().map(|(error, _)| error);
         let begin = Command::Begin { now: cluster.wall_clock().map_err(deposed)?, setback };
         let Reply::Begun(open) = cluster.command_as_leader(&begin).await? else {
@@ -110,16 +103,10 @@ impl<'a> Attempt<'a> {
             Some((last.clone(), new.cohorts.keys().any(|id| !old.cohorts.contains_key(id))))
         });
         let (last, has_new_cohort) = seen.ok().flatten().ok_or_else(|| deposed(()))?;
-        let is_retry = open.attempt != last.attempt.next();
-        let lost = last.unsaved.as_ref().filter(|unsaved| is_retry || unsaved.holders != owners);
-        let keeping = if lost.is_some() { Keeping::Replay } else { Keeping::Stage };
-        let since = lost.map_or(last.epoch, |unsaved| unsaved.since);
-        let base = cluster.read_as_leader(|state| state.epochs.get(since).cloned());
-        let base = base.ok().flatten().ok_or_else(|| deposed(()))?;
-        let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *base;
+        let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
-        let job = Job { open, previous, owners, keeping };
-        Ok(Self { cluster, topology, outlook, began, last, base, has_new_cohort, job })
+        let job = Job { open, previous, owners };
+        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -139,14 +126,10 @@ impl<'a> Attempt<'a> {
             setback = self.until_down(self.owner_nodes()) => return Err(setback),
         };
         let read = started.elapsed();
-        let keeping = self.keeping(&all)?;
-        let (mut owners, owning) = self.own(tasks, keeping).await?;
+        let (owners, owning) = self.own(tasks).await?;
         let staged = started.elapsed();
-        let Reading { mut pins, settled, intake, fed, has_backlog, .. } = all;
+        let Reading { mut pins, settled, intake, fed, has_backlog } = all;
         pins.sort();
-        if keeping == Keeping::Replay {
-            self.trim_replayed(&mut pins, &mut owners)?;
-        }
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
         let commit = Commit {
@@ -159,7 +142,6 @@ impl<'a> Attempt<'a> {
             has_backlog,
             fed,
             owners,
-            holders: (keeping == Keeping::Hold).then(|| self.job.owners.clone()),
             committed_at: self.cluster.wall_clock().map_err(deposed)?,
             elapsed: last_commit.elapsed(),
         };
@@ -169,42 +151,6 @@ impl<'a> Attempt<'a> {
         let own = Stint { role: Role::Coordinator, node: self.cluster.id(), took };
         let stints = [vec![own], reading.stints, owning.stints].concat();
         Ok((Summary { has_backlog, is_lagging: lagging > 0 }, stints))
-    }
-
-    /// Only appends to streams give the same views when several epochs are replayed as one.
-    fn keeping(&self, reading: &Reading) -> Result<Keeping, Error> {
-        let (open, last) = (&self.job.open, &self.last);
-        let only_appends = self.cluster.read_as_leader(|state| {
-            let catalog = state.catalog_at(open.catalog);
-            let is_stream =
-                |id| catalog.is_some_and(|it| it.get(id).is_ok_and(|it| it.is_stream()));
-            !reading.has_guarded && reading.intake.keys().copied().all(is_stream)
-        });
-        let is_plain =
-            open.catalog == last.catalog && open.slice.is_none() && last.enacted.is_empty();
-        let since = last.unsaved.as_ref().map_or(last.epoch, |unsaved| unsaved.since);
-        let can_wait =
-            only_appends.map_err(deposed)? && is_plain && open.epoch.0 - since.0 < *SAVE_EVERY;
-        Ok(match self.job.keeping {
-            Keeping::Replay => Keeping::Replay,
-            _ if can_wait => Keeping::Hold,
-            _ if last.unsaved.is_some() => Keeping::Save,
-            _ => Keeping::Stage,
-        })
-    }
-
-    /// Checks that a replay covers every committed epoch, and leaves only its own ranges.
-    fn trim_replayed(&self, pins: &mut [Pin], owners: &mut [OwnerReport]) -> Result<(), Error> {
-        let replayed = tidemark_meta::digest(pins.iter().copied());
-        pins.iter_mut().for_each(|pin| pin.start = self.last.ends[pin.region.index()]);
-        if owners.iter().any(|owner| owner.consumed != replayed)
-            || pins.iter().any(|pin| pin.end < pin.start)
-        {
-            return Err(Code::RETRY.error("a replay could not read all that was committed"));
-        }
-        let own = tidemark_meta::digest(pins.iter().copied());
-        owners.iter_mut().for_each(|owner| owner.consumed = own);
-        Ok(())
     }
 
     /// Gives each region to one reader, and to another whenever that one fails.
@@ -224,7 +170,7 @@ impl<'a> Attempt<'a> {
                     true => self.leave_out(region, &mut readings, cause.clone())?,
                     false => sources.push(Source {
                         region,
-                        start: self.base.ends[region.index()],
+                        start: self.last.ends[region.index()],
                         nodes,
                     }),
                 }
@@ -287,7 +233,7 @@ impl<'a> Attempt<'a> {
         if let Some(bug) = cause.filter(|_| self.has_new_cohort) {
             return Err(bug);
         }
-        let start = self.base.ends[region.index()];
+        let start = self.last.ends[region.index()];
         readings.all.pins.push(Pin { region, start, end: start });
         readings.lagging += 1;
         Ok(())
@@ -311,16 +257,12 @@ impl<'a> Attempt<'a> {
         collects.chain(reads).collect()
     }
 
-    async fn own(
-        &self,
-        tasks: Vec<TaskId>,
-        keeping: Keeping,
-    ) -> Result<(Vec<OwnerReport>, Timing), Setback> {
+    async fn own(&self, tasks: Vec<TaskId>) -> Result<(Vec<OwnerReport>, Timing), Setback> {
         let of_node = |node| {
             let is_mine = |id: &PartitionId| self.job.owners[id.index()] == node;
             let mine: Vec<_> = self.topology.partition_ids().filter(is_mine).collect();
-            let bases = mine.iter().map(|id| (*id, self.base.staged[id.index()])).collect();
-            let own = Own { job: Job { keeping, ..self.job.clone() }, tasks: tasks.clone(), bases };
+            let bases = mine.iter().map(|id| (*id, self.last.staged[id.index()])).collect();
+            let own = Own { job: self.job.clone(), tasks: tasks.clone(), bases };
             self.delegate(node, own).map_ok(move |reply| (node, mine, reply))
         };
         let (mut all, mut timing) = (BTreeMap::new(), Timing::default());

@@ -18,20 +18,6 @@ pub struct Job {
     pub previous: OpenAttempt,
     /// By partition.
     pub owners: Vec<NodeId>,
-    pub keeping: Keeping,
-}
-
-/// What owners do with their changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Keeping {
-    /// Stage them. Every earlier epoch is saved.
-    Stage,
-    /// Keep them in memory.
-    Hold,
-    /// Stage them with all that is held.
-    Save,
-    /// What was held may be lost, so the attempt starts from the last saved epoch, and stages.
-    Replay,
 }
 
 impl Job {
@@ -71,7 +57,6 @@ pub struct Reading {
     pub fed: Fed,
     /// A range was cut short by the cap on an epoch's width.
     pub has_backlog: bool,
-    pub has_guarded: bool,
 }
 
 impl Reading {
@@ -83,7 +68,6 @@ impl Reading {
         }
         self.fed.merge(more.fed);
         self.has_backlog |= more.has_backlog;
-        self.has_guarded |= more.has_guarded;
     }
 }
 

@@ -85,7 +85,7 @@ impl Participant {
         consumed: u64,
     ) -> Result<OwnerReport, Failure> {
         let Finished { entries, report } = compute_off_thread(|| fragment.finish()).await?;
-        let mut staged_at = report.staged_at;
+        let mut staged_at = None;
         if !entries.is_empty() {
             let group = GroupId::State(partition);
             let proposed = tokio::select! {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, CatalogVersion, Code, Cut, Decision, Epoch, Error, NodeId, PartitionId, Pin, Position,
+    Attempt, CatalogVersion, Code, Cut, Decision, Epoch, Error, PartitionId, Pin, Position,
     RegionId, RelationId, Result, Timestamp, WriteAt, codec, stable_hash,
 };
 use tidemark_catalog::{Slice, ViewReport};
@@ -46,17 +46,6 @@ pub struct EpochRecord {
     pub enacted: BTreeMap<WriteAt, Epoch>,
     pub view_errors: BTreeMap<RelationId, Error>,
     pub strays: Strays,
-    /// Present if the epoch's view state is only in its owners' memory.
-    pub unsaved: Option<Unsaved>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Unsaved {
-    /// The last epoch that was saved, and its ends. Regions keep what follows for a replay.
-    pub since: Epoch,
-    pub ends: Vec<Position>,
-    /// By partition.
-    pub holders: Vec<NodeId>,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -123,8 +112,6 @@ pub struct Commit {
     pub fed: Fed,
     /// One for each partition, in order.
     pub owners: Vec<OwnerReport>,
-    /// The owners, if they hold their changes and have not saved them.
-    pub holders: Option<Vec<NodeId>>,
     pub committed_at: Timestamp,
     /// Time since the last commit, as far as the coordinator witnessed it.
     pub elapsed: Duration,
@@ -331,10 +318,7 @@ impl Epochs {
             owner.homed.iter().for_each(|&(table, region, at)| strays.clear(table, region, at));
             owner.decided.iter().for_each(|at| _ = enacted.remove(at));
         }
-        let first = || Unsaved { since: last.epoch, ends: last.ends.clone(), holders: Vec::new() };
-        let unsaved = |holders| Unsaved { holders, ..last.unsaved.clone().unwrap_or_else(first) };
         EpochRecord {
-            unsaved: commit.holders.clone().map(unsaved),
             enacted,
             strays,
             epoch: open.epoch,

@@ -9,9 +9,7 @@ use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Outcome, Owner, Step};
-use tidemark_epoch::{
-    Compute, Finished, Fragment, Job, Keeping, Parcel, Reading, compute_off_thread,
-};
+use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
 
 use crate::memory::Budgets;
@@ -57,10 +55,8 @@ impl Dataflow {
             let (previous, plan) = (plans.of(&previous)?, plans.of(&catalog)?);
             let (now, before) = (job.open.pinned_at, job.previous.pinned_at);
             let failed = job.attempt().0 - job.previous.attempt.0 - 1;
-            let duties = Duties {
-                slice: job.open.slice,
-                isolates_bugs: job.keeping != Keeping::Replay && failed >= BUGS_ISOLATED_AFTER,
-            };
+            let duties =
+                Duties { slice: job.open.slice, isolates_bugs: failed >= BUGS_ISOLATED_AFTER };
             let step = Step::new(
                 plan,
                 previous,
@@ -109,15 +105,7 @@ impl Compute for Dataflow {
         let stages = step.stages();
         owner.begin(step, state);
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());
-        Ok(Box::new(Partition {
-            id: partition,
-            attempt,
-            base,
-            keeping: job.keeping,
-            stages,
-            owner,
-            replicas,
-        }))
+        Ok(Box::new(Partition { id: partition, attempt, base, stages, owner, replicas }))
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
@@ -132,7 +120,6 @@ struct Partition {
     id: PartitionId,
     attempt: Attempt,
     base: Staged,
-    keeping: Keeping,
     stages: usize,
     owner: Owner,
     replicas: Arc<Replicas>,
@@ -151,29 +138,14 @@ impl Fragment for Partition {
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
         let Outcome { changes, rejected, effects, views, errors } = outcome?;
-        let (store, base, mut staged_at) = (self.replicas.store(self.id)?, self.base.version, None);
-        let entries = match self.keeping {
-            Keeping::Stage if changes.is_empty() => Vec::new(),
-            Keeping::Stage | Keeping::Replay => changes.entries(self.attempt, base),
-            Keeping::Save => store.save_held(self.attempt, base, changes)?,
-            Keeping::Hold => {
-                store.hold(self.attempt, base, &changes)?;
-                staged_at = Some(self.base.position);
-                Vec::new()
-            }
+        let entries = match changes.is_empty() {
+            true => Vec::new(),
+            false => changes.entries(self.attempt, self.base.version),
         };
         let Effects { enacted, decided, homed } = effects;
         let views = views.into_iter().filter(ViewReport::has_news).collect();
-        let report = OwnerReport {
-            rejected,
-            enacted,
-            decided,
-            homed,
-            views,
-            errors,
-            staged_at,
-            ..Default::default()
-        };
+        let report =
+            OwnerReport { rejected, enacted, decided, homed, views, errors, ..Default::default() };
         Ok(Finished { entries, report })
     }
 }

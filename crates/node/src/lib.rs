@@ -257,13 +257,6 @@ impl Node {
         let is_current = cluster.host().status(group).is_some_and(|status| !status.on_probation)
             && !self.replicas.is_damaged(group);
         nodes.sort_by_key(|node| (*node == self.id()) != is_current);
-        if let (GroupId::State(id), Some(known)) = (group, cluster.newest_known())
-            && *tidemark_epoch::SAVE_EVERY > 1
-        {
-            let holder = known.record.unsaved.as_ref().map(|unsaved| unsaved.holders[id.index()]);
-            let owner = holder.or_else(|| cluster.host().status(group)?.leader);
-            nodes.retain(|node| owner.is_none_or(|owner| *node == owner));
-        }
         nodes
     }
 

@@ -56,11 +56,10 @@ impl Dataflow {
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
         let (mut reading, mut shares) = (Reading::default(), Vec::new());
-        for Pinned { id, start, range, is_cut } in self.pin(job, starts)? {
+        for Pinned { id, start, range, is_cut } in self.pin(starts)? {
             reading.pins.push(Pin { region: id, start, end: range.end });
             reading.settled.extend(range.settled.map(|position| WriteAt { region: id, position }));
             reading.has_backlog |= is_cut;
-            reading.has_guarded |= range.writes.iter().any(|write| write.guarded);
             shares.push(Share { region: id, writes: range.writes });
         }
         if let Some(parcels) = uncombined(&mut shares) {
@@ -70,15 +69,13 @@ impl Dataflow {
     }
 
     /// Half of the cap on an epoch's width is shared by all, and half by those that need more.
-    fn pin(&self, job: &Job, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
+    fn pin(&self, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
         let pin = |id, start, max_bytes| {
             let region = self.replicas.region(id)?;
             let (applied, range) = (region.stats().applied, region.pin(start, max_bytes)?);
             Ok(Pinned { id, start, is_cut: range.end < applied, range })
         };
-        let is_replay = job.keeping == tidemark_epoch::Keeping::Replay;
-        let cap_bytes = if is_replay { usize::MAX / 2 } else { self.budgets.read_bytes };
-        let share = |regions: usize| cap_bytes / 2 / regions.max(1);
+        let share = |regions: usize| self.budgets.read_bytes / 2 / regions.max(1);
         let least = share(starts.len());
         let first = starts.into_iter().map(|(id, start)| pin(id, start, least));
         let first = first.collect::<Result<Vec<_>>>()?;

@@ -108,8 +108,8 @@ fn maintain(cluster: &Arc<Cluster>, replica: &Replica) -> Result<()> {
             let oldest = oldest.min(current.record.pinned_at);
             let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
             region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
-            let ends = current.record.unsaved.as_ref().map_or(&current.record.ends, |it| &it.ends);
-            let flush = region.maintain(ends[id.index()], &current.catalog, oldest)?;
+            let flush =
+                region.maintain(current.record.ends[id.index()], &current.catalog, oldest)?;
             if let Some(flush) = flush.filter(Flush::is_worth_shipping) {
                 tokio::spawn(shipping::ship(cluster.clone(), *id, flush));
             }

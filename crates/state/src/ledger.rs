@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Attempt, Budget, Code, Position, Reservation, Result};
 
 use crate::changes::Header;
-use crate::held::Held;
 use crate::layer::{Layer, Origin};
 use crate::merge::Merge;
 use crate::version::{Version, too_old};
@@ -66,7 +65,6 @@ pub struct Ledger {
     progress: Progress,
     versions: BTreeMap<Attempt, Arc<Version>>,
     chunks: Vec<Bytes>,
-    held: BTreeMap<Attempt, Held>,
     chunks_charge: Reservation,
     /// Every layer, oldest first, including those that only a reader still holds.
     layers: Vec<Weak<Layer>>,
@@ -89,7 +87,6 @@ impl Ledger {
             progress,
             versions,
             chunks,
-            held: BTreeMap::new(),
             chunks_charge,
             layers,
             budget,
@@ -146,37 +143,13 @@ impl Ledger {
     }
 
     pub fn at(&self, attempt: Attempt) -> Result<Arc<Version>> {
-        match self.versions.get(&attempt).or(self.held.get(&attempt).map(|held| &held.version)) {
+        match self.versions.get(&attempt) {
             Some(version) => Ok(version.clone()),
             None if attempt == Attempt(0) => Ok(Arc::default()),
             None if attempt < self.progress.latest => Err(too_old()),
             None => {
                 Err(Code::NOT_READY.error("this replica does not yet have the views at that epoch"))
             }
-        }
-    }
-
-    /// Builds a version on `base`, apart from the log.
-    pub fn build(&mut self, base: Attempt, changes: &Changes) -> Result<Held> {
-        let saved = Held { version: self.at(base)?, saved: base, unsaved: BTreeMap::new() };
-        let mut held = self.held.get(&base).cloned().unwrap_or(saved);
-        held.unsaved.retain(|id, _| !changes.dropped.iter().any(|range| range.contains(id)));
-        let version = Arc::make_mut(&mut held.version);
-        version.internal.clone_from(&changes.internal);
-        for (&arrangement, run) in &changes.runs {
-            let layer = Layer::in_memory(&run.clone().trimmed(), Origin::Log, &self.budget);
-            self.layers.push(Arc::downgrade(&layer));
-            held.unsaved.entry(arrangement).or_default().push(layer.clone());
-            version.push(arrangement, layer);
-        }
-        Ok(held)
-    }
-
-    pub fn hold(&mut self, attempt: Attempt, held: Held) {
-        self.held.insert(attempt, held);
-        for old in self.held.values_mut().rev().skip(WHOLE_VERSIONS).take(2) {
-            old.version = old.version.as_history();
-            old.unsaved.clear();
         }
     }
 
@@ -256,7 +229,6 @@ impl Ledger {
 
     /// Takes out the versions that had been replaced by `oldest`, for the caller to drop.
     pub fn expire(&mut self, oldest: Attempt) -> BTreeMap<Attempt, Arc<Version>> {
-        self.held.retain(|attempt, _| *attempt >= oldest);
         // Looking at every layer is dear, so the dead go only when they would make the list grow.
         if self.layers.len() > self.layers.capacity() / 4 * 3 {
             self.layers.retain(|layer| layer.strong_count() > 0);

@@ -12,7 +12,6 @@ mod compaction;
 mod diff;
 mod files;
 mod heads;
-mod held;
 mod layer;
 mod ledger;
 mod memory;

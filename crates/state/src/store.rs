@@ -165,25 +165,6 @@ impl Store {
         crate::diff::changed_keys([&*base?, &*version?], arrangement, start, visit)
     }
 
-    /// Makes a version that is in this replica's memory only.
-    pub fn hold(&self, attempt: Attempt, base: Attempt, changes: &Changes) -> Result<()> {
-        let mut ledger = self.ledger.lock();
-        let held = ledger.build(base, changes)?;
-        ledger.hold(attempt, held);
-        Ok(())
-    }
-
-    /// The entries that stage `changes` together with all that is held up to `base`.
-    pub fn save_held(
-        &self,
-        attempt: Attempt,
-        base: Attempt,
-        changes: Changes,
-    ) -> Result<Vec<Bytes>> {
-        let held = self.ledger.lock().build(base, &changes)?;
-        Ok(held.merged(changes)?.entries(attempt, held.saved))
-    }
-
     /// Expires, merges, checkpoints and spills, as each is due. Blocks; call it every second or
     /// so. The version that was current at `oldest`, and all later ones, stay readable.
     pub fn maintain(&self, oldest: Attempt) -> Result<()> {
