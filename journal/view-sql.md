@@ -1,0 +1,55 @@
+# Widening the SQL of views, and judging it
+
+## The problem
+
+Users of other systems complain that their SQL is refused, or that a view drifts from its query. Our
+generator of random views ran over three fixed tables of integers, text and times, in one process, and
+against PostgreSQL only when someone remembered to ask. So we did not know what was missing.
+
+## How we looked
+
+We went through the list of what a view should take, then wrote 63 queries of the kind that people put
+on dashboards, and created each as a view on a running node and ran it in PostgreSQL 15. None gave a
+wrong answer. The gaps were all refusals.
+
+| was refused | now | how |
+|---|---|---|
+| `LATERAL` | views | The same step that turns a correlated subquery into a join. "The latest two for each" becomes a top-N by key. |
+| A reference two queries out | views | The planner already handled it. Only the binder refused. |
+| A subquery in an outer join's `ON` | views | It is joined to the one side that it refers to. |
+| An aggregate of inner and outer columns | views | As any correlated expression. |
+| `generate_series` | views | Constant rows in the plan, up to 20,000. |
+| `> ALL`, `< ANY` and the like | views and queries | A comparison with the least or greatest, and two counts for NULL and for no rows. A join on `>` would test every pair. |
+| Rows in comparisons, `IN` and `count(DISTINCT)` | views and queries | Written in terms of their columns. |
+| `percentile_disc`, `mode`, `bit_and`, `bit_or` | views and queries | The changed group is computed again. |
+| `WITH TIES` | views and queries | `rank() <= n`. |
+
+Building `LATERAL` showed one fault by reading: a column that only copied an outer query's was not
+made NULL where a left join found no row. `lateral_padding` in `shapes.sql` holds the case.
+
+## The generator
+
+It now makes its own tables: keyed or not, with or without `shard_by`, with eleven types, and with
+times in the hours when Oslo and New York change their clocks. It emits only SQL, so one file drives
+the engine in one process and real clusters of one and three nodes. On a cluster it also updates and
+deletes streams' rows, creates views over rows that exist, and compares each column's type.
+
+Floats were the difficulty. A view's sums are exact and PostgreSQL's are not, and a last digit that
+differs can change a later `ORDER BY` or `DISTINCT`. Comparing with a tolerance does not help there. So
+generated floats are multiples of a quarter, which every engine adds exactly, and a mean or deviation
+is floored to a quarter before anything reads it.
+
+| run | seeds | views | differences |
+|---|---|---|---|
+RUNS
+
+We expected it to find faults in the new features and in corrections, and it found none. It does not
+make queries that fail, large values, or concurrent writers. Fixed cases and the history check cover those.
+
+## Not built
+
+- `sum(r.kwh * t.price)` over a stream and a table still keeps the stream's rows. Summing below the
+  join and multiplying above rounds differently for floats.
+- Variances of integers and decimals are exact sums of doubles, shown to 15 digits.
+- A window partition is computed twice for any change. It is by far the dearest operator in
+  `docs/view-sql.md`, and a running sum could be kept for much less.
