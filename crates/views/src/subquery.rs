@@ -230,8 +230,10 @@ impl Converter {
         if columns.clone().any(|id| is_blurred_as_key(&col(id), &self.types)) {
             return Err(refuse("a subquery that aggregates or limits by an outer interval"));
         }
-        let (values, inner) =
-            domain.rows.clone().distinct(columns.clone().map(col).collect(), &mut self.types)?;
+        let (mut rows, mut names) = (domain.rows.clone(), Bindings::new());
+        rows.rename(&mut names, &mut self.types);
+        let keys = columns.clone().map(|id| substitute(col(id), &names)).collect();
+        let (values, inner) = rows.distinct(keys, &mut self.types)?;
         Ok((values, columns.zip(inner).collect()))
     }
 

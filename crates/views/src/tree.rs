@@ -15,7 +15,9 @@ use tidemark_catalog::{Kind, Relation};
 use tidemark_dataflow::Call;
 pub use tidemark_dataflow::operators::JoinKind;
 
-use crate::expr::{as_column, col, columns_of, id_of, join_key, uses_now};
+use crate::expr::{
+    Bindings, as_column, col, columns_of, id_of, join_key, substitute_all, uses_now,
+};
 
 /// A column of a tree, or of a node in a cohort's graph.
 pub type Id = usize;
@@ -173,6 +175,25 @@ impl Op {
         }
     }
 
+    /// The columns that it makes.
+    fn ids_mut(&mut self) -> Vec<&mut Id> {
+        fn ids<T>(named: &mut [(Id, T)]) -> impl Iterator<Item = &mut Id> {
+            named.iter_mut().map(|(id, _)| id)
+        }
+        match self {
+            Op::Scan { columns, .. } | Op::Constant { columns, .. } | Op::Union { columns, .. } => {
+                columns.iter_mut().collect()
+            }
+            Op::Clock(id) | Op::Join { kind: JoinKind::Mark(id), .. } => vec![id],
+            Op::Map(added) | Op::Window { calls: added, .. } => ids(added).collect(),
+            Op::Aggregate { keys, calls } => ids(keys).chain(ids(calls)).collect(),
+            Op::Rollup { keys, calls, .. } => ids(keys)
+                .chain(calls.iter_mut().flat_map(|call| [&mut call.0, &mut call.1]))
+                .collect(),
+            Op::Filter(_) | Op::Join { .. } | Op::TopN { .. } => Vec::new(),
+        }
+    }
+
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
             Op::Scan { .. } | Op::Constant { .. } | Op::Clock(_) => Vec::new(),
@@ -239,6 +260,17 @@ impl Tree {
             added.push((id, std::mem::replace(expr, col(id))));
         }
         Ok(self.map(added))
+    }
+
+    /// Gives every column a new name, and adds those to `names`. A copy that will be joined to its
+    /// original needs this, since a rewrite may remove the aggregate that hides its columns.
+    pub fn rename(&mut self, names: &mut Bindings, types: &mut Types) {
+        self.inputs.iter_mut().for_each(|input| input.rename(names, types));
+        substitute_all(self.op.exprs_mut(), names);
+        for id in self.op.ids_mut() {
+            let name = names.entry(*id).or_insert_with(|| col(types.add(types.get(*id).clone())));
+            *id = as_column(name).expect("a name is a column");
+        }
     }
 
     /// The columns that this tree offers to the operator above it.

@@ -147,6 +147,8 @@ CREATE MATERIALIZED VIEW latest_two AS SELECT a.id, l.ts FROM a, LATERAL (SELECT
 -- Means: SELECT a.id, l.ts FROM a JOIN (SELECT k, ts, row_number() OVER (PARTITION BY k ORDER BY ts DESC) AS n FROM e) l ON l.k = a.id AND n <= 2
 CREATE MATERIALIZED VIEW lateral_padding AS SELECT a.id, l.x FROM a LEFT JOIN LATERAL (SELECT a.x FROM b WHERE b.id = a.k) l ON true;
 -- Means: SELECT a.id, CASE WHEN b.id IS NOT NULL THEN a.x END AS x FROM a LEFT JOIN b ON b.id = a.k
+CREATE MATERIALIZED VIEW lateral_over_joined_stream AS SELECT e.k, a.t, l.y FROM e LEFT JOIN a ON a.id = e.k LEFT JOIN LATERAL (SELECT y FROM b WHERE b.y < e.k + a.x - 5 ORDER BY y DESC LIMIT 1) l ON true WHERE e.g = 1;
+-- Means: SELECT e.k, a.t, m.y FROM e LEFT JOIN a ON a.id = e.k LEFT JOIN (SELECT a.id, max(b.y) AS y FROM a JOIN b ON b.y < a.id + a.x - 5 GROUP BY 1) m ON m.id = e.k WHERE e.g = 1
 CREATE MATERIALIZED VIEW lateral_totals AS SELECT a.id, l.n, w.twice FROM a CROSS JOIN LATERAL (SELECT count(*) AS n FROM b WHERE b.k = a.k) l, LATERAL (SELECT l.n * 2 AS twice) w;
 -- Means: SELECT a.id, count(b.id) AS n, count(b.id) * 2 AS twice FROM a LEFT JOIN b ON b.k = a.k GROUP BY 1
 
