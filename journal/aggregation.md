@@ -45,8 +45,8 @@ the views by area took at most 15 ms, summed over 12 partitions.
 raised by whoever reads that call. So views that share a stored row do not share errors, and an error
 below a join counts only while its row joins. Neither needs any tracing of columns through the plan.
 
-**The cache is the last epoch's edits.** They are already sorted and unpacked, and need no eviction
-policy. Its misses go to the store.
+**The cache was the last epoch's edits,** until runs could be searched as quickly. Owners now have
+none ([owners.md](owners.md)).
 
 ## Measurements
 

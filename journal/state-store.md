@@ -9,7 +9,8 @@ and one disk of 580 MiB/s may serve three nodes whose Raft logs already hold eve
 
 All figures are from `examples/load.rs`: one partition, 83,300 keys an epoch, 600 epochs, single
 runs on a busy machine. Times for the same code differed by up to a half between runs, so small
-differences in them mean nothing. The load is synthetic.
+differences in them mean nothing. The load is synthetic. The tables are of the first form of a run;
+[owners.md](owners.md) says why it changed, and [replay.md](replay.md) why every epoch is logged.
 
 ## Decisions
 
@@ -58,11 +59,21 @@ Spill files are not synced. History that does not fit must still be written once
 which is the largest cost left. Reading it back from the Raft log would remove that, and was not
 built.
 
-**Checkpoints leave out history.** With it they would write every run a second time. Without it they
-write about two epochs' worth every 24 or so. The price is that a restarted replica cannot read
-versions before its checkpoint.
+**Checkpoints hold history, unless the partition is very busy.** At first they left it out, since it
+writes every run a second time, and the history check then found epochs that no replica could read
+after a power cut. We weighed three repairs, and built the last.
 
-**Compression is the owner's main cost.** It was 55% of all samples in the first profile.
+| repair | price, by arithmetic at 3,000,000 rows/s on three nodes and one disk |
+|---|---|
+| Reopen at a checkpoint a minute old, and replay the log | The log is one stream for all groups, so about 30 GB of it stays, and a restart reads a third of that |
+| Always write history | Over 100 MB/s more, on a disk that epochs already wait for |
+| Write it up to 3 MB/s of log a partition | Above that, history is lost if all three replicas restart within it |
+
+History also gives up the arrangements that only epochs read: facts below a join, the sides of joins,
+ordered extremes. They were two fifths of its bytes. Reading one that is gone is an error, never an
+empty answer, because a view that is resumed later could otherwise seem to have no rows.
+
+**Compression was the owner's main cost.** It was 55% of all samples in the first profile.
 
 | codec | encode, ns a key | log, MiB an epoch |
 |---|---|---|
@@ -71,9 +82,9 @@ versions before its checkpoint.
 | C LZ4, acceleration 4 (chosen) | 371 | 8.9 |
 | C LZ4, acceleration 16 | 174 | 12.6 |
 
-These four ran back to back for 150 epochs; the chosen one measured about 245 ns in later runs. Real
-aggregate rows are already packed and may compress less. A section that saves under a fifth is stored
-raw, and the next seven are not tried.
+These four ran back to back for 150 epochs; the chosen one measured about 245 ns in later runs. A section
+is now compressed only if that halves it. This load's values just miss that, so it logs 12.4 MiB an
+epoch, which is worse. In return a hot key is found in 13 ns and not 157, and encoding takes half the time.
 
 ## Testing
 

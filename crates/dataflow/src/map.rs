@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use tidemark_base::Result;
 
 use crate::aggregate::{Groups, groups};
@@ -13,6 +13,10 @@ use crate::{Batch, Errors, position_of};
 pub(crate) struct Mapper {
     program: Program,
     filter: Vec<ExprId>,
+    /// The columns that the filter only requires to be above zero, and its other conditions. Nearly
+    /// every view asks that of a count, which grows without changing the answer.
+    signs: Vec<usize>,
+    other_filter: Vec<ExprId>,
     columns: Vec<ExprId>,
     /// For each column, the input's column that it copies, if that is all it does.
     pub copies: Vec<Option<usize>>,
@@ -24,9 +28,12 @@ impl Mapper {
     pub fn new(types: &[DataType], filter: &[Expr], columns: &[Expr]) -> Result<Self> {
         let mut program = Program::new(types);
         let copies = columns.iter().map(position_of).collect();
+        let signs = filter.iter().filter_map(required_positive).collect();
+        let others = filter.iter().filter(|condition| required_positive(condition).is_none());
+        let other_filter = others.map(|condition| program.add(condition)).collect::<Result<_>>()?;
         let (filter, columns) = (program.add_all(filter)?, program.add_all(columns)?);
         let reads = program.reads(&[&filter[..], &columns].concat());
-        Ok(Self { program, filter, columns, copies, reads })
+        Ok(Self { program, filter, signs, other_filter, columns, copies, reads })
     }
 
     pub fn identity(types: &[DataType]) -> Result<Self> {
@@ -94,7 +101,8 @@ impl Mapper {
         let wanted: Vec<ExprId> = wanted.iter().map(|&column| self.columns[column]).collect();
         let reads = self.program.reads(&wanted);
         input.raise(&self.reads, errors)?;
-        let mut versions = input.rows();
+        let whole = self.program.reads(&[&self.other_filter[..], &wanted].concat());
+        let mut versions = input.rows_that_differ(&whole, &self.signs);
         if !self.filter.is_empty() {
             let columns = input.columns(&self.program.reads(&self.filter), &versions)?;
             let passed = Frame::new(&self.program, &columns, versions.len()).select(&self.filter);
@@ -135,5 +143,14 @@ impl Mapper {
             *errors.entry(error).or_default() += batch.weights[row as usize];
         }
         batch.take(&sound)
+    }
+}
+
+fn required_positive(condition: &Expr) -> Option<usize> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Gt, right }) if **right == lit(0i64) => {
+            position_of(left)
+        }
+        _ => None,
     }
 }

@@ -95,6 +95,11 @@ impl Finisher {
         Self { slots: self.slots.iter().copied().map(slot).collect(), ..self.clone() }
     }
 
+    /// The slot that is the result, if the call is a count.
+    pub fn plain_count(&self) -> Option<Slot> {
+        (self.function == Function::Count).then(|| self.slots[1])
+    }
+
     /// Whether some group's result could be out of its type's range.
     pub fn may_overflow(&self, states: &States) -> bool {
         match self.function {

@@ -175,6 +175,32 @@ impl Groups {
         rows
     }
 
+    /// As [`Self::rows`], without the groups whose two rows agree on the columns `whole`, and on
+    /// which of the columns `signs` are above zero.
+    pub fn rows_that_differ(&self, whole: &[usize], signs: &[usize]) -> Vec<u32> {
+        let (mut slots, mut counts) = (self.schema.slots_of(whole), Vec::new());
+        for call in self.schema.calls_in(signs) {
+            match call.plain_count() {
+                Some(slot) => counts.push(slot),
+                None => slots.extend(&call.slots),
+            }
+        }
+        let (states, mut rows) = (&self.versions, Vec::new());
+        for (group, exists) in self.exists.as_chunks::<2>().0.iter().enumerate() {
+            let (old, new) = (old(group), new(group));
+            let is_same = *exists == [true; 2]
+                && counts
+                    .iter()
+                    .all(|&at| (states.count(old, at) > 0) == (states.count(new, at) > 0))
+                && states.are_equal_in(old, new, &slots);
+            if !is_same {
+                rows.extend(exists[0].then_some(old as u32));
+                rows.extend(exists[1].then_some(new as u32));
+            }
+        }
+        rows
+    }
+
     /// Drops both versions of each group in which these columns are the same.
     pub fn drop_unchanged(&self, versions: &mut Vec<u32>, columns: &[usize]) {
         let slots = self.schema.slots_of(columns);

@@ -1,0 +1,99 @@
+# What an epoch costs after the exchange
+
+## The problem
+
+At 3,000,000 rows/s one epoch changes 2.1 million stored entries, and at a third of that rate still
+1.9 million. Each is read, changed and written by its owner, then logged, kept and merged by three
+replicas. The budget for all of it was one core: 0.3 µs a row, or under 500 ns an entry. We did not
+reach it. By the table below it takes about 1.3 cores.
+
+A profile of a real run took 9.8 cores in all, and had no peak to remove. But it showed as much time
+in LZ4's decoder, `memcmp` and reading keys as in encoding, although owners had a cache. The cache
+held only the last epoch's edits. Dimension rows are never edited, late rows go to old buckets, and
+quiet keys skip an epoch, so each of those unpacked a block of 16 KiB in every layer to find one key.
+
+## Each step beside its floor
+
+These are one thread's CPU times for an epoch of 3,000,000 rows: the `profile` example of `views`,
+changed to use the real store, with 12 partitions and 3 readers, as the mean of 16 epochs. The machine
+was shared, at a load average of 30 to 90, and **copies of one binary differed by up to 10%.** Bytes are
+exact. The split of the owners' time is from sampling.
+
+| step | ms an epoch | ns a row | floor, ns a row | the floor is |
+|---|---|---|---|---|
+| Open, sort and decode 790,000 letters | 100 | 33 | 6 | Reading 58 MiB and writing the groups once |
+| Find and decode the old entries | 130 | 43 | 4 | Reading 60 MiB |
+| Add, compare and encode aggregates | 190 | 63 | 10 | 9.5 million accumulators at 3 ns |
+| Rollups | 80 | 27 | 4 | One addition for each accumulator of a fact |
+| Tops, joins, windows, maps and views' own rows | 300 | 100 | 15 | 1.2 million entries at 40 ns |
+| Seal the entries | 7 | 2 | 2 | One copy and one checksum |
+| Send and log them, three replicas | 290 | 97 | 50 | Two copies into the kernel and one out for each follower |
+| Apply, three replicas | 27 | 9 | 0 | The entry could be kept without a copy |
+| Sieve, merge and checkpoint, three replicas | 170 | 57 | 10 | Reading each key once |
+| All | 1,300 | 430 | 100 | |
+
+The floors are estimates, at 10 GB/s for a copy. Sending and logging is not from that example: it is
+4.7 ns a byte, from the symbols of a real run's profile that follow bytes. Dashboards' reads came to a
+further 0.1 core in that run.
+
+| after | owners, ms | a replica's apply and upkeep, ms | entries | staged |
+|---|---|---|---|---|
+| The start, as [aggregation.md](aggregation.md) records it | 1,440 | not measured | | 84 MiB |
+| Runs searched in place, no cache (12 readers) | 1,090 | 93 | 2.3 million | 90 MiB |
+| Extremes as decimals, and 3 readers | 965 | 79 | 2.3 million | 74 MiB |
+| Sorting by the bits that vary; edits straight into runs; blends; rows replaced in place | 771 | 64 | 2.1 million | 68 MiB |
+| Sums as decimals; groups skipped while a count only grows | 804 | 65 | 2.1 million | 60 MiB |
+
+`small` fell from 2.7 cores to 1.3 over the same time, with the readers' and the write path's changes.
+
+## What was chosen
+
+**A run is searched where it lies.** Each key is a patch to the one before, with a whole key at every
+sixteenth, and values are plain. Memory is not checked again after its entry was. That made the newest
+run as quick as the cache, so the cache went, and with it the rule for when a cache is valid. A new
+owner is as quick as an old one, and view state has the cache's memory.
+
+**Numbers are packed by what they are, and not by LZ4.** An extreme that is a whole number of
+thousandths takes 2 or 3 bytes instead of 9. An exact sum of such doubles is not a decimal, but misses
+one by a few last places, so it is kept as the decimal and the miss: 5 bytes instead of 9 or 10.
+Anything else is stored whole. The sums cost about as much CPU as their bytes save. We kept them for
+the eighth that they take off letters and logs, which is what epochs wait for on disks and slow links.
+
+**Rollups share their first step.** Those that read the same columns of a join add the facts up once,
+and work out their keys and filters only for the sums. That took them from 110 ms to 71.
+
+**A view's row with a key of its own is overwritten.** It was a look-up, a delete and an insert. The
+planner already knew the key. That took those views from 74 ms to 18.
+
+## Tried, and removed
+
+| idea | result |
+|---|---|
+| Merge layers through a sorted queue of keys held as numbers | Upkeep of 53 and 55 ms against 49 and 53 at 50,000 rows an epoch, and 70 against 56 at a million |
+| Each number's size in its own first byte | Reading one waits for the one before: 106 ms of decoding, against 70 with all sizes in front |
+| Smaller partitions, so that an epoch's groups stay in cache | Owners took 761, 832, 904 and 1,141 ms with 12, 24, 48 and 96 partitions |
+| Saving state only now and then | See [replay.md](replay.md) |
+
+## Weighed, and not built
+
+- **Logging the letters in place of the changes.** We expected the input to be far smaller. It is 58
+  MiB against 60, and 148 when any write holds any key.
+- **Blind additions, merged later.** The owner would skip its read, but three replicas would decode and
+  add what they now only compare keys of. And most large aggregates feed a view that needs the old value.
+- **Sieving once and shipping the result.** It could save two replicas' 35 ms.
+- **Deriving coarse views at read time.** Halvard's coarser aggregates have other calls than the fine
+  one, so it would save their keys and few of their bytes.
+
+## Wrong guesses
+
+- **Replication would be most of the cost.** It is about a third. The owners' own work is the largest part.
+- **The rest would be cache misses.** Smaller partitions would then have been quicker.
+- **A lock that is held only for work in memory is brief.** Copying an attempt's runs held the store's
+  lock, and readers spinning on it showed in a profile. The copy now comes first.
+
+## What is left
+
+On a virtual machine the largest single symbol was the kernel clearing fresh pages: 12% to 16% of all
+samples half a minute into a run. History is part of that, since it grows for its first minute, by
+about 2 GB a node. A partition's first stage runs on one thread, and took about 190 ms of a 450 ms epoch on the
+busy machine together with the later stages. Its families are independent and could run side by side.
