@@ -10,14 +10,14 @@ reach it. By the table below it takes about 1.3 cores.
 A profile of a real run took 9.8 cores in all, and had no peak to remove. But it showed as much time
 in LZ4's decoder, `memcmp` and reading keys as in encoding, although owners had a cache. The cache
 held only the last epoch's edits. Dimension rows are never edited, late rows go to old buckets, and
-quiet keys skip an epoch, so each of those unpacked a block of 16 KiB in every layer to find one key.
+quiet keys skip an epoch, so each of those unpacked a block of 16 KiB to find one key. Merges unpacked every key too.
 
 ## Each step beside its floor
 
 These are one thread's CPU times for an epoch of 3,000,000 rows: the `profile` example of `views`,
 changed to use the real store, with 12 partitions and 3 readers, as the mean of 16 epochs. The machine
 was shared, at a load average of 30 to 90, and **copies of one binary differed by up to 10%.** Bytes are
-exact. The split of the owners' time is from sampling.
+exact. The split of the owners' time is rough, from sampling and the tasks' own timers.
 
 | step | ms an epoch | ns a row | floor, ns a row | the floor is |
 |---|---|---|---|---|
@@ -44,7 +44,7 @@ further 0.1 core in that run.
 | Sorting by the bits that vary; edits straight into runs; blends; rows replaced in place | 771 | 64 | 2.1 million | 68 MiB |
 | Sums as decimals; groups skipped while a count only grows | 804 | 65 | 2.1 million | 60 MiB |
 
-`small` fell from 2.7 cores to 1.3 over the same time, with the readers' and the write path's changes.
+In one run of 32 s with its data in memory, `small` took 1.3 cores where it had taken 2.7, with the readers' and the write path's changes.
 
 ## What was chosen
 
@@ -80,7 +80,7 @@ planner already knew the key. That took those views from 74 ms to 18.
   MiB against 60, and 148 when any write holds any key.
 - **Blind additions, merged later.** The owner would skip its read, but three replicas would decode and
   add what they now only compare keys of. And most large aggregates feed a view that needs the old value.
-- **Sieving once and shipping the result.** It could save two replicas' 35 ms.
+- **Sieving once and shipping the result.** It could save two replicas 35 ms each.
 - **Deriving coarse views at read time.** Halvard's coarser aggregates have other calls than the fine
   one, so it would save their keys and few of their bytes.
 
@@ -89,7 +89,7 @@ planner already knew the key. That took those views from 74 ms to 18.
 - **Replication would be most of the cost.** It is about a third. The owners' own work is the largest part.
 - **The rest would be cache misses.** Smaller partitions would then have been quicker.
 - **A lock that is held only for work in memory is brief.** Copying an attempt's runs held the store's
-  lock, and readers spinning on it showed in a profile. The copy now comes first.
+  lock, which every read takes. We found that by reading, and the copy now comes first.
 
 ## What is left
 

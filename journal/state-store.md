@@ -70,7 +70,7 @@ after a power cut. We weighed three repairs, and built the last.
 | Write it up to 3 MB/s of log a partition | Above that, history is lost if all three replicas restart within it |
 
 History also gives up the arrangements that only epochs read: facts below a join, the sides of joins,
-ordered extremes. They were two fifths of its bytes. Reading one that is gone is an error, never an
+ordered extremes. They were a third of its bytes. Reading one that is gone is an error, never an
 empty answer, because a view that is resumed later could otherwise seem to have no rows.
 
 **Compression was the owner's main cost.** It was 55% of all samples in the first profile.

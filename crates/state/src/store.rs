@@ -218,7 +218,7 @@ impl Store {
 
     fn relieve(&self, upkeep: &mut Upkeep) -> Result<()> {
         let ledger = self.ledger.lock();
-        let layers = Spill::is_due(&self.budget).then(|| ledger.layers()).unwrap_or_default();
+        let layers = if Spill::is_due(&self.budget) { ledger.layers() } else { Vec::new() };
         let (image, versions) = (ledger.image(), ledger.version_count());
         drop(ledger);
         let newest = distinct_layers(image.versions.values());
