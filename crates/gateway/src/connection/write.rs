@@ -195,7 +195,7 @@ impl Connection {
     }
 
     pub(super) async fn save(&mut self) -> Result<()> {
-        let Some(Unsaved { builder, tables, deletions, memory: _memory }) =
+        let Some(Unsaved { builder, tables, deletions, mut memory }) =
             self.transaction.unsaved.take()
         else {
             return Ok(());
@@ -206,6 +206,8 @@ impl Connection {
             return Ok(());
         }
         let (write, node) = (builder.finish(), &self.shared.node);
+        // A correction is kept while a copy of it is sent, because it may have to be sent again.
+        memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
         let (is_guarded, _turn) = (write.is_guarded(), self.contention.keep_turn());
         // Plain writes never conflict, but could keep an UPDATE of their keys from ever succeeding.
         for (table, _) in tables.into_iter().filter(|(_, is_keyed)| *is_keyed && !is_guarded) {

@@ -12,6 +12,7 @@ use tidemark_meta::{Command, Commit, EpochRecord, OwnerReport, digest};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::intents::is_read;
 use super::views::{Database, Tally};
 use super::{Nodes, fills};
 use crate::check::{self, ensure};
@@ -89,7 +90,7 @@ impl Client {
             why.cause
         })?;
         let at = WriteAt { region, position: codec::from_slice(&applied.reply)? };
-        let is_there = self.nodes.writes_in(region, at.position).contains(&write);
+        let is_there = self.nodes.logged_in(region, at.position).any(|it| it == write);
         ensure!(AnswerIsTrue, is_there, "write {write} is not at {at:?}");
         let newest = &mut self.nodes.shared.lock().acknowledged[region.index()];
         *newest = at.max(*newest);
@@ -243,7 +244,11 @@ impl Client {
 impl Nodes {
     /// The distinct writes in a region's true history, up to `end`.
     pub fn writes_in(&self, region: RegionId, end: Position) -> BTreeSet<u64> {
+        self.logged_in(region, end).filter(is_read).collect()
+    }
+
+    fn logged_in(&self, region: RegionId, end: Position) -> impl Iterator<Item = u64> {
         let entries = self.histories.entries(GroupId::Region(region), end);
-        entries.iter().map(|(_, entry)| codec::from_slice(entry).expect("it is a write")).collect()
+        entries.into_iter().map(|(_, entry)| codec::from_slice(&entry).expect("it is a write"))
     }
 }

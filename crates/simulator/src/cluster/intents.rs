@@ -1,7 +1,7 @@
 //! Toy corrections, which must take effect in all their regions at one epoch, or in none.
 //!
 //! Intents, corrections and decisions are logged as ordinary numbered writes, and a table says what
-//! each number means. Any node logs decisions, from a record of any age.
+//! each number means. Any node reads at a record of any age, and logs its decisions.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,13 @@ use tidemark_meta::{EpochRecord, OwnerReport};
 use super::clients::{CATCH_UP_WITHIN, Client};
 use crate::check::{self, ensure};
 use crate::{one_in, pick};
+
+/// Set in the number of an intent. As in the product, it gives an epoch nothing to read.
+const INTENT_BIT: u64 = 1 << 63;
+
+pub fn is_read(write: &u64) -> bool {
+    write & INTENT_BIT == 0
+}
 
 #[derive(Clone)]
 pub enum Meaning {
@@ -74,7 +81,10 @@ impl Book {
 
 impl Client {
     async fn log(&self, region: RegionId, meaning: Meaning) -> Result<WriteAt> {
-        let write = self.nodes.shared.lock().new_number();
+        let mut write = self.nodes.shared.lock().new_number();
+        if matches!(meaning, Meaning::Intent { .. }) {
+            write |= INTENT_BIT;
+        }
         self.nodes.corrections.0.lock().meanings.insert(write, meaning);
         self.save(region, write).await
     }
@@ -97,6 +107,7 @@ impl Client {
             let shared = self.nodes.shared.lock();
             record = fastrand::choice(shared.epochs.values()).map_or(record, Arc::clone);
         }
+        self.check_corrections(&record).await?;
         let region = RegionId(fastrand::u32(..self.nodes.regions));
         self.log(region, Meaning::Decision(region, record.decision(region))).await.map(drop)
     }

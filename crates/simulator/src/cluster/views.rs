@@ -21,7 +21,7 @@ use tidemark_meta::{Intake, OwnerReport, Staged};
 use tidemark_replication::Machines;
 
 use super::fills::{ROWS_PER_WRITE, TABLE};
-use super::intents::Corrections;
+use super::intents::{Corrections, is_read};
 use crate::disk::Disk;
 use crate::toy::{Contents, Histories, Toy};
 
@@ -34,7 +34,8 @@ pub struct Region(BTreeMap<u64, Position>);
 
 impl Region {
     pub fn writes(&self, start: Position, end: Position) -> Vec<u64> {
-        self.0.iter().filter(|(_, at)| start < **at && **at <= end).map(|(&id, _)| id).collect()
+        let within = self.0.iter().filter(|(_, at)| start < **at && **at <= end);
+        within.map(|(&id, _)| id).filter(is_read).collect()
     }
 }
 
