@@ -1,5 +1,6 @@
-//! Parcels as blocks of the exchange. A block is a parcel's bytes, then its partition. A parcel
-//! that is too large for a block, as one huge row can make it, is cut into several.
+//! Parcels as blocks of the exchange. A block is a run of pieces, each followed by its length and
+//! its partition. Small parcels share a block. One that is too large for a block, as one huge row
+//! can make it, is cut into several.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,9 @@ use crate::protocol::TaskId;
 use crate::{Job, Parcel};
 
 const BLOCK_BYTES: usize = 8 << 20;
-/// Stands for the partition in a block whose parcel goes on in the next.
+/// Pieces are copied together while they come to at most this, to save messages.
+const SHARED_BLOCK_BYTES: usize = 64 << 10;
+/// Stands for the partition of a piece whose parcel goes on in the next.
 const CONTINUED: PartitionId = PartitionId(u32::MAX);
 
 /// What an edge of an attempt carries.
@@ -67,7 +70,7 @@ pub async fn send_to(
     parcels: Vec<Parcel>,
     trailer: Bytes,
 ) -> Result<()> {
-    for block in parcels.into_iter().flat_map(blocks) {
+    for block in blocks(parcels) {
         if output.send(block, 0).await? == Flow::Closed {
             return Err(Code::RETRY.error(format!("node {node} has left the attempt")));
         }
@@ -75,32 +78,61 @@ pub async fn send_to(
     output.finish(trailer).await
 }
 
-fn blocks(Parcel { partition, mut bytes }: Parcel) -> impl Iterator<Item = Bytes> {
-    let close = |bytes: Bytes, partition: PartitionId| {
-        let mut block = Vec::from(bytes);
-        block.reserve_exact(size_of::<u32>());
-        block.extend(partition.0.to_le_bytes());
-        Bytes::from(block)
-    };
-    let mut blocks = Vec::new();
-    while bytes.len() > BLOCK_BYTES {
-        blocks.push((bytes.split_to(BLOCK_BYTES), CONTINUED));
+fn blocks(parcels: Vec<Parcel>) -> impl Iterator<Item = Bytes> {
+    let mut pieces = Vec::new();
+    for Parcel { partition, mut bytes } in parcels {
+        while bytes.len() > BLOCK_BYTES {
+            pieces.push((bytes.split_to(BLOCK_BYTES), CONTINUED));
+        }
+        pieces.push((bytes, partition));
     }
-    blocks.push((bytes, partition));
-    blocks.into_iter().map(move |(bytes, partition)| close(bytes, partition))
+    let close = |block: &mut Vec<u8>, length: usize, partition: PartitionId| {
+        block.extend([length as u32, partition.0].map(u32::to_le_bytes).as_flattened());
+    };
+    let mut pieces = pieces.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let (first, partition) = pieces.next()?;
+        let (length, mut block) = (first.len(), Vec::from(first));
+        block.reserve_exact(2 * size_of::<u32>());
+        close(&mut block, length, partition);
+        while let Some((bytes, partition)) =
+            pieces.next_if(|(bytes, _)| block.len() + bytes.len() <= SHARED_BLOCK_BYTES)
+        {
+            block.extend_from_slice(&bytes);
+            close(&mut block, bytes.len(), partition);
+        }
+        Some(block.into())
+    })
 }
 
-/// Takes a channel's next block, and returns the parcel that it completes.
-fn assemble(unfinished: &mut Vec<u8>, block: Bytes) -> Result<Option<Parcel>> {
-    let short = || Code::PROTOCOL_VIOLATION.error("a block names no partition");
-    let (bytes, partition) = block.split_last_chunk().ok_or_else(short)?;
-    let partition = PartitionId(u32::from_le_bytes(*partition));
-    if partition != CONTINUED && unfinished.is_empty() {
-        return Ok(Some(Parcel { partition, bytes: block.slice_ref(bytes) }));
+fn split_last_piece(block: &[u8]) -> Option<(&[u8], &[u8], PartitionId)> {
+    let (rest, partition) = block.split_last_chunk()?;
+    let (rest, length) = rest.split_last_chunk()?;
+    let (rest, piece) =
+        rest.split_at(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?);
+    Some((rest, piece, PartitionId(u32::from_le_bytes(*partition))))
+}
+
+/// Takes a channel's next block, and returns the parcels that it completes.
+fn assemble(unfinished: &mut Vec<u8>, block: &Bytes) -> Result<Vec<Parcel>> {
+    let (mut rest, mut pieces, mut parcels) = (&block[..], Vec::new(), Vec::new());
+    while !rest.is_empty() {
+        let malformed = || Code::PROTOCOL_VIOLATION.error("a block's pieces do not add up");
+        let (before, piece, partition) = split_last_piece(rest).ok_or_else(malformed)?;
+        pieces.push((piece, partition));
+        rest = before;
     }
-    unfinished.extend_from_slice(bytes);
-    Ok((partition != CONTINUED)
-        .then(|| Parcel { partition, bytes: std::mem::take(unfinished).into() }))
+    for (piece, partition) in pieces.into_iter().rev() {
+        if partition != CONTINUED && unfinished.is_empty() {
+            parcels.push(Parcel { partition, bytes: block.slice_ref(piece) });
+            continue;
+        }
+        unfinished.extend_from_slice(piece);
+        if partition != CONTINUED {
+            parcels.push(Parcel { partition, bytes: std::mem::take(unfinished).into() });
+        }
+    }
+    Ok(parcels)
 }
 
 /// Everything that arrived on an edge.
@@ -116,7 +148,7 @@ impl Received {
         while let Some(event) = input.next().await? {
             match event {
                 Event::Block { from, payload } => {
-                    if let Some(parcel) = assemble(unfinished.entry(from).or_default(), payload)? {
+                    for parcel in assemble(unfinished.entry(from).or_default(), &payload)? {
                         received.parcels.entry(parcel.partition).or_default().push(parcel.bytes);
                     }
                 }
@@ -146,17 +178,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parcels_of_any_size_arrive_whole() {
-        let mut unfinished = Vec::new();
-        for size in [0, 1, BLOCK_BYTES, BLOCK_BYTES + 1, 5 * BLOCK_BYTES, 7] {
-            let bytes: Bytes = (0..size).map(|n| (n % 251) as u8).collect();
-            let arrived: Vec<_> =
-                blocks(Parcel { partition: PartitionId(3), bytes: bytes.clone() })
-                    .inspect(|block| assert!(block.len() <= tidemark_exchange::MAX_BLOCK_BYTES))
-                    .filter_map(|block| assemble(&mut unfinished, block).unwrap())
-                    .map(|parcel| (parcel.partition, parcel.bytes == bytes))
-                    .collect();
-            assert_eq!(arrived, [(PartitionId(3), true)]);
-        }
+    fn parcels_of_any_size_arrive_whole_and_in_order() {
+        let sizes = [0, 1, 9, BLOCK_BYTES, BLOCK_BYTES + 1, 3, 5 * BLOCK_BYTES, 7, 0];
+        let parcel = |(partition, size): (u32, usize)| Parcel {
+            partition: PartitionId(partition),
+            bytes: (0..size).map(|n| (n % 251) as u8).collect(),
+        };
+        let parcels: Vec<_> = (0..).zip(sizes).map(parcel).collect();
+        let (sent, mut unfinished) = (blocks(parcels.clone()).collect::<Vec<_>>(), Vec::new());
+        assert!(sent.iter().all(|block| block.len() <= tidemark_exchange::MAX_BLOCK_BYTES));
+        assert_eq!(sent.len(), 10);
+        let arrived = sent.iter().flat_map(|block| assemble(&mut unfinished, block).unwrap());
+        let contents = |parcel: Parcel| (parcel.partition, parcel.bytes);
+        assert!(arrived.map(contents).eq(parcels.into_iter().map(contents)));
     }
 }
