@@ -18,8 +18,8 @@ None of these was measured against another: only the third was built.
    definitions, so it has to be stored and migrated.
 3. **Cohorts.** A cohort's members never change, so its layout is a function of their SQL. It starts
    empty, and is filled by the ordinary operators from its sources. A new view replaces the newest
-   cohort with a larger one while that is cheap: its sources have at most two million rows and none
-   can have expired. Otherwise it starts a cohort of its own.
+   cohort with a larger one while that is cheap: its sources have at most 250,000 rows and none
+   has expired. Otherwise it starts a cohort of its own.
 
 ## Why cohorts
 
@@ -30,15 +30,15 @@ operator accepts a loss of data.
 
 ## A view that cannot be filled
 
-Since a cohort is filled inside an epoch, a fill that always fails stops every view. At first the
+A cohort runs inside every epoch, so one whose plan always fails stops every view. At first the
 gateway that ran the `CREATE` dropped the view again. A review showed that this is lost with the
 gateway, which is likeliest exactly when the fill exhausts the nodes' memory. Now the meta state
-machine counts the attempts, and after eight it goes back to the cohorts of the last epoch.
+machine counts the attempts, and withdraws a cohort that no epoch has managed to run.
 
 ## What it costs
 
-- Views that are created over a large table share no state with each other. Creating the views
-  before loading the history avoids that. Merging cohorts in the background would remove it.
-- A cohort is filled inside one epoch, so a view over a large table delays the others for as long
-  as the scan takes. Filling off the live path fits the design, and is not built.
-- Creating the 150 views fills the cohort 150 times.
+- Views that are created over a large table share nothing until their cohorts are merged, which reads
+  the history again, and never once a row has expired.
+- Creating the 150 views over little data fills the cohort 150 times.
+
+[Backfill](backfill.md) says how a cohort is filled.
