@@ -47,7 +47,7 @@ pub struct Fed {
     /// The time of the slowest reader.
     pub took: Duration,
     /// Why a reader took nothing.
-    pub error: Option<Error>,
+    pub error: Option<Box<Error>>,
 }
 
 impl Fed {

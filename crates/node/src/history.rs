@@ -36,7 +36,7 @@ impl Dataflow {
         let Some(slice) = job.open.slice else { return Default::default() };
         self.read_slice(job, slice, regions).await.unwrap_or_else(|error| {
             tracing::warn!(cohort = %slice.cohort, %error, "cannot read a slice of history");
-            (Fed { error: Some(error), ..Fed::default() }, Vec::new())
+            (Fed { error: Some(error.into()), ..Fed::default() }, Vec::new())
         })
     }
 

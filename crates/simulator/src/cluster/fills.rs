@@ -29,7 +29,7 @@ impl Database {
         let (mut fed, mut parcels) = (Fed::default(), Vec::new());
         let Some(slice) = job.open.slice else { return Ok((fed, parcels)) };
         if one_in(20) {
-            fed.error = Some(Code::IO_ERROR.error("a segment cannot be read"));
+            fed.error = Some(Code::IO_ERROR.error("a segment cannot be read").into());
             return Ok((fed, parcels));
         }
         for (region, end) in cluster.unread(job.attempt(), regions).await? {
