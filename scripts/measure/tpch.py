@@ -34,6 +34,8 @@ Files = dict[str, Path]
 TOLERANCE = {"rel_tol": 1e-9, "abs_tol": 1e-6}
 RIVAL_TOLERANCE = {"rel_tol": 1e-6, "abs_tol": 0.011}
 READY_WITHIN_S = 120
+# A gateway avoids a lost node for ten seconds, during which a kill would not touch its queries.
+AVOIDED_FOR_S = 11
 
 
 @contextmanager
@@ -141,6 +143,7 @@ class Suite:
                     outcomes.append("failed")
                 kill.join()
                 restarted.enter_context(running(victim, nodes))
+                time.sleep(AVOIDED_FOR_S)
         return outcomes
 
 

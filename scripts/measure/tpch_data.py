@@ -55,6 +55,8 @@ PARAMETERS = [
     "13|31|23|29|30|18|17",
 ]
 LIMITS = {2: 100, 3: 10, 10: 20, 18: 100, 21: 100}
+# Query 11 has rows that tie, and answers are compared in order.
+ENDINGS = {number: f" limit {rows}" for number, rows in LIMITS.items()} | {11: ", ps_partkey"}
 
 
 def queries(scale: float) -> dict[int, str]:
@@ -74,7 +76,7 @@ def filled(number: int, text: str, scale: float) -> str:
         # The one query that makes a view of its own has it as a WITH query here.
         view = statements[0].replace("create view", "with").replace(") as", ") as (")
         return f"{view}) {statements[1]}"
-    return statements[0] + (f" limit {LIMITS[number]}" if number in LIMITS else "")
+    return statements[0] + ENDINGS.get(number, "")
 
 
 def generate(scale: float, folder: Path) -> dict[str, Path]:

@@ -25,6 +25,7 @@ use super::runs::{self, Run};
 use super::sieve::Words;
 use super::{Holding, Share, Stripe, blocks};
 use crate::lanes::Class;
+use crate::leaf::yielding;
 use crate::run::Context;
 use crate::{Engine, Rows};
 
@@ -125,7 +126,7 @@ impl Holdings {
             Contents::Running => return Err(lost()),
             Contents::Parked(rows, fan) => (rows.take().ok_or_else(lost)?, *fan),
             Contents::Complete(runs) => {
-                (crate::leaf::yielding(runs::read(runs.clone(), start..end, stripe)), 1)
+                (yielding(blocks::coalesce(runs::pieces(runs.clone(), start..end, stripe))), 1)
             }
         };
         Ok((rows, fan, released.clone()))
@@ -242,9 +243,9 @@ impl Engine {
     pub(crate) async fn sift(self: Arc<Self>, request: Sift) -> Result<Bytes> {
         let Sift { id, keys, all_keys } = request;
         let _memory = self.node.query_budget().try_reserve(Words::bytes_for(all_keys))?;
-        let rows = runs::read(self.holdings.runs(id)?, 0..BUCKETS, Stripe::WHOLE);
+        let rows = runs::pieces(self.holdings.runs(id)?, 0..BUCKETS, Stripe::WHOLE);
         let filled =
-            crate::leaf::yielding(rows).try_fold(Words::new(all_keys), move |mut all, rows| {
+            yielding(rows).try_fold(Words::new(all_keys), move |mut all, rows| {
                 all.insert(&rows, &keys);
                 std::future::ready(Ok(all))
             });

@@ -69,17 +69,17 @@ fn stretch(rows: &RecordBatch, starts: &[u32], buckets: Range<usize>) -> RecordB
     rows.slice(start, end - start)
 }
 
-/// The rows of some buckets. A stripe of them is every so many runs.
-pub(crate) fn read(
+/// The rows of some buckets, as they lie in the runs. A stripe of them is every so many runs.
+pub(crate) fn pieces(
     runs: Arc<[Run]>,
     buckets: Range<usize>,
     stripe: Stripe,
 ) -> impl Iterator<Item = Result<RecordBatch>> + Send {
     let chosen = (stripe.index..runs.len()).step_by(stripe.count);
-    blocks::coalesce(chosen.flat_map(move |index| match runs[index].read(buckets.clone()) {
+    chosen.flat_map(move |index| match runs[index].read(buckets.clone()) {
         Ok(pieces) => pieces.into_iter().map(Ok).collect(),
         Err(error) => vec![Err(error)],
-    }))
+    })
 }
 
 /// Makes one thread's rows into runs.
