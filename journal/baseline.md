@@ -17,7 +17,7 @@ virtual machine that ran nothing else. All three runs were valid, with no epoch 
 | 3 | 1.08 s | 1.62 s | 1.85 s | 44 ms | 559 ms | 8.14 | 6,458 MiB | 11.8 |
 
 In the first run writes stalled for seconds, and we do not know why. It was the first to write to a
-fresh disk, straight after two builds.
+fresh disk, straight after two builds. [A likely cause](ingest-cost.md#stalls) turned up later.
 
 On a 32-core machine that other work kept busy, single runs of 60 s, both valid:
 

@@ -97,6 +97,6 @@ be a second forgetful disk.
 
 - A write that fails for want of space is tried again, but no test here reaches that.
 - The bounds on memory are constants, in `Limits`.
-- Checkpoints are limited in number, three each way, and not in bytes a second.
+- Only regions' checkpoints are [paced](ingest-cost.md#stalls). Those of view state are limited in number alone.
 - Every pair of nodes with a group in common exchanges pulses. With scattered placement at 600
   nodes that is up to 120 peers a node.

@@ -28,7 +28,7 @@ the library's own file of the same rows.
 What remains, by the profile: about 21 ns to gather ten columns into order, 20 to sort, 15 to pack,
 and the rest to decode and copy. Three replicas make that about 210 to 290 ns a row, still a quarter
 or more of the goal. Encoding once and shipping the file would save two thirds of it, at 12 bytes a
-row on the network twice, and has not been built.
+row on the network twice. [That came later](ingest-cost.md), with smaller files than those below.
 
 The sort deals rows into a bucket for each key, then sorts each bucket as plain integers. A stable
 sort for the buckets, which can use runs, was no different within the noise (164, 163 and 89 against
