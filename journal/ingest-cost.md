@@ -163,3 +163,8 @@ A replica's move could also delay the log, by taking the whole network and by sy
 once. It now syncs every 8 MiB, and rests twice as long as each chunk took. A fixed rate would be wrong
 for either a 30 MB/s link or a local disk. The share is tested on the simulated network, but its effect on
 write latency was not measured.
+
+Pacing has a price. A copy must end before the 1 GiB of log that is kept for its follower runs out, which
+at the dense rate is about six minutes. A paced copy gets a third as far in that time, and a region too
+large for it would be copied again from the start. Sending only the files that the follower lacks would
+fix that, and is not built.
