@@ -2,7 +2,8 @@
 
 Figures are from three nodes of a development build on one 32-core machine whose load average was 30
 to 80 from other work. Times varied by a factor of four between runs and CPU time far less, so
-decisions rest on CPU time. The stream had 100.8 million rows.
+decisions rest on CPU time. The stream had 100.8 million rows. [Stages and tasks](query-stages.md)
+goes on from here, to shuffles, retries and large clusters.
 
 ## Where to cut a plan
 
@@ -26,15 +27,11 @@ in which every call has an alias.
 ## Run the small side, do not estimate it
 
 We have row counts but no statistics of columns. So the planner runs the side that looks smaller
-while it plans. If that ends within 32 MiB it is broadcast, and its real keys go into the scan's
-filter. If not, what has been read is chained to the rest and joined on the gateway, so a wrong guess
-repeats nothing. A district's query, whose join keeps 1% of the rows, costs 0.1 to 0.2 s of CPU, where
-the scans of all rows cost over 4 s. The self-join of sags and surges needs no shuffle: its 1,023,131
-surges are 12 MB.
+while it plans, and its real keys go into the scan's filter. A district's query, whose join keeps 1% of
+the rows, cost 0.1 to 0.2 s of CPU, where the scans of all rows cost over 4 s.
 
 Running stages in turn also removes a kind of deadlock: a broadcast is complete before its consumer
-starts. A shuffle fits the same frame, as a fragment whose leaf is an input of the exchange, and is
-what joins of two large sides, windows and large groupings still lack.
+starts.
 
 ## A short path for dashboards
 
@@ -61,10 +58,3 @@ A client that stops reading gives up its turn after 100 ms, or a few such client
 The budget alone did not cap memory. With `--memory 512MiB` and 32 scan threads, four heavy queries in
 a row took the gateway to 617 MB resident, though each stayed within its 107 MB or failed; memory that
 had been freed stayed resident. With one thread for each 32 MiB of budget, the peak was 377 MB.
-
-## Losing a node
-
-The exchange waits for a dead sender, so the call that starts a fragment stays open until the fragment
-ends, and its failure is the signal. The whole query then starts again without that node. Retrying only
-its regions would save work, but the gateway may already have added some of their rows to an aggregate.
-In the other direction, a fragment asks its gateway once a second whether it is still wanted.
