@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { card, choice, figures, fill, h } from "./dom.js";
-import { compact, count, duration } from "./format.js";
+import { bytes, compact, count, duration } from "./format.js";
 import { now, poll, quoted, result, select } from "./session.js";
 import { isNumeric, resultTable } from "./table.js";
 import { readViews, viewLink } from "./views.js";
@@ -118,7 +118,7 @@ export function viewPage(signal, name) {
         view.progress >= 0 ? `${Math.floor(100 * view.progress)}%` : "",
         !!view.error,
       ],
-      ["Rows", count(view.rows), ""],
+      ["Rows", count(view.rows), `${bytes(view.size)} of state`],
       ["CPU, last epoch", duration(view.lastCpu), ""],
       ["CPU, in all", duration(view.cpu), ""],
     ]);

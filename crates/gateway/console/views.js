@@ -1,21 +1,25 @@
 // All views, with what each costs.
 
 import { badge, card, h, meter } from "./dom.js";
-import { duration, most } from "./format.js";
+import { bytes, duration, most } from "./format.js";
 import { poll, select } from "./session.js";
 import { table } from "./table.js";
 
 /** @typedef {Awaited<ReturnType<typeof readViews>>[number]} View */
 
+const BRIEF = ["View", "Rows", "CPU, in all"];
+
 /** Times are in seconds. @param {AbortSignal} signal */
 export const readViews = (signal) =>
   select(
-    "SELECT name, state, error, row_count, cpu_ms / 1000.0, last_cpu_ms / 1000, progress FROM system.views",
+    `SELECT name, state, error, row_count, state_bytes, cpu_ms / 1000.0, last_cpu_ms / 1000, progress
+     FROM system.views`,
     {
       name: String,
       state: String,
       error: String,
       rows: Number,
+      size: Number,
       cpu: Number,
       lastCpu: Number,
       progress: parseFloat,
@@ -38,6 +42,7 @@ export function viewTable(isBrief) {
     { name: "View", value: (view) => view.name, cell: (view) => viewLink(view.name) },
     { name: "State", value: (view) => view.state, cell: stateOf },
     { name: "Rows", value: (view) => view.rows },
+    { name: "Size", value: (view) => view.size, cell: (view) => bytes(view.size) },
     { name: "CPU, last epoch", value: (view) => view.lastCpu, cell: (it) => duration(it.lastCpu) },
     {
       name: "CPU, in all",
@@ -45,7 +50,7 @@ export function viewTable(isBrief) {
       cell: (view) => meter(view.cpu / mostCpu, duration(view.cpu)),
     },
   ];
-  const chosen = isBrief ? columns.filter((_, at) => at % 2 === 0) : columns;
+  const chosen = isBrief ? columns.filter(({ name }) => BRIEF.includes(name)) : columns;
   const empty = "There are no views yet. CREATE MATERIALIZED VIEW makes one.";
   const list = table(chosen, { empty, by: "CPU, in all", isFalling: true, pageRows: 200 });
   /** @param {View[]} views */

@@ -96,6 +96,7 @@ test("a view has its cost, its lineage and a chart that moves", async (context) 
     ODD,
     "total",
   ]);
+  await page.getByText(/\d (B|KiB) of state/).waitFor();
   const live = card(page, "Live, by minute");
   await live.getByText("4", { exact: true }).waitFor();
   const sql = "INSERT INTO events VALUES (now(), NULL, 7000)";
