@@ -16,6 +16,7 @@ use crate::filter::{Bounds, Value};
 use crate::guests;
 use crate::policy::{Capacity, Schedule};
 use crate::region::{Disk, Region};
+use crate::rows::Part;
 use crate::segment::{Merged, Segment, Source, Unflushed, Workspace, WriteSpan};
 use crate::ship::Flush;
 use crate::tail::SavedWrite;
@@ -50,6 +51,15 @@ impl Tables<'_> {
             Ok(table) => Fate::Live(Cow::Borrowed(table)),
             Err(_) if self.catalog.was_dropped(id) => Fate::Dropped,
             Err(_) => Fate::Unknown,
+        }
+    }
+
+    /// Whether the catalog has a part's table and all its columns, so that a flush loses none.
+    fn know(&self, part: &Part) -> bool {
+        match self.fate(part.table) {
+            Fate::Live(table) => part.width() <= table.columns.len(),
+            Fate::Dropped => true,
+            Fate::Unknown => false,
         }
     }
 }
@@ -145,9 +155,7 @@ impl Region {
         let mut end = contents.tail.flushable(pinned);
         let mut writes: Vec<_> = contents.tail.writes_through(end).cloned().collect();
         drop(contents);
-        let is_unknown = |write: &SavedWrite| {
-            write.parts.iter().any(|part| matches!(tables.fate(part.table), Fate::Unknown))
-        };
+        let is_unknown = |write: &SavedWrite| !write.parts.iter().all(|part| tables.know(part));
         if let Some(index) = writes.iter().position(is_unknown) {
             end = Position(writes[index].position.0 - 1);
             writes.truncate(index);

@@ -146,6 +146,11 @@ impl Part {
         patch_length(out, start, start + 4);
     }
 
+    /// How many columns its table had when it was written.
+    pub(crate) fn width(&self) -> usize {
+        self.width as usize
+    }
+
     pub fn encoded_bytes(&self) -> usize {
         self.columns.len()
     }

@@ -13,29 +13,51 @@ fn priced(replica: &Replica, table: &Relation) -> (usize, f64) {
     prices.fold((0, 0.0), |(rows, sum), price| (rows + 1, sum + price.unwrap_or(0.0)))
 }
 
+fn with_price(replica: &Replica) -> Catalog {
+    let price = Column::new("price", ColumnType::Double, true);
+    replica.catalog.altered(Change::AddColumn(replica.table().id, price)).unwrap()
+}
+
+/// A write of one row, whose price is 0.5.
+fn priced_row(wide: &Relation, id: i64) -> WriteBuilder {
+    let row: [Arc<dyn arrow::array::Array>; 4] = [
+        Arc::new(TimestampMicrosecondArray::from(vec![1]).with_timezone(UTC)),
+        Arc::new(Int32Array::from(vec![1])),
+        Arc::new(Int64Array::from(vec![id])),
+        Arc::new(Float64Array::from(vec![0.5])),
+    ];
+    let mut write = WriteBuilder::new();
+    write
+        .push(wide, Op::Insert, &RecordBatch::try_new(wide.schema(), row.into()).unwrap())
+        .unwrap();
+    write
+}
+
+#[test]
+fn a_follower_keeps_the_values_of_a_column_that_it_has_not_heard_of() {
+    let mut follower = Replica::new();
+    let newer = with_price(&follower);
+    let wide = newer.find("events").unwrap();
+    follower.save(numbered(0..100), None);
+    follower.save(priced_row(wide, 100), None);
+    for (catalog, flushed_rows) in [(&follower.catalog, 100), (&newer, 101)] {
+        follower.region.get_in_step(follower.applied(), catalog).unwrap();
+        assert_eq!(priced(&follower, wide), (101, 0.5));
+        assert_eq!(follower.region.stats().segment_rows, flushed_rows);
+    }
+}
+
 #[test]
 fn a_later_column_is_null_in_earlier_rows_and_unseen_by_earlier_catalogs() {
     let mut replica = Replica::new();
     replica.save(numbered(0..100), None);
     replica.flush();
-    let price = Column::new("price", ColumnType::Double, true);
-    let change = Change::AddColumn(replica.table().id, price);
-    replica.catalog = replica.catalog.altered(change).unwrap();
+    replica.catalog = with_price(&replica);
     let wide = replica.catalog.find("events").unwrap().clone();
     // Enough flushes for a merge, each with a write from before the column and one from after.
     for round in 1..10 {
         replica.save(numbered(round * 100..round * 100 + 99), None);
-        let row: [Arc<dyn arrow::array::Array>; 4] = [
-            Arc::new(TimestampMicrosecondArray::from(vec![1]).with_timezone(UTC)),
-            Arc::new(Int32Array::from(vec![1])),
-            Arc::new(Int64Array::from(vec![round * 100 + 99])),
-            Arc::new(Float64Array::from(vec![0.5])),
-        ];
-        let mut write = WriteBuilder::new();
-        write
-            .push(&wide, Op::Insert, &RecordBatch::try_new(wide.schema(), row.into()).unwrap())
-            .unwrap();
-        replica.save(write, None);
+        replica.save(priced_row(&wide, round * 100 + 99), None);
         let expected = (100 * (round as usize + 1), round as f64 / 2.0);
         assert_eq!(priced(&replica, &wide), expected);
         replica.flush();
