@@ -122,6 +122,15 @@ impl Catalog {
         sources
     }
 
+    /// Whether a table's rows must stay as they are, because a view is being filled from them or a
+    /// truncation has chosen them by their positions.
+    pub fn is_frozen(&self, table: RelationId) -> bool {
+        self.fillings().any(|(id, filling)| {
+            filling.truncates.contains_key(&table)
+                || self.sources_of(&self.members(id).collect()).contains(&table)
+        })
+    }
+
     /// These relations, and every view that reads them, however indirectly.
     pub fn with_dependents(&self, mut reached: BTreeSet<RelationId>) -> BTreeSet<RelationId> {
         // A view is younger than its sources, so one pass finds them all.

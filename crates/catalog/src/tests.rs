@@ -162,3 +162,15 @@ fn a_truncation_takes_effect_with_the_refill_of_all_its_readers() {
     script.0.finish_fill(cohort, Timestamp(0));
     assert_eq!((script.cohorts(), start(&script)), ("x ab".into(), Position(7)));
 }
+
+#[test]
+fn a_stream_without_views_is_frozen_while_its_truncation_waits_for_a_fill() {
+    let mut script = Script::new();
+    script.alter(Change::Create(script.view("a", &["t"]))).unwrap();
+    script.alter(Change::Truncate(vec![script.id("u")])).unwrap();
+    let frozen = |script: &Script| ["t", "u"].map(|name| script.0.is_frozen(script.id(name)));
+    let cohort = script.start(Refill::Dear).unwrap();
+    assert_eq!((frozen(&script), script.0.truncating.len()), ([true, true], 1));
+    script.0.finish_fill(cohort, Timestamp(0));
+    assert_eq!(frozen(&script), [false, false]);
+}

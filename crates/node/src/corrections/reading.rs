@@ -51,8 +51,5 @@ fn objection(Planned { catalog, .. }: &Planned, envelope: &Envelope) -> Option<O
     if !envelope.definitions.iter().all(is_as_read) {
         return Some(Objection::Conflict);
     }
-    // The rows that a view is being filled from must stay as they are.
-    let mut sources =
-        catalog.fillings().flat_map(|(id, _)| catalog.sources_of(&catalog.members(id).collect()));
-    sources.any(|id| envelope.definitions.contains_key(&id)).then_some(Objection::NotNow)
+    envelope.definitions.keys().any(|id| catalog.is_frozen(*id)).then_some(Objection::NotNow)
 }
