@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, NodeId, Result};
-use tidemark_meta::MetaState;
+use tidemark_meta::{MetaState, NodeRecord};
 use tokio::time::{Instant, sleep};
 
 use crate::roster::Roster;
@@ -41,18 +41,26 @@ impl Cluster {
         self.host.drain(draining.is_for_good || draining.rests > 0);
     }
 
-    /// As the meta leader, tells a node to drain for a while, if the others can take its work.
-    pub fn rest(self: &Arc<Self>, node: NodeId, period: Duration) -> bool {
-        let has_room = |state: &MetaState, roster: &mut Roster| {
-            let nodes = state.topology.nodes.len();
-            nodes > 1 && roster.unwell(&state.topology) < nodes.div_ceil(NODES_PER_RESTING)
+    /// As the meta leader, has a node drain for a while, if the others can take its work. What slows
+    /// a node mostly slows its whole host, so all on it rest if they can. Returns those that will.
+    pub fn rest(self: &Arc<Self>, node: NodeId, period: Duration) -> Vec<NodeId> {
+        let choose = |MetaState { topology, .. }: &MetaState, roster: &mut Roster| {
+            let host = topology.nodes.get(&node).map(NodeRecord::host);
+            let mates = topology.nodes.iter().filter(|(_, record)| Some(record.host()) == host);
+            let mates: Vec<_> = mates.map(|(id, _)| *id).collect();
+            let most = topology.nodes.len().div_ceil(NODES_PER_RESTING);
+            match most.min(topology.nodes.len() - 1).saturating_sub(roster.unwell(topology)) {
+                0 => Vec::new(),
+                room if room < mates.len() => vec![node],
+                _ => mates,
+            }
         };
-        let can_rest = self.as_leader(has_room).unwrap_or(false);
-        if can_rest {
+        let resting = self.as_leader(choose).unwrap_or_default();
+        for node in resting.iter().copied() {
             let cluster = self.clone();
             tokio::spawn(async move { cluster.net.call(node, Rest(period)).await });
         }
-        can_rest
+        resting
     }
 
     /// Moves a node's leaderships away, and keeps them away until it restarts.

@@ -197,10 +197,13 @@ impl Roster {
     }
 
     pub fn outlook(&self, topology: &Topology) -> Outlook {
-        let state = |node| Some((node, self.state(node, topology.nodes.get(&node)?)));
+        let state = |(node, report): (NodeId, &Report)| match report.resting {
+            true => Some((node, NodeState::Draining)),
+            false => Some((node, self.state(node, topology.nodes.get(&node)?))),
+        };
         let is_unheard = |node: &NodeId| !self.reports.contains_key(node) && !self.is_down(*node);
         Outlook {
-            nodes: self.recent(self.down_after).filter_map(|(node, _)| state(node)).collect(),
+            nodes: self.recent(self.down_after).filter_map(state).collect(),
             unheard: topology.nodes.keys().copied().filter(is_unheard).collect(),
             leaders: self
                 .leaders()

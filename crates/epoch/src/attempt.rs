@@ -73,7 +73,7 @@ struct Timing {
 
 enum Progress {
     Collecting(Result<(), Setback>),
-    Read(TaskId, NodeId, Vec<RegionId>, Result<ReadReply, Setback>),
+    Read(TaskId, NodeId, Vec<RegionId>, Box<Result<ReadReply, Setback>>),
 }
 
 fn deposed<T>(_: T) -> Error {
@@ -147,7 +147,8 @@ impl<'a> Attempt<'a> {
         };
         self.cluster.command_as_leader(&Command::Commit(commit)).await?;
         tracing::debug!(%epoch, rows, ?read, ?staged, total = ?started.elapsed(), "committed");
-        let took = self.began.elapsed().saturating_sub(reading.longest + owning.longest);
+        let took =
+            self.began.elapsed().saturating_sub(reading.longest).saturating_sub(owning.longest);
         let own = Stint { role: Role::Coordinator, node: self.cluster.id(), took };
         let stints = [vec![own], reading.stints, owning.stints].concat();
         Ok((Summary { has_backlog, is_lagging: lagging > 0 }, stints))
@@ -178,10 +179,14 @@ impl<'a> Attempt<'a> {
             let shares = self.share_out(sources, suspects);
             let tasks = next_task.by_ref().take(shares.len()).map(TaskId).zip(shares).collect();
             running.extend(self.start_tasks(tasks));
-            match running.next().await {
+            let (task, node, regions, reply) = match running.next().await {
                 None => return Ok(readings),
-                Some(Progress::Collecting(outcome)) => outcome?,
-                Some(Progress::Read(task, node, regions, Ok(reply))) => {
+                Some(Progress::Collecting(Ok(()))) => continue,
+                Some(Progress::Collecting(Err(setback))) => return Err(setback),
+                Some(Progress::Read(task, node, regions, reply)) => (task, node, regions, *reply),
+            };
+            match reply {
+                Ok(reply) => {
                     readings.timing.longest = readings.timing.longest.max(reply.took);
                     let role = self.cluster.squads().map(|squads| Role::Reader(node.0 % squads));
                     readings.timing.stints.extend(role.map(|role| Stint {
@@ -198,12 +203,14 @@ impl<'a> Attempt<'a> {
                     readings.all.merge(reply.reading);
                     readings.lagging += reply.lagging;
                 }
-                Some(Progress::Read(_, _, regions, Err(setback))) => {
+                Err(setback) => {
                     let reader = setback.node.filter(|node| !self.job.owners.contains(node));
                     let Some(reader) = reader else { return Err(setback) };
                     tracing::warn!(%reader, error = %setback.failure.error, "reassigning regions");
                     suspects.add(reader, SUSPECT_FOR);
                     failed.push(reader);
+                    // The delay is the reader's, not the coordinator's.
+                    readings.timing.longest = Duration::MAX;
                     cause =
                         Some(setback.failure.error).filter(|error| error.code == Code::INTERNAL);
                     unassigned = regions;
@@ -252,7 +259,7 @@ impl<'a> Attempt<'a> {
         let reads = tasks.into_iter().map(|(task, (node, sources))| {
             let regions = sources.iter().map(|source| source.region).collect();
             let reply = self.delegate(node, Read { job: self.job.clone(), task, sources });
-            reply.map(move |reply| Progress::Read(task, node, regions, reply)).boxed()
+            reply.map(move |reply| Progress::Read(task, node, regions, reply.into())).boxed()
         });
         collects.chain(reads).collect()
     }

@@ -136,7 +136,7 @@ impl<'a> Coordinator<'a> {
 
     fn relieve_stragglers(&mut self, stints: &[Stint]) {
         for node in self.stragglers.judge(stints) {
-            if self.cluster.rest(node, RESTS_FOR) {
+            for node in self.cluster.rest(node, RESTS_FOR) {
                 tracing::warn!(%node, "this node keeps epochs waiting; moving its work away");
                 self.suspects.add(node, RESTS_FOR);
             }

@@ -17,6 +17,9 @@ const FACTOR: u32 = 3;
 const MARGIN: Duration = Duration::from_millis(400);
 /// It does so in this many epochs in a row.
 const EPOCHS: u32 = 3;
+/// Among this many nodes one is little missed, so a single epoch that it delays this much is enough.
+const MANY_NODES: usize = 16;
+const GROSS_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
@@ -56,8 +59,12 @@ impl Stragglers {
         let is_slow = |it: &&Stint| {
             it.took > MARGIN && it.took > (usual(it.role) * FACTOR).max(usual(it.role) + MARGIN)
         };
-        let slow = stints.iter().filter(is_slow).map(|stint| (stint.role, stint.node));
-        self.streaks = slow.map(|key| (key, self.streaks.get(&key).map_or(1, |n| n + 1))).collect();
+        let streak = |it: &Stint| {
+            let (key, is_gross) = ((it.role, it.node), it.took > usual(it.role) + GROSS_MARGIN);
+            let strikes = if is_gross && stints.len() >= MANY_NODES { EPOCHS } else { 1 };
+            (key, self.streaks.get(&key).copied().unwrap_or(0) + strikes)
+        };
+        self.streaks = stints.iter().filter(is_slow).map(streak).collect();
         self.blamed.retain(|_, (_, at)| at.elapsed() < RESTS_FOR * 2);
         let proved = self.streaks.extract_if(.., |_, streak| *streak >= EPOCHS);
         let blame = |((role, node), _)| {

@@ -110,6 +110,9 @@ impl Link {
         if let Some((error, _)) = &state.ending {
             return Err(error.clone());
         }
+        // The peer stays watched if the caller gives up. A connection that outlived a partition
+        // would otherwise sit in TCP's backoff, and fail its next call long after the healing.
+        state.has_sent = true;
         state.next_call += 1;
         let call = state.next_call;
         state.calls.insert(call, sender);
