@@ -16,9 +16,8 @@ aggregate finishes only the calls that it uses, and only for groups where those 
 
 **Two levels of sharing.** Aggregates that differ only in their time bucket are sent as one partial
 result, and the owner derives each in one pass over sorted keys. That is fixed by the plan. Below it,
-each reader looks at its first batch and folds those into a few groupings: keys with few values are
-combined, and a grouping by substation rides on the one by substation and phase. Nothing outside the
-reader sees that choice, so it may depend on the data.
+each reader shares the work on keys and parts among those, as [readers.md](readers.md) describes.
+Nothing outside the reader sees that choice, so it may depend on the data.
 
 **The join is inside the aggregate.** The first plan was to pass accumulators through ordinary joins as
 opaque columns, retracting each lower group's old state and adding its new one. A *rollup* does both
@@ -49,6 +48,8 @@ below a join counts only while its row joins. Neither needs any tracing of colum
 none ([owners.md](owners.md)).
 
 ## Measurements
+
+These, and the wrong guesses below, are of the first readers. [readers.md](readers.md) has today's.
 
 `profile` in `crates/views/examples`, changed to use the real state store: all 150 views, 12
 partitions, 6 readers, one thread, and the allocator keeping freed memory for 10 s. Each time is the

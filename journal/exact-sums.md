@@ -35,8 +35,8 @@ is nearly always empty. The two parts are added, and rounded once, when the resu
 How a total is split between the two parts can depend on order. The total cannot.
 
 - **A value is converted once a batch,** however many groupings add it up.
-- **The hot loop has no branch for overflow.** It wraps and sets a flag. If the flag is set, the pass
-  is undone, which wrapping arithmetic does exactly, and redone with care.
+- **The hot loop has no branch for overflow.** At first it wrapped and set a flag, and a flagged pass was
+  undone and redone with care. Now it adds two lanes that cannot overflow ([readers.md](readers.md)).
 - **Stored sums drop the zero bytes at both ends,** so the scale costs no space.
 - **Integers and decimals use the same two parts.** A total that leaves its type's range is an error
   of the view, and stops being one when the row goes.
@@ -51,8 +51,8 @@ sum must round to `a + b`, and adding `-a` must give `b` back.
 ## Wrong guesses
 
 - **Converting by shifts was the cost to remove.** A table lookup and a multiplication, without
-  branches, took it from 2.4 to 2.0 ns, where we expected half. It stayed, but the
-  profile shows that cache misses on the groups matter more than the arithmetic.
+  branches, took it from 2.4 to 2.0 ns, where we expected half. Lanes later replaced it. The
+  profile showed that cache misses on the groups matter more than the arithmetic.
 
 ## Limits
 

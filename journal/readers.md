@@ -6,10 +6,8 @@ Every streamed row passes through a reader, which evaluates the views' expressio
 its groups and sends the groups to their owners. For Halvard that is 26 aggregates and 5 top-N. The
 budget was 150 ns a row, and 350 when any write may hold any substation (`--mixed`).
 
-We believed that readers took 400 and 1,140 ns. Those figures came from a profile that gave a
-producer's five writes of a second one after another. A log interleaves 40 producers, and with the
-writes in that order the same code was slower. So the first finding was that the order of rows
-matters more than the arithmetic.
+Readers had been measured at 400 and 1,140 ns. That profile gave a producer's five writes of a second one
+after another, where a log interleaves 40 producers, so we first made it write as a log does.
 
 ## What was chosen
 
@@ -48,7 +46,21 @@ need not agree, and one keeps the rows of any partition that gets four times its
 
 ## Measurements
 
-QUIET
+`profile` in `crates/views/examples`, release build, 3 million rows, all 150 views, one thread. These are
+wall times on a shared 32-core AMD EPYC at a load average of 20 to 50; we had no quiet machine for them.
+*Before* is `c4e9ca0`, the best of five epochs. *After* is the best of ten passes over one epoch's rows
+(`rereads=10`), in three runs, and includes the owners' combining of forwarded rows. Bytes are exact.
+
+| case | before | after | all stages' parcels, before | after |
+|---|---|---|---|---|
+| 12 readers, 12 partitions | 304 ns a row | 163 to 177 | 114 MiB | 54 MiB |
+| The same, `mixed=1` | 500 to 830 (it printed whole seconds) | 218 to 244 | 422 MiB | 155 MiB |
+| 48 readers, 24 partitions, 62-row writes | 261 | 203 to 208 | 80 MiB | 56 MiB |
+
+So `--mixed` is within its budget and 1.4 times the usual case, and the usual case misses its 150 ns by
+a tenth or more, before decoding. Part of the saving in bytes is the smaller encoding of
+[owners.md](owners.md). Part, in the first row, is the profile's: it used to cut some producers' writes
+between two readers. With `mixed=1`, owners also get one letter for a key, where they got up to twelve.
 
 ### Where the time goes
 
@@ -65,17 +77,20 @@ was 198 ns a row. The floors are our estimates, at 3 GHz with everything in the 
 | Drain, derive and encode letters | a letter for every 4 rows | about 42 | 15 |
 | Allocate, clear and copy | | about 40 | 5 |
 
-Nothing stands out any more. Decoding the log is not in these figures; `segments.md` has it. A
+Nothing stands out any more. Decoding the log is not in these figures. A
 reader's fixed cost is 0.4 ms an epoch (100 rows, 24 partitions).
 
 The cost follows groups as much as rows. At 300,000 rows an epoch, six to a substation, a row took 670
-ns, and forwarding cut what readers send from 44 MiB in all stages to 17 MiB in the first.
+ns. Readers forward at that density too, and sent 17 MiB.
 
 ## Wrong guesses
 
+- **A busy machine scales both versions alike.** At a load average of 30 and rising, the old readers took
+  700 to 1,000 ns, and 2,000 when mixed, and we first took our gain from those. The same binary later
+  took 304. Code that misses the cache suffers most from its neighbours.
 - **The new loops would be enough.** With columns, shared numbers and lanes, but writes still in the
-  log's order, a row took 280 ns, where we had estimated 130. Ordering by producer, AVX2 and a cheaper
-  top-N together took it to 200.
+  log's order, a row took 280 ns, where we had estimated 130. After ordering by producer, AVX2 and a
+  cheaper top-N it took 200, but the machine was less busy too, and we did not measure them apart.
 - **The compiler would vectorize the cut.** An iterator that gathered its flags through a closure stayed
   scalar, at 22 ns a row. A plain loop in a function compiled for AVX2 takes 5. We later tried
   `Vec::extend` there, to save clearing the output, and it went back to 27. The buffer is reused instead.

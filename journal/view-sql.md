@@ -8,9 +8,10 @@ against PostgreSQL only when someone remembered to ask. So we did not know what 
 
 ## How we looked
 
-We went through the list of what a view should take, then wrote 63 queries of the kind that people put
-on dashboards, and created each as a view on a running node and ran it in PostgreSQL 15. None gave a
-wrong answer. The gaps were all refusals.
+We read the binder's and planner's refusals against the list of what a view should take, and built what
+was missing. Then we wrote about 60 queries of the kind that people put on dashboards, created each as a
+view on a running node, and ran it in PostgreSQL 15. None gave a wrong answer, and 20 gave an error. We
+built four more of those. Most of the rest are scalar functions that queries lack too, such as `to_char`.
 
 | was refused | now | how |
 |---|---|---|
@@ -39,12 +40,21 @@ differs can change a later `ORDER BY` or `DISTINCT`. Comparing with a tolerance 
 generated floats are multiples of a quarter, which every engine adds exactly, and a mean or deviation
 is floored to a quarter before anything reads it.
 
-| run | seeds | views | differences |
+| against PostgreSQL | seeds | views in each | differences |
 |---|---|---|---|
-RUNS
+| In one process | about 2,200 | 40 | 1 |
+| One node | 60 | 24 | 0 |
+| Three nodes | 60 | 24 | 0 |
 
-We expected it to find faults in the new features and in corrections, and it found none. It does not
-make queries that fail, large values, or concurrent writers. Fixed cases and the history check cover those.
+The first 840 seeds found nothing, and we had begun to write that down. Seed 842 gave a wrong answer. A
+correlated subquery is computed for the distinct values of a copy of the outer rows, and the copy kept
+the original's column names, on the assumption that its aggregate hides them. But another rewrite drops
+an aggregate whose input is unique already, and then the copy's columns stood in for the original's.
+The copy now has its own names, and `lateral_over_joined_stream` holds the case. CI runs eight seeds in
+one process and six on clusters, so a change to the planner deserves a few thousand by hand.
+
+The generator does not make queries that fail, large values, or concurrent writers. Fixed cases and the
+history check cover those.
 
 ## Not built
 
