@@ -62,6 +62,9 @@ a tenth or more, before decoding. Part of the saving in bytes is the smaller enc
 [owners.md](owners.md). Part, in the first row, is the profile's: it used to cut some producers' writes
 between two readers. With `mixed=1`, owners also get one letter for a key, where they got up to twelve.
 
+On a real cluster, single runs of `tidemark bench --profile dense --seconds 25` on the same busy machine
+were valid, at 1.56 CPU-µs a row for all three nodes, and 1.86 with `--mixed`.
+
 ### Where the time goes
 
 Samples of one run of `profile rereads=10`, on a machine at a load average of about 70, where the total
