@@ -65,7 +65,7 @@ We assumed that a co-located join is always best. With TPC-H's rows at home, que
 CPU-seconds at scale 1, against 0.9 with them scattered. The planner had kept a small side of 57 rows in
 place, expecting the other side to stay at home too. That side was shuffled for another join, and without
 those 57 keys all of `lineitem` was dealt out. Now a side stays only if everything below the other is
-co-located or at least 32 times smaller.
+co-located or at least 32 times smaller, and the query takes 0.45.
 
 ## Relays that only relay
 
@@ -98,6 +98,8 @@ checked decimal arithmetic, which aligned scales in 256 bits. It now tries 64 fi
   holding that has none. `count(*)` over a large union would have lost them. We found it by reading.
 - The first test that killed a node during each query passed 22 of 22 and proved little: a gateway avoids
   a lost node for 10 s, so most victims can have had no task. It now waits that out, and still passes.
+- Their one other difference was the reference's fault: DataFusion does not sort by a column that a
+  filter made constant, even after an outer join has padded it with NULLs.
 - Query 11 was "wrong" now and then at scale 10. Two pairs of its rows tie.
 
 ## Not built

@@ -129,7 +129,8 @@ fn random_source(rng: &mut Rng) -> (String, &'static [&'static str]) {
         rng,
         &[
             "(SELECT k, g, t FROM d) d",
-            &format!("(SELECT k, g, t FROM d WHERE g = {small}) d"),
+            // With `=`, DataFusion would take `g` for constant even where an outer join pads it.
+            &format!("(SELECT k, g, t FROM d WHERE g / 2 = {small} / 2) d"),
             &format!("(SELECT k, v AS g, s AS t FROM {second} WHERE id < {key}) d"),
             &format!("(SELECT k, max(v) AS g, min(s) AS t FROM {second} GROUP BY k) d"),
             &format!("(SELECT id AS k, v AS g, s AS t FROM {second}) d"),

@@ -331,9 +331,14 @@ fn home_keys(context: &Context, plan: &LogicalPlan) -> Keys {
             let sides = Sides::new(join.clone(), side);
             let (small, large) = sides.order(left, right);
             let (small_rows, large_rows) = sides.order(left_rows, right_rows);
-            let stays = small_rows * SURELY_BROADCAST_RATIO <= large_rows
-                || home_keys(context, small).are_among(&sides.small_keys);
-            let mut keys = if stays { home_keys(context, large) } else { Keys::default() };
+            let mut keys = home_keys(context, large);
+            let is_colocated = || {
+                keys.are_among(&sides.large_keys)
+                    && home_keys(context, small).are_among(&sides.small_keys)
+            };
+            if small_rows * SURELY_BROADCAST_RATIO > large_rows && !is_colocated() {
+                return Keys::default();
+            }
             keys.equate(&join.on);
             keys
         }

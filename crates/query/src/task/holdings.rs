@@ -244,11 +244,10 @@ impl Engine {
         let Sift { id, keys, all_keys } = request;
         let _memory = self.node.query_budget().try_reserve(Words::bytes_for(all_keys))?;
         let rows = runs::pieces(self.holdings.runs(id)?, 0..BUCKETS, Stripe::WHOLE);
-        let filled =
-            yielding(rows).try_fold(Words::new(all_keys), move |mut all, rows| {
-                all.insert(&rows, &keys);
-                std::future::ready(Ok(all))
-            });
+        let filled = yielding(rows).try_fold(Words::new(all_keys), move |mut all, rows| {
+            all.insert(&rows, &keys);
+            std::future::ready(Ok(all))
+        });
         Ok(self.lanes.of(Class::Scan).spawn(filled).await?.finish())
     }
 }
