@@ -97,3 +97,26 @@ On a virtual machine the largest single symbol was the kernel clearing fresh pag
 samples half a minute into a run. History is part of that, since it grows for its first minute, by
 about 2 GB a node. A partition's first stage runs on one thread, and took about 190 ms of a 450 ms epoch on the
 busy machine together with the later stages. Its families are independent and could run side by side.
+
+The table above leaves out such costs of a running node. On a quiet machine a second epoch each second
+added 2.0 CPU-seconds in all, the readers' work for each group included ([replay.md](replay.md)).
+
+## State far larger than memory
+
+`tidemark bench --profile small --rate 20000 --memory 512MiB`, a release build from before the sums were
+packed, with the data in a memory file system, on the shared machine at a load average of 30 to 600. We
+stopped it after 40 minutes, when its files reached the room that we had, so **its answers were not checked.**
+
+| minute | 2 | 10 | 20 | 30 | 40 |
+|---|---|---|---|---|---|
+| largest resident memory, MiB | 284 | 313 | 321 | 338 | 333 |
+| one node's files of view state, history included: MiB | 1,467 | 2,663 | 3,093 | 3,231 | 3,580 |
+| how many of them | 75 | 142 | 190 | 170 | 205 |
+| one node's Parquet: MiB | 21 | 127 | 265 | 399 | 534 |
+| how many files | 22 | 76 | 154 | 221 | 288 |
+| the progress line's p99 freshness, over the ten minutes before: mean, s | | 1.22 | 1.21 | 1.33 | 1.13 |
+| its worst, s | | 1.39 | 1.46 | 3.01 | 1.48 |
+
+Memory rose by about 25 MiB from the tenth minute to the thirtieth, and then not at all. About 2.4 GB of
+the files is history and what it pins, so the state itself reached only about twice the cap. Parquet
+files stayed at under 2 MiB each: their number for each GB did not fall.
