@@ -37,7 +37,7 @@ enum Command {
     /// Writes the result of a query to a file of CSV or Parquet.
     Export(files::export::Args),
     /// Measures freshness and cost under a fixed workload, and checks the answers.
-    Bench(tidemark_bench::Args),
+    Bench(Box<tidemark_bench::Args>),
 }
 
 fn main() -> ExitCode {
@@ -53,7 +53,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     let all_threads = tokio::runtime::Runtime::new;
     match command {
         Command::Demo(args) => return all_threads()?.block_on(tidemark_bench::demo(args)),
-        Command::Bench(args) => return all_threads()?.block_on(tidemark_bench::run(args)),
+        Command::Bench(args) => return all_threads()?.block_on(tidemark_bench::run(*args)),
         Command::Up(args) => one_thread()?.block_on(up::run(args))?,
         Command::Load(args) => files::load::run(args, &one_thread()?)?,
         Command::Export(args) => one_thread()?.block_on(files::export::run(args))?,
