@@ -20,6 +20,8 @@ pub struct Shared {
     pub run_name: String,
     /// Each node's URL, or none once it is retired.
     pub urls: Mutex<Vec<Option<String>>>,
+    /// The acknowledged writes of samples, which anyone may correct.
+    pub sampled: Mutex<Vec<u64>>,
     pub is_stopping: AtomicBool,
     last_id: AtomicU64,
 }
@@ -30,6 +32,7 @@ impl Shared {
             recorder,
             run_name: format!("{:08x}", fastrand::u32(..)),
             urls: Mutex::new(urls.into_iter().map(Some).collect()),
+            sampled: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             last_id: AtomicU64::new(0),
         })
@@ -136,18 +139,24 @@ impl Connection {
         within(self.timeout, self.client.simple_query(sql)).await
     }
 
-    pub async fn statement(&self, sql: &str) -> Result<(), Failure> {
+    /// Sends a statement, and records the action that `describe` makes of its outcome.
+    pub async fn perform(
+        &self,
+        sql: &str,
+        describe: impl FnOnce(Result<(), Failure>) -> Action,
+    ) -> Result<(), Failure> {
         let start_us = self.now_us();
         let result = self.send(sql).await.map(drop);
-        self.record(start_us, Action::Statement(sql.to_owned(), result.clone()));
+        self.record(start_us, describe(result.clone()));
         result
     }
 
+    pub async fn statement(&self, sql: &str) -> Result<(), Failure> {
+        self.perform(sql, |result| Action::Statement(sql.to_owned(), result)).await
+    }
+
     pub async fn flush(&self) -> Result<(), Failure> {
-        let start_us = self.now_us();
-        let result = self.send("FLUSH").await.map(drop);
-        self.record(start_us, Action::Flush(result.clone()));
-        result
+        self.perform("FLUSH", Action::Flush).await
     }
 
     /// Runs a query of `N` integer columns.
@@ -180,15 +189,17 @@ impl Connection {
     }
 
     /// Reads the sources in one statement, and returns its epoch.
-    pub async fn read(&self, when: When, sources: Vec<Source>) -> Result<i64, Failure> {
+    pub async fn read(&self, when: When, mut sources: Vec<Source>) -> Result<i64, Failure> {
         let start_us = self.now_us();
         let result = self.integers::<4>(&schema::read_sql(&sources)).await.and_then(|rows| {
             let of = |index| rows.iter().filter(move |row| row[0] == index as i64);
-            let answer = |index| of(index).map(|&[_, a, b, c]| [a, b, c]).collect();
-            Ok(Reading {
-                epoch: epoch_of(&rows)?,
-                answers: (0..sources.len()).map(answer).collect(),
-            })
+            let resolve = |(index, source): (usize, &Source)| {
+                source.resolve(of(index).map(|&[_, a, b, c]| [a, b, c]).collect())
+            };
+            let answers;
+            (sources, answers) =
+                sources.iter().enumerate().map(resolve).collect::<Result<_, _>>()?;
+            Ok(Reading { epoch: epoch_of(&rows)?, answers })
         });
         let epoch = result.as_ref().map(|reading| reading.epoch).map_err(Failure::clone);
         self.record(start_us, Action::Read(when, sources, result));

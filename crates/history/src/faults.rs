@@ -87,6 +87,8 @@ pub(crate) struct Injector<'a> {
     random: Rng,
     /// Damage to a file lies hidden until it is read, so only ever one node's files are damaged.
     damaged: Option<usize>,
+    /// What each node last said it had moved.
+    moved_rows: BTreeMap<usize, u64>,
 }
 
 fn malformed(error: anyhow::Error) -> Failure {
@@ -95,7 +97,7 @@ fn malformed(error: anyhow::Error) -> Failure {
 
 impl<'a> Injector<'a> {
     pub fn new(shared: &'a Arc<Shared>, cluster: &'a mut Cluster, random: Rng) -> Self {
-        Self { shared, cluster, random, damaged: None }
+        Self { shared, cluster, random, damaged: None, moved_rows: BTreeMap::new() }
     }
 
     /// Injects each of `faults` at least once, or any faults if there are none, for `length`.
@@ -103,6 +105,7 @@ impl<'a> Injector<'a> {
         let deadline = Instant::now() + length;
         for turn in 0.. {
             self.linger(300..1200).await;
+            self.count_moves().await;
             if turn >= faults.len() && Instant::now() >= deadline {
                 break;
             }
@@ -157,6 +160,21 @@ impl<'a> Injector<'a> {
             self.shared.recorder.push(start_us, 0, node, Action::Handover);
         }
         self.await_ready().await
+    }
+
+    /// Shows that rows did move. A restart sets a node's count back, so some are missed.
+    async fn count_moves(&mut self) {
+        let mut rows = 0;
+        for node in self.shared.nodes() {
+            let metrics = self.cluster.nodes[node].get("/metrics").await.unwrap_or_default();
+            let parse = |line: &str| {
+                line.strip_prefix("tidemark_moved_rows_total")?.rsplit(' ').next()?.parse().ok()
+            };
+            let Some::<u64>(total) = metrics.lines().find_map(parse) else { continue };
+            let last = self.moved_rows.insert(node, total).unwrap_or(0);
+            rows += total.checked_sub(last).unwrap_or(total);
+        }
+        self.shared.recorder.push(self.shared.recorder.now_us(), 0, 0, Action::Moved(rows));
     }
 
     fn note(&self, text: String) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::record::{Answer, Digest};
+use crate::samples::{SPAN, Samples};
 use crate::schema::{self, BULK, Change, EVENTS, NOTES, NULL, Row, Shape, Write};
 
 #[derive(Clone, Copy)]
@@ -34,10 +35,13 @@ pub struct Model {
     event_rows: Digest,
     bulk_rows: Digest,
     places: Digest,
+    paired: Digest,
+    samples: Samples,
 }
 
 impl Model {
-    pub fn apply(&mut self, write: &Write, region: i64, position: i64) {
+    /// Returns how many rows it changes, if it is a correction.
+    pub fn apply(&mut self, write: &Write, region: i64, position: i64) -> Option<u64> {
         let id = write.id as i64;
         for stream in [EVENTS, NOTES, BULK] {
             write.rows_of(stream).for_each(|row| self.append(stream, id, row));
@@ -50,7 +54,13 @@ impl Model {
         if write.rows[NOTES] > 0 {
             self.places.add([id, region, position]);
         }
+        for (event, note) in write.rows_of(EVENTS).zip(write.rows_of(NOTES)) {
+            self.paired.add([id, event[2], note[2]]);
+        }
+        let place = region * SPAN + position;
         match write.change {
+            Some(Change::Sample { rows }) => self.samples.append(id, rows, place),
+            Some(Change::Correct(how)) => return Some(self.samples.correct(id, &how, place)),
             Some(Change::Transfer { from, to, amount }) => {
                 for (account, amount) in [(from, -amount), (to, amount)] {
                     let (balance, hits) = &mut self.accounts[account as usize];
@@ -62,6 +72,7 @@ impl Model {
             Some(Change::Unassign { key }) => _ = self.groups.remove(&key),
             _ => {}
         }
+        None
     }
 
     fn append(&mut self, stream: usize, id: i64, [ordinal, key, value]: Row) {
@@ -98,7 +109,6 @@ impl Model {
         let by_key =
             |stream| self.keys(stream).map(|(key, totals)| [key, totals.count, totals.sum]);
         let accounts = || (0..).zip(self.accounts).map(|(id, (balance, hits))| [id, balance, hits]);
-        let large = |digest| Answer { digest, rows: Vec::new() };
         Some(match shape {
             Shape::ByKey => by_key(EVENTS).collect(),
             Shape::BulkByKey => by_key(BULK).collect(),
@@ -133,12 +143,17 @@ impl Model {
                 let hits = self.accounts[0].1;
                 Answer::from_iter([[0, 6_i64.checked_div(hits % 3).unwrap_or(NULL), hits]])
             }
-            Shape::ByWrite => large(self.by_write),
-            Shape::Rare => large(self.rare),
-            Shape::EventRows => large(self.event_rows),
-            Shape::BulkRows => large(self.bulk_rows),
-            Shape::Places => large(self.places),
-            Shape::Counters | Shape::Registers | Shape::Tickets => return None,
+            Shape::ByWrite => self.by_write.into(),
+            Shape::Rare => self.rare.into(),
+            Shape::EventRows => self.event_rows.into(),
+            Shape::BulkRows => self.bulk_rows.into(),
+            Shape::Places => self.places.into(),
+            Shape::Paired => self.paired.into(),
+            Shape::BulkKey(key) => Answer::from_iter([match self.totals[BULK][key as usize] {
+                Totals { count: 0, .. } => [0, NULL, NULL],
+                Totals { count, sum, max, .. } => [count, sum, max],
+            }]),
+            _ => return self.samples.answer(shape, &self.groups),
         })
     }
 }

@@ -11,6 +11,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use crate::samples::Correction;
 pub use crate::schema::{Change, Row, Shape, Source, Write};
 
 /// The most rows of one answer that are recorded in full. The digest covers all.
@@ -34,6 +35,10 @@ pub enum Action {
     /// One statement that reads these sources, with an answer for each.
     Read(When, Vec<Source>, Result<Reading, Failure>),
     Flush(Result<(), Failure>),
+    /// CREATE OR REPLACE of the changing view, by this version.
+    Replace(u64, Result<(), Failure>),
+    /// TRUNCATE of the jottings.
+    Truncate(Result<(), Failure>),
     /// Any other statement.
     Statement(String, Result<(), Failure>),
     /// Rows of `system.epoch_pins`: epoch, region, start, end.
@@ -42,6 +47,8 @@ pub enum Action {
     Epochs(Vec<[i64; 2]>),
     /// The last scan of the streams, and its epoch.
     Census(i64, Vec<Placed>),
+    /// At least this many more rows have moved to their homes.
+    Moved(u64),
     /// A step of a fault.
     Fault(String),
     /// The time in which the event's node left in good order.
@@ -58,6 +65,8 @@ pub enum When {
     Held(i64),
     /// By `SET read_epoch`.
     Chosen(i64),
+    /// The one that a subscriber is sent after this one.
+    After(i64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -106,10 +115,18 @@ pub struct Digest {
 
 impl Digest {
     pub fn add(&mut self, row: Row) {
-        let hash = row.iter().fold(1, |hash, &value| crate::schema::mix(hash ^ value as u64));
         self.count += 1;
-        self.hash = self.hash.wrapping_add(hash);
+        self.hash = self.hash.wrapping_add(hash_of(row));
     }
+
+    pub fn remove(&mut self, row: Row) {
+        self.count -= 1;
+        self.hash = self.hash.wrapping_sub(hash_of(row));
+    }
+}
+
+fn hash_of(row: Row) -> u64 {
+    row.iter().fold(1, |hash, &value| crate::schema::mix(hash ^ value as u64))
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,6 +134,15 @@ pub struct Answer {
     pub digest: Digest,
     /// Sorted, and left out if there are many.
     pub rows: Vec<Row>,
+    /// Which definition of the changing view gave it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
+}
+
+impl From<Digest> for Answer {
+    fn from(digest: Digest) -> Self {
+        Self { digest, ..Self::default() }
+    }
 }
 
 impl FromIterator<Row> for Answer {
@@ -152,7 +178,10 @@ impl Event {
         match &self.action {
             Action::Write(_, result) => result.as_ref().err(),
             Action::Read(_, _, result) => result.as_ref().err(),
-            Action::Flush(result) | Action::Statement(_, result) => result.as_ref().err(),
+            Action::Flush(result)
+            | Action::Truncate(result)
+            | Action::Replace(_, result)
+            | Action::Statement(_, result) => result.as_ref().err(),
             _ => None,
         }
     }

@@ -22,6 +22,8 @@ use crate::writing::Style;
 pub const PATIENCE: Duration = Duration::from_secs(90);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const SENTINELS_PER_NODE: usize = 2;
+/// In a large cluster, only so many nodes have sentinels, and give every last answer.
+const MOST_WATCHED_NODES: usize = 8;
 const LOADERS: u32 = 2;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -32,7 +34,7 @@ pub struct Load {
     /// The least length of the load.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
-    /// How many clients append, how many update, and how many read.
+    /// How many clients append, and how many update, correct, subscribe and read.
     #[arg(long, default_value_t = 4)]
     pub clients: u16,
     /// Rows a second of background COPY.
@@ -121,19 +123,26 @@ async fn set_up(shared: &Arc<Shared>) -> anyhow::Result<i64> {
 
 fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet<()> {
     let nodes = shared.nodes().len();
+    let watched = nodes.min(MOST_WATCHED_NODES);
     let of = i64::from(load.clients);
-    let mut roles = vec![Role::Sentinel; nodes * SENTINELS_PER_NODE];
-    roles.extend(
-        (0..of).flat_map(|index| [Role::Updater { index, of }, Role::Appender, Role::Reader]),
-    );
-    roles.extend([Role::Definer, Role::Watcher]);
+    let mut roles = vec![Role::Sentinel; watched * SENTINELS_PER_NODE];
+    roles.extend((0..of).flat_map(|index| {
+        [
+            Role::Updater { index, of },
+            Role::Appender,
+            Role::Corrector,
+            Role::Subscriber,
+            Role::Reader,
+        ]
+    }));
+    roles.extend([Role::Definer, Role::Jotter, Role::Watcher]);
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);
     }
     let mut random = Rng::with_seed(load.seed);
     let spawn = |(index, role)| {
         let node =
-            if matches!(role, Role::Sentinel) { index % nodes } else { random.usize(..nodes) };
+            if matches!(role, Role::Sentinel) { index % watched } else { random.usize(..nodes) };
         Client::new(shared, role, node, random.fork(), first_epoch).run()
     };
     roles.into_iter().enumerate().map(spawn).collect()
@@ -151,10 +160,10 @@ pub async fn demand_service(shared: &Arc<Shared>, node: usize, when: &str) -> an
     shared.demand(&format!("a node serves {when}"), PATIENCE, attempt).await
 }
 
-/// Reads everything on every node, then takes the census, whose epoch is thus the last one read.
+/// Reads everything on every watched node, then takes the census, whose epoch is thus the last one read.
 async fn conclude(shared: &Arc<Shared>, first_epoch: i64) -> anyhow::Result<()> {
     let nodes = shared.nodes();
-    for &node in &nodes {
+    for &node in nodes.iter().step_by(nodes.len().div_ceil(MOST_WATCHED_NODES)) {
         demand_service(shared, node, "after the faults").await?;
         let attempt = async || {
             let connection = Connection::open(shared, node, PATIENCE).await?;

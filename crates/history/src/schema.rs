@@ -4,19 +4,29 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::{Answer, Failure};
+use crate::samples::{self, Correction, SPAN};
+
 pub const STREAMS: [&str; 3] = ["history_events", "history_notes", "history_bulk"];
 pub const EVENTS: usize = 0;
 pub const NOTES: usize = 1;
 pub const BULK: usize = 2;
+const SAMPLES: &str = "history_samples";
 
 pub const KEYS: i64 = 32;
 pub const GROUPS: i64 = 5;
 pub const ACCOUNTS: i64 = 12;
-pub const COUNTERS: i64 = 3;
+/// Of counters and tickets, the odd ones are rows of a stream.
+pub const COUNTERS: i64 = 4;
 pub const REGISTERS: i64 = 3;
 pub const TICKETS: i64 = 60;
 pub const TOP: usize = 5;
 pub const RARE: i64 = 16;
+
+/// The view that is replaced, and a view of it.
+pub const CHANGING: [&str; 2] = ["history_changing", "history_changing_copy"];
+/// Starts the extra row in which the changing view gives its version and shape.
+const MARK: i64 = -7;
 
 /// Stands for NULL in a row.
 pub const NULL: i64 = i64::MIN;
@@ -40,18 +50,32 @@ pub struct Write {
     pub change: Option<Change>,
 }
 
-/// What a write does to a keyed table.
+/// What a write does to a table whose rows can change.
 ///
-/// The first three share a transaction with a stream row, which shows their epoch. The others are
-/// statements by themselves, which the gateway retries, and are judged by their times.
+/// The last three are statements by themselves, which the gateway retries, and are judged by their
+/// times. The others share a transaction with a row of the notes, which shows their epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     Transfer { from: i64, to: i64, amount: i64 },
     Assign { key: i64, group: i64 },
     Unassign { key: i64 },
+    Sample { rows: u32 },
+    Correct(Correction),
+    Jot,
     Increment { counter: i64 },
     Store { register: i64 },
     Claim { ticket: i64 },
+}
+
+impl Change {
+    pub fn is_witnessed(self) -> bool {
+        !matches!(self, Self::Increment { .. } | Self::Store { .. } | Self::Claim { .. })
+    }
+
+    /// Whether it only adds to a stream, and so meets no conflict and waits for no epoch.
+    pub fn is_append(self) -> bool {
+        matches!(self, Self::Sample { .. } | Self::Jot)
+    }
 }
 
 impl Write {
@@ -83,13 +107,21 @@ impl Write {
                 format!("INSERT INTO history_groups VALUES ({key}, {group})")
             }
             Change::Unassign { key } => format!("DELETE FROM history_groups WHERE k = {key}"),
+            Change::Sample { rows } => samples::insert_sql(self.id, rows),
+            Change::Correct(correction) => correction.sql(self.id),
+            Change::Jot => format!("INSERT INTO history_jottings VALUES ({})", self.id),
             Change::Increment { counter } => {
-                format!("UPDATE history_counters SET n = n + 1 WHERE id = {counter}")
+                format!(
+                    "UPDATE history_counters_{} SET n = n + 1 WHERE id = {counter}",
+                    counter % 2
+                )
             }
             Change::Store { register } => {
                 format!("INSERT INTO history_registers VALUES ({register}, {})", self.id)
             }
-            Change::Claim { ticket } => format!("DELETE FROM history_tickets WHERE id = {ticket}"),
+            Change::Claim { ticket } => {
+                format!("DELETE FROM history_tickets_{} WHERE id = {ticket}", ticket % 2)
+            }
         })
     }
 }
@@ -110,6 +142,20 @@ pub enum Shape {
     Counters,
     Registers,
     Tickets,
+    SampleTotals,
+    SampleExtremes,
+    SampleRange,
+    SampleGroups,
+    SampleTop,
+    SampleRare,
+    Jottings,
+    /// A lookup by `shard_by` key, with the rows' hidden columns.
+    SampleKey(i64),
+    BulkKey(i64),
+    /// A join of two streams.
+    Paired,
+    /// Whatever the changing view is, until its answer tells.
+    Changing,
     EventRows,
     BulkRows,
     Places,
@@ -121,7 +167,7 @@ pub enum Shape {
 
 impl Shape {
     /// Those that any statement may read, from their views or not.
-    pub const VIEWED: [Self; 13] = [
+    pub const VIEWED: [Self; 20] = [
         Self::ByKey,
         Self::BulkByKey,
         Self::Extremes,
@@ -135,17 +181,34 @@ impl Shape {
         Self::Counters,
         Self::Registers,
         Self::Tickets,
+        Self::SampleTotals,
+        Self::SampleExtremes,
+        Self::SampleRange,
+        Self::SampleGroups,
+        Self::SampleTop,
+        Self::SampleRare,
+        Self::Jottings,
     ];
-    /// Those that return a row for each stored row or write.
-    pub const SCANS: [Self; 3] = [Self::EventRows, Self::BulkRows, Self::Places];
+    /// Those that have no view.
+    pub const SCANS: [Self; 6] = [
+        Self::EventRows,
+        Self::BulkRows,
+        Self::Places,
+        Self::Paired,
+        Self::SampleKey(0),
+        Self::BulkKey(1),
+    ];
 
     pub fn sql(self) -> String {
         let by_key = |stream| format!("SELECT k a, count(*) b, sum(v) c FROM {stream} GROUP BY k");
         let rows = |stream| format!("SELECT w a, n b, v c FROM {stream}");
+        let extremes = |stream| format!("SELECT k a, min(v) b, max(v) c FROM {stream} GROUP BY k");
+        let top = |stream| format!("{} ORDER BY v DESC, w DESC, n DESC LIMIT {TOP}", rows(stream));
+        let rare = |stream| format!("{} WHERE v % {RARE} = 0", rows(stream));
         match self {
             Self::ByKey => by_key(STREAMS[EVENTS]),
             Self::BulkByKey => by_key(STREAMS[BULK]),
-            Self::Extremes => "SELECT k a, min(v) b, max(v) c FROM history_notes GROUP BY k".into(),
+            Self::Extremes => extremes(STREAMS[NOTES]),
             Self::ByGroup => "SELECT g.grp a, count(*) b, sum(e.v) c FROM history_events e \
                               JOIN history_groups g ON g.k = e.k GROUP BY g.grp"
                 .into(),
@@ -155,17 +218,40 @@ impl Shape {
             Self::Busiest => {
                 format!("SELECT count(*) a, max(b) b, min(c) c FROM {}", Self::ByKey.view())
             }
-            Self::Top => {
-                format!("{} ORDER BY v DESC, w DESC, n DESC LIMIT {TOP}", rows(STREAMS[EVENTS]))
-            }
-            Self::Rare => format!("{} WHERE v % {RARE} = 0", rows(STREAMS[EVENTS])),
+            Self::Top => top(STREAMS[EVENTS]),
+            Self::Rare => rare(STREAMS[EVENTS]),
             Self::Accounts => "SELECT id a, balance b, hits c FROM history_accounts".into(),
             Self::Ledger => {
                 "SELECT sum(balance) a, sum(hits) b, min(balance) c FROM history_accounts".into()
             }
-            Self::Counters => "SELECT id a, n b, 0 c FROM history_counters".into(),
+            Self::Counters => "SELECT id a, n b, 0 c FROM history_counters_0 \
+                               UNION ALL SELECT id, n, 0 FROM history_counters_1"
+                .into(),
             Self::Registers => "SELECT id a, w b, 0 c FROM history_registers".into(),
-            Self::Tickets => "SELECT id a, 0 b, 0 c FROM history_tickets".into(),
+            Self::Tickets => "SELECT id a, 0 b, 0 c FROM history_tickets_0 \
+                              UNION ALL SELECT id, 0, 0 FROM history_tickets_1"
+                .into(),
+            Self::SampleTotals => by_key(SAMPLES),
+            Self::SampleExtremes => extremes(SAMPLES),
+            Self::SampleRange => format!("SELECT count(*) a, min(v) b, max(v) c FROM {SAMPLES}"),
+            Self::SampleGroups => format!(
+                "SELECT g.grp a, min(s.v) b, max(s.v) c FROM {SAMPLES} s \
+                 JOIN history_groups g ON g.k = s.k GROUP BY g.grp"
+            ),
+            Self::SampleTop => top(SAMPLES),
+            Self::SampleRare => rare(SAMPLES),
+            Self::Jottings => "SELECT count(*) a, min(w) b, max(w) c FROM history_jottings".into(),
+            Self::SampleKey(key) => format!(
+                "SELECT w * {SPAN} + n a, v b, _region * {SPAN} + _position c FROM {SAMPLES} \
+                 WHERE k = {key}"
+            ),
+            Self::BulkKey(key) => {
+                format!("SELECT count(*) a, sum(v) b, max(v) c FROM history_bulk WHERE k = {key}")
+            }
+            Self::Paired => "SELECT e.w a, e.v b, o.v c FROM history_events e \
+                             JOIN history_notes o ON o.w = e.w AND o.n = e.n"
+                .into(),
+            Self::Changing => format!("SELECT a, b, c FROM {}", CHANGING[0]),
             Self::Clock => "SELECT (extract(epoch FROM now()) * 1000000)::bigint a, id b, hits c \
                             FROM history_accounts"
                 .into(),
@@ -201,6 +287,35 @@ impl Source {
     pub fn view(shape: Shape) -> Self {
         Self { shape, view: Some(shape.view()) }
     }
+
+    pub fn changing(view: &str) -> Self {
+        Self { shape: Shape::Changing, view: Some(view.to_owned()) }
+    }
+
+    /// Makes an answer of its rows. The changing view becomes the shape that it says it has.
+    pub fn resolve(&self, rows: Vec<Row>) -> Result<(Self, Answer), Failure> {
+        if self.shape != Shape::Changing {
+            return Ok((self.clone(), rows.into_iter().collect()));
+        }
+        let (marks, rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| row[0] == MARK);
+        match marks[..] {
+            [[_, version, index]] if (index as usize) < Shape::VIEWED.len() => Ok((
+                Self { shape: Shape::VIEWED[index as usize], ..self.clone() },
+                Answer { version: Some(version as u64), ..rows.into_iter().collect() },
+            )),
+            _ => Err(Failure::Malformed(format!("the changing view is marked {marks:?}"))),
+        }
+    }
+}
+
+/// Makes the changing view the shape with this index among [`Shape::VIEWED`].
+pub fn replace_sql(version: u64, index: usize) -> String {
+    format!(
+        "CREATE OR REPLACE MATERIALIZED VIEW {} AS SELECT a::bigint a, b::bigint b, c::bigint c \
+         FROM ({}) s UNION ALL SELECT {MARK}, {version}, {index} FROM history_accounts WHERE id = 0",
+        CHANGING[0],
+        Shape::VIEWED[index].sql()
+    )
 }
 
 /// One statement whose rows start with the index of their source, or with -1 before the epoch.
@@ -225,34 +340,45 @@ pub fn census_sql() -> String {
     sql
 }
 
-/// Replaces whatever an earlier run left. Each statement can be repeated.
+/// Replaces whatever an earlier run left. It can be repeated from the start.
 pub fn setup_sql() -> Vec<String> {
     let stream = "(w bigint NOT NULL, n int NOT NULL, k int NOT NULL, v int NOT NULL)";
-    let mut tables: Vec<_> = STREAMS.iter().map(|&name| (name, stream.to_owned(), 0, "")).collect();
-    tables[BULK].1 += " WITH (shard_by = 'k')";
-    let keyed = [
-        ("history_groups", "(k int PRIMARY KEY, grp int)", 0, ""),
-        ("history_accounts", "(id int PRIMARY KEY, balance int, hits int)", ACCOUNTS, ", 0, 0"),
-        ("history_counters", "(id int PRIMARY KEY, n int)", COUNTERS, ", 0"),
-        ("history_registers", "(id int PRIMARY KEY, w bigint)", REGISTERS, ", 0"),
-        ("history_tickets", "(id int PRIMARY KEY)", TICKETS, ""),
+    let sharded = format!("{stream} WITH (shard_by = 'k')");
+    // Each table has a row for every `step`th id of a range, with the rest of its values.
+    let tables = [
+        (STREAMS[EVENTS], stream, 0..0, 1, ""),
+        (STREAMS[NOTES], stream, 0..0, 1, ""),
+        (STREAMS[BULK], &sharded, 0..0, 1, ""),
+        (SAMPLES, &sharded, 0..0, 1, ""),
+        ("history_jottings", "(w bigint)", 0..0, 1, ""),
+        ("history_groups", "(k int PRIMARY KEY, grp int)", 0..0, 1, ""),
+        (
+            "history_accounts",
+            "(id int PRIMARY KEY, balance int, hits int)",
+            0..ACCOUNTS,
+            1,
+            ", 0, 0",
+        ),
+        ("history_counters_0", "(id int PRIMARY KEY, n int)", 0..COUNTERS, 2, ", 0"),
+        ("history_counters_1", "(id int, n int) WITH (shard_by = 'id')", 1..COUNTERS, 2, ", 0"),
+        ("history_registers", "(id int PRIMARY KEY, w bigint)", 0..REGISTERS, 1, ", 0"),
+        ("history_tickets_0", "(id int PRIMARY KEY)", 0..TICKETS, 2, ""),
+        ("history_tickets_1", "(id int)", 1..TICKETS, 2, ""),
     ];
-    tables.extend(keyed.map(|(name, columns, rows, rest)| (name, columns.to_owned(), rows, rest)));
-    let mut sql = Vec::new();
-    for (name, columns, rows, rest) in tables {
+    let mut sql = vec!["ALTER SYSTEM SET compaction_delay = '1s'".to_owned()];
+    for (name, columns, ids, step, rest) in tables {
         sql.push(format!("DROP TABLE IF EXISTS {name} CASCADE"));
         sql.push(format!("CREATE TABLE IF NOT EXISTS {name} {columns}"));
-        if rows > 0 {
-            let values: Vec<_> = (0..rows).map(|id| format!("({id}{rest})")).collect();
+        if !ids.is_empty() {
+            let values: Vec<_> = ids.step_by(step).map(|id| format!("({id}{rest})")).collect();
             sql.push(format!("INSERT INTO {name} VALUES {}", values.join(", ")));
         }
     }
-    for shape in Shape::VIEWED.into_iter().chain([Shape::Clock, Shape::Fragile]) {
-        sql.push(format!(
-            "CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}",
-            shape.view(),
-            shape.sql()
-        ));
-    }
+    let create = |name: &str, shape: Shape| {
+        format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {}", shape.sql())
+    };
+    let shapes = Shape::VIEWED.into_iter().chain([Shape::Clock, Shape::Fragile]);
+    sql.extend(shapes.map(|shape| create(&shape.view(), shape)));
+    sql.extend([replace_sql(0, 0), create(CHANGING[1], Shape::Changing)]);
     sql
 }

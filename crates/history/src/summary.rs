@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::check::{Violation, check};
-use crate::record::{Action, Event, Failure};
+use crate::record::{Action, Change, Event, Failure, When};
 
 const SHOWN_VIOLATIONS: usize = 3;
 const SHOWN_CHARACTERS: usize = 700;
@@ -22,6 +22,8 @@ pub struct Report {
     rows_read: u64,
     epochs: usize,
     views_created: usize,
+    /// What else was done, and how often.
+    counts: BTreeMap<&'static str, u64>,
     faults: usize,
     /// The longest time in which no client saw a new epoch, and when it began.
     longest_stall_us: (u64, u64),
@@ -38,6 +40,9 @@ impl Report {
         let mut newest: Option<(i64, u64)> = None;
         for event in events {
             report.length_us = event.end_us;
+            if let Some((what, count)) = coverage(&event.action) {
+                *report.counts.entry(what).or_default() += count;
+            }
             match &event.action {
                 Action::Write(write, Ok(_)) if saved.insert(write.id) => {
                     report.acknowledged_writes += 1;
@@ -79,6 +84,19 @@ impl Report {
     }
 }
 
+fn coverage(action: &Action) -> Option<(&'static str, u64)> {
+    Some(match action {
+        Action::Write(write, Ok(saved)) if matches!(write.change, Some(Change::Correct(_))) => {
+            ("corrections that matched rows", saved.count.min(1))
+        }
+        Action::Read(When::After(_), _, Ok(_)) => ("epochs sent to subscribers", 1),
+        Action::Replace(_, Ok(())) => ("replacements", 1),
+        Action::Truncate(Ok(())) => ("truncations", 1),
+        Action::Moved(rows) => ("rows moved", *rows),
+        _ => return None,
+    })
+}
+
 fn seconds(us: u64) -> String {
     format!("{:.1} s", us as f64 / 1e6)
 }
@@ -109,6 +127,8 @@ impl fmt::Display for Report {
             "{attempts_in_doubt} attempts in doubt, {failed_attempts} failed or abandoned"
         )?;
         writeln!(out, "reads: {answered_reads} answered ({rows_read} rows)")?;
+        let counts: Vec<_> = self.counts.iter().map(|(what, n)| format!("{n} {what}")).collect();
+        writeln!(out, "also: {}", counts.join(", "))?;
         let (stall_us, since_us) = self.longest_stall_us;
         writeln!(
             out,

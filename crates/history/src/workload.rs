@@ -9,7 +9,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
 use crate::record::{Action, Failure, When};
-use crate::schema::{self, Change, Shape, Source, Write};
+use crate::samples::{self, Correction};
+use crate::schema::{self, CHANGING, Change, Shape, Source, Write};
+use crate::subscribing::Mirror;
 use crate::writing::Style;
 
 const TIMEOUT: Duration = Duration::from_secs(8);
@@ -21,6 +23,12 @@ const KEPT_WRITES: usize = 200;
 const OLDEST_REREAD: Duration = Duration::from_secs(30);
 /// All clients go for the same ticket for this long.
 const TICKET_US: u64 = 1_500_000;
+/// A write of samples that is large enough to be moved home at once.
+const BULK_SAMPLES: u32 = 24_000;
+/// Most corrections are of the last few writes, so that they race.
+const HOT_WRITES: usize = 4;
+/// How often a subscriber resumes before it turns to another view.
+const RESUMES: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Role {
@@ -31,6 +39,11 @@ pub enum Role {
         index: i64,
         of: i64,
     },
+    /// Adds samples, and updates and deletes anyone's.
+    Corrector,
+    /// Alone writes the stream that is truncated.
+    Jotter,
+    Subscriber,
     /// Reads in every way.
     Reader,
     /// Stays with one node and reads rarely, so that some reads begin while the node is frozen.
@@ -38,7 +51,7 @@ pub enum Role {
     Loader {
         rows_per_s: u32,
     },
-    /// Creates, reads and drops views.
+    /// Creates, replaces and drops views, truncates, and adds columns.
     Definer,
     /// Lists the epochs and their pins, which do not stay for ever.
     Watcher,
@@ -79,10 +92,13 @@ impl Client {
             let (result, longest_pause_ms) = match self.role {
                 Role::Appender => (self.append().await, 30),
                 Role::Updater { index, of } => (self.update(index, of).await, 60),
+                Role::Corrector => (self.correct().await, 100),
+                Role::Jotter => (self.change(Change::Jot, true).await.map(drop), 200),
+                Role::Subscriber => (self.subscribe().await, 100),
                 Role::Reader => (self.read_somehow().await, 100),
                 Role::Sentinel => (self.read().await, 2000),
                 Role::Loader { rows_per_s } => (self.load(rows_per_s).await, 0),
-                Role::Definer => (self.define().await, 2000),
+                Role::Definer => (self.define_somehow().await, 1500),
                 Role::Watcher => (self.watch().await, 2000),
             };
             if result.is_err() || self.random.u32(..100) == 0 {
@@ -221,12 +237,62 @@ impl Client {
                 (Change::Transfer { from, to, amount: random.i64(1..1000) }, random.bool())
             }
         };
-        let is_witnessed = matches!(
-            change,
-            Change::Transfer { .. } | Change::Assign { .. } | Change::Unassign { .. }
-        );
-        let write = self.new_write([0, u32::from(is_witnessed), 0], Some(change), is_named);
-        self.save(write).await
+        self.change(change, is_named).await.map(drop)
+    }
+
+    /// Returns the id of the write.
+    async fn change(&mut self, change: Change, is_named: bool) -> Result<u64, Failure> {
+        let write = self.new_write([0, change.is_witnessed().into(), 0], Some(change), is_named);
+        let id = write.id;
+        self.save(write).await.map(|()| id)
+    }
+
+    fn correction(&mut self) -> Option<Correction> {
+        let (sampled, random) = (self.shared.sampled.lock(), &mut self.random);
+        let hot = &sampled[sampled.len().saturating_sub(HOT_WRITES)..];
+        let shift = [0, 0, 2 * samples::VALUES, -3 * samples::VALUES][random.usize(..4)];
+        Some(Correction {
+            writes: [*random.choice(hot)?, *random.choice(&*sampled)?],
+            key: (random.u32(..3) == 0).then(|| random.i64(0..schema::KEYS)),
+            step: random.i64(1..5),
+            shift: (random.u32(..3) > 0).then_some(shift),
+        })
+    }
+
+    async fn correct(&mut self) -> Result<(), Failure> {
+        let is_named = self.random.bool();
+        let rows = match (self.random.u32(..100), self.correction()) {
+            (0..10, _) => return self.read().await,
+            (10..15, _) => return self.repeat_old_write().await,
+            (15..65, Some(correction)) => {
+                return self.change(Change::Correct(correction), is_named).await.map(drop);
+            }
+            (65, _) => BULK_SAMPLES,
+            _ => self.random.u32(1..200),
+        };
+        let id = self.change(Change::Sample { rows }, is_named).await?;
+        self.shared.sampled.lock().push(id);
+        Ok(())
+    }
+
+    async fn subscribe(&mut self) -> Result<(), Failure> {
+        let mut mirror = Mirror::new(match self.random.u32(..10) {
+            0..2 => Source::changing(CHANGING[self.random.usize(..CHANGING.len())]),
+            2 => Source::view(Shape::Clock),
+            _ => Source::view(Shape::VIEWED[self.random.usize(..Shape::VIEWED.len())]),
+        });
+        for _ in 0..RESUMES {
+            let until = Instant::now() + Duration::from_millis(self.random.u64(..2000));
+            if self.shared.is_running()
+                && let Ok(connection) = self.connect().await
+                && let Err(Failure::Malformed(_)) = connection.follow(&mut mirror, until).await
+            {
+                break;
+            }
+            self.move_on().await;
+        }
+        self.connection = None;
+        Ok(())
     }
 
     async fn load(&mut self, rows_per_s: u32) -> Result<(), Failure> {
@@ -249,7 +315,10 @@ impl Client {
             match random.u32(..100) {
                 0..5 => Source::query(Shape::SCANS[random.usize(..Shape::SCANS.len())]),
                 5..10 => Source::view(Shape::Clock),
-                10..38 => Source::query(shape),
+                10..18 => Source::query(Shape::SampleKey(random.i64(0..schema::KEYS))),
+                18..22 => Source::query(Shape::BulkKey(random.i64(0..schema::KEYS))),
+                22..30 => Source::changing(CHANGING[random.usize(..CHANGING.len())]),
+                30..50 => Source::query(shape),
                 _ => Source::view(shape),
             }
         };
@@ -291,8 +360,26 @@ impl Client {
         }
     }
 
-    async fn define(&mut self) -> Result<(), Failure> {
-        let shape = Shape::VIEWED[self.random.usize(..Shape::VIEWED.len())];
+    async fn define_somehow(&mut self) -> Result<(), Failure> {
+        let (connection, id) = (self.connect().await?, self.shared.next_id());
+        let index = self.random.usize(..Shape::VIEWED.len());
+        let shape = Shape::VIEWED[index];
+        let sql = match self.random.u32(..100) {
+            0..30 => return self.define(shape).await,
+            30..60 => {
+                let describe = |result| Action::Replace(id, result);
+                return connection.perform(&schema::replace_sql(id, index), describe).await;
+            }
+            60..75 => {
+                return connection.perform("TRUNCATE history_jottings", Action::Truncate).await;
+            }
+            75..82 => format!("ALTER TABLE history_samples ADD COLUMN extra_{id} int"),
+            _ => format!("CREATE OR REPLACE MATERIALIZED VIEW {} AS {}", shape.view(), shape.sql()),
+        };
+        connection.statement(&sql).await
+    }
+
+    async fn define(&mut self, shape: Shape) -> Result<(), Failure> {
         let name = format!("history_late_{}", self.shared.next_id());
         let create = format!("CREATE MATERIALIZED VIEW {name} AS {}", shape.sql());
         let is_created = self.connect().await?.statement(&create).await.is_ok();

@@ -1,4 +1,4 @@
-//! Contended statements on keyed tables, which leave no stream row and so are judged by their times.
+//! Contended statements on keyed tables and streams, which leave no note and so are judged by their times.
 //!
 //! Such a statement returns when its epoch commits, so every read that begins later sees it.
 

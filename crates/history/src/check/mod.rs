@@ -3,6 +3,7 @@
 //! An attempt at a write is acknowledged, in doubt, or failed. A write must be there if an attempt
 //! was acknowledged, may be there if one is in doubt, and else must not be.
 
+mod definitions;
 mod epochs;
 mod keyed;
 mod reads;
@@ -42,6 +43,14 @@ pub enum Promise {
     PinsWithoutGaps,
     NoLostUpdate,
     LastUpsertWins,
+    /// A correction changes exactly the rows that it must, and says how many.
+    Corrections,
+    /// A lookup by `shard_by` key finds each row once, with its place, wherever it has moved.
+    Lookups,
+    /// A subscriber gets every epoch once, and its rows add up to the view.
+    Subscriptions,
+    Replacement,
+    Truncation,
     /// SIGTERM, DRAIN and REMOVE fail no write on another node.
     Handover,
     DocumentedErrors,
@@ -164,6 +173,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     reads::check_history(&history, &mut verdict);
     writes::check_handovers(events, &mut verdict);
     keyed::check(&history, &mut verdict);
+    definitions::check_replacements(&history, &mut verdict);
     let census = events.iter().rev().find_map(|event| match &event.action {
         Action::Census(epoch, placed) => Some((*epoch, placed)),
         _ => None,
@@ -175,6 +185,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
         let places = writes::place(&history, placed, &pins, last_epoch, &mut verdict);
         writes::check_order(&history, &places, &mut verdict);
         reads::check_visibility(&history, &places, &mut verdict);
+        definitions::check_truncations(&history, &places, &mut verdict);
         reads::check_answers(&history, &places, &pins, &mut verdict);
     } else {
         verdict

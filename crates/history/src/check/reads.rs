@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::epochs::Pins;
 use super::writes::Places;
-use super::{History, Promise, Read, Timeline, Verdict};
+use super::{Attempts, History, Promise, Read, Timeline, Verdict};
 use crate::model::Model;
 use crate::record::{Action, Event, Failure, Shape, When};
 
@@ -24,6 +24,9 @@ pub fn check_epochs(history: &History, verdict: &mut Verdict) {
             }
             (When::Held(asked) | When::Chosen(asked), _) if asked != epoch => {
                 verdict.broken(Promise::HeldEpochs, format!("{read} asked for {:?}", read.when));
+            }
+            (When::After(last), _) if last + 1 != epoch => {
+                verdict.broken(Promise::Subscriptions, format!("{read} follows epoch {last}"));
             }
             _ => {}
         }
@@ -50,7 +53,7 @@ pub fn check_history(history: &History, verdict: &mut Verdict) {
     for event in history.events {
         let Some(Failure::Error(code, message)) = event.failure() else { continue };
         let is_owed = match event.action {
-            Action::Read(When::Held(epoch) | When::Chosen(epoch), ..) => {
+            Action::Read(When::Held(epoch) | When::Chosen(epoch) | When::After(epoch), ..) => {
                 newest_at_us.get(&epoch).is_some_and(|&at_us| event.end_us < at_us + READABLE_US)
             }
             _ => true,
@@ -73,7 +76,7 @@ pub fn check_visibility(history: &History, places: &Places, verdict: &mut Verdic
             own.entry(event.connection).or_default().push(point);
             saved.push(point);
             // With a DELETE that matches nothing, a transaction is a plain write to a stream.
-            if attempts.write.change.is_some() && answer.count > 0 {
+            if attempts.write.change.is_some_and(|change| !change.is_append()) && answer.count > 0 {
                 committed.push(point);
             }
         }
@@ -111,7 +114,7 @@ pub fn check_visibility(history: &History, places: &Places, verdict: &mut Verdic
 /// Replays the writes in the order of their places, and compares each read with the model.
 pub fn check_answers(history: &History, places: &Places, pins: &Pins, verdict: &mut Verdict) {
     let mut writes: Vec<_> =
-        places.iter().map(|(id, &place)| (place, history.writes[id].write)).collect();
+        places.iter().map(|(id, &place)| (place, &history.writes[id])).collect();
     writes.sort_by_key(|&(place, _)| place);
     let mut writes = writes.into_iter().peekable();
     let mut reads: Vec<_> =
@@ -120,8 +123,10 @@ pub fn check_answers(history: &History, places: &Places, pins: &Pins, verdict: &
     reads.sort_by_key(|&(epoch, _)| epoch);
     let mut model = Model::default();
     for (epoch, read) in reads {
-        while let Some((place, write)) = writes.next_if(|(place, _)| place.epoch <= epoch) {
-            model.apply(write, place.region, place.position);
+        while let Some((place, attempts)) = writes.next_if(|(place, _)| place.epoch <= epoch) {
+            if let Some(count) = model.apply(attempts.write, place.region, place.position) {
+                check_count(attempts, count, verdict);
+            }
         }
         model.pinned_at_us = pins.times.get(&epoch).copied().unwrap_or_default();
         match read {
@@ -131,6 +136,17 @@ pub fn check_answers(history: &History, places: &Places, pins: &Pins, verdict: &
                 verdict.broken(Promise::ViewsEqualQueries, format!("a view fails at epoch {epoch}"))
             }
         }
+    }
+}
+
+/// A repeat's count is not specified, so only that of a correction without a name is judged.
+fn check_count(attempts: &Attempts, count: u64, verdict: &mut Verdict) {
+    let write = attempts.write;
+    if let (None, [(_, saved)]) = (&write.name, &attempts.acknowledged[..])
+        && saved.count != count
+    {
+        let detail = format!("{write:?} says that it changed {} rows, not {count}", saved.count);
+        verdict.broken(Promise::Corrections, detail);
     }
 }
 
@@ -151,7 +167,10 @@ fn compare(read: &Read, model: &Model, verdict: &mut Verdict) {
             || (source.shape == Shape::Fragile && model.divides_by_zero())
         {
             let promise = match (&source.view, source.shape) {
+                _ if matches!(read.when, When::After(_)) => Promise::Subscriptions,
                 (Some(_), _) => Promise::ViewsEqualQueries,
+                (None, Shape::SampleKey(_) | Shape::BulkKey(_)) => Promise::Lookups,
+                (None, Shape::SampleTotals | Shape::SampleRare) => Promise::Corrections,
                 (None, Shape::Accounts) => Promise::NoLostUpdate,
                 (None, _) => Promise::CompleteResults,
             };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::epochs::Pins;
 use super::{Attempts, History, Promise, Timeline, Verdict};
-use crate::record::{Action, Event, Failure, Placed};
+use crate::record::{Action, Change, Event, Failure, Placed};
 use crate::schema::STREAMS;
 
 /// Where a saved write stands. Writes to keyed tables take effect in this order.
@@ -141,7 +141,7 @@ pub fn check_handovers(events: &[Event], verdict: &mut Verdict) {
         let span = handover.start_us..=handover.end_us;
         for event in events.iter().filter(|event| span.contains(&event.start_us)) {
             if let Action::Write(write, Err(error @ Failure::Error(..))) = &event.action
-                && write.change.is_none()
+                && write.change.is_none_or(Change::is_append)
                 && event.node != handover.node
                 && span.contains(&event.end_us)
             {

@@ -1,12 +1,15 @@
 //! A small record that keeps every promise, and for each check a change to it that must be caught.
 
+mod changes;
+
 use super::Promise::{self, *};
 use super::check;
 use crate::model::Model;
 use crate::record::*;
-use crate::schema::{ACCOUNTS, COUNTERS, REGISTERS, TICKETS};
+use crate::schema::{ACCOUNTS, COUNTERS, NULL, REGISTERS, TICKETS};
 
 /// Plays a correct database with one region, in which every write has an epoch of its own.
+#[derive(Default)]
 struct Script {
     events: Vec<Event>,
     model: Model,
@@ -15,9 +18,22 @@ struct Script {
     counter: i64,
     register: i64,
     is_claimed: bool,
+    jottings: Vec<i64>,
 }
 
 impl Script {
+    fn new() -> Self {
+        Self { epoch: 1, ..Self::default() }
+    }
+
+    fn finish(mut self) -> Vec<Event> {
+        let epochs = 1..=self.epoch;
+        self.push(3, Action::Census(self.epoch, self.census.clone()));
+        self.push(3, Action::Pins(epochs.clone().map(|e| [e, 0, e - 1, e]).collect()));
+        self.push(3, Action::Epochs(epochs.map(|epoch| [epoch, epoch * 1000]).collect()));
+        self.events
+    }
+
     fn push(&mut self, connection: u64, action: Action) {
         let start_us = self.events.len() as u64 * 10;
         self.events.push(Event { start_us, end_us: start_us + 5, connection, node: 0, action });
@@ -27,7 +43,7 @@ impl Script {
         let write = Write { id, name: name.map(Into::into), rows, change };
         self.epoch += 1;
         let position = self.epoch;
-        self.model.apply(&write, 0, position);
+        let count = self.model.apply(&write, 0, position).unwrap_or(1);
         for stream in (0..3).filter(|&stream| rows[stream] > 0) {
             let (count, sum) = (rows[stream].into(), write.rows_of(stream).map(|row| row[2]).sum());
             self.census.push(Placed { stream, write: id, region: 0, position, count, sum });
@@ -36,9 +52,10 @@ impl Script {
             Some(Change::Increment { .. }) => self.counter += 1,
             Some(Change::Store { .. }) => self.register = id as i64,
             Some(Change::Claim { .. }) => self.is_claimed = true,
+            Some(Change::Jot) => self.jottings.push(id as i64),
             _ => {}
         }
-        self.push(1, Action::Write(write, Ok(Saved { count: 1, place: Some((0, position)) })));
+        self.push(1, Action::Write(write, Ok(Saved { count, place: Some((0, position)) })));
     }
 
     fn fail(&mut self, id: u64, code: &str) {
@@ -53,6 +70,11 @@ impl Script {
             Shape::Counters => first(COUNTERS, self.counter),
             Shape::Registers => first(REGISTERS, self.register),
             Shape::Tickets => (i64::from(self.is_claimed)..TICKETS).map(|id| [id, 0, 0]).collect(),
+            Shape::Jottings => {
+                let ends = [self.jottings.first(), self.jottings.last()];
+                let [min, max] = ends.map(|id| *id.unwrap_or(&NULL));
+                Answer::from_iter([[self.jottings.len() as i64, min, max]])
+            }
             shape => self.model.answer(shape).unwrap(),
         };
         let queries = Shape::VIEWED.into_iter().chain(Shape::SCANS).map(Source::query);
@@ -77,9 +99,7 @@ const PINS: usize = 17;
 const EPOCHS: usize = 18;
 
 fn good() -> Vec<Event> {
-    let (events, model, census) = Default::default();
-    let mut script =
-        Script { events, model, epoch: 1, census, counter: 0, register: 0, is_claimed: false };
+    let mut script = Script::new();
     script.read(1, When::Latest);
     script.write(1, Some("p:1"), [3, 2, 0], None);
     script.write(2, Some("p:2"), [100, 0, 50], None);
@@ -96,13 +116,7 @@ fn good() -> Vec<Event> {
     script.write(10, None, [0; 3], Some(Change::Claim { ticket: 0 }));
     script.read(3, When::Latest);
     script.read(3, When::Chosen(script.epoch));
-    script.push(3, Action::Census(script.epoch, script.census.clone()));
-    script.push(
-        3,
-        Action::Pins((1..=script.epoch).map(|epoch| [epoch, 0, epoch - 1, epoch]).collect()),
-    );
-    script.push(3, Action::Epochs((1..=script.epoch).map(|epoch| [epoch, epoch * 1000]).collect()));
-    script.events
+    script.finish()
 }
 
 #[track_caller]
@@ -256,7 +270,8 @@ fn wrong_answers() {
         });
     }
     for shape in Shape::SCANS {
-        breaks(CompleteResults, |events| {
+        let is_lookup = matches!(shape, Shape::SampleKey(_) | Shape::BulkKey(_));
+        breaks(if is_lookup { Lookups } else { CompleteResults }, |events| {
             edit(events, shape, false, |answer| answer.digest.count += 1)
         });
     }

@@ -1,0 +1,97 @@
+//! CREATE OR REPLACE and TRUNCATE, which have no place and so are judged by their times.
+//!
+//! One that is in doubt may take effect at any time after it began.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::writes::Places;
+use super::{History, Promise, Read, Timeline, Verdict};
+use crate::record::{Action, Change, Event, Shape, When};
+use crate::schema::NULL;
+
+/// When an attempt may have taken effect, unless it failed.
+fn span_us(event: &Event) -> Option<(u64, u64)> {
+    match event.failure() {
+        None => Some((event.start_us, event.end_us)),
+        Some(failure) => failure.is_in_doubt().then_some((event.start_us, u64::MAX)),
+    }
+}
+
+/// The start of the last of these attempts that a read must see.
+fn newest_start_us(acknowledged: &Timeline<u64>, read: &Read) -> Option<u64> {
+    acknowledged.greatest_before(read.event.start_us).filter(|_| read.when == When::Latest)
+}
+
+fn by_end<'a>(spans_us: impl Iterator<Item = &'a (u64, u64)>) -> Timeline<u64> {
+    spans_us.map(|&(start_us, end_us)| (end_us, start_us)).collect()
+}
+
+/// An epoch has one version of the replaced view and of its reader, and no version comes back.
+pub fn check_replacements(history: &History, verdict: &mut Verdict) {
+    let mut spans_us = BTreeMap::from([(0, (0, 0))]);
+    for event in history.events {
+        if let Action::Replace(version, _) = event.action {
+            spans_us.extend(span_us(event).map(|span_us| (version, span_us)));
+        }
+    }
+    let acknowledged = by_end(spans_us.values());
+    let mut seen = BTreeSet::new();
+    for read in &history.reads {
+        for version in read.reading.answers.iter().filter_map(|answer| answer.version) {
+            seen.insert((read.reading.epoch, version));
+            let is_allowed = spans_us.get(&version).is_some_and(|&(start_us, end_us)| {
+                start_us <= read.event.end_us
+                    && newest_start_us(&acknowledged, read) <= Some(end_us)
+            });
+            if !is_allowed {
+                verdict.broken(Promise::Replacement, format!("{read} has version {version}"));
+            }
+        }
+    }
+    let mut replaced = BTreeSet::new();
+    for (&(last_epoch, old), &(epoch, new)) in seen.iter().zip(seen.iter().skip(1)) {
+        if old != new && (last_epoch == epoch || !replaced.insert(old) || replaced.contains(&new)) {
+            let detail = format!("epoch {last_epoch} has version {old}, and {epoch} has {new}");
+            verdict.broken(Promise::Replacement, detail);
+        }
+    }
+}
+
+/// One producer jots its ids in order, so a read has the last few: none that was saved before a
+/// TRUNCATE that has returned, and all that no TRUNCATE can have followed.
+pub fn check_truncations(history: &History, places: &Places, verdict: &mut Verdict) {
+    let truncates = history.events.iter().filter(|e| matches!(e.action, Action::Truncate(_)));
+    let spans_us: Vec<_> = truncates.filter_map(span_us).collect();
+    let acknowledged = by_end(spans_us.iter());
+    let begun: Timeline<u64> = spans_us.iter().copied().collect();
+    let jots = places.iter().map(|(id, place)| (&history.writes[id], place.epoch));
+    let jots: Vec<_> = jots.filter(|(jot, _)| jot.write.change == Some(Change::Jot)).collect();
+    let mut removed_by_epoch = BTreeSet::new();
+    for read in &history.reads {
+        let answers = read.sources.iter().zip(&read.reading.answers);
+        for (_, answer) in answers.filter(|(source, _)| source.shape == Shape::Jottings) {
+            let all = &jots[..jots.partition_point(|&(_, epoch)| epoch <= read.reading.epoch)];
+            let count = answer.rows.first().map_or(0, |row| row[0] as usize);
+            let (removed, kept) = all.split_at(all.len().saturating_sub(count));
+            let [min, max] =
+                [kept.first(), kept.last()].map(|jot| jot.map_or(NULL, |j| j.0.write.id as i64));
+            let is_stale = kept
+                .first()
+                .and_then(|(jot, _)| jot.acknowledged_us())
+                .is_some_and(|saved_us| Some(saved_us) < newest_start_us(&acknowledged, read));
+            let is_lost = removed.last().is_some_and(|(jot, _)| {
+                begun.greatest_before(read.event.end_us) < Some(jot.first_start_us)
+            });
+            if is_stale || is_lost || answer.rows != [[kept.len() as i64, min, max]] {
+                let detail = format!("{read} gives {answer:?}; stale: {is_stale}, lost: {is_lost}");
+                verdict.broken(Promise::Truncation, detail);
+            }
+            removed_by_epoch.insert((read.reading.epoch, removed.len()));
+        }
+    }
+    for (old, new) in removed_by_epoch.iter().zip(removed_by_epoch.iter().skip(1)) {
+        if new.1 < old.1 {
+            verdict.broken(Promise::Truncation, format!("rows are back in epoch {}", new.0));
+        }
+    }
+}

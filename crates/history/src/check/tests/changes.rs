@@ -1,0 +1,163 @@
+//! Doctored records for corrections, moves, subscriptions, replacements and truncations.
+
+use super::Script;
+use crate::check::Promise::{self, *};
+use crate::check::check;
+use crate::record::*;
+use crate::schema::NULL;
+
+const NOTE: [u32; 3] = [0, 1, 0];
+/// Raises three rows above all others.
+const RAISE: Correction =
+    Correction { writes: [1, 1], key: None, step: 30, shift: Some(2_000_000) };
+
+/// Epoch 2 has samples, 3 raises some, 4 deletes those, and 5 and 6 each have a jotting.
+fn script() -> Script {
+    let mut script = Script::new();
+    script.read(1, When::Latest);
+    let changes = [
+        Change::Sample { rows: 100 },
+        Change::Correct(RAISE),
+        Change::Correct(Correction { shift: None, ..RAISE }),
+        Change::Jot,
+        Change::Jot,
+    ];
+    for (id, change) in (1..).zip(changes) {
+        script.write(id, None, NOTE, Some(change));
+        script.read(1, When::Latest);
+        script.read(2, When::After(script.epoch - 1));
+    }
+    script
+}
+
+/// The promises that are broken once `doctor` has had its way.
+fn broken(doctor: impl FnOnce(&mut Script)) -> Vec<Promise> {
+    let mut script = script();
+    doctor(&mut script);
+    check(&script.finish()).iter().map(|violation| violation.promise).collect()
+}
+
+fn add_read(script: &mut Script, when: When, epoch: i64, source: Source, answer: Answer) {
+    let reading = Reading { epoch, answers: vec![answer] };
+    script.push(3, Action::Read(when, vec![source], Ok(reading)));
+}
+
+fn answer_at(script: &Script, epoch: i64, shape: Shape) -> Answer {
+    let find = |event: &Event| match &event.action {
+        Action::Read(_, sources, Ok(reading)) if reading.epoch == epoch => {
+            Some(reading.answers[sources.iter().position(|s| s.shape == shape)?].clone())
+        }
+        _ => None,
+    };
+    script.events.iter().find_map(find).unwrap()
+}
+
+/// What is broken by a read of `epoch` that gives the answer of `other`.
+fn mixed_up(when: When, epoch: i64, other: i64, source: Source) -> Vec<Promise> {
+    broken(|script| {
+        add_read(script, when, epoch, source.clone(), answer_at(script, other, source.shape))
+    })
+}
+
+#[test]
+fn a_good_record_passes() {
+    assert_eq!(broken(|_| {}), []);
+}
+
+#[test]
+fn a_correction_that_is_lost_doubled_or_miscounted() {
+    let totals = Source::query(Shape::SampleTotals);
+    assert!(mixed_up(When::Chosen(3), 3, 2, totals.clone()).contains(&Corrections));
+    let twice = broken(|script| {
+        let change = Some(Change::Correct(Correction { step: 7, ..RAISE }));
+        script.write(9, None, NOTE, change);
+        script.model.apply(&Write { id: 9, change, ..Write::default() }, 0, script.epoch);
+        script.read(1, When::Latest);
+    });
+    assert!(twice.contains(&Corrections));
+    let miscounted = broken(|script| {
+        for event in &mut script.events {
+            if let Action::Write(Write { id: 2, .. }, Ok(saved)) = &mut event.action {
+                assert_eq!(std::mem::replace(&mut saved.count, 2), 3);
+            }
+        }
+    });
+    assert_eq!(miscounted, [Corrections]);
+}
+
+#[test]
+fn a_deleted_maximum_that_stays() {
+    for shape in [Shape::SampleExtremes, Shape::SampleRange, Shape::SampleTop] {
+        assert!(mixed_up(When::Chosen(4), 4, 3, Source::view(shape)).contains(&ViewsEqualQueries));
+    }
+}
+
+#[test]
+fn a_move_that_doubles_a_row_or_changes_its_place() {
+    let (shape, row) = (Shape::SampleKey(0), |place| [(1 << 32) + 31, 254_509, place]);
+    let lookup = |doctor: &dyn Fn(&mut Digest)| {
+        broken(|script| {
+            let mut answer = answer_at(script, 2, shape);
+            doctor(&mut answer.digest);
+            add_read(script, When::Chosen(2), 2, Source::query(shape), answer);
+        })
+    };
+    assert!(lookup(&|digest| digest.add(row(2))).contains(&Lookups));
+    let relocate = |digest: &mut Digest| {
+        digest.remove(row(2));
+        digest.add(row(3));
+    };
+    assert!(lookup(&relocate).contains(&Lookups));
+}
+
+#[test]
+fn a_subscription_that_skips_repeats_or_drifts() {
+    let view = || Source::view(Shape::SampleTotals);
+    assert_eq!(mixed_up(When::After(2), 4, 4, view()), [Subscriptions]);
+    assert_eq!(mixed_up(When::After(4), 4, 4, view()), [Subscriptions]);
+    assert!(mixed_up(When::After(3), 4, 3, view()).contains(&Subscriptions));
+}
+
+#[test]
+fn replacements_out_of_order() {
+    let lost = Err(Failure::NoAnswer(String::new()));
+    let refused = Err(Failure::Error("40001".into(), String::new()));
+    // Version 7 is sent, and then each of these epochs is read, the sixth as the latest.
+    let reads = |result: &Result<(), Failure>, versions: &[(i64, u64)]| {
+        broken(|script| {
+            script.push(4, Action::Replace(7, result.clone()));
+            for &(epoch, version) in versions {
+                let when = if epoch == 6 { When::Latest } else { When::Chosen(epoch) };
+                let answer = Answer { version: Some(version), ..Answer::default() };
+                add_read(script, when, epoch, Source::view(Shape::ByKey), answer);
+            }
+        })
+    };
+    assert_eq!(reads(&Ok(()), &[(4, 0), (5, 7), (6, 7)]), []);
+    assert_eq!(reads(&lost, &[(6, 0)]), []);
+    assert_eq!(reads(&Ok(()), &[(6, 0)]), [Replacement]);
+    assert_eq!(reads(&refused, &[(6, 7)]), [Replacement]);
+    assert_eq!(reads(&lost, &[(5, 0), (5, 7)]), [Replacement]);
+    assert_eq!(reads(&lost, &[(4, 0), (5, 7), (6, 0)]), [Replacement]);
+}
+
+#[test]
+fn a_truncation_that_takes_too_little_or_too_much() {
+    // The jottings 4 and 5 precede the TRUNCATE, and 9 follows it.
+    let leaves = |is_truncated: bool, row: Row| {
+        broken(|script| {
+            if is_truncated {
+                script.push(4, Action::Truncate(Ok(())));
+            }
+            script.write(9, None, NOTE, Some(Change::Jot));
+            let source = Source::view(Shape::Jottings);
+            add_read(script, When::Latest, script.epoch, source, Answer::from_iter([row]));
+        })
+    };
+    assert_eq!(leaves(true, [1, 9, 9]), []);
+    assert_eq!(leaves(false, [3, 4, 9]), []);
+    assert_eq!(leaves(true, [2, 5, 9]), [Truncation]);
+    assert_eq!(leaves(true, [0, NULL, NULL]), [Truncation]);
+    assert_eq!(leaves(false, [1, 9, 9]), [Truncation]);
+    assert_eq!(leaves(false, [3, 4, 5]), [Truncation]);
+}
