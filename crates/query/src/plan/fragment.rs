@@ -7,6 +7,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use tidemark_base::{NodeId, Result, env};
 use tidemark_catalog::{Kind, Relation};
+use tidemark_dataflow::codec::key_is_lossless;
 
 use super::held::Held;
 use super::keys::Keys;
@@ -73,7 +74,10 @@ impl Fragment {
             Kind::Stream { shard_by } => {
                 let filter = prune::storage_filter(relation, &scan.filters);
                 let mut units: Vec<u32> = snapshot.strays(relation.id).map(|it| it.0).collect();
-                if let Some(key) = shard_by.filter(|_| units.is_empty()) {
+                // A home follows from a value's text, and 0 equals -0 as 1 day does 24 hours.
+                let is_exact =
+                    |key: usize| key_is_lossless(&relation.columns[key].data_type.arrow());
+                if let Some(key) = shard_by.filter(|&key| units.is_empty() && is_exact(key)) {
                     let name = &relation.columns[key].name;
                     let column = scan.projected_schema.iter().find(|(_, it)| it.name() == name);
                     keys = Keys::of(column.map(Expr::from).as_slice());
