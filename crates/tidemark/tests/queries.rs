@@ -384,3 +384,53 @@ async fn a_merge_waits_for_a_paused_client_and_gateway() {
     assert!(result.try_next().await.unwrap().is_none());
     assert_nothing_is_left(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_keys_with_different_homes_are_one_group() {
+    let cluster = start("3", LITTLE_MEMORY).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE z (k float8) WITH (shard_by = 'k')").await.unwrap();
+    assert_ne!(RegionId::home_of("0.0", REGIONS), RegionId::home_of("-0.0", REGIONS));
+    for zero in ["0.0", "-0.0"] {
+        client.batch_execute(&format!("SET write_id = '{zero}:1'")).await.unwrap();
+        let insert =
+            format!("INSERT INTO z SELECT '{zero}'::float8 FROM generate_series(1, 200000)");
+        client.batch_execute(&insert).await.unwrap();
+    }
+    client.batch_execute("FLUSH").await.unwrap();
+    assert_eq!(rows(&client, "SELECT count(*) FROM z GROUP BY k").await.unwrap(), ["400000"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescan_does_not_overlook_a_stray_that_has_expired() {
+    let cluster = start("1", LITTLE_MEMORY).await;
+    let client = cluster.connect(0).await;
+    assert_ne!(RegionId::home_of("stray", REGIONS), RegionId::home_of("1", REGIONS));
+    let run = async |statements: &[&str]| {
+        for statement in statements {
+            client.batch_execute(statement).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(6)).await;
+    };
+    // The filler has the stray's region flushed, so that retention deletes the stray.
+    run(&[
+        "ALTER SYSTEM SET epoch_history = '1s'",
+        "CREATE TABLE filler (x int)",
+        "CREATE TABLE r (at timestamptz, k int, v int) \
+         WITH (shard_by = 'k', time_column = 'at', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW peaks AS SELECT k, max(v) FROM r GROUP BY k",
+        "SET write_id = '1:1'",
+        "INSERT INTO r VALUES (now(), 1, 200), (now(), 1, 5)",
+        "SET write_id = 'stray:1'",
+        "INSERT INTO r VALUES (now() - interval '2 days', 1, 100)",
+        "SET write_id = 'stray:2'",
+        "INSERT INTO filler SELECT 1 FROM generate_series(1, 1400000)",
+    ])
+    .await;
+    // The region is then found to have no strays. On a slow machine, the row is still somewhere.
+    run(&["RESET write_id", "ALTER SYSTEM SET compaction_delay = '1s'"]).await;
+    match client.batch_execute("DELETE FROM r WHERE v = 200").await {
+        Ok(()) => assert_eq!(rows(&client, "SELECT max FROM peaks").await.unwrap(), ["100"]),
+        Err(error) => assert_eq!(error.code().unwrap().code(), "55000"),
+    }
+}

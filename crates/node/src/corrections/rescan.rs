@@ -12,7 +12,9 @@ use arrow::datatypes::{DataType, Int64Type};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet};
+use tidemark_base::{
+    Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp,
+};
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
 use tidemark_dataflow::correct::{Age, Findings, Inquiry, KeyValues, Mends, Postponement, Rescan};
@@ -125,7 +127,11 @@ impl Node {
     fn regions_for(&self, snapshot: &Snapshot, rescan: &Rescan) -> Result<BTreeSet<RegionId>> {
         let mut regions = BTreeSet::new();
         for (id, keys) in rescan.streams()? {
-            let shard_by = snapshot.catalog.get(id)?.shard_by();
+            let source = Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at);
+            // A region whose strays have expired is no longer listed, but must tell of the gap.
+            let may_have_lost_strays = snapshot.record().strays.newest(id) > Epoch(0)
+                && source.expiry.is_some_and(|it| source.reaches_back_to(it.oldest_kept));
+            let shard_by = source.stream.shard_by().filter(|_| !may_have_lost_strays);
             match keys.iter().find(|key| Some(key.column) == shard_by && key.is_exact()) {
                 Some(key) => regions.extend(
                     homes(&key.values, self.regions())?.into_iter().chain(snapshot.strays(id)),
@@ -142,11 +148,9 @@ impl Node {
         let cohort = snapshot.catalog.cohorts.get(&scan.inquiry.cohort());
         let filled_at = cohort.and_then(|cohort| cohort.omits_expired_at);
         for (id, keys) in Rescan::new(&plan, &scan.inquiry)?.streams()? {
-            let stream = snapshot.catalog.get(id)?.clone();
-            let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
-            let expiry = Expiry::of(&stream, snapshot.pinned_at);
-            let at_fill = filled_at.and_then(|at| Expiry::of(&stream, at));
-            let source = Arc::new(Source { stream, filter, expiry, at_fill });
+            let source = Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at);
+            let at_fill = filled_at.and_then(|at| Expiry::of(&source.stream, at));
+            let source = Arc::new(Source { at_fill, ..source });
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
                 let all = self.scan_region(&snapshot, region, &source.stream).await?.into_iter();
@@ -177,6 +181,11 @@ struct Source {
 }
 
 impl Source {
+    fn new(stream: &Arc<Relation>, keys: &[KeyValues], now: Timestamp) -> Self {
+        let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
+        Self { stream: stream.clone(), filter, expiry: Expiry::of(stream, now), at_fill: None }
+    }
+
     /// Whether a wanted row can have this time, or an earlier one.
     fn reaches_back_to(&self, time: i64) -> bool {
         let is_later = |Condition { column, test }: &Condition| {
