@@ -137,6 +137,13 @@ Columns are scattered into place, since a write's rows go to few cache lines, an
 AVX2 form. At first that made encoding *slower* (25 ns): a closure inherits the instruction set, and the
 iterator's `fold` that calls it does not, so nothing was inlined. Plain `for` loops fixed it.
 
+## Slow regions
+
+Three nodes of 1 GiB, 60 regions of 250 rows a second each, sampled on one node each minute for 17 minutes.
+The segments rose to 377 and were merged to 99, then rose to 426 and had fallen to 175 at the last
+sample. The log swung between 17 and 45 MiB. Resident memory was 112 MiB after a minute and 121 to 123
+from the eighth on. The merge policy was not changed, and no run of an hour was made.
+
 ## What did not help
 
 - **Fewer client threads.** Two in place of 32 saved up to a seventh of their CPU on a busy machine, and
