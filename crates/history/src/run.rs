@@ -34,7 +34,7 @@ pub struct Load {
     /// The least length of the load.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
-    /// How many clients append, and how many update, correct, subscribe and read.
+    /// How many clients append, and how many update, correct, subscribe and read. Half as many define.
     #[arg(long, default_value_t = 4)]
     pub clients: u16,
     /// Rows a second of background COPY.
@@ -135,7 +135,8 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
             Role::Reader,
         ]
     }));
-    roles.extend([Role::Definer, Role::Jotter, Role::Watcher]);
+    roles.extend(vec![Role::Definer; load.clients.div_ceil(2).into()]);
+    roles.extend([Role::Jotter, Role::Watcher]);
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::writes::Places;
 use super::{History, Promise, Read, Timeline, Verdict};
-use crate::record::{Action, Change, Event, Shape, When};
+use crate::record::{Action, Change, Event, Failure, Shape, When};
 use crate::schema::NULL;
 
 /// When an attempt may have taken effect, unless it failed.
@@ -24,6 +24,23 @@ fn newest_start_us(acknowledged: &Timeline<u64>, read: &Read) -> Option<u64> {
 
 fn by_end<'a>(spans_us: impl Iterator<Item = &'a (u64, u64)>) -> Timeline<u64> {
     spans_us.map(|&(start_us, end_us)| (end_us, start_us)).collect()
+}
+
+fn is_definition(event: &Event) -> bool {
+    match &event.action {
+        Action::Replace(..) | Action::Truncate(_) => true,
+        Action::Statement(sql, _) => sql.starts_with("CREATE"),
+        _ => false,
+    }
+}
+
+/// Whether this is a definition that was refused while another may have been under way.
+pub fn met_a_rival(event: &Event, events: &[Event]) -> bool {
+    let is_refused = matches!(event.failure(), Some(Failure::Error(code, _)) if code == "55000");
+    let mut rivals = events.iter().filter(|other| is_definition(other)).filter_map(span_us);
+    is_refused
+        && is_definition(event)
+        && rivals.any(|(start_us, end_us)| start_us <= event.end_us && event.start_us <= end_us)
 }
 
 /// An epoch has one version of the replaced view and of its reader, and no version comes back.

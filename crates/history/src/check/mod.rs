@@ -168,7 +168,7 @@ impl<T: Copy> Timeline<T> {
 /// Every way in which the record breaks a promise.
 pub fn check(events: &[Event]) -> Vec<Violation> {
     let (history, mut verdict) = (History::new(events), Verdict::default());
-    events.iter().for_each(|event| check_outcome(event, &mut verdict));
+    events.iter().for_each(|event| check_outcome(event, events, &mut verdict));
     reads::check_epochs(&history, &mut verdict);
     reads::check_history(&history, &mut verdict);
     writes::check_handovers(events, &mut verdict);
@@ -195,7 +195,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     verdict.0
 }
 
-fn check_outcome(event: &Event, verdict: &mut Verdict) {
+fn check_outcome(event: &Event, events: &[Event], verdict: &mut Verdict) {
     let at = format!("at {} us on node index {}", event.start_us, event.node);
     match (&event.action, event.failure()) {
         (Action::Demand(what, Err(why)), _) => {
@@ -204,7 +204,8 @@ fn check_outcome(event: &Event, verdict: &mut Verdict) {
                 format!("expected that {what}, from {} us: {why}", event.start_us),
             );
         }
-        _ if reads::divided_by_zero(event).is_some() => {}
+        _ if reads::divided_by_zero(event).is_some() || definitions::met_a_rival(event, events) => {
+        }
         (_, Some(Failure::Error(code, message))) if !PASSING_CODES.contains(&code.as_str()) => {
             verdict.broken(Promise::DocumentedErrors, format!("{code} {at}: {message}"));
         }

@@ -142,6 +142,18 @@ fn replacements_out_of_order() {
 }
 
 #[test]
+fn a_replacement_is_refused_only_beside_another() {
+    let refused_after = |first| {
+        broken(|script| {
+            script.push(4, Action::Replace(7, first));
+            script.push(5, Action::Replace(8, Err(Failure::Error("55000".into(), String::new()))));
+        })
+    };
+    assert_eq!(refused_after(Err(Failure::NoAnswer(String::new()))), []);
+    assert_eq!(refused_after(Ok(())), [DocumentedErrors]);
+}
+
+#[test]
 fn a_truncation_that_takes_too_little_or_too_much() {
     // The jottings 4 and 5 precede the TRUNCATE, and 9 follows it.
     let leaves = |is_truncated: bool, row: Row| {
