@@ -235,12 +235,18 @@ impl Step {
         self.plan.tasks[task].cohort.is_some_and(|cohort| !self.previous.cohorts.contains(&cohort))
     }
 
-    /// Those of `changed` that no table or view is read from.
+    /// Those of `changed` that no table or view is read from. A view that is being filled counts,
+    /// because this version is still its partition's in later epochs that change nothing there.
     pub(crate) fn internal<'a>(
         &self,
         changed: impl Iterator<Item = &'a ArrangementId>,
     ) -> Vec<ArrangementId> {
-        let read: BTreeSet<_> = self.plan.relations.values().map(|it| it.1.state).collect();
+        let read = self.plan.tasks.iter().filter_map(|task| match &task.work {
+            Work::Table(_) => Some(task.state),
+            Work::View { stored, .. } => Some(stored.state),
+            _ => None,
+        });
+        let read: BTreeSet<_> = read.collect();
         changed.filter(|id| !read.contains(id)).copied().collect()
     }
 
