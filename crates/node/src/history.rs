@@ -51,17 +51,19 @@ impl Dataflow {
         if unread.is_empty() {
             return Ok(Default::default());
         }
-        let (planned, cohort) = (self.plan(job).await?, slice.cohort);
-        let filling = planned.catalog.filling(cohort);
+        let (catalog, cohort) = (self.cluster.catalog_at(job.open.catalog).await?, slice.cohort);
+        let filling = catalog.filling(cohort);
         let since = filling.ok_or_else(|| Error::internal("a filled cohort has a slice"))?.since;
-        let sources = planned.catalog.history_of(cohort).into_iter();
-        let sources = sources.map(|id| planned.catalog.relations[&id].clone());
+        let sources = catalog.history_of(cohort).into_iter();
+        let sources = sources.map(|id| catalog.relations[&id].clone());
         let streams: Vec<_> = sources.filter(|source| source.is_stream()).collect();
         let (ranges, shares) = self.cut_slice(job, slice, &streams, unread).await?;
         let threads = divide(shares, |share| share.amount.rows, self.budgets.threads);
-        let threads = threads.into_iter().map(|shares| {
-            let (replicas, step) = (self.replicas.clone(), planned.step.clone());
+        // A node without rows plans nothing, or each new view would have a whole fleet planning.
+        let threads = threads.into_iter().map(|shares| async move {
+            let (replicas, step) = (self.replicas.clone(), self.plan(job).await?.step);
             compute_off_thread(move || feed(Reader::new(step), &replicas, (cohort, since), &shares))
+                .await
         });
         let (rows, parcels): (Vec<u64>, Vec<_>) = try_join_all(threads).await?.into_iter().unzip();
         let rows = rows.iter().sum();
