@@ -1,0 +1,126 @@
+# Six hundred nodes
+
+Each node of the fleet sees only 5,000 rows a second, so what can break is coordination. Current
+figures are in [docs/fleet.md](../docs/fleet.md). Those here are single runs, on virtual machines whose
+network is a tunnel in user space.
+
+## What grew with the square
+
+We counted these from the code before any large run, and fixed them first.
+
+| work | at 600 nodes | what we do instead |
+|---|---|---|
+| Every node sends to every owner. | 28,800 channels an epoch | Squads, below |
+| Every node fetches each epoch's record of 12,000 pins from the coordinator. | Measured later: 10.7 MB/s in all, against 1.8 | A node asks a relay among its neighbours. |
+| Every change of placement sends the topology of 124 kB to every node. | 74 MB a change | The same relays |
+| Each heartbeat looks at all nodes, to list those that are down. | 1.8 million look-ups a second | The list is kept for 60 ms, and reports slow to two a second. |
+| The healer compares every replica with every node, under the roster's lock. | 43 million comparisons a second | It looks at each zone's emptiest nodes, and once at groups that are alike, off the lock. |
+
+We had meant to send records as differences. That would have halved the bytes and left the square.
+Relays needed no new format, and serve catalogs and topologies as well.
+
+## Fan-in, both ways
+
+**Direct:** every node combines its own rows and sends to every owner. This is `49ccb4c`, and it is
+still what a cluster of up to 48 nodes does. **Squads** (`f71f693`): about 25 nodes pass their writes,
+still encoded, to one reader, which combines them all at once.
+
+We first thought of a tree that merges partial results. But 5,000 rows hardly combine, and a merging
+level would have needed new operators. Passing the logged bytes on needs none. A node with more than
+2 MiB of rows still combines its own.
+
+Full load on 150 machines, with the threshold raised for the direct run, which also turns relays off:
+
+| | direct, 45 s | squads, 500 s with faults |
+|---|---|---|
+| Epoch, p50 | 631 ms | 564 ms |
+| Write acknowledged, p99 | 111 ms | 52 ms |
+| All nodes' CPU | 115 cores | 114 cores |
+| The coordinator's CPU | 0.55 cores | 0.34 cores |
+| The coordinator sends | 10.7 MB/s | 1.8 MB/s |
+| Connections of the busiest node | 3,772 | 1,228 |
+
+**Our guess was wrong: direct fan-in works at 600 nodes**, with a p99 freshness of 1.74 s. The runs
+differ in length, and short ones have more connections open from the set-up, so only the coordinator's
+rows are a clear gain. We kept squads for those, which would be over ten times worse at 2,000 nodes
+with regions in proportion, and for a benefit that we had not planned. Any replica can pin a region,
+so a reader simply races a late source against the next replica after 150 ms. Directly, a frozen node
+costs every epoch 1.5 s until it counts as down.
+
+The extra hop had a price that the simulator found. With a tiny window each parcel cost a round trip,
+now twice, and a `FLUSH` never got through. Small parcels now share a block.
+
+## Fewer owners are faster
+
+We began with 48 partitions, on 48 nodes. With the 150 views an *empty* epoch took 330 ms on one busy
+machine, against about 30 ms with 12 partitions: seven stages, each all to all. Every dashboard also
+reads from every partition. But fewer owners have more to compute, and more bytes to stage on one link.
+On 21 overloaded machines 12 and 24 were alike (2.4 and 2.8 s an epoch). The default is now at most 24.
+
+At full load an owner still waits for its peers for half of its 300 ms. Sending the small later stages
+through one hub would cut the messages from the square of the owners to twice their number. We did not
+build it.
+
+## Where the bottleneck went
+
+1. **Threads.** A starting node opened its 60 replicas at once, each on a thread. 600 nodes on one
+   machine asked for more than the kernel's 32,768. Now four open at a time.
+2. **Seeds.** `up` names every node as a seed, and each asked them all: 2,400 sockets a node.
+3. **Overload fed itself.** With 25 nodes to a core, reports came late, timed out after 0.7 s and were
+   sent again, each with a new connection to ask around. Live nodes counted as down, and no attempt
+   succeeded for 30 s. Patience now grows with the silence, at both ends. When most nodes are late, the
+   fault is taken to be the coordinator's.
+4. **Planning.** Each new view had all 600 nodes plan it, to fill it from no rows.
+5. **The machines.** Four nodes on two cores were 80% busy with 320 writes a second, and epochs took
+   2.5 s. A write took 5 ms of CPU there, with the tunnel and the kernel's disk work, and nine packets.
+   We suspected page faults and tried the other allocator, which changed nothing. On four cores the full
+   fleet was valid at the first try.
+
+A row still costs about twenty times what it does in `dense`, because a write has 62 rows and not 1,250.
+
+## Faults
+
+The first run with faults gave these worst freshnesses. They are from one share's dashboards, since the
+whole report was lost, which gave a maximum of 17.1 s.
+
+| fault | coordinator's machine | an owner's |
+|---|---|---|
+| Killed | 3.8 s | 2.4 s |
+| Frozen | 3.5 s | 3.3 s |
+| Cut off | 4.2 s, and **7.0 s half a minute later** | 3.3 s |
+| Ten times slower | **12.5 s** | 8.3 s |
+| A zone cut off | 6.0 s, and **7.6 s when it came back** | |
+
+**Healing was worse than the fault.** A call that was given up left its connection unwatched, so it
+lived through the partition with TCP backing off. Its next use, long after the network was whole,
+failed as silent and cost an attempt, one connection at a time. A connection is now watched until it
+is answered, whoever still cares.
+
+**A slow node is worse than a dead one**, because it answers every ping. Owners and readers report the
+time of their own work, without their waits, and one that takes far longer than the median is told to
+hand over its leaderships for two minutes. The first version waited for three slow epochs, relieved one
+node of the four on the machine, and kept its list on the coordinator. When the slow node was the
+coordinator, its successor gave that machine's nodes a reader's work at once. Now the whole host rests,
+says so in its reports, and in a large cluster one grossly late epoch is enough.
+
+A partition can also be heavy by itself, through a hot key. If it is slow on a second node too, nobody
+more is blamed.
+
+## Placement
+
+Groups take neighbours on a ring, so a node has four peers. Healing used to undo that: each lost
+replica went to the emptiest node anywhere. A move now prefers nodes that are peers already once a
+node has twelve, and a node that returns takes its groups back from the fullest. In the test, after four
+hosts are lost and return and three are added, no node of 126 has more than 18.
+
+With four nodes to a machine, spacing partitions evenly round the ring put them four to a machine, since
+the ring passes each machine once a lap. A greedy choice left gaps and used 125 hosts where 147 were
+free. Taking consecutive triples is simpler and exact.
+
+## The limit of scaling out
+
+From 6 machines to 48, the rate at an equal freshness grew eightfold, but the highest valid rate only
+from 5 to 16 million rows a second. At 28 million epochs still took under 0.9 s and writes were
+acknowledged in 168 ms at the 99th percentile, yet 1.7% of the rows were late. The hottest substation
+has 2.6% of all rows, and its producer sends one write at a time to one region, so we take that to be
+the limit. We did not confirm it.
