@@ -111,7 +111,7 @@ impl Model {
         let accounts = || (0..).zip(self.accounts).map(|(id, (balance, hits))| [id, balance, hits]);
         Some(match shape {
             Shape::ByKey => by_key(EVENTS).collect(),
-            Shape::BulkByKey => by_key(BULK).collect(),
+            Shape::BulkByKey | Shape::Shuffled => by_key(BULK).collect(),
             Shape::Extremes => {
                 self.keys(NOTES).map(|(key, totals)| [key, totals.min, totals.max]).collect()
             }

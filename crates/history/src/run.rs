@@ -34,7 +34,8 @@ pub struct Load {
     /// The least length of the load.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
-    /// How many clients append, and how many update, correct, subscribe and read. Half as many define.
+    /// How many clients append, and how many update, correct, subscribe and read. Half as many define,
+    /// and a quarter run a large join.
     #[arg(long, default_value_t = 4)]
     pub clients: u16,
     /// Rows a second of background COPY.
@@ -136,6 +137,7 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
         ]
     }));
     roles.extend(vec![Role::Definer; load.clients.div_ceil(2).into()]);
+    roles.extend(vec![Role::Analyst; (load.clients / 4).into()]);
     roles.extend([Role::Jotter, Role::Watcher]);
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);

@@ -154,6 +154,8 @@ pub enum Shape {
     BulkKey(i64),
     /// A join of two streams.
     Paired,
+    /// A join whose sides grow too large to be broadcast.
+    Shuffled,
     /// Whatever the changing view is, until its answer tells.
     Changing,
     EventRows,
@@ -250,6 +252,9 @@ impl Shape {
             }
             Self::Paired => "SELECT e.w a, e.v b, o.v c FROM history_events e \
                              JOIN history_notes o ON o.w = e.w AND o.n = e.n"
+                .into(),
+            Self::Shuffled => "SELECT y.k a, count(*) b, sum(x.v) c FROM history_bulk x \
+                               JOIN history_bulk y ON y.w = x.w AND y.n = x.n GROUP BY y.k"
                 .into(),
             Self::Changing => format!("SELECT a, b, c FROM {}", CHANGING[0]),
             Self::Clock => "SELECT (extract(epoch FROM now()) * 1000000)::bigint a, id b, hits c \

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::check::{Violation, check};
-use crate::record::{Action, Change, Event, Failure, When};
+use crate::record::{Action, Change, Event, Failure, Shape, When};
 
 const SHOWN_VIOLATIONS: usize = 3;
 const SHOWN_CHARACTERS: usize = 700;
@@ -90,6 +90,9 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
             ("corrections that matched rows", saved.count.min(1))
         }
         Action::Read(When::After(_), _, Ok(_)) => ("epochs sent to subscribers", 1),
+        Action::Read(_, sources, Ok(_)) if sources.iter().any(|s| s.shape == Shape::Shuffled) => {
+            ("large joins", 1)
+        }
         Action::Replace(_, Ok(())) => ("replacements", 1),
         Action::Truncate(Ok(())) => ("truncations", 1),
         Action::Moved(rows) => ("rows moved", *rows),

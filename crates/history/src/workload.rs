@@ -46,6 +46,8 @@ pub enum Role {
     Subscriber,
     /// Reads in every way.
     Reader,
+    /// Runs the large join.
+    Analyst,
     /// Stays with one node and reads rarely, so that some reads begin while the node is frozen.
     Sentinel,
     Loader {
@@ -96,6 +98,7 @@ impl Client {
                 Role::Jotter => (self.change(Change::Jot, true).await.map(drop), 200),
                 Role::Subscriber => (self.subscribe().await, 100),
                 Role::Reader => (self.read_somehow().await, 100),
+                Role::Analyst => (self.analyse().await, 1000),
                 Role::Sentinel => (self.read().await, 2000),
                 Role::Loader { rows_per_s } => (self.load(rows_per_s).await, 0),
                 Role::Definer => (self.define_somehow().await, 1500),
@@ -124,7 +127,8 @@ impl Client {
         if let Some(connection) = &self.connection {
             return Ok(connection.clone());
         }
-        let timeout = if matches!(self.role, Role::Sentinel) { SENTINEL_TIMEOUT } else { TIMEOUT };
+        let is_patient = matches!(self.role, Role::Sentinel | Role::Analyst);
+        let timeout = if is_patient { SENTINEL_TIMEOUT } else { TIMEOUT };
         let connection = Connection::open(&self.shared, self.node, timeout).await?;
         Ok(self.connection.insert(Arc::new(connection)).clone())
     }
@@ -331,6 +335,11 @@ impl Client {
         self.seen.push_back((began, epoch));
         self.seen.retain(|(at, _)| at.elapsed() < OLDEST_REREAD);
         Ok(())
+    }
+
+    async fn analyse(&mut self) -> Result<(), Failure> {
+        let sources = vec![Source::query(Shape::Shuffled)];
+        self.connect().await?.read(When::Latest, sources).await.map(drop)
     }
 
     async fn read_somehow(&mut self) -> Result<(), Failure> {

@@ -111,6 +111,19 @@ fn a_move_that_doubles_a_row_or_changes_its_place() {
 }
 
 #[test]
+fn a_retried_join_that_doubles_a_bucket() {
+    let join = |times: i64| {
+        broken(|script| {
+            script.write(9, None, [0, 0, 1], None);
+            let [key, count, sum] = script.model.answer(Shape::BulkByKey).unwrap().rows[0];
+            let answer = Answer::from_iter([[key, count * times, sum * times]]);
+            add_read(script, When::Latest, script.epoch, Source::query(Shape::Shuffled), answer);
+        })
+    };
+    assert_eq!((join(1), join(2)), (vec![], vec![CompleteResults]));
+}
+
+#[test]
 fn a_subscription_that_skips_repeats_or_drifts() {
     let view = || Source::view(Shape::SampleTotals);
     assert_eq!(mixed_up(When::After(2), 4, 4, view()), [Subscriptions]);
