@@ -1,8 +1,9 @@
 //! The stream that is corrected, and what it must hold.
 //!
-//! A correction picks rows by columns that never change, and only of writes that were acknowledged
+//! A correction picks rows by values that never change, and only of writes that were acknowledged
 //! before it began. So the promises leave it one outcome, whichever epoch it read: that of running
-//! the saved corrections one after another, in the order of their places.
+//! the saved corrections one after another, in the order of their places. For that, only rows of
+//! even writes are picked by key, and only those of odd ones get another key.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,9 +31,10 @@ impl Correction {
     pub fn sql(&self, id: u64) -> String {
         let Self { writes: [first, second], key, step, shift } = self;
         let action = match shift {
-            Some(shift) => {
-                format!("UPDATE history_samples SET v = (v * 3 + {id}) % {VALUES} + ({shift})")
-            }
+            Some(shift) => format!(
+                "UPDATE history_samples SET v = (v * 3 + {id}) % {VALUES} + ({shift}), \
+                 k = (k + w % 2) % {KEYS}"
+            ),
             None => "DELETE FROM history_samples".to_owned(),
         };
         let key = key.map(|key| format!(" AND k = {key}")).unwrap_or_default();
@@ -51,16 +53,13 @@ pub fn insert_sql(id: u64, rows: u32) -> String {
 struct Sample {
     write: i64,
     ordinal: i64,
+    key: i64,
     value: i64,
     /// The region and position of the write that last gave it a value, as one number.
     place: i64,
 }
 
 impl Sample {
-    fn key(&self) -> i64 {
-        (self.write + self.ordinal) % KEYS
-    }
-
     fn looked_up(&self) -> Row {
         [self.write * SPAN + self.ordinal, self.value, self.place]
     }
@@ -86,7 +85,7 @@ impl Samples {
     pub fn append(&mut self, write: i64, rows: u32, place: i64) {
         for ordinal in 1..=i64::from(rows) {
             let value = (write * 7919 + ordinal * 104_729) % VALUES;
-            self.insert(Sample { write, ordinal, value, place });
+            self.insert(Sample { write, ordinal, key: (write + ordinal) % KEYS, value, place });
         }
     }
 
@@ -95,13 +94,15 @@ impl Samples {
         let writes = BTreeSet::from(correction.writes.map(|write| write as i64));
         let rows = writes.iter().flat_map(|&write| self.rows.range((write, 0)..(write + 1, 0)));
         let is_picked = |row: &Sample| {
-            row.ordinal % correction.step == 0 && correction.key.is_none_or(|key| key == row.key())
+            row.ordinal % correction.step == 0 && correction.key.is_none_or(|key| key == row.key)
         };
         let picked: Vec<_> = rows.map(|(_, &row)| row).filter(is_picked).collect();
         for &row in &picked {
             self.remove(row);
             if let Some(shift) = correction.shift {
-                self.insert(Sample { value: (row.value * 3 + id) % VALUES + shift, place, ..row });
+                let value = (row.value * 3 + id) % VALUES + shift;
+                let key = (row.key + row.write % 2) % KEYS;
+                self.insert(Sample { key, value, place, ..row });
             }
         }
         picked.len() as u64
@@ -109,7 +110,7 @@ impl Samples {
 
     fn insert(&mut self, row: Sample) {
         self.rows.insert((row.write, row.ordinal), row);
-        let key = &mut self.keys[row.key() as usize];
+        let key = &mut self.keys[row.key as usize];
         key.ordered.insert([row.value, row.write, row.ordinal]);
         key.sum += row.value;
         key.lookup.add(row.looked_up());
@@ -120,7 +121,7 @@ impl Samples {
 
     fn remove(&mut self, row: Sample) {
         self.rows.remove(&(row.write, row.ordinal));
-        let key = &mut self.keys[row.key() as usize];
+        let key = &mut self.keys[row.key as usize];
         key.ordered.remove(&[row.value, row.write, row.ordinal]);
         key.sum -= row.value;
         key.lookup.remove(row.looked_up());

@@ -255,9 +255,10 @@ impl Client {
         let (sampled, random) = (self.shared.sampled.lock(), &mut self.random);
         let hot = &sampled[sampled.len().saturating_sub(HOT_WRITES)..];
         let shift = [0, 0, 2 * samples::VALUES, -3 * samples::VALUES][random.usize(..4)];
+        let writes = [*random.choice(hot)?, *random.choice(&*sampled)?];
         Some(Correction {
-            writes: [*random.choice(hot)?, *random.choice(&*sampled)?],
-            key: (random.u32(..3) == 0).then(|| random.i64(0..schema::KEYS)),
+            writes,
+            key: writes.iter().all(|write| write % 2 == 0).then(|| random.i64(0..schema::KEYS)),
             step: random.i64(1..5),
             shift: (random.u32(..3) > 0).then_some(shift),
         })
