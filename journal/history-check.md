@@ -89,3 +89,38 @@ stressed storms. Every promise held. The runs on separate machines were last rep
 The test suite, run beside a benchmark, then found one more: for up to a tick after discarding a
 damaged replica, a node still answered `/readyz`. The test killed a second node in that moment, and
 the region rightly waited for it. Readiness now ends with the discard.
+
+## Corrections, moves, subscriptions and replacements
+
+These came after the check, and were added to it from the manual in the same way.
+
+| problem | choice |
+|---|---|
+| A correction reads at an epoch that nobody is told, so the rows that it matches are open. | It names only writes that were acknowledged before it began, by values that never change. Every allowed epoch then gives the outcome of running the corrections in the order of their places. Half of the writes it names are among the last four, so they race. |
+| A deleted row leaves nothing for the last scan. | Writes to that stream, and its corrections, share a transaction with a row of another stream. |
+| That misses the lone statement, which the gateway retries. | Half of the counters and tickets are now rows of streams. Their checks needed no change. |
+| A random row is seldom an extreme. | Half of the updates shift their rows above or below the rest. |
+| A subscription is not a read. | It is made one: the subscriber keeps a copy, and records it at every closing row. Every check of reads then applies. |
+| A replaced view does not say which definition answered. | It has one more row, with its version and shape. |
+| A check of moves passes if nothing moves. | `compaction_delay` is 1 s, and the report counts moved rows from the nodes' metrics. |
+| The first join of two streams was too small to need a shuffle. | One client joins the bulk stream to itself. `EXPLAIN ANALYZE` during a run showed buckets. |
+
+| runs | nodes | each | faults | acknowledged writes | corrections that matched rows | epochs sent to subscribers | replacements | truncations | rows moved | large joins |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 20 | 3 to 7 | 30 to 246 s | 491 | 226,833 | 13,746 | 241,953 | 539 | 292 | 27 million | 1,004 |
+| 3 | 52 | 39 to 74 s | 46 | 14,055 | 474 | 4,112 | 50 | 22 | 2 million | 186 |
+
+All were on one busy machine, with data in memory and 256 MiB to 1 GiB a node. The workload grew
+between them, and a named correction counts each time that it is acknowledged with rows. None showed
+a wrong answer, or a lost or doubled row or epoch.
+
+- **Four broke `DocumentedErrors`**, as soon as two clients defined views: a replacement of a view that
+  is being replaced fails with `55000`, which the manual did not say. It does now. The check allows that
+  code only for a definition beside another that is under way or in doubt, and those records then pass.
+- **Three small reads failed with `53200`** at 1 GiB, in runs with the large join. No promise forbids
+  it, but a node's queries share one pool, and the one that fails need not be the one that filled it.
+- One more run is not counted. A node got SIGHUP when the shell that had started the run ended.
+
+The check has a blind side. Reading the code found bugs in these very features, such as a follower that
+lost an added column and an `UPDATE` that outlived a `TRUNCATE`. Runs before those fixes passed: nothing
+here writes to an added column, or corrects the stream that is truncated.
