@@ -124,3 +124,8 @@ a wrong answer, or a lost or doubled row or epoch.
 The check has a blind side. Reading the code found bugs in these very features, such as a follower that
 lost an added column and an `UPDATE` that outlived a `TRUNCATE`. Runs before those fixes passed: nothing
 here writes to an added column, or corrects the stream that is truncated.
+
+Five runs were then made at `508fce6`, which has those fixes, on eight cores: four of 3 to 5 nodes and
+one of 52, each 62 to 84 s. They had 67 faults, 33,080 acknowledged writes, 1,967 corrections, 24,659
+epochs sent to subscribers, 83 replacements, 53 truncations and 4 million moved rows. Every promise held.
+The new checks have not been run on separate machines, so not under power cuts or partitions.
