@@ -20,6 +20,7 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 
+use super::reserve::Reserve;
 use super::{Limits, Log, Space, Stored, Write, tail};
 
 const FILE_BYTES: u64 = 32 << 20;
@@ -300,6 +301,10 @@ impl Inner {
         })
     }
 
+    fn reserve(&self) -> Reserve {
+        Reserve(self.dir.with_extension("reserve"))
+    }
+
     fn reclaim(&self) -> Space {
         // The engine panics on a failed read or write here. It has then deleted nothing.
         let purge = || {
@@ -310,7 +315,11 @@ impl Inner {
             tracing::warn!(%error, "old log files could not be purged");
         }
         let (free_bytes, disk_bytes) = self.room();
-        match SLACK_BYTES.min(disk_bytes / 10) {
+        let slack = SLACK_BYTES.min(disk_bytes / 10);
+        if (slack * 2..slack * 4).contains(&free_bytes) {
+            self.reserve().set_aside(slack / 2);
+        }
+        match slack {
             slack if free_bytes >= slack => Space::Plenty,
             slack if free_bytes >= slack / 4 => Space::Low,
             _ => Space::Exhausted,
@@ -337,7 +346,12 @@ impl Log for DiskLog {
     }
 
     fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>> {
-        self.run(move |inner| inner.write(&writes).map_err(error))
+        self.run(move |inner| match inner.write(&writes).map_err(error) {
+            Err(full) if full.code == Code::DISK_FULL && inner.reserve().release() => {
+                inner.write(&writes).map_err(error)
+            }
+            outcome => outcome,
+        })
     }
 
     fn read(

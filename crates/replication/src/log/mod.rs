@@ -5,6 +5,7 @@
 
 mod disk;
 mod memory;
+mod reserve;
 mod tail;
 
 use std::ops::Range;
