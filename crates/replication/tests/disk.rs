@@ -36,6 +36,33 @@ fn flip(path: &Path, offset: usize) {
 }
 
 #[tokio::test]
+async fn an_emptied_log_takes_entries_after_a_restart_brought_old_ones_back() {
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().join("log");
+    let log = DiskLog::open(&dir).unwrap();
+    let emptying = Write { truncates_through: Some(7), ..append(BUSY, 4..8, 1, 10) };
+    for (round, write) in (0..).zip([append(BUSY, 1..4, 1, 10), emptying]) {
+        log.write(Arc::new(vec![write])).await.unwrap();
+        // Another group's traffic makes that write's file an old one, which is purged.
+        for position in round * 64 + 1..=round * 64 + 64 {
+            let other = append(GroupId::Meta, position..position + 1, 1, 1 << 20);
+            let other = Write { truncates_through: Some(position), ..other };
+            log.write(Arc::new(vec![other])).await.unwrap();
+        }
+        log.reclaim().await;
+    }
+    drop(log);
+    let positions = |log: &DiskLog| {
+        log.stored().into_iter().find(|it| it.group == BUSY).map(|it| it.positions).unwrap()
+    };
+    let log = DiskLog::open(&dir).unwrap();
+    assert_eq!(positions(&log), 1..4);
+    log.write(Arc::new(vec![append(BUSY, 8..10, 2, 10)])).await.unwrap();
+    drop(log);
+    assert_eq!(positions(&DiskLog::open(&dir).unwrap()), 8..10);
+}
+
+#[tokio::test]
 async fn overwrites_truncations_and_wipes_survive_reopening() {
     let dir = tempfile::tempdir().unwrap();
     let log = DiskLog::open(dir.path()).unwrap();

@@ -184,12 +184,15 @@ impl Inner {
         let mut replaced = Vec::new();
         for write in writes {
             let id = engine_id(write.group);
-            let only_appends = !write.wipes
-                && !replaced.contains(&id)
-                && write
-                    .entries
-                    .first()
-                    .is_none_or(|it| Some(it.index) > self.engine.last_index(id));
+            let (first, last) =
+                (write.entries.first().map(|it| it.index), self.engine.last_index(id));
+            // A restart can bring back truncated entries that a purge had rewritten. If the log was
+            // empty they are all that the engine has, and it would panic at the gap after them.
+            let is_stale = !replaced.contains(&id)
+                && first.zip(last).is_some_and(|(first, last)| first > last + 1);
+            let wipes = write.wipes || is_stale;
+            let only_appends =
+                !wipes && !replaced.contains(&id) && (first.is_none() || first > last);
             if only_appends {
                 let mut bytes = 0;
                 let is_last = |entry: &Entry| {
@@ -202,7 +205,7 @@ impl Inner {
                 }
             } else {
                 replaced.push(id);
-                if write.wipes {
+                if wipes {
                     closing.add_command(id, Command::Clean);
                 }
                 closing.add_entries::<Entries>(id, &write.entries)?;
