@@ -53,8 +53,20 @@ We expected the cascade's shape to matter most. It hardly did:
 | All by (minute, substation); feeders, phases and bands apart | 0.69 |
 | All by (minute, substation, feeder); phases and bands apart. Chosen. | 0.66 |
 
-On a quiet machine the result costs 0.96 to 1.01. That is about half of what the aim was set against,
+On a quiet machine the result costs 0.96 to 1.08. That is about half of what the aim was set against,
 so a ratio of 0.5 now means 0.5 CPU-seconds for all three replicas, not 0.9.
+
+## The result
+
+| Tidemark at | runs of | Tidemark | ClickHouse | ratio |
+|---|---|---|---|---|
+| `1379ab1` | 45 s | 1.87, 1.77, 1.55 | 1.01, 0.98, 0.96 | 1.81 |
+| `9b86f2a` | 30 s | 1.45, 1.81, 1.57 | 0.98, 1.08, 0.96 | 1.61 |
+
+Both are from the quiet machine, and their ranges overlap. The aim is missed by a factor of three. Our
+write path alone, with no views, was measured at 0.5 to 0.6, which is the whole allowance. Much of the
+rest belongs to the epoch and not the row: doubling `dense` to 6 million rows/s took its cost from 1.79 to
+1.17. We did not run the comparison at that rate.
 
 ## Stored size
 
@@ -78,6 +90,9 @@ apart from the speed work, and not used in it: a web access log, with text keys 
 almost nothing. It is a Python client, so that one version of it can drive any build. DuckDB runs the
 same SQL over the same rows, which needs no second model. It takes freshness from each producer's count
 of rows, since one producer's writes become visible in order, so it need not trust the reported pins.
+
+The speed work carried over to it: 0.66 of the CPU, and 0.57 with a single view, against 0.60 on the
+benchmark. These are single runs; [the figures](../docs/performance.md#the-second-workload) have the detail.
 
 ## A mistake
 
