@@ -91,8 +91,8 @@ almost nothing. It is a Python client, so that one version of it can drive any b
 same SQL over the same rows, which needs no second model. It takes freshness from each producer's count
 of rows, since one producer's writes become visible in order, so it need not trust the reported pins.
 
-The speed work carried over to it: 0.66 of the CPU, and 0.57 with a single view, against 0.60 on the
-benchmark. These are single runs; [the figures](../docs/performance.md#the-second-workload) have the detail.
+The speed work carried over to it: 0.67 of the CPU, and 0.57 with a single view, against 0.60 on the
+benchmark. These are one or two runs each; [the figures](../docs/performance.md#the-second-workload) have the detail.
 
 ## A mistake
 
