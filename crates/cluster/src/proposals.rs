@@ -113,8 +113,16 @@ impl Cluster {
         entries: &[Bytes],
     ) -> Result<Applied, Unanswered> {
         let extra = Duration::from_secs((total_bytes(entries) / SLOWEST_BYTES_PER_S) as u64);
-        self.on_leader(group, PATIENCE + extra, |node| self.propose_on(node, group, entries, pace))
-            .await
+        let try_on = |node| self.propose_on(node, group, entries, pace);
+        self.on_leader(group, PATIENCE + extra, try_on).await.map_err(|mut why| {
+            // Full disks also stop flushes and elections, and trying again cures neither.
+            let holds_group = self.host.status(group).is_some();
+            if why.cause.code == Code::RETRY && holds_group && self.host.is_disk_full() {
+                let message = format!("node {}'s disk is nearly full: {}", self.id(), why.cause);
+                why.cause = Code::DISK_FULL.error(message);
+            }
+            why
+        })
     }
 
     async fn propose_on(

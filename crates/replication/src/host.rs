@@ -227,6 +227,11 @@ impl Host {
         !self.0.board.is_disk_stuck.load(Relaxed)
     }
 
+    /// Whether this node's disk has too little room for regions to take writes.
+    pub fn is_disk_full(&self) -> bool {
+        self.0.board.is_disk_full.load(Relaxed)
+    }
+
     /// Has a replica whose machine is damaged hand its leadership over, and take it again only if
     /// nobody else does. It goes on voting. This lasts until it is discarded or the node restarts.
     pub fn mark_damaged(&self, group: GroupId) {
