@@ -103,8 +103,33 @@ node of the four on the machine, and kept its list on the coordinator. When the 
 coordinator, its successor gave that machine's nodes a reader's work at once. Now the whole host rests,
 says so in its reports, and in a large cluster one grossly late epoch is enough.
 
+With both changes the slow machines gave 8.0 and 5.6 s, and the coordinator's return from a partition
+cost nothing. The zone's return still gave 8.6 s, so stuck calls were not the whole cause. No attempt
+failed now, but two epochs each waited 3.5 s for a reader. We suspect connections whose *other* end is
+backing off, and have not shown it.
+
 A partition can also be heavy by itself, through a hot key. If it is slow on a second node too, nobody
 more is blamed.
+
+## The rolling restart found a bug in the log
+
+Restarted nodes panicked minutes later, inside `raft-engine`, at a hole in a region's entries. With four
+substations to a region on average, about one region in fifty has none, and only its elections are logged:
+
+1. A purge rewrites its few entries into the engine's second queue.
+2. The region checkpoints, and its log is truncated to nothing.
+3. A later purge deletes the file that recorded the truncation.
+4. A restart reads the rewritten entries back. We ignore them, since our own record says that the log
+   is empty.
+5. The next entry does not follow them, and the engine panics.
+
+It takes an idle region beside a busy one, two purges, a restart and then a write, which no shorter test
+had. The simulator has a log of its own. A test now takes these steps, and a write that leaves such a
+gap drops the old entries first.
+
+Our script made it worse by restarting a node every 4 s without waiting for `/readyz`, so that groups
+with a dead replica had another on probation, and waited as they must. We found no sign of lost data,
+but the run's final check could not be made.
 
 ## Placement
 

@@ -100,3 +100,14 @@ be a second forgetful disk.
 - Only regions' checkpoints are [paced](ingest-cost.md#stalls). Those of view state are limited in number alone.
 - Every pair of nodes with a group in common exchanges pulses. With scattered placement at 600
   nodes that is up to 120 peers a node.
+
+## The last byte
+
+Regions refuse writes while a tenth of a small disk is still free, and we thought that slack enough. But
+flushes go on, and need room before the log gives any back. In one run of the full-disk test they took
+the last byte on two nodes. Their logs could not record what had been flushed, so no file was freed, and
+the cluster had no leader for as long as we watched.
+
+Stopping flushes early would keep the very log files that they free. Instead a node whose disk is
+filling sets a file aside, and deletes it when a write to the log finds no room. We did not catch the
+same state again to see it recover.
