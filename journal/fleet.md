@@ -104,7 +104,7 @@ coordinator, its successor gave that machine's nodes a reader's work at once. No
 says so in its reports, and in a large cluster one grossly late epoch is enough.
 
 With both changes the slow machines gave 8.0 and 5.6 s, and the coordinator's return from a partition
-cost nothing. The zone's return still gave 8.6 s, so stuck calls were not the whole cause. No attempt
+gave 2.4 s. The zone's return still gave 8.6 s, so stuck calls were not the whole cause. No attempt
 failed now, but two epochs each waited 3.5 s for a reader. We suspect connections whose *other* end is
 backing off, and have not shown it.
 
