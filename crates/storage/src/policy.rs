@@ -21,7 +21,11 @@ const FOLLOWER_PATIENCE: f64 = 2.0;
 /// Small segments are merged once this many are side by side.
 const MERGE_FAN_IN: usize = 8;
 /// A merge makes every input at least this many times larger, which bounds how often a row moves.
-const MIN_MERGE_GROWTH: usize = 3;
+const MIN_MERGE_GROWTH: f64 = 3.0;
+/// A merge that leaves no room for the next segment is the last for its rows, so it may gain less.
+const MIN_LAST_MERGE_GROWTH: f64 = 1.5;
+/// About the least that a flush by size holds. A segment this large is left as it is.
+const LARGE_ROWS: usize = FLUSH_ROWS / 2;
 /// The bounds of how much memory the writing of one segment may take.
 const SEGMENT_BYTES: Range<usize> = 8 << 20..192 << 20;
 
@@ -81,15 +85,18 @@ impl Capacity {
     /// Neighbours worth merging, given the rows and decoded bytes of a table's segments in order.
     pub fn pick_merge(self, segments: &[(usize, usize)]) -> Option<Range<usize>> {
         (0..segments.len()).find_map(|start| {
-            let (mut end, mut rows, mut bytes, mut largest) = (start, 0, 0, 0);
+            let (mut end, mut rows, mut bytes, mut largest) = (start, 0, 0, (0, 0));
             while let Some(next) = segments.get(end).filter(|s| self.holds(rows + s.0, bytes + s.1))
             {
                 (end, rows, bytes) = (end + 1, rows + next.0, bytes + next.1);
-                largest = next.1.max(largest);
+                largest = (next.0.max(largest.0), next.1.max(largest.1));
             }
             let can_grow = end == segments.len();
             let is_ripe = end - start >= MERGE_FAN_IN || (!can_grow && end - start > 1);
-            (is_ripe && largest * MIN_MERGE_GROWTH <= bytes).then_some(start..end)
+            let is_large = largest.0 >= LARGE_ROWS || largest.1 >= FLUSH_BYTES;
+            let growth =
+                if can_grow || is_large { MIN_MERGE_GROWTH } else { MIN_LAST_MERGE_GROWTH };
+            (is_ripe && largest.1 as f64 * growth <= bytes as f64).then_some(start..end)
         })
     }
 }
@@ -124,6 +131,14 @@ mod tests {
             println!("{rows} rows a flush: {writes:.2} writes a row, {small} small segments");
             assert!(writes <= most_writes && small <= 32, "{rows}: {writes}, {small}");
         }
+    }
+
+    #[test]
+    fn a_small_node_merges_uneven_flushes_of_which_few_fit_together() {
+        let capacity = Capacity::new(&Budget::new("tests", 38 << 20));
+        let segments = [120_000, 85_000, 110_000, 95_000].map(|rows| (rows, rows * 50));
+        assert_eq!(capacity.pick_merge(&segments), Some(0..3));
+        assert_eq!(capacity.pick_merge(&[(315_000, 315_000 * 50), segments[3]]), None);
     }
 
     #[test]
