@@ -1,5 +1,6 @@
 //! Turns the record of a load into figures and a verdict.
 
+mod backlog;
 pub mod freshness;
 mod plot;
 mod recovery;

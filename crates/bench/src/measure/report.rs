@@ -9,7 +9,7 @@ use super::recovery::Recovery;
 use super::resources::{Across, Figures, Usage};
 use super::timeline::{self, Second};
 use super::window::Window;
-use super::{Review, Spread, freshness};
+use super::{Review, Spread, backlog, freshness};
 use crate::args::Settings;
 use crate::check::Checked;
 use crate::clock::{self, Micros, SECOND};
@@ -19,10 +19,6 @@ use crate::workload::{self, Query};
 
 const MIN_SAVED_IN_TIME: f64 = 0.99;
 const MAX_ANALYST_ERROR_RATE: f64 = 0.01;
-/// A backlog grows if, in the last quarter of the run, it never gets back to within this many
-/// seconds of its least in the first quarter.
-const MAX_WRITE_BACKLOG_GROWTH_S: f64 = 1.0;
-const MAX_VIEW_BACKLOG_GROWTH_S: f64 = 5.0;
 /// A query that runs this near to a fault may fail because of it.
 const FAULT_REACH: Micros = 10 * SECOND;
 const MAX_LINES_OF_A_KIND: usize = 10;
@@ -177,9 +173,9 @@ impl Report {
         let (views, checked) =
             (workload::chosen_views(&self.settings).len(), self.checked.views_checked);
         let errors = healthy_error_rate.unwrap_or(0.0);
-        let rate = self.settings.offered_rows_per_s as f64;
+        let seconds = self.series.len();
         let write_backlog: Vec<_> =
-            self.series.iter().map(|s| s.backlog_rows as f64 / rate).collect();
+            self.series.iter().filter_map(|s| s.samples.acks.percentile(100)).collect();
         let view_backlog: Vec<_> = if self.settings.no_readers {
             commit_lags.iter().copied().map(clock::seconds).collect()
         } else {
@@ -193,11 +189,11 @@ impl Report {
                 format!("{:.1}% of the rows were saved within 10 s", 100.0 * self.saved_in_time),
             ),
             (
-                growth(&write_backlog) > MAX_WRITE_BACKLOG_GROWTH_S,
+                backlog::OF_WRITES.is_exceeded(&write_backlog, seconds),
                 "the backlog of writes grew".into(),
             ),
             (
-                growth(&view_backlog) > MAX_VIEW_BACKLOG_GROWTH_S,
+                backlog::OF_VIEWS.is_exceeded(&view_backlog, seconds),
                 "the views fell further and further behind".into(),
             ),
             (
@@ -209,13 +205,6 @@ impl Report {
         self.problems.extend(self.fault.as_ref().and_then(Recovery::shortfall));
         self.valid = self.problems.is_empty();
     }
-}
-
-/// How far the least of the last quarter is above the least of the first.
-fn growth(series: &[f64]) -> f64 {
-    let quarter = series.len().div_ceil(4);
-    let least = |part: &[f64]| part.iter().copied().reduce(f64::min).unwrap_or(0.0);
-    least(&series[series.len() - quarter..]) - least(&series[..quarter])
 }
 
 fn analyst_p95_s(asked: &[Asked]) -> BTreeMap<&'static str, Option<f64>> {
@@ -357,17 +346,5 @@ impl fmt::Display for Report {
             writeln!(f, "failed      {count} x {kind}, first: {first}")?;
         }
         write!(f, "{}{}", self.complaints(), if self.valid { "valid" } else { "NOT VALID" })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::growth;
-
-    #[test]
-    fn a_backlog_grows_only_if_it_does_not_come_back() {
-        assert_eq!(growth(&[0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0]), 6.0);
-        assert_eq!(growth(&[0.5, 0.5, 9.0, 9.0, 9.0, 9.0, 0.5, 3.0]), 0.0);
-        assert_eq!(growth(&[]), 0.0);
     }
 }
