@@ -1,10 +1,10 @@
 //! A partition's state during an epoch: the committed version, under this epoch's edits.
 
-use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
 
@@ -124,20 +124,19 @@ impl Edits {
     }
 }
 
-/// All of a partition's arrangements.
+/// All of a partition's arrangements. Tasks that run side by side never share one that is written.
 pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
-    written: BTreeMap<ArrangementId, Written>,
+    written: Mutex<BTreeMap<ArrangementId, Arc<Written>>>,
     pub corrections: Corrections,
 }
 
 /// An arrangement's edits in this epoch. Most are written once, in order, and never read back, so
 /// they go straight into the run that is staged.
-#[derive(Default)]
 struct Written {
     run: Option<Run>,
     /// The same edits, if there is a run.
-    edits: OnceCell<Edits>,
+    edits: OnceLock<Edits>,
 }
 
 impl Written {
@@ -151,25 +150,19 @@ impl Written {
         })
     }
 
-    fn is_empty(&self) -> bool {
-        self.run.is_none() && self.edits.get().is_none_or(Edits::is_empty)
-    }
-
-    fn into_run(self) -> Run {
-        if let Some(run) = self.run {
-            return run;
-        }
-        self.edits().run().finish()
+    fn to_run(&self) -> Run {
+        self.run.clone().unwrap_or_else(|| self.edits().run().finish())
     }
 }
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        Self { state, written: BTreeMap::new(), corrections: Corrections::default() }
+        Self { state, written: Mutex::default(), corrections: Corrections::default() }
     }
 
-    pub(crate) fn arrangement(&mut self, id: ArrangementId) -> Arrangement<'_> {
-        Arrangement { id, state: &*self.state, written: self.written.entry(id).or_default() }
+    pub(crate) fn arrangement(&self, id: ArrangementId) -> Arrangement<'_> {
+        let written = self.written.lock().get(&id).cloned();
+        Arrangement { id, state: &*self.state, all_written: &self.written, written }
     }
 
     /// The committed size of the vertex whose first arrangement this is.
@@ -179,8 +172,7 @@ impl Overlay {
     }
 
     pub(crate) fn finish(self) -> BTreeMap<ArrangementId, Run> {
-        let written = self.written.into_iter().filter(|(_, written)| !written.is_empty());
-        written.map(|(id, written)| (id, written.into_run())).collect()
+        self.written.into_inner().into_iter().map(|(id, written)| (id, written.to_run())).collect()
     }
 }
 
@@ -188,7 +180,8 @@ impl Overlay {
 pub struct Arrangement<'a> {
     id: ArrangementId,
     state: &'a dyn StateRead,
-    written: &'a mut Written,
+    all_written: &'a Mutex<BTreeMap<ArrangementId, Arc<Written>>>,
+    written: Option<Arc<Written>>,
 }
 
 impl Arrangement<'_> {
@@ -196,34 +189,32 @@ impl Arrangement<'_> {
     /// key.
     pub fn write(&mut self, edits: Edits) {
         if !edits.is_empty() {
-            let edits = match self.written.is_empty() {
-                true => edits.sorted(),
-                false => self.written.edits().overlaid_by(&edits.sorted()),
-            };
-            *self.written = Written { run: None, edits: edits.into() };
+            self.put(Written { run: None, edits: edits.sorted().into() });
         }
     }
 
     /// As [`Self::write`]. It is the quicker way, unless the edits are read in this epoch.
     pub fn write_run(&mut self, run: RunBuilder) {
         if !run.is_empty() {
-            let mut written = Written { run: Some(run.finish()), edits: OnceCell::new() };
-            if self.written.is_empty() {
-                *self.written = written;
-            } else {
-                written.edits();
-                self.write(written.edits.take().unwrap_or_default());
-            }
+            self.put(Written { run: Some(run.finish()), edits: OnceLock::new() });
         }
+    }
+
+    fn put(&mut self, mut newer: Written) {
+        if let Some(older) = &self.written {
+            newer = Written { run: None, edits: older.edits().overlaid_by(newer.edits()).into() };
+        }
+        let written = self.written.insert(Arc::new(newer));
+        self.all_written.lock().insert(self.id, Arc::clone(written));
     }
 
     /// Looks up ascending `keys`, and calls `found` with the index and value of each one that is
     /// present, in no particular order.
     pub fn get_many(&self, keys: &[&[u8]], mut found: impl FnMut(usize, &[u8])) -> Result<()> {
-        if self.written.is_empty() {
+        let Some(written) = &self.written else {
             return self.state.get_many(self.id, keys, &mut found);
-        }
-        let (edits, mut missing, mut at) = (self.written.edits(), Vec::new(), 0);
+        };
+        let (edits, mut missing, mut at) = (written.edits(), Vec::new(), 0);
         for (index, key) in keys.iter().enumerate() {
             let is_edited;
             (at, is_edited) = edits.seek(at, key);
@@ -248,16 +239,11 @@ impl Arrangement<'_> {
         ranges: &[KeyRange],
         mut visit: impl FnMut(usize, &[u8], &[u8]) -> Next,
     ) -> Result<()> {
-        if self.written.is_empty() {
+        let Some(written) = &self.written else {
             return self.state.scan(self.id, ranges, &mut visit);
-        }
-        let mut scan = MergedScan {
-            edits: self.written.edits(),
-            ranges,
-            visit: &mut visit,
-            range: 0,
-            at: None,
         };
+        let mut scan =
+            MergedScan { edits: written.edits(), ranges, visit: &mut visit, range: 0, at: None };
         let mut stopped = false;
         self.state.scan(self.id, ranges, &mut |range, key, value| {
             let next = scan.stored(range, key, value);
@@ -378,7 +364,7 @@ mod tests {
             keys.sort();
             let ranges: Vec<KeyRange> = keys.iter().map(|key| KeyRange::prefix(key)).collect();
             for writes in epochs {
-                let mut overlay = Overlay::new(Arc::new(state.clone()));
+                let overlay = Overlay::new(Arc::new(state.clone()));
                 let mut arrangement = overlay.arrangement(ArrangementId(1));
                 for write in writes {
                     let mut edits = Edits::default();

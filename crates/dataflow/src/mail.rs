@@ -175,11 +175,20 @@ impl Inbox {
         Ok(())
     }
 
+    /// Takes in what a partition has posted to itself.
+    pub fn receive_own(&mut self, outbox: &mut Outbox, own: PartitionId) -> Result<()> {
+        outbox.take_for(own).iter().try_for_each(|parcel| self.receive(&parcel.bytes))
+    }
+
     /// Discards what the rejected writes sent.
     pub fn void(&mut self, is_rejected: impl Fn(&WriteAt) -> bool) {
         for letters in self.0.values_mut() {
             letters.0.retain(|(guard, _)| !guard.as_ref().is_some_and(&is_rejected));
         }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.values().flat_map(|letters| &letters.0).map(|(_, section)| section.len()).sum()
     }
 
     pub fn peek(&self, from: Address) -> Letters {

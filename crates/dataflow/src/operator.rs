@@ -6,6 +6,7 @@ use std::fmt::Debug;
 use tidemark_base::{ArrangementId, Error, PartitionId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
+use crate::correct::Mending;
 use crate::{Batch, Expiry, Rows, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements.
@@ -47,7 +48,9 @@ pub enum Need {
 
 /// One vertex's view of one partition during one epoch.
 pub struct Context<'a> {
-    pub(crate) overlay: &'a mut Overlay,
+    pub(crate) overlay: &'a Overlay,
+    /// The vertex's groups that corrections watch or mend.
+    pub(crate) mending: Option<Mending>,
     pub(crate) first_arrangement: ArrangementId,
     pub(crate) errors: BTreeMap<Error, i64>,
     pub(crate) partition: PartitionId,

@@ -2,22 +2,25 @@
 //!
 //! Stage 0 combines the rows that readers forwarded. It also judges guarded writes, and tells
 //! every partition which are rejected. Stage 1 discards what those sent, and from there on each
-//! stage runs its tasks in order. A letter to the owner's own partition is delivered at once, so a
+//! stage runs its tasks, each after its inputs. A letter to the owner's own partition is delivered at once, so a
 //! task whose rows are already in place costs no stage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tidemark_base::{Error, PartitionId, RelationId, Result, WriteAt, codec as stored, env};
+use parking_lot::Mutex;
+use tidemark_base::{
+    ArrangementId, Error, PartitionId, RelationId, Result, WriteAt, codec as stored, env,
+};
 use tidemark_catalog::ViewReport;
 use tidemark_state::{Changes, StateRead};
 
 use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
-use crate::correct::{Corrections, Effects, mend_top};
-use crate::mail::{Address, Inbox, Outbox, Parcel};
+use crate::correct::{Corrections, Effects, Mending, mend_top};
+use crate::mail::{Address, Inbox, Letters, Outbox, Parcel};
 use crate::plan::errors_of;
 use crate::reader::combine_forwarded;
 use crate::report::Tally;
@@ -39,12 +42,21 @@ pub struct Outcome {
 /// Runs one partition's epochs. It keeps nothing between them, so any replica can take over.
 pub struct Owner {
     partition: PartitionId,
+    threads: Threads,
     run: Option<Run>,
 }
 
+/// How many threads run one stage's tasks.
+#[derive(Clone, Copy, Debug)]
+pub struct Threads {
+    pub most: usize,
+    /// Starting one has a cost, so each must have this much of letters to work on.
+    pub bytes_each: usize,
+}
+
 impl Owner {
-    pub fn new(partition: PartitionId) -> Self {
-        Self { partition, run: None }
+    pub fn new(partition: PartitionId, threads: Threads) -> Self {
+        Self { partition, threads, run: None }
     }
 
     /// Starts an epoch over the partition's last committed state.
@@ -55,7 +67,7 @@ impl Owner {
             overlay: Overlay::new(state),
             inbox: Inbox::default(),
             outbox: Outbox::new(step.partitions),
-            flows: std::iter::repeat_with(|| None).take(tasks).collect(),
+            flows: vec![None; tasks],
             consumers: step.plan.consumers.clone(),
             tally: Tally::new(tasks),
             rejected: BTreeSet::new(),
@@ -71,21 +83,20 @@ impl Owner {
             self.run.as_mut().filter(|run| run.next_stage == stage && stage < run.step.stages());
         let run = run.ok_or_else(|| Error::internal(format!("stage {stage} is out of turn")))?;
         inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
-        let plan = Arc::clone(&run.step.plan);
+        let mut parcels = Vec::new();
         if stage == READERS {
             run.judge()?;
             combine_forwarded(&run.step, &mut run.inbox, &mut run.outbox)?;
-            for parcel in run.outbox.take_for(run.partition) {
-                run.inbox.receive(&parcel.bytes)?;
-            }
+            run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
             if stage == READERS + 1 {
                 run.admit()?;
             }
-            plan.stages[stage].iter().try_for_each(|&id| run.try_task(id, &plan.tasks[id]))?;
+            parcels = run.run_tasks(stage, self.threads)?;
         }
         run.next_stage += 1;
-        Ok(run.outbox.take_all())
+        parcels.extend(run.outbox.take_all());
+        Ok(parcels)
     }
 
     pub fn finish(&mut self) -> Result<Outcome> {
@@ -119,7 +130,7 @@ struct Run {
     inbox: Inbox,
     outbox: Outbox,
     /// Each task's flow, unless it is empty or all of its `consumers` have run.
-    flows: Vec<Option<Flow>>,
+    flows: Vec<Option<Arc<Flow>>>,
     consumers: Vec<u32>,
     tally: Tally,
     rejected: BTreeSet<WriteAt>,
@@ -156,19 +167,9 @@ impl Run {
         {
             let mut raised = Errors::new();
             errors::receive(&self.inbox.take(Address::new(id, FAILURES)), &mut raised)?;
-            self.store_errors(&plan.tasks[id], &raised)?;
+            store_errors(&self.overlay, &plan.tasks[id], &raised)?;
         }
         Ok(())
-    }
-
-    fn store_errors(&mut self, task: &Task, raised: &Errors) -> Result<()> {
-        match (task.cohort, task.site) {
-            _ if raised.is_empty() => Ok(()),
-            (Some(cohort), Some(site)) => {
-                errors::store(&mut self.overlay.arrangement(errors_of(cohort)), site, raised)
-            }
-            _ => Err(Error::internal("a task without a site raised an error")),
-        }
     }
 
     /// Deletes expired rows, and takes them and their errors off their views' counts.
@@ -183,91 +184,139 @@ impl Run {
                 let rows = stored.decode(deleted.clone(), &columns, &mut errors)?;
                 self.tally.row_deltas[id] -= rows.weights.iter().sum::<i64>();
                 errors.values_mut().for_each(|weight| *weight = -*weight);
-                self.store_errors(&plan.tasks[id], &errors)?;
+                store_errors(&self.overlay, &plan.tasks[id], &errors)?;
             }
         }
         Ok(())
     }
 
-    fn try_task(&mut self, id: TaskId, task: &Task) -> Result<()> {
-        if !self.step.duties.isolates_bugs || task.cohort.is_none() {
-            return self.run_task(id, task);
+    /// Returns the parcels for other partitions.
+    fn run_tasks(&mut self, stage: usize, threads: Threads) -> Result<Vec<Parcel>> {
+        let Self { step, partition, overlay, inbox, flows, consumers, tally, rejected, .. } = self;
+        let count = (inbox.size_bytes() / threads.bytes_each).min(threads.most).max(1);
+        let mut outboxes = Vec::from_iter((0..count).map(|_| Outbox::new(step.partitions)));
+        let mendings = std::mem::take(&mut overlay.corrections.sites);
+        let shared = Mutex::new(Shared { inbox, flows, consumers, tally, mendings });
+        let tasks = Tasks { step, partition: *partition, overlay, rejected, shared };
+        step.plan.schedules[stage].run(&mut outboxes, |outbox, id| tasks.try_run(id, outbox))?;
+        overlay.corrections.sites = tasks.shared.into_inner().mendings;
+        Ok(outboxes.iter_mut().flat_map(Outbox::take_all).collect())
+    }
+}
+
+fn store_errors(overlay: &Overlay, task: &Task, raised: &Errors) -> Result<()> {
+    match (task.cohort, task.site) {
+        _ if raised.is_empty() => Ok(()),
+        (Some(cohort), Some(site)) => {
+            errors::store(&mut overlay.arrangement(errors_of(cohort)), site, raised)
         }
-        env::contain(|| self.run_task(id, task)).or_else(|error| self.tally.blame(id, error))
+        _ => Err(Error::internal("a task without a site raised an error")),
+    }
+}
+
+/// A stage, as the threads that run its tasks see it.
+struct Tasks<'a> {
+    step: &'a Step,
+    partition: PartitionId,
+    overlay: &'a Overlay,
+    rejected: &'a BTreeSet<WriteAt>,
+    shared: Mutex<Shared<'a>>,
+}
+
+/// What tasks hand to each other. Its lock also guards the stored errors, which a cohort shares.
+struct Shared<'a> {
+    inbox: &'a mut Inbox,
+    flows: &'a mut [Option<Arc<Flow>>],
+    consumers: &'a mut [u32],
+    tally: &'a mut Tally,
+    mendings: BTreeMap<ArrangementId, Mending>,
+}
+
+impl Shared<'_> {
+    /// The last task to take a flow gets it for its own.
+    fn take_flow(&mut self, task: TaskId) -> Option<Arc<Flow>> {
+        self.consumers[task] -= 1;
+        if self.consumers[task] == 0 { self.flows[task].take() } else { self.flows[task].clone() }
+    }
+}
+
+impl Tasks<'_> {
+    fn try_run(&self, id: TaskId, outbox: &mut Outbox) -> Result<()> {
+        if !self.step.duties.isolates_bugs || self.step.plan.tasks[id].cohort.is_none() {
+            return self.run(id, outbox);
+        }
+        env::contain(|| self.run(id, outbox))
+            .or_else(|error| self.shared.lock().tally.blame(id, error))
     }
 
-    fn run_task(&mut self, id: TaskId, task: &Task) -> Result<()> {
-        let started = Instant::now();
+    fn run(&self, id: TaskId, outbox: &mut Outbox) -> Result<()> {
+        let (started, Self { step, .. }) = (Instant::now(), self);
+        let (task, mut shared) = (&step.plan.tasks[id], self.shared.lock());
+        let flows = task.inputs.iter().map(|&input| shared.take_flow(input)).collect();
         let context = Context {
-            overlay: &mut self.overlay,
+            overlay: self.overlay,
+            mending: shared.mendings.remove(&task.state),
             first_arrangement: task.state,
             errors: Errors::new(),
             partition: self.partition,
-            partitions: self.step.partitions,
-            now: self.step.now,
-            expiry: self.step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(self.step.now)),
-            previous_now: (!self.step.is_new(id)).then_some(self.step.previous_now),
+            partitions: step.partitions,
+            now: step.now,
+            expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(step.now)),
+            previous_now: (!step.is_new(id)).then_some(step.previous_now),
         };
-        let (inbox, outbox, flows) = (&mut self.inbox, &mut self.outbox, &mut self.flows[..]);
-        let mut turn = Turn { id, task, context, inbox, outbox, flows };
-        let flow = match &task.work {
-            Work::Table(table) => {
-                let letters = turn.inbox.take(Address::new(id, 0));
-                Some(Flow::Rows(table.apply(
-                    &mut turn.context.arrangement(0),
-                    &letters,
-                    &self.rejected,
-                    self.step.epoch,
-                )?))
-            }
-            Work::SlicedImport(import) => {
-                let changes = task.inputs.last().and_then(|&input| turn.flows[input].as_ref());
-                let rows = import.run(&mut turn.context, changes, self.step.slice_rows(task))?;
-                Some(Flow::Rows(rows.narrowed(task.types.len())))
-            }
-            _ => turn.run()?,
+        drop(shared);
+        let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
+        let flow = turn.run()?;
+        let Context { errors, mending, .. } = turn.context;
+        let row_delta = match (&task.work, &flow) {
+            (Work::View { .. }, Some(flow)) => flow.rows().weights.iter().sum(),
+            _ => 0,
         };
-        let raised = turn.context.errors;
-        self.store_errors(task, &raised)?;
-        if let (Work::View { .. }, Some(flow)) = (&task.work, &flow) {
-            self.tally.row_deltas[id] = flow.rows().weights.iter().sum();
-        }
-        for parcel in self.outbox.take_for(self.partition) {
-            self.inbox.receive(&parcel.bytes)?;
-        }
         let is_empty = |flow: &Flow| matches!(flow, Flow::Rows(rows) if rows.is_empty());
-        self.flows[id] = flow.filter(|flow| self.consumers[id] > 0 && !is_empty(flow));
-        for &input in &task.inputs {
-            self.consumers[input] -= 1;
-            if self.consumers[input] == 0 {
-                self.flows[input] = None;
-            }
-        }
-        self.tally.spent[id] = started.elapsed();
+        let flow = flow.filter(|flow| step.plan.consumers[id] > 0 && !is_empty(flow));
+
+        let mut shared = self.shared.lock();
+        store_errors(self.overlay, task, &errors)?;
+        shared.mendings.extend(mending.map(|mending| (task.state, mending)));
+        shared.inbox.receive_own(turn.outbox, self.partition)?;
+        shared.flows[id] = flow.map(Arc::new);
+        (shared.tally.row_deltas[id], shared.tally.spent[id]) = (row_delta, started.elapsed());
         Ok(())
+    }
+
+    fn letters(&self, task: TaskId, port: usize) -> Letters {
+        self.shared.lock().inbox.take(Address::new(task, port))
     }
 }
 
 /// What one task works with.
-struct Turn<'a> {
+struct Turn<'a, 'b> {
     id: TaskId,
     task: &'a Task,
     context: Context<'a>,
-    inbox: &'a mut Inbox,
+    tasks: &'a Tasks<'b>,
     outbox: &'a mut Outbox,
-    flows: &'a mut [Option<Flow>],
+    /// One for each of its inputs.
+    flows: Vec<Option<Arc<Flow>>>,
 }
 
-impl Turn<'_> {
+impl Turn<'_, '_> {
     fn run(&mut self) -> Result<Option<Flow>> {
         let Task { work, inputs, types, .. } = self.task;
         let (is_new, context) = (self.is_new(), &mut self.context);
-        let flow = |input: usize| inputs.get(input).and_then(|&input| self.flows[input].as_ref());
-        let mut letters = |port| {
-            Some(self.inbox.take(Address::new(inputs[0], port)))
-                .filter(|letters| !letters.is_empty())
-        };
+        let flow = |input: usize| self.flows.get(input).and_then(Option::as_deref);
+        let Tasks { step, rejected, .. } = self.tasks;
+        let letters =
+            |port| Some(self.tasks.letters(inputs[0], port)).filter(|letters| !letters.is_empty());
         let rows = match (work, flow(0)) {
+            (Work::Table(table), _) => {
+                let letters = self.tasks.letters(self.id, 0);
+                table.apply(&mut context.arrangement(0), &letters, rejected, step.epoch)?
+            }
+            (Work::SlicedImport(import), _) => {
+                let changes = self.flows.last().and_then(Option::as_deref);
+                import.run(context, changes, step.slice_rows(self.task))?.narrowed(types.len())
+            }
             (Work::Import(stored), _) if is_new => {
                 stored.all_rows(&context.overlay.arrangement(stored.state))?.narrowed(types.len())
             }
@@ -332,10 +381,10 @@ impl Turn<'_> {
     fn aggregate(&mut self) -> Result<Option<Flow>> {
         let Task { work, inputs, .. } = self.task;
         let (is_new, context) = (self.is_new(), &mut self.context);
-        let flow = |input: usize| inputs.get(input).and_then(|&input| self.flows[input].as_ref());
+        let flow = |input: usize| self.flows.get(input).and_then(Option::as_deref);
         let groups: Groups = match (work, flow(0)) {
             (Work::Gather { family, layout }, _) => {
-                let letters = self.inbox.take(Address::new(inputs[0], *family));
+                let letters = self.tasks.letters(inputs[0], *family);
                 let gather = || Ok(Flow::Gathered(Box::new(Gathered::new(layout, &letters)?)));
                 return (is_new || !letters.is_empty()).then(gather).transpose();
             }
@@ -351,8 +400,8 @@ impl Turn<'_> {
                 return Ok(None);
             }
             (Work::RollupMerge { rollups, member }, _) => {
-                let letters = rollup::probe_ports(*member)
-                    .map(|port| self.inbox.take(Address::new(inputs[0], port)));
+                let letters =
+                    rollup::probe_ports(*member).map(|port| self.tasks.letters(inputs[0], port));
                 if !is_new && letters.iter().all(|letters| letters.is_empty()) {
                     return Ok(None);
                 }
@@ -365,17 +414,20 @@ impl Turn<'_> {
             }
             (Work::Rescan(rollups), _) => {
                 let requests: Vec<_> =
-                    inputs.iter().map(|&merge| self.inbox.take(Address::new(merge, 0))).collect();
+                    inputs.iter().map(|&merge| self.tasks.letters(merge, 0)).collect();
                 return rollups.rescan(context, &requests, self.id, self.outbox).map(|()| None);
             }
             (Work::RollupRepair { rollups, member }, _) => {
-                let Some(Flow::Groups(mut groups)) = self.flows[inputs[0]].take() else {
-                    return Ok(None);
+                let Some(merged) = self.flows[0].take() else { return Ok(None) };
+                let Some(Flow::Groups(mut groups)) = Arc::into_inner(merged) else {
+                    return Err(Error::internal(
+                        "a rollup's groups are shared before their repair",
+                    ));
                 };
                 rollups.members[*member].repair(
                     context,
                     &mut groups,
-                    &self.inbox.take(Address::new(inputs[1], *member)),
+                    &self.tasks.letters(inputs[1], *member),
                 )?;
                 *groups
             }

@@ -13,6 +13,7 @@ use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
 use crate::retention::Sweep;
+use crate::schedule::Schedule;
 use crate::table::Table;
 use crate::task::{READERS, Task, TaskId, Work};
 use crate::{Context, Expiry, Graph, RowLayout, VertexId};
@@ -54,6 +55,7 @@ pub struct Plan {
     pub(crate) expiring: BTreeMap<RelationId, Arc<Relation>>,
     /// For each stage, its tasks in order.
     pub(crate) stages: Vec<Vec<TaskId>>,
+    pub(crate) schedules: Vec<Schedule>,
     /// For each stream, the readers' tasks that its rows reach, in order.
     pub(crate) routes: BTreeMap<RelationId, Vec<TaskId>>,
     /// For each task that ends a view, the tasks that it rests on, ascending.
@@ -132,6 +134,8 @@ impl Plan {
             }
         }
         self.views.values().flatten().for_each(|&task| self.sharers[task] += 1);
+        let schedule = |stage: &Vec<_>| Schedule::new(stage, &self.tasks, &self.sharers);
+        self.schedules = self.stages.iter().map(schedule).collect();
     }
 
     pub(crate) fn sites(&self) -> Result<&BTreeMap<ArrangementId, Arc<Site>>> {

@@ -8,7 +8,7 @@ use tidemark_base::{Attempt, Code, GroupId, PartitionId, Position, RegionId, Res
 use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
-use tidemark_dataflow::{Duties, Outcome, Owner, Step};
+use tidemark_dataflow::{Duties, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
 
@@ -18,6 +18,10 @@ use crate::replicas::Replicas;
 
 /// Views are suspended for a bug only once this many attempts in a row have failed.
 const BUGS_ISOLATED_AFTER: u64 = 8;
+/// A partition's stage gets a thread for each so many bytes of letters, which is milliseconds of work.
+const STAGE_THREAD_BYTES: usize = 128 << 10;
+/// More would only wait for the stage's longest chain of tasks.
+const MAX_STAGE_THREADS: usize = 4;
 
 pub(crate) struct Dataflow {
     pub cluster: Arc<Cluster>,
@@ -101,7 +105,9 @@ impl Compute for Dataflow {
     ) -> Result<Box<dyn Fragment>> {
         let Planned { step, .. } = self.plan(job).await?;
         let state = self.replicas.store(partition)?.at(base.version)?;
-        let mut owner = Owner::new(partition);
+        let owned = job.owners.iter().filter(|node| **node == self.cluster.id()).count();
+        let most = (self.budgets.threads / owned.max(1)).clamp(1, MAX_STAGE_THREADS);
+        let mut owner = Owner::new(partition, Threads { most, bytes_each: STAGE_THREAD_BYTES });
         let stages = step.stages();
         owner.begin(step, state);
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());

@@ -1,8 +1,7 @@
 //! Stored groups, before and after an epoch. They stay accumulators until a reader asks for
 //! columns.
 
-use std::cell::OnceCell;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, NullArray};
 use arrow::buffer::BooleanBuffer;
@@ -55,7 +54,7 @@ pub(crate) struct Groups {
     pub mended: Option<Added>,
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
-    key_columns: OnceCell<Vec<ArrayRef>>,
+    key_columns: OnceLock<Vec<ArrayRef>>,
     /// Whether each group is past its retention, if any can be.
     frozen: Option<BooleanBuffer>,
 }
@@ -93,7 +92,7 @@ impl Groups {
             added: None,
             mended: None,
             exists,
-            key_columns: OnceCell::new(),
+            key_columns: OnceLock::new(),
             frozen: None,
         }
     }

@@ -150,8 +150,7 @@ mod tests {
                 vec![7],
                 vec![Claim { at, read_at, ordinals: [ordinal].into_iter().collect() }],
             )]);
-            let (mut overlay, mut rejected) =
-                (Overlay::new(Arc::new(state.clone())), BTreeSet::new());
+            let (overlay, mut rejected) = (Overlay::new(Arc::new(state.clone())), BTreeSet::new());
             claims.judge(&overlay.arrangement(CLAIMS), Timestamp(now), &mut rejected).unwrap();
             claims.store(&mut overlay.arrangement(CLAIMS), Timestamp(now), &rejected).unwrap();
             state.apply(&Changes { runs: overlay.finish(), ..Changes::default() });

@@ -27,7 +27,7 @@ const WATCH_FOR: Duration = Duration::from_secs(600);
 /// What the corrections of one epoch do in one partition.
 #[derive(Default)]
 pub(crate) struct Corrections {
-    pub(super) sites: BTreeMap<ArrangementId, Mending>,
+    pub(crate) sites: BTreeMap<ArrangementId, Mending>,
     /// Each correction's id.
     submitted: BTreeMap<WriteAt, u64>,
     claims: Claims,

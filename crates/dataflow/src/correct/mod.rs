@@ -40,7 +40,7 @@ pub(crate) use contest::Site;
 use contest::{Standings, Tally, Wanted};
 pub(crate) use judge::Corrections;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
-pub(crate) use watch::{mend_groups, mend_top};
+pub(crate) use watch::{Mending, mend_groups, mend_top};
 
 use crate::mail::{Address, Outbox, Parcel};
 use crate::{Batch, Step, codec};

@@ -85,21 +85,17 @@ pub(super) fn read(
 }
 
 /// One site's watches and mends in one partition and epoch.
-pub(super) struct Mending {
-    pub site: Arc<Site>,
+pub(crate) struct Mending {
+    pub(super) site: Arc<Site>,
     /// By group key, then by correction.
-    pub watches: BTreeMap<Vec<u8>, BTreeMap<u64, Watch>>,
-    pub mends: BTreeMap<Vec<u8>, Replacement>,
-}
-
-fn mending<'a>(context: &'a mut Context) -> Option<&'a mut Mending> {
-    context.overlay.corrections.sites.get_mut(&context.first_arrangement)
+    pub(super) watches: BTreeMap<Vec<u8>, BTreeMap<u64, Watch>>,
+    pub(super) mends: BTreeMap<Vec<u8>, Replacement>,
 }
 
 impl Context<'_> {
     /// Whether this vertex has groups that are watched, or are mended in this epoch.
-    pub(crate) fn is_mending(&mut self) -> bool {
-        mending(self).is_some()
+    pub(crate) fn is_mending(&self) -> bool {
+        self.mending.is_some()
     }
 }
 
@@ -110,7 +106,7 @@ pub(crate) fn mend_groups(
     groups: &mut Groups,
     added: &Added,
 ) -> Option<Added> {
-    let Mending { site, watches, mends } = mending(context)?;
+    let Mending { site, watches, mends } = context.mending.as_mut()?;
     let Form::Groups(schema, extremes) = &site.form else { return None };
     let keys = groups.keys.slices();
     let find = |key: &Vec<u8>| keys.binary_search(&&key[..]).ok();
@@ -146,7 +142,7 @@ pub(crate) fn mend_groups(
 /// Notes what an epoch `offers` to a top's watched keys, and replaces the rows of the mended ones
 /// before the offers are taken. Returns the rows that came and went.
 pub(crate) fn mend_top(context: &mut Context, offers: &Letters) -> Result<Option<Batch>> {
-    let Some(Mending { site, watches, mends }) = mending(context) else { return Ok(None) };
+    let Some(Mending { site, watches, mends }) = context.mending.as_mut() else { return Ok(None) };
     let (site, mends) = (Arc::clone(site), std::mem::take(mends));
     let Form::Top(ranking) = &site.form else { return Ok(None) };
     for (key, entry) in offers.open()? {

@@ -56,7 +56,14 @@ impl Cluster {
             tables: BTreeMap::new(),
             random: fastrand::Rng::with_seed(seed),
             plan: Arc::default(),
-            owners: (0..partitions).map(|id| Owner::new(PartitionId(id))).collect(),
+            owners: (0..partitions)
+                .map(|id| {
+                    Owner::new(
+                        PartitionId(id),
+                        Threads { most: 3 - id as usize % 3, bytes_each: 1 },
+                    )
+                })
+                .collect(),
             duties: Duties::default(),
             is_plan_stale: false,
         }

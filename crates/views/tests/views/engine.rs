@@ -9,7 +9,7 @@ use tidemark_base::{
     CohortId, Epoch, Error, PartitionId, Position, RegionId, RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Change, Op, Relation, Slice};
-use tidemark_dataflow::{Duties, Outcome, Owner, Parcel, Plan, Reader, Step};
+use tidemark_dataflow::{Duties, Outcome, Owner, Parcel, Plan, Reader, Step, Threads};
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
 
@@ -61,6 +61,9 @@ pub struct Costs {
 
 impl Engine {
     pub fn new(seed: u64, readers: usize, partitions: usize, now: Timestamp) -> Self {
+        // Every other partition runs its tasks side by side, unless there are many, as in a profile.
+        let threads =
+            |p| Threads { most: 1 + 2 * usize::from(p % 2 == 0 && partitions < 12), bytes_each: 1 };
         Self {
             catalog: Catalog::default(),
             planner: Planner::default(),
@@ -80,7 +83,7 @@ impl Engine {
             is_importing: false,
             plan: Arc::default(),
             partitions: (0..partitions as u32)
-                .map(|p| (Owner::new(PartitionId(p)), Arc::default()))
+                .map(|p| (Owner::new(PartitionId(p), threads(p)), Arc::default()))
                 .collect(),
             writes: Vec::new(),
             history: Some(Vec::new()),
