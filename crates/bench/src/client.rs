@@ -31,8 +31,6 @@ pub use self::pipe::{NamedCopy, Pipe};
 use crate::flight::Flight;
 use crate::value::{Row, Value};
 
-/// For URLs without a password, which would show in a list of processes.
-const PASSWORD_VARIABLE: &str = "TIDEMARK_PASSWORD";
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 /// How many nodes one attempt tries to connect to.
 const MAX_CONNECTS: usize = 3;
@@ -150,15 +148,8 @@ pub struct Nodes(Arc<[Address]>);
 impl Nodes {
     pub fn parse(urls: &[String]) -> anyhow::Result<Self> {
         let parse = |(index, url): (usize, &String)| {
-            // The URL may hold a password, so the message does not repeat it.
-            let mut config: Config = url.parse().with_context(|| format!("URL {}", index + 1))?;
-            if config.get_user().is_none() {
-                config.user("tidemark");
-            }
-            if let (None, Ok(password)) = (config.get_password(), std::env::var(PASSWORD_VARIABLE))
-            {
-                config.password(password);
-            }
+            let config = tidemark_client::parse(url);
+            let config = config.with_context(|| format!("URL {}", index + 1))?;
             Ok(Address::new(config))
         };
         urls.iter().enumerate().map(parse).collect::<anyhow::Result<_>>().map(Self)

@@ -28,6 +28,9 @@ pub struct Node {
     pub dir: PathBuf,
     pub log: PathBuf,
     pub sql: String,
+    /// The same without the password, to be shown.
+    pub psql: String,
+    pub password_file: PathBuf,
     pub http: String,
     pub flight: String,
     pub argv: Vec<String>,

@@ -117,8 +117,7 @@ impl Node {
         let log = File::options().append(true).open(&self.log)?;
         let (program, arguments) = self.argv.split_first().context("argv is empty")?;
         let mut command = Command::new(program);
-        // The listed addresses carry no password, so the node must not ask for one.
-        command.args(arguments).env_remove("TIDEMARK_PASSWORD").kill_on_drop(true);
+        command.args(arguments).kill_on_drop(true);
         let mut child =
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
         self.pid = child.id().context("a new process has an id")?;

@@ -1,7 +1,7 @@
 //! The Halvard workload: `tidemark bench` and `tidemark demo`.
 //!
-//! This is an ordinary PostgreSQL client. It depends on no other crate of Tidemark, so it cannot
-//! share a mistake with the engine. `docs/benchmark.md` describes the workload and the method.
+//! This is an ordinary PostgreSQL client. It depends on no crate of the engine, so it cannot
+//! share a mistake with it. `docs/benchmark.md` describes the workload and the method.
 //!
 //! | module | job |
 //! |---|---|
@@ -41,7 +41,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use args::{Args, DemoArgs, FaultKind, Profile, Victim, Writer};
 
 use crate::args::{After, Settings, Shape};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Node};
 use crate::measure::Report;
 use crate::progress::{Progress, grouped};
 use crate::target::Target;
@@ -105,8 +105,10 @@ pub async fn demo(args: DemoArgs) -> anyhow::Result<ExitCode> {
     say("Starting a cluster of three nodes.");
     let shape = Shape::default();
     let report = on_local_cluster(&shape, |target: Target| {
-        say(&format!("Watch it in a browser:  {}", target.http[0]));
-        say(&format!("Connect while it runs:  psql {}", target.sql[0]));
+        let Node { http, psql, password_file, .. } = &target.local[0];
+        say(&format!("Watch it in a browser:  {http}"));
+        say(&format!("Log in as tidemark, with the password in {}", password_file.display()));
+        say(&format!("Connect while it runs:  psql '{psql}'"));
         run::run(settings, target, Team::alone(), Progress::for_demo())
     });
     let report = report.await?;

@@ -98,11 +98,12 @@ impl Cluster {
                 _ => continue,
             };
         }
+        let (login, _) = self.nodes[0].sql.rsplit_once('@').context("the URL has no user")?;
         let mut node = Node {
             id: 0,
             log: dir.with_extension("log"),
             dir,
-            sql: format!("postgresql://tidemark@{sql}/tidemark"),
+            sql: format!("{login}@{sql}/tidemark"),
             address: address.clone(),
             pid: None,
             http: format!("http://{http}"),

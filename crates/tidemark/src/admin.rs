@@ -45,8 +45,7 @@ impl Target {
                 secret.map_err(|e| anyhow!("{e:#} (or give the --dir of `tidemark up`)"))?,
             ));
         };
-        let layout = Layout::load(&dir)?;
-        let layout = layout.with_context(|| format!("{} has no cluster", dir.display()))?;
+        let layout = Layout::existing(&dir)?;
         Ok((layout.addresses(), read_secret(Some(&layout.secret_file()))?))
     }
 }

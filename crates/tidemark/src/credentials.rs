@@ -7,9 +7,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+pub use tidemark_client::PASSWORD_VARIABLE;
 
 const SECRET_VARIABLE: &str = "TIDEMARK_SECRET";
-pub const PASSWORD_VARIABLE: &str = "TIDEMARK_PASSWORD";
 /// Whoever records a handshake can try secrets against it at leisure.
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -54,10 +54,15 @@ pub fn create_secret(path: &Path) -> anyhow::Result<()> {
     }
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(|error| anyhow!("no random numbers: {error}"))?;
+    write_private(path, &(hex::encode(secret) + "\n"))
+}
+
+/// Replaces a file by one that only its owner can read, from its first byte on.
+pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
     let draft = path.with_added_extension("draft");
     let _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    writeln!(file, "{}", hex::encode(secret))?;
+    file.write_all(contents.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     Ok(tidemark_base::fs::sync_parent(path)?)

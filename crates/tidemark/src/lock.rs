@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -17,10 +18,13 @@ pub struct FolderLock {
 }
 
 impl FolderLock {
-    /// Creates the folder if need be, and takes it.
+    /// Takes the folder. One that it creates is closed to the machine's other users.
     pub fn take(dir: &Path) -> anyhow::Result<Self> {
         let open = || {
-            tidemark_base::fs::create_dir(dir)?;
+            if !dir.exists() {
+                tidemark_base::fs::create_dir(dir)?;
+                fs::set_permissions(dir, fs::Permissions::from_mode(0o700))?;
+            }
             File::options().create(true).truncate(false).write(true).open(dir.join(FILE))
         };
         let mut file = open().with_context(|| format!("cannot open {}", dir.display()))?;

@@ -33,7 +33,7 @@ async fn up_stops_its_nodes_and_reopens_the_same_data_on_the_same_ports() {
     let mut cluster = Cluster::start(&["--regions", "5", "--memory", "512MiB"]).await;
     let first_run = cluster.nodes.clone();
     assert_eq!(first_run.iter().map(|node| node.id).collect::<Vec<_>>(), [1, 2, 3]);
-    assert!(cluster.output().starts_with(&format!("ready {}\n", first_run[0].sql)));
+    assert!(cluster.output().starts_with(&format!("ready {}\n", first_run[0].psql)));
     let secret = cluster.dir.path().join("secret");
     assert_eq!(secret.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     let listing = fs::read_to_string(cluster.dir.path().join("cluster.json")).unwrap();
@@ -52,6 +52,29 @@ async fn up_stops_its_nodes_and_reopens_the_same_data_on_the_same_ports() {
     cluster.reopen().await;
     assert!(cluster.nodes.iter().zip(&first_run).all(|(now, before)| now.argv == before.argv));
     assert_eq!(rows(&cluster.connect(0).await, "SELECT * FROM t").await.unwrap(), ["7"]);
+}
+
+#[tokio::test]
+async fn up_makes_a_password_that_only_its_owner_can_learn() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let (node, password) = (&cluster.nodes[0], cluster.password());
+    let mode = |name| cluster.dir.path().join(name).metadata().unwrap().permissions().mode();
+    let modes = ["password", "pgpass", "cluster.json", "node1"].map(|name| mode(name) & 0o777);
+    assert_eq!(modes, [0o600, 0o600, 0o600, 0o700]);
+    for shown in [cluster.output(), node.argv.join(" "), fs::read_to_string(&node.log).unwrap()] {
+        assert!(!shown.contains(&password), "{shown}");
+    }
+    let refusal = connect(&node.url_for("tidemark", "guess")).await.unwrap_err();
+    assert_eq!(refusal.code().map(|code| code.code()), Some("28P01"));
+
+    let file = cluster.dir.path().join("one.csv");
+    let export = ["export", "SELECT 1 AS one", file.to_str().unwrap()];
+    let by_url = |url: &str| tidemark().args(export).args(["--connect", url]).output().unwrap();
+    assert_refused(by_url(node.psql.split('?').next().unwrap()), "without a password");
+    assert!(by_url(&node.psql).status.success());
+    fs::remove_file(&file).unwrap();
+    assert!(cluster.command(&export).status.success());
+    assert_eq!(fs::read_to_string(&file).unwrap(), "one\n1\n");
 }
 
 #[tokio::test]
@@ -106,9 +129,9 @@ async fn a_node_waits_for_init_and_checks_the_secret_and_the_password() {
     assert_refused(init("not the secret of this cluster"), "secret");
     assert!(init(SECRET).status.success());
     lender.await_ready().await;
-    let refusal = connect(&format!("{}?password=wrong", lent.sql)).await.unwrap_err();
+    let refusal = connect(&lent.url_for("tidemark", "wrong")).await.unwrap_err();
     assert_eq!(refusal.code().map(|code| code.code()), Some("28P01"));
-    let client = connect(&format!("{}?password=sesame", lent.sql)).await.unwrap();
+    let client = connect(&lent.url_for("tidemark", "sesame")).await.unwrap();
     assert_eq!(rows(&client, "SELECT count(*) FROM system.regions").await.unwrap(), ["2"]);
     assert!(process.stop(Signal::SIGTERM).success());
 }

@@ -37,7 +37,7 @@ impl Bench {
     }
 
     async fn connect(cluster: &Cluster, seconds: &str) -> Self {
-        let sql: Vec<_> = cluster.nodes.iter().map(|node| node.sql.as_str()).collect();
+        let sql: Vec<_> = cluster.nodes.iter().map(|node| node.psql.as_str()).collect();
         let http: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();
         let (sql, http) = (sql.join(","), http.join(","));
         Self::start(&["--seconds", seconds, "--connect", &sql, "--metrics", &http]).await
@@ -156,9 +156,15 @@ async fn the_demo_checks_every_view_and_leaves_nothing_behind() {
     let output = demo.args(["demo", "--seconds", "4"]).env("TMPDIR", dir.path()).output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{text}{}", String::from_utf8_lossy(&output.stderr));
-    for part in
-        ["http://", "psql postgresql://", "rows/s", "freshness", "work_by_state", "All 150 views"]
-    {
+    for part in [
+        "http://",
+        "the password in",
+        "psql 'postgresql://",
+        "rows/s",
+        "freshness",
+        "work_by_state",
+        "All 150 views",
+    ] {
         assert!(text.contains(part), "no {part:?} in {text}");
     }
     assert!(!text.contains('\x1b'), "piped output has escapes: {text}");

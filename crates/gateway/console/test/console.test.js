@@ -12,15 +12,15 @@ const ODD = `<img src=x onerror="alert(1)">'/#%`;
 const ODD_NAME = `"${ODD.replaceAll('"', '""')}"`;
 
 const chrome = await browser();
-const { url, nodes, stop } = await cluster();
+const { url, nodes, password, stop } = await cluster();
 after(() => Promise.all([chrome.close(), stop()]));
 
 /**
- * Opens a page, and fails the test if it throws, breaks its policy or asks another host.
+ * Opens a page and logs in. It fails the test if it throws, breaks its policy or asks another host.
  * @param {import("node:test").TestContext} context
  * @param {string} address
  */
-async function open(context, address) {
+async function open(context, address, login = password) {
   const page = await chrome.newPage();
   /** @type {string[]} */
   const faults = [];
@@ -34,6 +34,8 @@ async function open(context, address) {
     assert.deepEqual(faults, []);
   });
   await page.goto(address);
+  await page.getByLabel("Password").fill(login);
+  await page.keyboard.press("Enter");
   return page;
 }
 
@@ -171,9 +173,7 @@ test("one node that is down stands out among 600", async (context) => {
 test("a password is asked for, and stored nowhere", async (context) => {
   const node = await lockedNode("lösen:ord");
   context.after(node.stop);
-  const page = await open(context, node.url);
-  await page.getByLabel("Password").fill("wrong");
-  await page.keyboard.press("Enter");
+  const page = await open(context, node.url, "wrong");
   await page.getByText("did not accept").waitFor();
   await page.getByLabel("Password").fill("lösen:ord");
   await page.keyboard.press("Enter");
@@ -204,7 +204,10 @@ test("a page on another site can neither send SQL nor frame the console", async 
   }, url);
   assert.deepEqual(outcomes, ["rejected", "fulfilled"]);
   assert.ok(page.frames().every((frame) => !frame.url().startsWith(url)));
-  const answer = await page.request.post(`${url}/sql`, { data: { sql: "SELECT * FROM planted" } });
+  const answer = await page.request.post(`${url}/sql`, {
+    data: { sql: "SELECT * FROM planted" },
+    headers: { authorization: `Basic ${btoa(`tidemark:${password}`)}` },
+  });
   assert.equal((await answer.json()).error.code, "42P01");
 });
 

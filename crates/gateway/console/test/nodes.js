@@ -58,15 +58,16 @@ async function start(args, word, variables = {}) {
   return { dir, stop };
 }
 
-/** Three nodes without a password. */
+/** Three nodes, and their password. */
 export async function cluster() {
   const { dir, stop } = await start(["up", "--port", "0"], "ready ");
   /** @type {{ nodes: { id: number, pid: number, http: string }[] }} */
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
-  return { nodes, url: nodes[0]?.http ?? "", stop };
+  const password = readFileSync(join(dir, "password"), "utf8").trim();
+  return { nodes, url: nodes[0]?.http ?? "", password, stop };
 }
 
-/** One node that wants a password. @param {string} password */
+/** One node with this password. @param {string} password */
 export async function lockedNode(password) {
   const sites = await Promise.all([otherSite(), otherSite()]);
   const [listen = "", http = ""] = sites.map((site) => site.address);

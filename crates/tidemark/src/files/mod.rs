@@ -18,32 +18,36 @@ mod source;
 mod spelling;
 mod table;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::{Client, NoTls};
 
-use crate::credentials::read_password;
+use crate::up::Layout;
 
 #[derive(clap::Args)]
 struct Server {
-    /// A node's SQL address. A password is taken from the variable TIDEMARK_PASSWORD
+    /// A node's SQL address. A password is taken from its passfile, or from TIDEMARK_PASSWORD
     #[arg(long, value_name = "URL", env = "TIDEMARK_URL", hide_env_values = true)]
     #[arg(default_value = "postgresql://tidemark@127.0.0.1:5433/tidemark")]
     connect: String,
+    /// The folder of a cluster that `tidemark up` runs, in place of a URL and a password
+    #[arg(long)]
+    dir: Option<PathBuf>,
 }
 
 impl Server {
     async fn connect(&self) -> anyhow::Result<Client> {
-        let mut config: Config = self.connect.parse().context("--connect is not a URL")?;
-        if config.get_user().is_none() {
-            config.user("tidemark");
-        }
-        if let Some(password) = read_password(None)? {
-            config.password(password);
-        }
-        let (client, driver) =
-            config.connect(NoTls).await.map_err(explain).context("cannot connect")?;
+        let url = match &self.dir {
+            Some(dir) => Layout::existing(dir)?.url()?,
+            None => self.connect.clone(),
+        };
+        let config = tidemark_client::parse(&url).context("--connect")?;
+        let failure = match config.get_password() {
+            Some(_) => "cannot connect",
+            None => "cannot connect without a password (give the --dir of `tidemark up`)",
+        };
+        let (client, driver) = config.connect(NoTls).await.map_err(explain).context(failure)?;
         tokio::spawn(driver);
         Ok(client)
     }

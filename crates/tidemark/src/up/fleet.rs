@@ -11,7 +11,6 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::layout::Listed;
-use crate::credentials::PASSWORD_VARIABLE;
 use crate::lock;
 
 /// How long a node has to obey each signal that stops it.
@@ -86,8 +85,7 @@ impl Drop for Fleet {
 fn spawn(node: &Listed) -> std::io::Result<Child> {
     let log = File::options().create(true).append(true).open(&node.log)?;
     let mut command = Command::new(&node.argv[0]);
-    // The listed addresses carry no password, so the nodes must not ask for one.
-    command.args(&node.argv[1..]).env_remove(PASSWORD_VARIABLE);
+    command.args(&node.argv[1..]);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
 }
 

@@ -5,14 +5,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{codec, fs};
+use tidemark_client::{DEFAULT_USER, passfile, url_with_passfile, url_with_password};
 
 use super::Args;
 use super::ports::{Claims, Ports, check_free};
 use crate::node::DEFAULT_SQL_PORT;
-use crate::{lock, machine};
+use crate::{credentials, lock, machine};
 
 const FILE: &str = "layout";
 const LISTING: &str = "cluster.json";
+/// The password in the form that psql reads.
+const PASSFILE: &str = "pgpass";
 const DEFAULT_NODES: u16 = 3;
 /// Together, the nodes of a machine get about this many threads in each runtime for each core.
 const THREADS_PER_CORE: usize = 3;
@@ -36,7 +39,10 @@ pub struct Listed {
     pub dir: String,
     pub log: String,
     pub address: String,
+    /// It holds the password, and so is never printed.
     pub sql: String,
+    pub psql: String,
+    pub password_file: String,
     pub http: String,
     pub flight: String,
     pub argv: Vec<String>,
@@ -51,13 +57,17 @@ fn text(path: &Path) -> anyhow::Result<String> {
 }
 
 impl Layout {
-    pub fn load(dir: &Path) -> anyhow::Result<Option<Self>> {
+    fn load(dir: &Path) -> anyhow::Result<Option<Self>> {
         let path = dir.join(FILE);
         let read =
             || anyhow::Ok(fs::read_if_present(&path)?.map(|b| codec::decode(&b)).transpose()?);
         let layout: Option<Self> =
             read().with_context(|| format!("cannot read {}", path.display()))?;
         Ok(layout.map(|layout| Self { dir: dir.to_owned(), ..layout }))
+    }
+
+    pub fn existing(dir: &Path) -> anyhow::Result<Self> {
+        Self::load(dir)?.with_context(|| format!("{} has no cluster", dir.display()))
     }
 
     /// The layout in `dir`, or a new one, with its ports claimed. `dir` is absolute.
@@ -116,6 +126,27 @@ impl Layout {
         self.dir.join("secret")
     }
 
+    pub fn password_file(&self) -> PathBuf {
+        self.dir.join("password")
+    }
+
+    fn password(&self) -> anyhow::Result<String> {
+        credentials::read_password(Some(&self.password_file()))?.context("there is no password")
+    }
+
+    /// Makes the secret and the password, unless an earlier run or the user has.
+    pub fn create_credentials(&self) -> anyhow::Result<()> {
+        credentials::create_secret(&self.secret_file())?;
+        credentials::create_secret(&self.password_file())?;
+        let line = passfile::line(DEFAULT_USER, &self.password()?);
+        credentials::write_private(&self.dir.join(PASSFILE), &line)
+    }
+
+    /// The first node's URL, with the password.
+    pub fn url(&self) -> anyhow::Result<String> {
+        Ok(url_with_password(&address(self.nodes[0].sql), &self.password()?))
+    }
+
     /// Where the nodes listen for each other. Founding numbers them in this order.
     pub fn addresses(&self) -> Vec<String> {
         self.nodes.iter().map(|ports| address(ports.listen)).collect()
@@ -134,9 +165,12 @@ impl Layout {
         } else {
             memory.to_string()
         };
+        let (password, password_file) = (self.password()?, text(&self.password_file())?);
+        let passfile = text(&self.dir.join(PASSFILE))?;
         let shared = [
             ("--join", self.addresses().join(",")),
             ("--secret-file", text(&self.secret_file())?),
+            ("--password-file", password_file.clone()),
             ("--memory", memory),
             ("--threads", (THREADS_PER_CORE * cores / count).min(cores).max(2).to_string()),
         ];
@@ -161,7 +195,9 @@ impl Layout {
                 log: format!("{dir}.log"),
                 dir,
                 address: listen,
-                sql: format!("postgresql://tidemark@{sql}/tidemark"),
+                sql: url_with_password(&sql, &password),
+                psql: url_with_passfile(&sql, &passfile),
+                password_file: password_file.clone(),
                 http: format!("http://{http}"),
                 flight: format!("grpc://{flight}"),
                 argv,
@@ -172,6 +208,6 @@ impl Layout {
 
     pub fn publish(&self, nodes: &[Listed]) -> anyhow::Result<()> {
         let json = serde_json::to_string_pretty(&serde_json::json!({ "nodes": nodes }))? + "\n";
-        Ok(fs::write_atomically(&self.dir.join(LISTING), json.as_bytes())?)
+        credentials::write_private(&self.dir.join(LISTING), &json)
     }
 }

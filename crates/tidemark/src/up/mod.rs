@@ -55,7 +55,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let _lock = FolderLock::take(&args.dir)?;
     let mut claims = ports::Claims::default();
     let mut layout = Layout::open(&args.dir.canonicalize()?, &args, &mut claims)?;
-    credentials::create_secret(&layout.secret_file())?;
+    layout.create_credentials()?;
     let fleet = RefCell::new(Fleet::start(layout.listing()?)?);
 
     // Founding needs every node, and a founded cluster a majority.
@@ -118,10 +118,11 @@ async fn start(layout: &mut Layout, fleet: &RefCell<Fleet>) -> anyhow::Result<()
 
     layout.publish(&nodes)?;
     let running = running(fleet);
-    say(format_args!("ready {}", running.first().context("every node has exited")?.sql));
-    for Listed { id, pid, sql, http, log, .. } in &running {
-        say(format_args!("node {id}: process {pid}, {sql}, {http}, {log}"));
+    say(format_args!("ready {}", running.first().context("every node has exited")?.psql));
+    for Listed { id, pid, psql, http, log, .. } in &running {
+        say(format_args!("node {id}: process {pid}, {psql}, {http}, {log}"));
     }
+    say(format_args!("the password of tidemark is in {}", layout.password_file().display()));
     Ok(())
 }
 

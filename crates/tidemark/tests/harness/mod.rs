@@ -111,12 +111,21 @@ pub struct Node {
     pub pid: u32,
     pub dir: PathBuf,
     pub log: PathBuf,
+    /// With the password.
     pub sql: String,
+    /// With the path of a file that holds it.
+    pub psql: String,
     pub http: String,
+    pub flight: String,
     pub argv: Vec<String>,
 }
 
 impl Node {
+    /// Its SQL address for another login.
+    pub fn url_for(&self, user: &str, password: &str) -> String {
+        format!("postgresql://{user}:{password}@{}", self.sql.rsplit_once('@').unwrap().1)
+    }
+
     pub fn signal(&self, signal: Signal) {
         send(self.pid, signal);
     }
@@ -195,6 +204,11 @@ impl Cluster {
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         self.up.stop(signal)
+    }
+
+    /// The administrator's.
+    pub fn password(&self) -> String {
+        fs::read_to_string(self.dir.path().join("password")).unwrap().trim().into()
     }
 
     pub async fn connect(&self, index: usize) -> Client {

@@ -1,0 +1,78 @@
+//! What `load`, `export` and `bench` share as SQL clients: reading a URL, and finding its password.
+//!
+//! No message repeats a URL, because it may hold a password.
+
+pub mod passfile;
+
+use anyhow::Context;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use tokio_postgres::Config;
+
+/// For URLs without a password, which would show in a list of processes.
+pub const PASSWORD_VARIABLE: &str = "TIDEMARK_PASSWORD";
+pub const DEFAULT_USER: &str = "tidemark";
+
+/// Leaves a path readable, and a URL safe to paste into a shell.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+
+/// The password is the URL's own, or else its `passfile`'s, or else the variable's.
+pub fn parse(url: &str) -> anyhow::Result<Config> {
+    let (url, passfile) = take_parameter(url, "passfile");
+    let mut config: Config = url.parse().context("not a URL of PostgreSQL's")?;
+    if config.get_user().is_none() {
+        config.user(DEFAULT_USER);
+    }
+    if config.get_password().is_none() {
+        let listed = match passfile {
+            Some(path) => {
+                let text = std::fs::read_to_string(&path);
+                passfile::find(&text.with_context(|| format!("cannot read {path}"))?, &config)
+            }
+            None => None,
+        };
+        if let Some(password) = listed.or_else(|| std::env::var(PASSWORD_VARIABLE).ok()) {
+            config.password(password);
+        }
+    }
+    Ok(config)
+}
+
+/// Splits off a parameter that libpq knows and the driver does not.
+fn take_parameter(url: &str, name: &str) -> (String, Option<String>) {
+    let Some((base, query)) = url.split_once('?') else { return (url.into(), None) };
+    let (mut value, mut others) = (None, Vec::new());
+    for pair in query.split('&') {
+        match pair.strip_prefix(name).and_then(|rest| rest.strip_prefix('=')) {
+            Some(given) => value = Some(percent_decode_str(given).decode_utf8_lossy().into()),
+            None => others.push(pair),
+        }
+    }
+    let url = if others.is_empty() { base.into() } else { format!("{base}?{}", others.join("&")) };
+    (url, value)
+}
+
+/// The default user's URL for a `HOST:PORT`, with the password in it.
+pub fn url_with_password(address: &str, password: &str) -> String {
+    let password = utf8_percent_encode(password, NON_ALPHANUMERIC);
+    format!("postgresql://{DEFAULT_USER}:{password}@{address}/tidemark")
+}
+
+/// The same URL in a form that can be shown.
+pub fn url_with_passfile(address: &str, path: &str) -> String {
+    let path = utf8_percent_encode(path, ESCAPED);
+    format!("postgresql://{DEFAULT_USER}@{address}/tidemark?passfile={path}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn odd_passwords_and_paths_survive_a_url() {
+        let config = parse(&url_with_password("h:1", "a@b/c?d:%é")).unwrap();
+        assert_eq!(config.get_password(), Some("a@b/c?d:%é".as_bytes()));
+        let url = url_with_passfile("h:1", "/a b&c/é") + "&application_name=x";
+        let rest = "postgresql://tidemark@h:1/tidemark?application_name=x";
+        assert_eq!(take_parameter(&url, "passfile"), (rest.into(), Some("/a b&c/é".into())));
+    }
+}
