@@ -9,6 +9,7 @@ pub mod fs;
 pub mod ids;
 pub mod intents;
 pub mod machine;
+pub mod parcel;
 pub mod rows;
 pub mod shelf;
 
@@ -17,6 +18,7 @@ pub use env::Timestamp;
 pub use error::{Code, Error, Result};
 pub use ids::*;
 pub use intents::{Cut, Decision, Fate};
+pub use parcel::Parcel;
 pub use rows::{Ordinals, RowSet};
 pub use shelf::Shelf;
 

@@ -2,7 +2,7 @@
 //!
 //! A planner describes each cohort of views as a [`Graph`]. A [`Plan`] turns those into tasks in
 //! stages, and a [`Step`] is one epoch's use of it. [`Reader`]s turn the epoch's writes into
-//! [`Parcel`]s, and each partition's [`Owner`] runs the stages and gives its changes to state. A
+//! parcels, and each partition's [`Owner`] runs the stages and gives its changes to state. A
 //! [`Read`] gets a view's rows back from there.
 //!
 //! Everything here is synchronous, and knows nothing of the network or the log. Results are a pure
@@ -53,7 +53,6 @@ pub use diff::Diff;
 pub(crate) use errors::Errors;
 pub use expiry::Expiry;
 pub use graph::*;
-pub use mail::Parcel;
 pub use multiset::{Entries, Multiset, RowLayout, add_weights};
 pub use operator::{Context, Need, Operator, Shape};
 pub use owner::{Outcome, Owner, Threads};

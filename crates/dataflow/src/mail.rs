@@ -5,20 +5,13 @@
 //! carries a parcel versions and checksums it.
 
 use bytes::Bytes;
-use tidemark_base::{Map, PartitionId, Position, RegionId, Result, WriteAt};
+use tidemark_base::{Map, Parcel, PartitionId, Position, RegionId, Result, WriteAt};
 
 use crate::codec::{malformed, put_bytes, put_varint, take_bytes, take_varint};
 
 /// A parcel is closed once it is this large.
 const FULL_PARCEL_BYTES: usize = 1 << 20;
 const LARGE_PARCEL_BYTES: usize = FULL_PARCEL_BYTES / 8;
-
-/// Work for one partition's next stage.
-#[derive(Clone, Debug)]
-pub struct Parcel {
-    pub partition: PartitionId,
-    pub bytes: Bytes,
-}
 
 /// A sending task, and which of its kinds of letter this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -12,7 +12,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{
-    ArrangementId, Error, PartitionId, RelationId, Result, WriteAt, codec as stored, env,
+    ArrangementId, Error, Parcel, PartitionId, RelationId, Result, WriteAt, codec as stored, env,
 };
 use tidemark_catalog::ViewReport;
 use tidemark_state::{Changes, StateRead};
@@ -20,7 +20,7 @@ use tidemark_state::{Changes, StateRead};
 use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
 use crate::correct::{Corrections, Effects, Mending, mend_top};
-use crate::mail::{Address, Inbox, Letters, Outbox, Parcel};
+use crate::mail::{Address, Inbox, Letters, Outbox};
 use crate::plan::errors_of;
 use crate::reader::combine_forwarded;
 use crate::report::Tally;

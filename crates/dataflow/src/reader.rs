@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use tidemark_base::{CohortId, Error, RelationId, Result, WriteAt};
+use tidemark_base::{CohortId, Error, Parcel, RelationId, Result, WriteAt};
 use tidemark_catalog::Op;
 
 use crate::forward::{self, Forwarder};
-use crate::mail::{Address, Inbox, Outbox, Parcel};
+use crate::mail::{Address, Inbox, Outbox};
 use crate::task::{BATCH_ROWS, FAILURES, Sending, TaskId, Work};
 use crate::{Batch, Errors, Step, errors};
 

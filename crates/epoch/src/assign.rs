@@ -47,6 +47,11 @@ impl Suspects {
     }
 }
 
+/// A node's squad depends on its id alone, so that connections and plans stay warm.
+pub fn squad_of(node: NodeId, squads: u32) -> u32 {
+    node.0 % squads
+}
+
 /// Who is to read an attempt's regions.
 pub struct Squads<'a> {
     /// None if each source reads for itself.
@@ -62,10 +67,9 @@ impl Squads<'_> {
     /// Gives each region to the reader of its best source's squad.
     pub fn share_out(&self, sources: Vec<Source>) -> BTreeMap<NodeId, Vec<Source>> {
         let count = self.count.unwrap_or(u32::MAX);
-        // A node's squad depends on its id alone, so that connections and plans stay warm.
         let mut squads = BTreeMap::<_, Vec<Source>>::new();
         for source in sources {
-            squads.entry(source.nodes[0].0 % count).or_default().push(source);
+            squads.entry(squad_of(source.nodes[0], count)).or_default().push(source);
         }
         let mut taken = BTreeMap::<_, u32>::new();
         let host = |node| self.topology.nodes.get(&node).map(|record| record.host());

@@ -13,7 +13,7 @@ use tidemark_meta::{Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Repl
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
-use crate::assign::{Squads, Suspects};
+use crate::assign::{Squads, Suspects, squad_of};
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
 use crate::stragglers::{Role, Stint};
 use crate::{Job, Reading};
@@ -62,6 +62,10 @@ struct Readings {
     all: Reading,
     lagging: u32,
     timing: Timing,
+    /// The readers whose regions went to others.
+    failed: Vec<NodeId>,
+    /// Why a replica could not read, which says more than that none is left.
+    cause: Option<Error>,
 }
 
 /// What the nodes say of one phase of an attempt.
@@ -120,7 +124,7 @@ impl<'a> Attempt<'a> {
         last_commit: Instant,
     ) -> Result<(Summary, Vec<Stint>), Setback> {
         let started = Instant::now();
-        let Readings { tasks, all, lagging, timing: reading } = tokio::select! {
+        let Readings { tasks, all, lagging, timing: reading, failed, .. } = tokio::select! {
             biased;
             readings = self.read(suspects) => readings?,
             setback = self.until_down(self.owner_nodes()) => return Err(setback),
@@ -150,84 +154,88 @@ impl<'a> Attempt<'a> {
         let took =
             self.began.elapsed().saturating_sub(reading.longest).saturating_sub(owning.longest);
         let own = Stint { role: Role::Coordinator, node: self.cluster.id(), took };
-        let stints = [vec![own], reading.stints, owning.stints].concat();
+        // A reader that failed has delayed the attempt by no fault of the coordinator's.
+        let own = Vec::from_iter(failed.is_empty().then_some(own));
+        let stints = [own, reading.stints, owning.stints].concat();
         Ok((Summary { has_backlog, is_lagging: lagging > 0 }, stints))
     }
 
     /// Gives each region to one reader, and to another whenever that one fails.
     async fn read(&self, suspects: &mut Suspects) -> Result<Readings, Setback> {
-        let mut readings = Readings::default();
-        let mut unassigned: Vec<_> = self.topology.region_ids().collect();
-        let (mut running, mut next_task, mut failed) = (FuturesUnordered::new(), 0.., Vec::new());
-        // Why a replica could not read says more than that none is left.
-        let mut cause = None;
-        loop {
-            let mut sources = Vec::new();
-            for region in unassigned.drain(..) {
-                let mut nodes =
-                    suspects.rank(&self.topology, &self.outlook, GroupId::Region(region));
-                nodes.retain(|node| !failed.contains(node));
-                match nodes.is_empty() {
-                    true => self.leave_out(region, &mut readings, cause.clone())?,
-                    false => sources.push(Source {
-                        region,
-                        start: self.last.ends[region.index()],
-                        nodes,
-                    }),
-                }
-            }
-            let shares = self.share_out(sources, suspects);
-            let tasks = next_task.by_ref().take(shares.len()).map(TaskId).zip(shares).collect();
-            running.extend(self.start_tasks(tasks));
-            let (task, node, regions, reply) = match running.next().await {
-                None => return Ok(readings),
-                Some(Progress::Collecting(Ok(()))) => continue,
-                Some(Progress::Collecting(Err(setback))) => return Err(setback),
-                Some(Progress::Read(task, node, regions, reply)) => (task, node, regions, *reply),
+        let (mut readings, mut task_ids) = (Readings::default(), (0..).map(TaskId));
+        let mut assign = |regions, readings: &mut Readings, suspects: &Suspects| {
+            let shares = self.share_out(regions, readings, suspects)?;
+            let tasks = task_ids.by_ref().take(shares.len()).zip(shares).collect();
+            Ok::<_, Error>(self.start_tasks(tasks))
+        };
+        let regions = self.topology.region_ids().collect();
+        let mut running = FuturesUnordered::from_iter(assign(regions, &mut readings, suspects)?);
+        while let Some(progress) = running.next().await {
+            let (task, node, regions, reply) = match progress {
+                Progress::Collecting(Ok(())) => continue,
+                Progress::Collecting(Err(setback)) => return Err(setback),
+                Progress::Read(task, node, regions, reply) => (task, node, regions, *reply),
             };
             match reply {
-                Ok(reply) => {
-                    readings.timing.longest = readings.timing.longest.max(reply.took);
-                    let role = self.cluster.squads().map(|squads| Role::Reader(node.0 % squads));
-                    readings.timing.stints.extend(role.map(|role| Stint {
-                        role,
-                        node,
-                        took: reply.worked,
-                    }));
-                    let pinned: BTreeSet<_> =
-                        reply.reading.pins.iter().map(|pin| pin.region).collect();
-                    for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
-                        self.leave_out(region, &mut readings, reply.cause.clone())?;
-                    }
-                    readings.tasks.push(task);
-                    readings.all.merge(reply.reading);
-                    readings.lagging += reply.lagging;
-                }
+                Ok(reply) => self.accept(task, node, regions, reply, &mut readings)?,
                 Err(setback) => {
                     let reader = setback.node.filter(|node| !self.job.owners.contains(node));
                     let Some(reader) = reader else { return Err(setback) };
                     tracing::warn!(%reader, error = %setback.failure.error, "reassigning regions");
                     suspects.add(reader, SUSPECT_FOR);
-                    failed.push(reader);
-                    // The delay is the reader's, not the coordinator's.
-                    readings.timing.longest = Duration::MAX;
-                    cause =
+                    readings.failed.push(reader);
+                    readings.cause =
                         Some(setback.failure.error).filter(|error| error.code == Code::INTERNAL);
-                    unassigned = regions;
+                    running.extend(assign(regions, &mut readings, suspects)?);
                 }
             }
         }
+        Ok(readings)
     }
 
+    /// Chooses the regions' readers, and leaves out those that no replica is left for.
     fn share_out(
         &self,
-        sources: Vec<Source>,
+        regions: Vec<RegionId>,
+        readings: &mut Readings,
         suspects: &Suspects,
-    ) -> BTreeMap<NodeId, Vec<Source>> {
-        let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
+    ) -> Result<BTreeMap<NodeId, Vec<Source>>, Error> {
         let Self { topology, outlook, .. } = self;
-        Squads { count: self.cluster.squads(), topology, outlook, suspects, busy }
-            .share_out(sources)
+        let mut sources = Vec::new();
+        for region in regions {
+            let mut nodes = suspects.rank(topology, outlook, GroupId::Region(region));
+            nodes.retain(|node| !readings.failed.contains(node));
+            if nodes.is_empty() {
+                self.leave_out(region, readings, readings.cause.clone())?;
+            } else {
+                sources.push(Source { region, start: self.last.ends[region.index()], nodes });
+            }
+        }
+        let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
+        let squads = Squads { count: self.cluster.squads(), topology, outlook, suspects, busy };
+        Ok(squads.share_out(sources))
+    }
+
+    /// Takes in the reply of a reader that was given `regions`.
+    fn accept(
+        &self,
+        task: TaskId,
+        node: NodeId,
+        regions: Vec<RegionId>,
+        reply: ReadReply,
+        readings: &mut Readings,
+    ) -> Result<(), Error> {
+        let role = self.cluster.squads().map(|count| Role::Reader(squad_of(node, count)));
+        readings.timing.stints.extend(role.map(|role| Stint { role, node, took: reply.worked }));
+        readings.timing.longest = readings.timing.longest.max(reply.took);
+        let pinned: BTreeSet<_> = reply.reading.pins.iter().map(|pin| pin.region).collect();
+        for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
+            self.leave_out(region, readings, reply.cause.clone())?;
+        }
+        readings.tasks.push(task);
+        readings.all.merge(reply.reading);
+        readings.lagging += reply.lagging;
+        Ok(())
     }
 
     /// Pins a region that no replica can read with an empty range, so that the others go on.

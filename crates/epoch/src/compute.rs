@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, NodeId, PartitionId, Pin, Position, RegionId, RelationId, Result, WriteAt, env,
+    Attempt, NodeId, Parcel, PartitionId, Pin, Position, RegionId, RelationId, Result, WriteAt, env,
 };
 use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged};
 
@@ -31,18 +31,6 @@ impl Job {
         nodes.dedup();
         nodes
     }
-}
-
-/// Changes on their way to one partition.
-#[derive(Clone, Debug)]
-pub struct Parcel {
-    pub partition: PartitionId,
-    pub bytes: Bytes,
-}
-
-impl Parcel {
-    /// Stands for the partition of a parcel that [`Compute::combine`] has yet to take.
-    pub const UNCOMBINED: PartitionId = PartitionId(u32::MAX - 1);
 }
 
 /// What a reader found in its regions.

@@ -10,14 +10,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, try_join};
 use futures::stream::FuturesUnordered;
-use tidemark_base::{Code, Error, GroupId, NodeId, Position, RegionId, Result};
+use tidemark_base::{Code, Error, GroupId, NodeId, Parcel, Position, RegionId, Result};
 use tidemark_exchange::Pool;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::Job;
 use crate::participant::Participant;
 use crate::protocol::{Fetch, PING_EVERY, ReadReply, Source, TaskId};
 use crate::transfer::{self, Edge, Received};
-use crate::{Job, Parcel};
 
 /// A replica that does not reach its start this soon leaves the region to another.
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(100);

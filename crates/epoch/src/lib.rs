@@ -28,7 +28,7 @@ mod transfer;
 
 use std::sync::Arc;
 
-pub use compute::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
+pub use compute::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 

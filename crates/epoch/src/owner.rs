@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use tidemark_base::{Code, Error, GroupId, PartitionId, Pin, Result, codec};
+use tidemark_base::{Code, Error, GroupId, Parcel, PartitionId, Pin, Result, codec};
 use tidemark_meta::{OwnerReport, Staged, digest};
 use tokio::time::Instant;
 
 use crate::participant::Participant;
 use crate::protocol::{Failure, Own, OwnReply, PING_EVERY, Ping, while_reachable};
 use crate::transfer::{self, Edge, Received};
-use crate::{Finished, Fragment, Job, Parcel, compute_off_thread};
+use crate::{Finished, Fragment, Job, compute_off_thread};
 
 /// A replica that does not reach its base this soon leaves the partition to another.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);

@@ -1,8 +1,7 @@
 //! A reader's part: gather its regions, combine them, and send parcels to the owners.
 
-use tidemark_base::codec;
+use tidemark_base::{Parcel, codec};
 
-use crate::Parcel;
 use crate::participant::Participant;
 use crate::protocol::{Failure, IsCollecting, Read, ReadReply, while_reachable};
 use crate::transfer::{self, Edge};

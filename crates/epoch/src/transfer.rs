@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tidemark_base::{Attempt, Code, Error, NodeId, PartitionId, Result};
+use tidemark_base::{Attempt, Code, Error, NodeId, Parcel, PartitionId, Result};
 use tidemark_exchange::{Event, Exchange, ExchangeId, Flow, Input, Output, Pool};
 
+use crate::Job;
 use crate::protocol::TaskId;
-use crate::{Job, Parcel};
 
 const BLOCK_BYTES: usize = 8 << 20;
 /// Pieces are copied together while they come to at most this, to save messages.

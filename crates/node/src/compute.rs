@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidemark_base::{Attempt, Code, GroupId, PartitionId, Position, RegionId, Result};
+use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result};
 use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Outcome, Owner, Step, Threads};
-use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading, compute_off_thread};
+use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
 
 use crate::memory::Budgets;
@@ -76,10 +76,6 @@ impl Dataflow {
     }
 }
 
-pub(crate) fn into_parcels(parcels: Vec<tidemark_dataflow::Parcel>) -> Vec<Parcel> {
-    parcels.into_iter().map(|p| Parcel { partition: p.partition, bytes: p.bytes }).collect()
-}
-
 #[async_trait]
 impl Compute for Dataflow {
     async fn read(
@@ -137,7 +133,7 @@ impl Fragment for Partition {
     }
 
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
-        let parcels = self.owner.run_stage(stage, inputs).map(into_parcels);
+        let parcels = self.owner.run_stage(stage, inputs);
         self.replicas.watch_for_damage(GroupId::State(self.id), parcels)
     }
 

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::try_join_all;
-use tidemark_base::{CohortId, Error, GroupId, Pin, Position, RegionId, Result, Timestamp};
+use tidemark_base::{CohortId, Error, GroupId, Parcel, Pin, Position, RegionId, Result, Timestamp};
 use tidemark_catalog::{Relation, Slice};
 use tidemark_dataflow::{Expiry, Reader};
-use tidemark_epoch::{Job, Parcel, compute_off_thread};
+use tidemark_epoch::{Job, compute_off_thread};
 use tidemark_meta::Fed;
 use tidemark_storage::{Amount, Filter, Piece, slice_start};
 
-use crate::compute::{Dataflow, into_parcels};
+use crate::compute::Dataflow;
 use crate::reading::divide;
 use crate::replicas::Replicas;
 
@@ -132,5 +132,5 @@ fn feed(
             }
         }
     }
-    Ok((count, into_parcels(reader.finish()?)))
+    Ok((count, reader.finish()?))
 }

@@ -8,15 +8,15 @@ use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_base::{
-    Error, GroupId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
+    Error, GroupId, Parcel, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
 };
 use tidemark_catalog::{ColumnType, Kind, Op, Relation};
 use tidemark_dataflow::Reader;
-use tidemark_epoch::{Job, Parcel, Reading, compute_off_thread};
+use tidemark_epoch::{Job, Reading, compute_off_thread};
 use tidemark_meta::Intake;
 use tidemark_storage::{Part, Range, SavedWrite, all_at_home};
 
-use crate::compute::{Dataflow, Planned, into_parcels};
+use crate::compute::{Dataflow, Planned};
 use crate::corrections::read_note;
 use crate::replicas::Replicas;
 
@@ -159,7 +159,7 @@ struct Feed {
     regions: u32,
     max_threads: usize,
     /// What the notes of corrections call for.
-    noted: Vec<tidemark_dataflow::Parcel>,
+    noted: Vec<Parcel>,
 }
 
 /// Plain appends to one stream that wait to be decoded together.
@@ -185,7 +185,7 @@ impl Feed {
             let fed = self.writes(*region, writes);
             replicas.watch_for_damage(GroupId::Region(*region), fed)?;
         }
-        Ok((self.intake, into_parcels([self.reader.finish()?, self.noted].concat())))
+        Ok((self.intake, [self.reader.finish()?, self.noted].concat()))
     }
 
     fn writes(&mut self, region: RegionId, writes: &[SavedWrite]) -> Result<()> {

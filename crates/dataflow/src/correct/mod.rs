@@ -30,8 +30,8 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Epoch, Error, Map, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp,
-    WriteAt, codec as stored,
+    ArrangementId, Epoch, Error, Map, Parcel, PartitionId, RegionId, RelationId, Result, RowSet,
+    Timestamp, WriteAt, codec as stored,
 };
 use tidemark_catalog::Op;
 
@@ -42,7 +42,7 @@ pub(crate) use judge::Corrections;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{Mending, mend_groups, mend_top};
 
-use crate::mail::{Address, Outbox, Parcel};
+use crate::mail::{Address, Outbox};
 use crate::{Batch, Step, codec};
 
 /// What the epoch needs to know of a correction, besides its rows.

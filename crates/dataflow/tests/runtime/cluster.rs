@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
+use tidemark_base::Parcel;
 use tidemark_base::*;
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Op, Relation};
 use tidemark_dataflow::*;

@@ -1,9 +1,8 @@
 //! A reader's part in corrections, beside passing on their rows like any other write's.
 
 use arrow::array::RecordBatch;
-use tidemark_base::{Position, RegionId, RelationId, Result, WriteAt, codec};
+use tidemark_base::{Parcel, Position, RegionId, RelationId, Result, WriteAt, codec};
 use tidemark_catalog::Op;
-use tidemark_dataflow::Parcel;
 use tidemark_dataflow::correct::{Correction, Objection, report_decided};
 use tidemark_storage::SavedWrite;
 

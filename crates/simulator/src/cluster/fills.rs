@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, env};
+use tidemark_base::{Code, Parcel, Pin, Position, RegionId, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Change, Kind, Relation};
 use tidemark_cluster::{Cluster, Need};
-use tidemark_epoch::{Job, Parcel};
+use tidemark_epoch::Job;
 use tidemark_meta::{Command, Fed, Reply};
 
 use super::views::{Database, Letter};

@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{
-    Attempt, Code, CohortId, Error, GroupId, PartitionId, Pin, Position, RegionId, Result,
+    Attempt, Code, CohortId, Error, GroupId, Parcel, PartitionId, Pin, Position, RegionId, Result,
     Timestamp, codec, stable_hash,
 };
 use tidemark_cluster::{Cluster, Tenant};
-use tidemark_epoch::{Compute, Finished, Fragment, Job, Parcel, Reading};
+use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading};
 use tidemark_meta::{Intake, OwnerReport, Staged};
 use tidemark_replication::Machines;
 

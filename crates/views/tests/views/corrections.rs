@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use itertools::Itertools;
-use tidemark_base::{Position, RegionId, RowSet, Timestamp, WriteAt};
+use tidemark_base::{Parcel, Position, RegionId, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Op, Relation};
 use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Parts, Rescan};
-use tidemark_dataflow::{Parcel, Reader, Step};
+use tidemark_dataflow::{Reader, Step};
 
 use crate::world::{Row, World, batch_of};
 use crate::{halvard, schema, shapes};

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use tidemark_base::{
-    CohortId, Epoch, Error, PartitionId, Position, RegionId, RelationId, Result, Timestamp, WriteAt,
+    CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId, RelationId, Result, Timestamp,
+    WriteAt,
 };
 use tidemark_catalog::{Catalog, Change, Op, Relation, Slice};
-use tidemark_dataflow::{Duties, Outcome, Owner, Parcel, Plan, Reader, Step, Threads};
+use tidemark_dataflow::{Duties, Outcome, Owner, Plan, Reader, Step, Threads};
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
 
