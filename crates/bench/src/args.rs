@@ -139,6 +139,9 @@ pub struct Args {
     /// Producers, in place of the profile's.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=48_000))]
     pub producers: Option<u32>,
+    /// Each producer's writes a second, in place of the profile's. It may be a fraction.
+    #[arg(long, value_name = "N", value_parser = write_rate)]
+    pub writes_per_second: Option<f64>,
     /// Analysts, in place of the profile's.
     #[arg(long, value_parser = clap::value_parser!(u32).range(0..=10_000))]
     pub analysts: Option<u32>,
@@ -196,7 +199,7 @@ pub(crate) struct Settings {
     pub seconds: u32,
     pub offered_rows_per_s: u64,
     pub producers: u32,
-    pub writes_per_producer_per_s: u32,
+    pub writes_per_producer_per_s: f64,
     pub analysts: u32,
     pub mixed: bool,
     pub corrections: bool,
@@ -213,12 +216,17 @@ pub(crate) struct Settings {
     pub fault: Option<Fault>,
 }
 
+fn write_rate(text: &str) -> Result<f64, &'static str> {
+    let rate = text.parse().ok().filter(|rate| (0.1..=100.0).contains(rate));
+    rate.ok_or("give a number from 0.1 to 100")
+}
+
 impl Settings {
     pub fn of(profile: Profile, seconds: u32) -> Self {
         let (offered_rows_per_s, producers, writes_per_producer_per_s, analysts) = match profile {
-            Profile::Small => (50_000, 48, 5, 4),
-            Profile::Dense => (3_000_000, 480, 5, 40),
-            Profile::Fleet => (3_000_000, 48_000, 1, 400),
+            Profile::Small => (50_000, 48, 5.0, 4),
+            Profile::Dense => (3_000_000, 480, 5.0, 40),
+            Profile::Fleet => (3_000_000, 48_000, 1.0, 400),
         };
         Self {
             profile,
@@ -277,6 +285,9 @@ impl Args {
             producers: self
                 .producers
                 .unwrap_or(self.scaled(profile.producers).min(SUBSTATIONS as u32)),
+            writes_per_producer_per_s: self
+                .writes_per_second
+                .unwrap_or(profile.writes_per_producer_per_s),
             analysts: if self.no_readers {
                 0
             } else {

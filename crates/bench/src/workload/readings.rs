@@ -127,7 +127,7 @@ impl Generator {
             seed: settings.seed,
             producers: settings.producers,
             rows_per_s: settings.offered_rows_per_s,
-            period: SECOND / Micros::from(settings.writes_per_producer_per_s),
+            period: (SECOND as f64 / settings.writes_per_producer_per_s) as Micros,
             shares: shares.into_iter().map(Share::new).collect(),
             first_kinds: grid.substations().map(|(_, substation)| substation.kind).collect(),
             later_kinds,
@@ -146,8 +146,8 @@ impl Generator {
         start: Micros,
         seconds: Range<i64>,
     ) -> impl Iterator<Item = Batch> {
-        let writes_per_s = SECOND / self.period;
-        self.numbered(producer, start, seconds.start * writes_per_s..seconds.end * writes_per_s)
+        let number = |second: i64| (second * SECOND).div_euclid(self.period);
+        self.numbered(producer, start, number(seconds.start)..number(seconds.end))
     }
 
     /// The same writes in less room, if each producer's come together and in order.
@@ -185,8 +185,8 @@ impl Generator {
     ) -> impl Iterator<Item = Batch> {
         let weight = self.share(producer).map_or(0.0, |share| share.weight);
         let sharers = f64::from(self.producers) / self.shares.len() as f64;
-        let writes_per_s = SECOND / self.period;
-        let rows_per_write = weight / sharers * self.rows_per_s as f64 / writes_per_s as f64;
+        let writes_per_s = SECOND as f64 / self.period as f64;
+        let rows_per_write = weight / sharers * self.rows_per_s as f64 / writes_per_s;
         // The golden ratio spreads the producers' roundings, so the total rate is even.
         let rounding = (f64::from(producer) * 0.618_033_988_749_895).fract();
         let rows_before = move |number: i64| (number as f64 * rows_per_write + rounding).floor();
