@@ -69,6 +69,15 @@ impl Stream {
     }
 }
 
+fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+    // Bytes that a partition swallowed are sent again at ever longer pauses, and hold up all that
+    // follow long after it has healed. Neither end may be watching then, so the kernel must.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream)
+        .set_tcp_user_timeout(Some(std::time::Duration::from_secs(5)))?;
+    stream.set_nodelay(true).map(|()| stream)
+}
+
 fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
@@ -92,8 +101,7 @@ impl Dialer {
             Self::Tcp { is_local } => *is_local,
             Self::Simulated(network) => return network.dial(from, to).await,
         };
-        let stream = TcpStream::connect(to).await?;
-        stream.set_nodelay(true)?;
+        let stream = tuned(TcpStream::connect(to).await?)?;
         match is_local && is_loopback(stream.peer_addr()?) {
             true => Ok(Stream::Tcp(stream)),
             false => Ok(Stream::Tls(tls::connect(stream).await?.into())),
@@ -125,10 +133,7 @@ impl Listener {
 
     pub async fn accept(&mut self) -> io::Result<Stream> {
         match self {
-            Self::Tcp(listener) => {
-                let (stream, _) = listener.accept().await?;
-                stream.set_nodelay(true).map(|()| Stream::Tcp(stream))
-            }
+            Self::Tcp(listener) => tuned(listener.accept().await?.0).map(Stream::Tcp),
             Self::Simulated(dialed) => {
                 dialed.recv().await.ok_or(io::ErrorKind::NotConnected.into())
             }
