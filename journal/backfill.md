@@ -41,6 +41,12 @@ partition's own state, and a change is passed on only if it lies before the curs
 A fill now starts as an attempt begins. That aborts any other attempt, so the committed epochs are
 exactly the history, and their oldest time is known. The hour of safety margin went away with it.
 
+Two tests that wait to see a fill's progress passed for hours on a busy machine, and both failed on a
+fast idle one. Our reading is that it saved all their rows before an epoch was due; a long interval
+does the same anywhere. The new view then took the rows as live input, in 16 full epochs without pause
+or progress, in place of about 90 slices. `CREATE` had waited for the saved rows' epoch only if the
+table had retention. It now always does, which costs it at most one epoch when there is no backlog.
+
 ## Sizing slices
 
 The meta group scales each slice by the time that the last one left to spare. Three things went

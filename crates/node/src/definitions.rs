@@ -71,21 +71,19 @@ impl Node {
         let change = if options.replaces { Change::Replace } else { Change::Create };
         options.apply(&mut view)?;
         let cluster = self.cluster()?;
-        let covering = cluster.read_indexes().await?;
-        // A row that is saved and has expired must be history, or the view would take it as new.
-        if view.sources().iter().any(|id| catalog.relations[id].retention.is_some()) {
-            self.snapshot(&covering).await?;
-        }
+        // The saved rows must be history, which is paced and shows its progress. As new rows they
+        // would all come at once, and those that have expired would count.
+        self.snapshot(&cluster.read_indexes().await?).await?;
         let catalog = self.alter(change(view.clone())).await?;
         let defined = cluster.catalog_at(catalog).await.map_err(in_doubt)?;
         let id = defined
             .find_pending(&view.name)
             .ok_or_else(|| Error::internal("no view was added"))?
             .id;
-        Ok(NewView { id, need: Need { catalog, covering, ..Need::default() } })
+        Ok(NewView { id, need: Need { catalog, ..Need::default() } })
     }
 
-    /// Returns once the view is live, and covers the rows that were saved before it was started.
+    /// Returns once the view is live.
     pub async fn await_view(&self, NewView { id, need }: NewView) -> Result<()> {
         let catalog = self.await_catalog(need, |catalog| !catalog.is_pending(id)).await?;
         match catalog.failure(id) {

@@ -116,6 +116,20 @@ async fn a_fill_is_cancelled_or_dropped_and_separate_fills_end_up_sharing() {
     assert_eq!(ask(&cluster, "SELECT sum(row_count) FROM system.views").await, ["30"]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_no_epoch_has_taken_yet_are_filled_in_slices_too() {
+    let cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("ALTER SYSTEM SET epoch_interval = '1min'").await.unwrap();
+    load_big(&client).await;
+    let create = format!("CREATE MATERIALIZED VIEW totals AS {TOTALS}");
+    client.batch_execute(&create).await.unwrap();
+    let later = "SELECT count(*) > 50 FROM system.epochs
+                 WHERE epoch > (SELECT max(epoch) FROM system.epochs WHERE input_rows > 0)";
+    assert_eq!(ask(&cluster, later).await, ["t"]);
+    assert_equal(&cluster, "totals", TOTALS).await;
+}
+
 /// The load's reader checks every view against its table all the while, so a gap or a lost write
 /// at any epoch fails it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
