@@ -130,6 +130,10 @@ impl Lifecycle {
                 } else if !(record.shape.start.position..=record.shape.last).contains(&at) {
                     format!("the checkpoint at {at} does not meet the log's entries {expected:?}")
                 } else {
+                    // What is left over need not meet the next entry.
+                    if expected.is_empty() && !positions.is_empty() {
+                        self.wipe(group, &record).await;
+                    }
                     return Ok(opened(record, machine));
                 }
             }

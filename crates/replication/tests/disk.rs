@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use raft::eraftpb::Entry;
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{ClusterId, Code, GroupId, NodeId, Position, RegionId, Result};
 use tidemark_net::Net;
-use tidemark_replication::{DiskLog, Host, Log, Machines, Write};
+use tidemark_replication::{DiskLog, Host, Log, Machines, Stored, Write};
 
 const BUSY: GroupId = GroupId::Region(RegionId(7));
 
@@ -36,30 +36,49 @@ fn flip(path: &Path, offset: usize) {
 }
 
 #[tokio::test]
-async fn an_emptied_log_takes_entries_after_a_restart_brought_old_ones_back() {
-    let root = tempfile::tempdir().unwrap();
-    let dir = root.path().join("log");
-    let log = DiskLog::open(&dir).unwrap();
-    let emptying = Write { truncates_through: Some(7), ..append(BUSY, 4..8, 1, 10) };
-    for (round, write) in (0..).zip([append(BUSY, 1..4, 1, 10), emptying]) {
-        log.write(Arc::new(vec![write])).await.unwrap();
-        // Another group's traffic makes that write's file an old one, which is purged.
-        for position in round * 64 + 1..=round * 64 + 64 {
-            let other = append(GroupId::Meta, position..position + 1, 1, 1 << 20);
-            let other = Write { truncates_through: Some(position), ..other };
-            log.write(Arc::new(vec![other])).await.unwrap();
-        }
-        log.reclaim().await;
+async fn a_write_that_does_not_meet_the_log_is_refused_and_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap();
+    log.write(Arc::new(vec![append(BUSY, 4..8, 1, 10)])).await.unwrap();
+    for positions in [9..10, 3..5] {
+        let error = log.write(Arc::new(vec![append(BUSY, positions, 2, 10)])).await.unwrap_err();
+        assert!(error.message.contains("does not meet 4..=7"), "{error}");
     }
     drop(log);
-    let positions = |log: &DiskLog| {
-        log.stored().into_iter().find(|it| it.group == BUSY).map(|it| it.positions).unwrap()
-    };
+    let stored = DiskLog::open(dir.path()).unwrap().stored();
+    assert_eq!(stored, [Stored { group: BUSY, record: "1".into(), positions: 4..8 }]);
+}
+
+#[tokio::test]
+async fn a_file_that_a_full_disk_left_empty_is_no_damage() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, crashed) = (root.path().join("log"), root.path().join("crashed"));
     let log = DiskLog::open(&dir).unwrap();
-    assert_eq!(positions(&log), 1..4);
-    log.write(Arc::new(vec![append(BUSY, 8..10, 2, 10)])).await.unwrap();
-    drop(log);
-    assert_eq!(positions(&DiskLog::open(&dir).unwrap()), 8..10);
+    log.write(Arc::new(vec![append(BUSY, 1..4, 1, 10)])).await.unwrap();
+    // A copy of a file that is still open ends in the zeros that the engine has set aside.
+    std::fs::create_dir(&crashed).unwrap();
+    std::fs::copy(&files_in(&dir)[0], crashed.join("0000000000000001.raftlog")).unwrap();
+    std::fs::write(crashed.join("0000000000000002.raftlog"), []).unwrap();
+    assert_eq!(DiskLog::open(&crashed).unwrap().stored(), log.stored());
+}
+
+#[tokio::test]
+async fn damage_to_the_last_file_is_not_taken_for_a_torn_write() {
+    // In the file's header, in a batch's length, and in its footer.
+    for offset in [3, 74, 69 + 16 + 18 + 4 + 2] {
+        let root = tempfile::tempdir().unwrap();
+        let dir = root.path().join("log");
+        let log = DiskLog::open(&dir).unwrap();
+        for position in 1..=2 {
+            log.write(Arc::new(vec![append(BUSY, position..position + 1, 1, 10)])).await.unwrap();
+        }
+        drop(log);
+        let bytes = files_in(&dir)[0].metadata().unwrap().len();
+        flip(&files_in(&dir)[0], offset);
+        assert_eq!(DiskLog::open(&dir).unwrap().stored(), []);
+        let kept = files_in(&root.path().join("log.damaged"));
+        assert_eq!(kept[0].metadata().unwrap().len(), bytes);
+    }
 }
 
 #[tokio::test]
@@ -172,15 +191,19 @@ async fn a_mutated_log_file_gives_an_error_or_entries_that_were_written() {
     assert!(entries_read > 0);
 }
 
-/// A machine whose state is a position and one large file, and which is always saved.
+/// A machine whose state is a position and one large file. It saves all that it applies, or nothing.
+#[derive(Default)]
 struct Filed {
     position: AtomicU64,
     file: PathBuf,
+    saves_nothing: AtomicBool,
 }
 
 impl StateMachine for Filed {
     fn apply(&self, position: Position, _: Bytes) -> Bytes {
-        self.position.store(position.0, SeqCst);
+        if !self.saves_nothing.load(SeqCst) {
+            self.position.store(position.0, SeqCst);
+        }
         Bytes::new()
     }
 
@@ -199,11 +222,11 @@ impl StateMachine for Filed {
     }
 }
 
-struct Folder(PathBuf);
+struct Always(Arc<Filed>);
 
-impl Machines for Folder {
+impl Machines for Always {
     fn open(&self, _: GroupId) -> Result<Arc<dyn StateMachine>> {
-        Ok(Arc::new(Filed { position: 0.into(), file: self.0.join("state") }))
+        Ok(self.0.clone())
     }
 
     fn destroy(&self, _: GroupId) {}
@@ -218,17 +241,57 @@ async fn until(is_so: impl Fn() -> bool) {
     tokio::time::timeout(Duration::from_secs(120), waiting).await.unwrap();
 }
 
+async fn open_host(
+    node: NodeId,
+    log: &Arc<DiskLog>,
+    filed: &Arc<Filed>,
+    dir: &Path,
+) -> (Host, Net) {
+    let net = Net::bind("127.0.0.1:0", None, b"secret").await.unwrap();
+    net.set_identity(ClusterId(1), node);
+    let machines = Arc::new(Always(filed.clone()));
+    (Host::open(net.clone(), log.clone(), machines, dir.into()).await.unwrap(), net)
+}
+
+#[tokio::test]
+async fn a_replica_goes_on_after_a_restart_brought_truncated_entries_back() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, machine) = (root.path().join("log"), Arc::<Filed>::default());
+    let positions = |log: &DiskLog| {
+        log.stored().into_iter().find(|it| it.group == BUSY).map(|it| it.positions).unwrap()
+    };
+    // The first run's entries are rewritten, and the record of the second's truncation is purged.
+    for run in 0..3 {
+        let log = Arc::new(DiskLog::open(&dir).unwrap());
+        if run > 0 {
+            assert_eq!(positions(&log), 1..4);
+        }
+        machine.saves_nothing.store(run == 0, SeqCst);
+        let (host, _net) = open_host(NodeId(1), &log, &machine, root.path()).await;
+        host.found(vec![(BUSY, vec![NodeId(1)])]).await.unwrap();
+        until(|| host.status(BUSY).unwrap().leads).await;
+        let applied = host.propose(BUSY, vec!["entry".into()]).await.unwrap();
+        assert_eq!(applied.position.0, 3 + 2 * run);
+        until(|| run == 0 || positions(&log).is_empty()).await;
+        host.shutdown().await;
+        for position in (1..=8).map(|step| run * 8 + step) {
+            let other = append(GroupId::Meta, position..position + 1, 1, 8 << 20);
+            let other = Write { truncates_through: Some(position), ..other };
+            log.write(Arc::new(vec![other])).await.unwrap();
+        }
+        log.reclaim().await;
+    }
+}
+
 #[tokio::test]
 async fn a_new_replica_gets_the_files_of_a_checkpoint() {
     let root = tempfile::tempdir().unwrap();
     let mut nodes = Vec::new();
     for node in [1, 2].map(NodeId) {
         let dir = root.path().join(node.to_string());
-        let net = Net::bind("127.0.0.1:0", None, b"secret").await.unwrap();
-        net.set_identity(ClusterId(1), node);
         let log = Arc::new(DiskLog::open(&dir.join("log")).unwrap());
-        let machines = Arc::new(Folder(dir.clone()));
-        let host = Host::open(net.clone(), log.clone(), machines, dir.clone()).await.unwrap();
+        let machine = Arc::new(Filed { file: dir.join("state"), ..Filed::default() });
+        let (host, net) = open_host(node, &log, &machine, &dir).await;
         nodes.push((host, net, log, dir));
     }
     let [(first, net, log, dir), (second, second_net, _, second_dir)] = &nodes[..] else {

@@ -41,7 +41,9 @@ pub fn halt_on_panics() {
         report(panic);
         let thread = std::thread::current();
         let is_named = |prefix| thread.name().is_some_and(|name| name.starts_with(prefix));
-        if !is_named(CLIENT_THREADS) && !is_named("query") && !tidemark_base::env::is_contained() {
+        // The threads that read the log at the start have no names, and pass panics to its opener.
+        let is_contained = tidemark_base::env::is_contained() || thread.name().is_none();
+        if !is_named(CLIENT_THREADS) && !is_named("query") && !is_contained {
             warn("stopping this node after a panic outside a query");
             std::process::abort();
         }

@@ -17,13 +17,13 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use raft::eraftpb::Entry;
 use raft_engine::internals::LogQueue;
-use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 
 use super::reserve::Reserve;
 use super::{Limits, Log, Space, Stored, Write, tail};
 
-const FILE_BYTES: u64 = 32 << 20;
+const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 /// Appends are cut into batches of about this size. Each thread keeps the last batch that it read.
 const APPEND_BATCH_BYTES: usize = 1 << 20;
 /// Files are given up once no more than one part in this many is alive.
@@ -73,7 +73,7 @@ impl MessageExt for Entries {
 impl DiskLog {
     /// Opens the log in a folder of its own. Blocks.
     ///
-    /// A log that is damaged beyond its last file is moved to a folder beside it, with the
+    /// A log that is damaged, and not just torn, is moved to a folder beside it, with the
     /// extension `damaged`, and the node starts with an empty one.
     pub fn open(dir: &Path) -> Result<Self> {
         let engine = match open_engine(dir) {
@@ -137,13 +137,19 @@ fn open_engine(dir: &Path) -> Result<Engine> {
         batch_compression_threshold: ReadableSize(0),
         // Recycled files would keep the room that a full disk needs back.
         enable_log_recycle: false,
+        recovery_mode: RecoveryMode::AbsoluteConsistency,
         ..Config::default()
     };
-    // Some kinds of damage, such as a hole in a group's entries, make the engine panic.
-    env::contain(|| Engine::open(config).map_err(error)).map_err(|error| match error.code {
-        Code::INTERNAL => Code::CORRUPTED.error(format!("the log's files do not fit: {error}")),
-        _ => error,
-    })
+    let engine = env::contain(|| Engine::open(config).map_err(error)).map_err(|error| {
+        // The engine panics at a hole in a group's entries. Its other panics are not about damage.
+        match error.code == Code::INTERNAL && error.message.contains("has a hole") {
+            true => Code::CORRUPTED.error(format!("the log's files do not fit: {error}")),
+            false => error,
+        }
+    })?;
+    // The engine syncs the folder for every file but the first of a queue.
+    fs::sync_parent(&dir.join("LOCK"))?;
+    Ok(engine)
 }
 
 fn error(error: raft_engine::Error) -> Error {
@@ -184,15 +190,7 @@ impl Inner {
         let mut replaced = Vec::new();
         for write in writes {
             let id = engine_id(write.group);
-            let (first, last) =
-                (write.entries.first().map(|it| it.index), self.engine.last_index(id));
-            // A restart can bring back truncated entries that a purge had rewritten. If the log was
-            // empty they are all that the engine has, and it would panic at the gap after them.
-            let is_stale = !replaced.contains(&id)
-                && first.zip(last).is_some_and(|(first, last)| first > last + 1);
-            let wipes = write.wipes || is_stale;
-            let only_appends =
-                !wipes && !replaced.contains(&id) && (first.is_none() || first > last);
+            let only_appends = !write.wipes && !replaced.contains(&id) && self.extends(write)?;
             if only_appends {
                 let mut bytes = 0;
                 let is_last = |entry: &Entry| {
@@ -205,7 +203,7 @@ impl Inner {
                 }
             } else {
                 replaced.push(id);
-                if wipes {
+                if write.wipes {
                     closing.add_command(id, Command::Clean);
                 }
                 closing.add_entries::<Entries>(id, &write.entries)?;
@@ -219,6 +217,20 @@ impl Inner {
         *self.batches.lock() = (appends, closing);
         self.count(writes);
         Ok(())
+    }
+
+    /// Whether a write replaces no entry. The engine would save one that does not meet its
+    /// entries, and panic only then.
+    fn extends(&self, write: &Write) -> raft_engine::Result<bool> {
+        let (group, id) = (write.group, engine_id(write.group));
+        let held = self.engine.first_index(id).zip(self.engine.last_index(id));
+        match write.entries.first().map(|entry| entry.index).zip(held) {
+            Some((at, (first, last))) if !(first..=last + 1).contains(&at) => {
+                let message = format!("entry {at} of {group} does not meet {first}..={last}");
+                Err(raft_engine::Error::Other(message.into()))
+            }
+            meeting => Ok(meeting.is_none_or(|(at, (_, last))| at > last)),
+        }
     }
 
     fn count(&self, writes: &[Write]) {
@@ -314,8 +326,13 @@ impl Inner {
             self.purge(self.room().0);
             Ok(())
         };
-        if let Err(error) = env::contain(purge) {
-            tracing::warn!(%error, "old log files could not be purged");
+        match env::contain(purge) {
+            // The next sync would succeed without the lost pages, and their originals would go.
+            Err(error) if error.message.contains("sync") => {
+                env::halt(format_args!("the log cannot be synced: {error}"))
+            }
+            Err(error) => tracing::warn!(%error, "old log files could not be purged"),
+            Ok(()) => {}
         }
         let (free_bytes, disk_bytes) = self.room();
         let slack = SLACK_BYTES.min(disk_bytes / 10);
@@ -374,3 +391,6 @@ impl Log for DiskLog {
         Box::pin(async { drop(self.working.write().await) })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -51,8 +51,8 @@ pub trait Log: Send + Sync + 'static {
 pub struct Stored {
     pub group: GroupId,
     pub record: Bytes,
-    /// The positions of its entries. Any beyond those that the record describes are left over from
-    /// a write that was cut short.
+    /// The positions of its entries. Any beside those that the record describes are left over from
+    /// a write that was cut short, or were dropped and have come back with the restart.
     pub positions: Range<u64>,
 }
 
@@ -62,7 +62,8 @@ pub struct Write {
     pub group: GroupId,
     /// Drops all entries.
     pub wipes: bool,
-    /// These replace the entry at their first position, and all after it.
+    /// These replace the entry at their first position, and all after it. If the log has any
+    /// entries, even left over, that position must be one of theirs or the next.
     pub entries: Vec<Entry>,
     /// Drops the entries up to and including this position.
     pub truncates_through: Option<u64>,

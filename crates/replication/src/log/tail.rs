@@ -1,19 +1,28 @@
-//! Makes the last sync before a crash all or nothing.
+//! Makes the last sync before a crash all or nothing, and tells a torn write from damage.
 //!
 //! One sync is a run of the engine's batches, closed by the one that holds the records. A power cut
-//! may tear any of them, but the engine checks the entries of the last only. So before it opens,
-//! this checks the whole last run, and cuts the file at the first batch that is torn. Earlier runs
-//! were synced: damage there is left for their checksums to report.
+//! may tear any of them, but the engine checks the entries of the last only. And it would cut a
+//! file at any bad batch, even one that was acknowledged. So this does the cutting before the engine
+//! opens, and the engine is told to tolerate nothing.
 //!
 //! This reads the engine's format: after the file's header, each batch is
-//! `length << 8 (8) | footer's offset (8) | entries | their CRC-32 (4) | footer`.
+//! `length << 8 (8) | footer's offset (8) | entries | their CRC-32 (4) | footer | its CRC-32 (4)`,
+//! and the last has the file's number mixed in.
 
 use std::fs::File;
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use tidemark_base::{Code, Result};
 
 const FILE_HEADER_BYTES: usize = 69;
 const BATCH_HEADER_BYTES: usize = 16;
+
+/// The last file of one of the engine's two queues.
+struct Tail {
+    path: PathBuf,
+    number: u64,
+    bytes: Vec<u8>,
+}
 
 struct Batch<'a> {
     offset: usize,
@@ -21,49 +30,108 @@ struct Batch<'a> {
     footer: &'a [u8],
 }
 
-impl<'a> Batch<'a> {
-    fn at(file: &'a [u8], offset: usize) -> Option<Self> {
-        let number = |at: usize| Some(u64::from_be_bytes(*file.get(at..)?.first_chunk()?) as usize);
-        let (length, footer_offset) = (number(offset)? >> 8, number(offset + 8)?);
-        let (front, footer) = file.get(offset..offset + length)?.split_at_checked(footer_offset)?;
-        Some(Self { offset, entries: front.get(BATCH_HEADER_BYTES..)?, footer })
-    }
+fn has_checksum(sealed: &[u8], mixed_in: u32) -> bool {
+    let parts = sealed.split_last_chunk();
+    parts.is_some_and(|(body, crc)| crc32fast::hash(body) == u32::from_le_bytes(*crc) ^ mixed_in)
+}
 
+impl Batch<'_> {
     fn end(&self) -> usize {
         self.offset + BATCH_HEADER_BYTES + self.entries.len() + self.footer.len()
     }
 
     fn is_torn(&self) -> bool {
-        let checked = self.entries.split_last_chunk();
-        checked.is_some_and(|(entries, crc)| crc32fast::hash(entries) != u32::from_le_bytes(*crc))
+        !self.entries.is_empty() && !has_checksum(self.entries, 0)
+    }
+
+    fn has_key(&self, key: &[u8]) -> bool {
+        self.footer.windows(key.len()).any(|bytes| bytes == key)
     }
 }
 
-/// The length to keep. `closing_key` is in the footer of every batch that closes a run.
-fn whole_length(file: &[u8], closing_key: &[u8]) -> usize {
-    let first = Batch::at(file, FILE_HEADER_BYTES);
-    let batches: Vec<_> = std::iter::successors(first, |it| Batch::at(file, it.end())).collect();
-    let closes = |it: &&Batch| it.footer.windows(closing_key.len()).any(|key| key == closing_key);
-    let mut backwards = batches.iter().rev();
-    let last_run = backwards.next().into_iter().chain(backwards.take_while(|it| !closes(it)));
-    if let Some(torn) = last_run.filter(|batch| batch.is_torn()).last() {
-        return torn.offset;
+impl Tail {
+    /// Deletes a file that never got its header, as on a full disk. The engine goes on with the
+    /// one before, which is then the one that may be torn.
+    fn find(dir: &Path, extension: &str) -> Result<Option<Self>> {
+        let mut files = Vec::new();
+        for entry in dir.read_dir()? {
+            let path = entry?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
+            let is_in_queue = path.extension().is_some_and(|it| it == extension);
+            files.extend(number.filter(|_| is_in_queue).map(|number| (number, path)));
+        }
+        files.sort();
+        while let Some((number, path)) = files.pop() {
+            let bytes = std::fs::read(&path)?;
+            if bytes.len() > FILE_HEADER_BYTES || (bytes.len() == FILE_HEADER_BYTES && bytes[0] > 0)
+            {
+                return Ok(Some(Self { path, number, bytes }));
+            }
+            std::fs::remove_file(path)?;
+        }
+        Ok(None)
     }
-    // The engine would report the room that it had set aside as damage.
-    let end = batches.last().map_or(FILE_HEADER_BYTES, Batch::end).min(file.len());
-    if file[end..].iter().all(|&byte| byte == 0) { end } else { file.len() }
+
+    /// The batch that begins here, if its footer is whole.
+    fn batch_at(&self, offset: usize) -> Option<Batch<'_>> {
+        let rest = self.bytes.get(offset..)?;
+        let number = |at: usize| Some(u64::from_be_bytes(*rest.get(at..)?.first_chunk()?) as usize);
+        let (front, footer) = rest.get(..number(0)? >> 8)?.split_at_checked(number(8)?)?;
+        let batch = Batch { offset, entries: front.get(BATCH_HEADER_BYTES..)?, footer };
+        has_checksum(footer, self.number as u32).then_some(batch)
+    }
+
+    /// The batches up to the first whose footer is not whole, and where they end.
+    fn batches(&self) -> (Vec<Batch<'_>>, usize) {
+        let first = self.batch_at(FILE_HEADER_BYTES);
+        let batches: Vec<_> = std::iter::successors(first, |it| self.batch_at(it.end())).collect();
+        let end = batches.last().map_or(FILE_HEADER_BYTES, Batch::end);
+        (batches, end)
+    }
+
+    /// Cuts at the first torn batch of the last run. Damage to the entries of earlier runs is left
+    /// for their readers to find.
+    fn settle_appends(&self, closing_key: &[u8]) -> Result<()> {
+        let (batches, end) = self.batches();
+        // A run begins only once the one before is synced, and with it all that came earlier.
+        let is_synced = (end..self.bytes.len())
+            .filter_map(|offset| self.batch_at(offset))
+            .any(|batch| batch.has_key(closing_key) && self.batch_at(batch.end()).is_some());
+        if is_synced {
+            let path = self.path.display();
+            return Err(Code::CORRUPTED.error(format!("{path} is damaged at byte {end}")));
+        }
+        let mut backwards = batches.iter().rev();
+        let last = backwards.next();
+        let last_run = last.into_iter().chain(backwards.take_while(|it| !it.has_key(closing_key)));
+        self.cut(last_run.filter(|it| it.is_torn()).last().map_or(end, |torn| torn.offset))
+    }
+
+    /// These are copies, whose originals are deleted only once they are synced.
+    fn settle_rewrites(&self) -> Result<()> {
+        let (batches, end) = self.batches();
+        let torn = batches.iter().rev().take_while(|batch| batch.is_torn());
+        self.cut(torn.last().map_or(end, |torn| torn.offset))
+    }
+
+    /// Also syncs the rest, which a killed process may have left in the page cache.
+    fn cut(&self, length: usize) -> Result<()> {
+        let file = File::options().write(true).open(&self.path)?;
+        file.set_len(length as u64)?;
+        Ok(file.sync_all()?)
+    }
 }
 
-/// Cuts off what is torn and syncs the rest, which a killed process may have left in the page cache.
-pub fn settle(dir: &Path, closing_key: &[u8]) -> io::Result<()> {
-    let mut paths: Vec<_> = dir.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "raftlog"));
-    let Some(last) = paths.into_iter().max() else { return Ok(()) };
+/// `closing_key` is in the footer of every batch that closes a run.
+pub fn settle(dir: &Path, closing_key: &[u8]) -> Result<()> {
     // This is the engine's own lock, so a log that is in use is never cut.
     let lock = File::create(dir.join("LOCK"))?;
-    lock.try_lock().map_err(|_| io::Error::other(format!("{} is in use", dir.display())))?;
-    let file = File::options().write(true).open(&last)?;
-    file.set_len(whole_length(&std::fs::read(&last)?, closing_key) as u64)?;
-    file.sync_all()?;
-    lock.unlock()
+    lock.try_lock().map_err(|_| Code::IO_ERROR.error(format!("{} is in use", dir.display())))?;
+    if let Some(tail) = Tail::find(dir, "raftlog")? {
+        tail.settle_appends(closing_key)?;
+    }
+    if let Some(tail) = Tail::find(dir, "rewrite")? {
+        tail.settle_rewrites()?;
+    }
+    Ok(lock.unlock()?)
 }
