@@ -113,16 +113,8 @@ impl Cluster {
         entries: &[Bytes],
     ) -> Result<Applied, Unanswered> {
         let extra = Duration::from_secs((total_bytes(entries) / SLOWEST_BYTES_PER_S) as u64);
-        let try_on = |node| self.propose_on(node, group, entries, pace);
-        self.on_leader(group, PATIENCE + extra, try_on).await.map_err(|mut why| {
-            // Full disks also stop flushes and elections, and trying again cures neither.
-            let holds_group = self.host.status(group).is_some();
-            if why.cause.code == Code::RETRY && holds_group && self.host.is_disk_full() {
-                let message = format!("node {}'s disk is nearly full: {}", self.id(), why.cause);
-                why.cause = Code::DISK_FULL.error(message);
-            }
-            why
-        })
+        self.on_leader(group, PATIENCE + extra, |node| self.propose_on(node, group, entries, pace))
+            .await
     }
 
     async fn propose_on(
@@ -159,14 +151,19 @@ impl Cluster {
         if bytes > ALWAYS_ADMITTED_BYTES
             && let Err(error) = self.replicas.tenant.admit(group)
         {
-            self.term_of(group)?;
-            return Err(Refusal::Busy(error));
+            let refusal = self.term_of(group).err().unwrap_or(Refusal::Busy(error));
+            return Err(self.root_of(refusal, group, bytes).await);
         }
         let applied = self.host.propose_at(pace, group, entries).await?;
         if matches!(group, GroupId::Region(_)) {
             *self.taken_bytes.lock().entry(group).or_default() += bytes as u64;
         }
         Ok(applied)
+    }
+
+    /// Full disks stop flushes and elections, so they go before what else turns a write away.
+    async fn root_of(&self, refusal: Refusal, group: GroupId, bytes: usize) -> Refusal {
+        self.host.full_disks(group, bytes).await.map_or(refusal, Refusal::Busy)
     }
 
     /// The term in which this node leads a group, if it does.
@@ -250,10 +247,14 @@ impl Cluster {
             }
         });
         self.net.serve(move |_, Upload { group, upload, entry }| {
+            let (cluster, bytes) = (b.clone(), entry.len());
             let added = b
                 .term_of(group)
                 .and_then(|_| b.uploads.add(group, upload, entry).map_err(Refusal::Busy));
-            async { Ok(added) }
+            async move {
+                let Err(refusal) = added else { return Ok(Ok(())) };
+                Ok(Err(cluster.root_of(refusal, group, bytes).await))
+            }
         });
         self.net.serve(move |_, ReadIndexes(regions)| {
             let host = c.host.clone();

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use tidemark_base::machine::Checkpoint;
-use tidemark_base::{Code, GroupId, NodeId, Position, Result};
+use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result};
 use tidemark_net::Pace;
 
 use crate::context::{Answer, Context, Errand, Job};
@@ -230,6 +230,11 @@ impl Core {
             Some((replica, context)) => replica.propose(entries, pace, answer, context),
             None => _ = answer.send(Err(Refusal::NotLeader { hint: None })),
         }
+    }
+
+    pub fn full_disks(&self, group: GroupId, payload_bytes: usize) -> Option<Error> {
+        let Slot::Running(replica) = self.slots.get(&group)? else { return None };
+        replica.full_disks(payload_bytes, &self.context)
     }
 
     pub fn ask_for_commit(&mut self, group: GroupId) {

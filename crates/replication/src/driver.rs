@@ -70,7 +70,6 @@ pub(crate) struct Board {
     pub statuses: RwLock<BTreeMap<GroupId, watch::Sender<Status>>>,
     pub is_caught_up: AtomicBool,
     pub is_disk_stuck: AtomicBool,
-    pub is_disk_full: AtomicBool,
     queued_frame_bytes: AtomicUsize,
 }
 
@@ -276,7 +275,6 @@ impl Driver {
             log.reclaim().await
         };
         self.spawn(work, |driver, space| {
-            driver.board.is_disk_full.store(space != crate::Space::Plenty, Relaxed);
             if std::mem::replace(&mut driver.core.context.links.own.space, space) != space {
                 tracing::warn!(?space, "the room on this node's disk has changed");
             }

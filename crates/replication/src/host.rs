@@ -227,9 +227,11 @@ impl Host {
         !self.0.board.is_disk_stuck.load(Relaxed)
     }
 
-    /// Whether this node's disk has too little room for regions to take writes.
-    pub fn is_disk_full(&self) -> bool {
-        self.0.board.is_disk_full.load(Relaxed)
+    /// The `DISK_FULL` with which this node's replica would refuse a proposal of this size.
+    pub async fn full_disks(&self, group: GroupId, bytes: usize) -> Option<Error> {
+        let (answer, answered) = oneshot::channel();
+        self.0.inbox.post(move |driver| _ = answer.send(driver.core.full_disks(group, bytes)));
+        answered.await.ok().flatten()
     }
 
     /// Has a replica whose machine is damaged hand its leadership over, and take it again only if

@@ -11,7 +11,7 @@ use std::process::Command;
 
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
-use harness::load::{Load, segments};
+use harness::load::{Load, files, segments};
 use harness::{Cluster, Node, PATIENCE, eventually, rows, tidemark};
 use nix::sys::signal::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio_postgres::{Client, Error};
 
 const CAP_MIB: u64 = 256;
+const DISK_MIB: u64 = 400;
 const ROWS_PER_MIB: u64 = 1024;
 
 /// A stream of rows that do not compress, with a view over it, and a tally of what was saved.
@@ -80,6 +81,24 @@ impl Noise {
             }
         }
         panic!("no write was refused");
+    }
+
+    /// Writes until the disks are said to be full, which must be before they hold more than they can.
+    async fn write_until_full(&mut self) {
+        loop {
+            let is_full = eventually("a write is saved, or refused for space", async || match self
+                .try_write(2)
+                .await
+            {
+                Ok(()) => Some(false),
+                Err(error) => (code(&error) == "53100").then_some(true),
+            });
+            if is_full.await {
+                return;
+            }
+            // The rows' text takes six bits a character.
+            assert!(self.saved_mib < 2 * DISK_MIB, "{} MiB were taken", self.saved_mib);
+        }
     }
 
     /// Waits until the table and the view have exactly what was saved, as seen from every node.
@@ -175,13 +194,6 @@ async fn rows_that_compress_to_nothing_stop_no_epoch() {
     let answer = eventually("an answer", async || rows(&client, both).await.ok()).await;
     assert_eq!(answer, [format!("{} 5000", (2 * CAP_MIB) << 20)]);
     assert_within_cap(&cluster, "after rows that compress to nothing");
-}
-
-/// The files under a folder that have this extension.
-fn files(path: &Path, extension: &str) -> Vec<PathBuf> {
-    let entries = path.read_dir().into_iter().flatten().flatten();
-    let own = path.extension().is_some_and(|e| e == extension).then(|| path.to_owned());
-    entries.flat_map(|entry| files(&entry.path(), extension)).chain(own).collect()
 }
 
 /// Overwrites a few bytes in the middle of the largest of some files, and returns that file.
@@ -294,7 +306,7 @@ struct Disk(PathBuf);
 
 impl Disk {
     fn mount(path: &Path) -> Self {
-        let mount = ["-t", "tmpfs", "-o", "size=400m", "tmpfs"];
+        let mount = ["-t", "tmpfs", "-o", &format!("size={DISK_MIB}m"), "tmpfs"];
         assert!(Command::new("mount").args(mount).arg(path).status().unwrap().success());
         Self(path.to_owned())
     }
@@ -344,7 +356,7 @@ async fn a_full_disk_refuses_writes_and_recovers() {
     noise.check(&cluster).await;
 
     // Now the rows themselves fill the disks, and only dropping them makes room.
-    while noise.try_write(2).await.map_err(|error| code(&error) == "53100") != Err(true) {}
+    noise.write_until_full().await;
     println!("the disks were full after {} MiB", noise.saved_mib);
     noise.client.batch_execute("DROP TABLE noise CASCADE").await.unwrap();
     let mut noise = Noise { writes: noise.writes, ..Noise::create(&cluster).await };

@@ -38,11 +38,12 @@ impl Replica {
         answer: Answer<Applied>,
         context: &mut Context,
     ) {
+        let payload_bytes = payloads.iter().map(Bytes::len).sum();
         if self.leader.is_none() || self.raft().lead_transferee.is_some() {
-            _ = answer.send(Err(self.not_leader()));
+            let full_disks = self.full_disks(payload_bytes, context);
+            _ = answer.send(Err(full_disks.map_or_else(|| self.not_leader(), Refusal::Busy)));
             return;
         }
-        let payload_bytes = payloads.iter().map(Bytes::len).sum();
         let mut entries: Vec<_> =
             payloads.into_iter().map(|data| new_entry(Mark::default(), false, data)).collect();
         let bytes = entries.iter().map(weight).sum();
@@ -74,6 +75,15 @@ impl Replica {
             return Ok(());
         }
         Err(Code::RETRY.error(format!("{} has too many writes in flight", self.group)))
+    }
+
+    /// The error for a proposal that no majority has room for. Full disks also stop elections, so a
+    /// voter that knows of no leader says so too.
+    pub fn full_disks(&self, payload_bytes: usize, context: &Context) -> Option<Error> {
+        let can_tell = self.membership.is_voter(self.id)
+            && self.known_leader().is_none_or(|leader| leader == self.id);
+        let refused = can_tell.then(|| self.check_space(payload_bytes, context))?.err();
+        refused.filter(|error| error.code == Code::DISK_FULL)
     }
 
     fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {

@@ -201,3 +201,24 @@ async fn full_disks_refuse_writes_and_recover() {
     }
     rig.settle().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_are_named_when_they_leave_no_leader() {
+    let mut rig = Rig::found(3).await;
+    rig.disks.values().for_each(|disk| disk.log.set_space(Space::Exhausted));
+    for node in [1, 2] {
+        rig.disks[&node].log.set_hung(true);
+    }
+    rig.until("nobody leads", |rig| (1..=3).all(|node| rig.status(node).leader.is_none())).await;
+    for host in rig.hosts.values() {
+        assert_eq!(busy_code(host.propose(GROUP, vec!["entry".into()]).await), Code::DISK_FULL);
+        assert!(host.full_disks(GROUP, 5).await.is_some());
+    }
+    for disk in rig.disks.values() {
+        disk.log.set_space(Space::Plenty);
+        disk.log.set_hung(false);
+    }
+    pass(1.0).await;
+    rig.write(1).await;
+    rig.settle().await;
+}

@@ -250,9 +250,13 @@ async fn load_history(cluster: &Cluster, client: &Client) {
     eventually("every replica has a segment", async || (holders() >= 3).then_some(())).await;
 }
 
-/// The Parquet files under a folder.
 pub fn segments(path: &Path) -> Vec<PathBuf> {
+    files(path, "parquet")
+}
+
+/// The files under a folder that have this extension.
+pub fn files(path: &Path, extension: &str) -> Vec<PathBuf> {
     let entries = path.read_dir().into_iter().flatten().flatten();
-    let own = path.extension().is_some_and(|e| e == "parquet").then(|| path.to_owned());
-    entries.flat_map(|entry| segments(&entry.path())).chain(own).collect()
+    let own = path.extension().is_some_and(|e| e == extension).then(|| path.to_owned());
+    entries.flat_map(|entry| files(&entry.path(), extension)).chain(own).collect()
 }
