@@ -1,11 +1,16 @@
-//! Tells the caller of a `DoPut` where its write stands, in the reply's header `last_write`.
+//! What the Flight SQL library cannot do for a `DoPut`, done around it.
 //!
-//! The Flight SQL library builds those replies itself, so the header is added around it.
+//! - The reply's header `last_write` tells the caller where its write stands.
+//! - A cancelled call's batches end in an error. Tonic would end them as if all had come, and the
+//!   first part of a write would be saved under the name of the whole.
 
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
+use http_body_util::BodyExt;
 use tidemark_base::WriteAt;
+use tonic::Status;
+use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
 use tonic::server::NamedService;
 
@@ -20,9 +25,9 @@ impl<S: NamedService> NamedService for WithReceipts<S> {
     const NAME: &'static str = S::NAME;
 }
 
-impl<S, In, Out> Service<http::Request<In>> for WithReceipts<S>
+impl<S, Out> Service<http::Request<Body>> for WithReceipts<S>
 where
-    S: Service<http::Request<In>, Response = http::Response<Out>, Future: Send + 'static>,
+    S: Service<http::Request<Body>, Response = http::Response<Out>, Future: Send + 'static>,
 {
     type Response = S::Response;
     type Error = S::Error;
@@ -32,10 +37,11 @@ where
         self.0.poll_ready(context)
     }
 
-    fn call(&mut self, mut request: http::Request<In>) -> Self::Future {
+    fn call(&mut self, mut request: http::Request<Body>) -> Self::Future {
         let receipt = Receipt::default();
         request.extensions_mut().insert(receipt.clone());
-        let response = self.0.call(request);
+        let cut_short = |why: Status| Status::aborted(why.message());
+        let response = self.0.call(request.map(|body| Body::new(body.map_err(cut_short))));
         Box::pin(async move {
             let mut response = response.await?;
             let place = receipt.0.get().map(|at| format!("{}/{}", at.region, at.position));

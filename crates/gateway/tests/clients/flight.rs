@@ -9,6 +9,7 @@ use arrow_flight::sql::{CommandStatementIngest, ProstMessageExt};
 use arrow_flight::{FlightDescriptor, FlightInfo};
 use futures::{TryStreamExt, stream};
 use prost::Message;
+use tonic::codegen::http::Request;
 use tonic::transport::{Channel, Endpoint};
 
 use super::*;
@@ -140,5 +141,45 @@ async fn an_ingest_checks_text_that_it_does_not_convert_and_says_where_it_stands
     let place = reply.metadata().get("last_write").unwrap().to_str().unwrap();
     let saved = "SELECT count(*), min(_region || '/' || _position) FROM t WHERE note = 'z'";
     assert_eq!(run(&mut client, saved).await, format!("2|{place}"));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancelled_ingest_saves_nothing_and_leaves_its_name_free() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let options = [("write_id".into(), "p:1".into())].into();
+    let command = CommandStatementIngest { table: "t".into(), options, ..Default::default() };
+    let batch = |id: i64| {
+        Ok(RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from(vec![id])) as _)]).unwrap())
+    };
+    let data = FlightDataEncoderBuilder::new()
+        .with_flight_descriptor(Some(FlightDescriptor::new_cmd(command.as_any().encode_to_vec())))
+        .build(stream::iter([1, 2].map(batch)))
+        .map_ok(|it| {
+            [&[0], &(it.encoded_len() as u32).to_be_bytes()[..], &it.encode_to_vec()].concat()
+        });
+    let messages: Vec<_> = data.try_collect().await.unwrap();
+
+    // Tonic's own client cannot cancel a call that is still sending.
+    let socket = tokio::net::TcpStream::connect(server.gateway.flight).await.unwrap();
+    let (mut client, mut connection) = h2::client::handshake(socket).await.unwrap();
+    let mut pings = connection.ping_pong().unwrap();
+    tokio::spawn(connection);
+    let mut put = |messages: &[Vec<u8>], ends: bool| {
+        let request = Request::post("http://node/arrow.flight.protocol.FlightService/DoPut");
+        let request = request.header("content-type", "application/grpc").body(()).unwrap();
+        let (reply, mut body) = client.send_request(request, false).unwrap();
+        body.send_data(messages.concat().into(), ends).unwrap();
+        (reply, body)
+    };
+    let (_reply, mut half) = put(&messages[..2], false);
+    // A reset would take back what has not left yet.
+    for _ in 0..2 {
+        pings.ping(h2::Ping::opaque()).await.unwrap();
+    }
+    half.send_reset(h2::Reason::CANCEL);
+    let reply = put(&messages, true).0.await.unwrap();
+    assert!(reply.headers().contains_key("last_write"), "{reply:?}");
+    assert_eq!(ask(&sql, "FLUSH; SELECT id FROM t ORDER BY id").await, "1;2");
     server.stop().await;
 }
