@@ -26,7 +26,15 @@ const CHOICE: &CStr = c"TIDEMARK_ALLOCATOR";
 const BYTES_PER_ARENA: u64 = 128 << 20;
 /// An allocation over this fraction of the cap is mapped apart, and so is returned when it is freed.
 const MAPPED_FRACTION: u64 = 4096;
-const TRIM_EVERY: Duration = Duration::from_millis(100);
+/// mimalloc gives back all that is free this often, even what an epoch has only just let go of. The
+/// next epoch must fault all of that in again, so it is rare unless the node nears its cap.
+const PURGE_EVERY_MS: &str = "600000";
+const TRIM_SYSTEM_EVERY: Duration = Duration::from_millis(100);
+const TRIM_MIMALLOC_EVERY: Duration = Duration::from_secs(2);
+
+unsafe extern "C" {
+    safe fn mi_collect(force: bool);
+}
 
 /// Decided at the first allocation, so this must not allocate.
 static IS_SYSTEM: LazyLock<bool> = LazyLock::new(|| {
@@ -68,8 +76,7 @@ pub fn tune(memory_bytes: u64) {
     let _ = nix::sys::prctl::set_thp_disable(!is_ample);
     let choice = CHOICE.to_str().expect("it is ASCII");
     let options = match is_ample {
-        // With its own delay of a second, each epoch would fault in again what the last one freed.
-        true => vec![(choice, "mimalloc".into()), ("MIMALLOC_PURGE_DELAY", "10000".into())],
+        true => vec![(choice, "mimalloc".into()), ("MIMALLOC_PURGE_DELAY", PURGE_EVERY_MS.into())],
         false => vec![
             (choice, "system".into()),
             ("MALLOC_ARENA_MAX", (memory_bytes / BYTES_PER_ARENA).to_string()),
@@ -84,19 +91,21 @@ pub fn tune(memory_bytes: u64) {
         let error = Command::new(program).args(std::env::args_os().skip(1)).envs(unset).exec();
         warn(format_args!("cannot tune the allocator: {error}"));
     }
-    if *IS_SYSTEM {
-        std::thread::spawn(move || keep_trimming(memory_bytes));
-    }
+    std::thread::spawn(move || keep_trimming(memory_bytes));
 }
 
 /// Returns the free pages in the middle of the arenas, whenever the node nears its cap.
 fn keep_trimming(memory_bytes: u64) {
     loop {
-        std::thread::sleep(TRIM_EVERY);
+        std::thread::sleep(if *IS_SYSTEM { TRIM_SYSTEM_EVERY } else { TRIM_MIMALLOC_EVERY });
         if tidemark_node::resident_bytes() > memory_bytes / 3 * 2 {
-            // SAFETY: the call takes a plain integer, and locks each arena that it changes.
-            #[cfg(all(target_os = "linux", target_env = "gnu"))]
-            let _ = unsafe { libc::malloc_trim(0) };
+            if *IS_SYSTEM { trim_system() } else { mi_collect(true) }
         }
     }
+}
+
+fn trim_system() {
+    // SAFETY: the call takes a plain integer, and locks each arena that it changes.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    let _ = unsafe { libc::malloc_trim(0) };
 }
