@@ -21,11 +21,12 @@ use futures::{SinkExt, TryStreamExt};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidemark_client::Server;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Config, NoTls, SimpleQueryMessage, Statement};
+use tokio_postgres::{SimpleQueryMessage, Statement};
 
 pub use self::pipe::{NamedCopy, Pipe};
 use crate::flight::Flight;
@@ -129,15 +130,15 @@ pub struct Table {
 pub type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
 pub struct Address {
-    config: Config,
+    server: Server,
     flight: Option<String>,
     is_silent: watch::Sender<bool>,
     idle: Mutex<Vec<Pipe>>,
 }
 
 impl Address {
-    fn new(config: Config) -> Self {
-        Self { config, flight: None, is_silent: watch::Sender::new(false), idle: Mutex::default() }
+    fn new(server: Server) -> Self {
+        Self { server, flight: None, is_silent: watch::Sender::new(false), idle: Mutex::default() }
     }
 }
 
@@ -148,9 +149,9 @@ pub struct Nodes(Arc<[Address]>);
 impl Nodes {
     pub fn parse(urls: &[String]) -> anyhow::Result<Self> {
         let parse = |(index, url): (usize, &String)| {
-            let config = tidemark_client::parse(url);
-            let config = config.with_context(|| format!("URL {}", index + 1))?;
-            Ok(Address::new(config))
+            let server = tidemark_client::parse(url);
+            let server = server.with_context(|| format!("URL {}", index + 1))?;
+            Ok(Address::new(server))
         };
         urls.iter().enumerate().map(parse).collect::<anyhow::Result<_>>().map(Self)
     }
@@ -159,9 +160,14 @@ impl Nodes {
     pub fn with_flight(self, urls: &[String]) -> Self {
         let address = |(index, node): (usize, &Address)| Address {
             flight: urls.get(index).cloned(),
-            ..Address::new(node.config.clone())
+            ..Address::new(node.server.clone())
         };
         Self(self.0.iter().enumerate().map(address).collect())
+    }
+
+    /// Its trust serves for every node's HTTP port.
+    pub fn first(&self) -> &Server {
+        &self.0[0].server
     }
 
     pub fn count(&self) -> usize {
@@ -179,7 +185,7 @@ impl Nodes {
 
     /// A client that never leaves the node with this index.
     pub fn client_of(&self, index: usize, limit: Duration) -> Client {
-        Self(Arc::new([Address::new(self.0[index].config.clone())])).client(0, limit)
+        Self(Arc::new([Address::new(self.0[index].server.clone())])).client(0, limit)
     }
 
     /// Tells all clients what a probe of the node with this index found.
@@ -345,9 +351,9 @@ impl Drop for Connection {
 }
 
 impl Link for Connection {
-    async fn open(Address { config, flight, .. }: &Address) -> Result<Self, Failure> {
-        let flight = flight.as_ref().map(|url| Flight::new(url, config));
-        let (client, driver) = config.connect(NoTls).await?;
+    async fn open(Address { server, flight, .. }: &Address) -> Result<Self, Failure> {
+        let flight = flight.as_ref().map(|url| Flight::new(url, server));
+        let (client, driver) = server.connect().await?;
         Ok(Self { client, driver: tokio::spawn(driver), prepared: HashMap::new(), flight })
     }
 

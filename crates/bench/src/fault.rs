@@ -128,7 +128,8 @@ impl Node {
     /// Returns how long it took.
     async fn await_ready(&self) -> anyhow::Result<Micros> {
         let began = clock::now();
-        while http::get(&self.http, "/readyz").await.is_none() {
+        let server = tidemark_client::parse(&self.sql)?;
+        while http::get(&server, &self.http, "/readyz").await.is_none() {
             self.signal(None)?;
             let waited = clock::now() - began;
             ensure!(

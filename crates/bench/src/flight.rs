@@ -8,8 +8,9 @@ use arrow_flight::error::FlightError;
 use arrow_flight::sql::client::FlightSqlServiceClient;
 use arrow_flight::sql::{CommandStatementIngest, ProstMessageExt};
 use futures::{TryStreamExt, stream};
+use hyper_util::rt::TokioIo;
 use prost::Message;
-use tokio_postgres::Config;
+use tidemark_client::Server;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::client::{Connection, Failure, Place, Request};
@@ -17,21 +18,29 @@ use crate::client::{Connection, Failure, Place, Request};
 /// The way to one node's Flight port. It connects when it is first used.
 pub struct Flight {
     url: String,
-    login: Config,
+    login: Server,
     client: Option<FlightSqlServiceClient<Channel>>,
 }
 
 impl Flight {
-    /// `login` is the same node's SQL address, which holds the user and the password.
-    pub fn new(url: &str, login: &Config) -> Self {
-        Self { url: url.replacen("grpc://", "http://", 1), login: login.clone(), client: None }
+    /// `login` is the same node's SQL address, which holds the user, the password and the trust.
+    pub fn new(url: &str, login: &Server) -> Self {
+        Self { url: url.into(), login: login.clone(), client: None }
     }
 
     async fn open(&self) -> anyhow::Result<FlightSqlServiceClient<Channel>> {
-        let channel = Endpoint::from_shared(self.url.clone())?.connect().await?;
+        let (url, login) = (self.url.clone(), self.login.clone());
+        let dial = tower::service_fn(move |_| {
+            let (url, login) = (url.clone(), login.clone());
+            async move { login.open(&url).await.map(TokioIo::new) }
+        });
+        // The library sees only a socket that is ready, and so must not look for TLS itself.
+        let (_, address) = self.url.split_once("://").context("a Flight URL has no scheme")?;
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
+        let channel = endpoint.connect_with_connector(dial).await?;
         let mut client = FlightSqlServiceClient::new(channel);
-        let password = String::from_utf8_lossy(self.login.get_password().unwrap_or_default());
-        client.handshake(self.login.get_user().unwrap_or_default(), &password).await?;
+        let password = String::from_utf8_lossy(self.login.password().unwrap_or_default());
+        client.handshake(self.login.user(), &password).await?;
         Ok(client)
     }
 

@@ -44,7 +44,8 @@ pub async fn run(
     });
     let clients = load.spawn();
     clock::sleep_until(load.start).await;
-    let meter = Meter::start(if share.is_first() { target.http.clone() } else { Vec::new() });
+    let metered = if share.is_first() { target.http.clone() } else { Vec::new() };
+    let meter = Meter::start(bench.nodes.first(), metered);
     let cpu_s = own_cpu_s();
     let deal = async {
         let dealt = fault::deal(load.clone(), bench.settings.fault?, target.local.clone()).await;

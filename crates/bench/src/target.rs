@@ -40,11 +40,11 @@ impl Target {
             for url in line.split_whitespace() {
                 match url.split_once("://").unwrap_or_default().0 {
                     "postgresql" | "postgres" => target.sql.push(url.into()),
-                    "http" => target.http.push(url.into()),
-                    "grpc" => target.flight.push(url.into()),
+                    "http" | "https" => target.http.push(url.into()),
+                    "grpc" | "grpc+tls" => target.flight.push(url.into()),
                     _ => anyhow::bail!(
                         "line {number} of {path:?} has a word that is not a postgresql://, \
-                         http:// or grpc:// URL"
+                         http://, https://, grpc:// or grpc+tls:// URL"
                     ),
                 }
             }

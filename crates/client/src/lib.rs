@@ -1,12 +1,21 @@
-//! What `load`, `export` and `bench` share as SQL clients: reading a URL, and finding its password.
+//! What `load`, `export`, `bench` and the history check share as clients: reading a URL, finding
+//! its password, and TLS.
 //!
 //! No message repeats a URL, because it may hold a password.
 
 pub mod passfile;
+mod security;
+mod server;
+mod session;
 
 use anyhow::Context;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use tidemark_tls::Connector;
 use tokio_postgres::Config;
+use tokio_postgres::config::SslMode;
+
+use security::Security;
+pub use server::{Driver, Server, Stream};
 
 /// For URLs without a password, which would show in a list of processes.
 pub const PASSWORD_VARIABLE: &str = "TIDEMARK_PASSWORD";
@@ -16,8 +25,10 @@ pub const DEFAULT_USER: &str = "tidemark";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
 /// The password is the URL's own, or else its `passfile`'s, or else the variable's.
-pub fn parse(url: &str) -> anyhow::Result<Config> {
+pub fn parse(url: &str) -> anyhow::Result<Server> {
     let (url, passfile) = take_parameter(url, "passfile");
+    let (url, mode) = take_parameter(&url, "sslmode");
+    let (url, roots) = take_parameter(&url, "sslrootcert");
     let mut config: Config = url.parse().context("not a URL of PostgreSQL's")?;
     if config.get_user().is_none() {
         config.user(DEFAULT_USER);
@@ -34,7 +45,15 @@ pub fn parse(url: &str) -> anyhow::Result<Config> {
             config.password(password);
         }
     }
-    Ok(config)
+    // In a list of `key=value` the driver reads the mode, and refuses those that it does not know.
+    let mode = mode.or(match config.get_ssl_mode() {
+        SslMode::Require => Some("require".into()),
+        SslMode::Disable => Some("disable".into()),
+        _ => None,
+    });
+    let (mode, trust) = Security { mode, roots }.or_from_environment().resolve()?;
+    config.ssl_mode(mode);
+    Ok(Server { config, connector: Connector::new(trust)? })
 }
 
 /// Splits off a parameter that libpq knows and the driver does not.
@@ -69,8 +88,8 @@ mod tests {
 
     #[test]
     fn odd_passwords_and_paths_survive_a_url() {
-        let config = parse(&url_with_password("h:1", "a@b/c?d:%é")).unwrap();
-        assert_eq!(config.get_password(), Some("a@b/c?d:%é".as_bytes()));
+        let server = parse(&url_with_password("h:1", "a@b/c?d:%é")).unwrap();
+        assert_eq!(server.password(), Some("a@b/c?d:%é".as_bytes()));
         let url = url_with_passfile("h:1", "/a b&c/é") + "&application_name=x";
         let rest = "postgresql://tidemark@h:1/tidemark?application_name=x";
         assert_eq!(take_parameter(&url, "passfile"), (rest.into(), Some("/a b&c/é".into())));

@@ -1,4 +1,4 @@
-//! Listening for clients, and a bound on their sockets.
+//! Listening for clients, a bound on their sockets, and the start of TLS.
 
 use std::io;
 use std::pin::Pin;
@@ -6,14 +6,38 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidemark_base::{Code, Result};
+use parking_lot::RwLock;
+use tidemark_base::{Code, Error, Result};
+use tidemark_tls::{Accepted, FIRST_BYTE, Identity, Protocol};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 /// How many connections may wait to be accepted. All clients of a failed node come at once.
 const MAX_BACKLOG: u32 = 4096;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// How long a client may take to show whether it speaks TLS, and to finish the handshake.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
+
+/// Every port offers TLS, and those that are not on loopback refuse clients without it.
+#[derive(Clone)]
+pub struct Tls {
+    identity: Arc<RwLock<Arc<Identity>>>,
+    is_required_on_loopback: bool,
+}
+
+impl Tls {
+    pub fn new(identity: Identity, is_required_on_loopback: bool) -> Self {
+        Self { identity: Arc::new(RwLock::new(identity.into())), is_required_on_loopback }
+    }
+
+    /// Open connections go on as they are.
+    pub fn replace(&self, identity: Identity) {
+        *self.identity.write() = identity.into();
+    }
+}
 
 pub async fn bind(address: &str, purpose: &str) -> Result<TcpListener> {
     let listen = async {
@@ -31,32 +55,143 @@ pub async fn bind(address: &str, purpose: &str) -> Result<TcpListener> {
 pub struct Acceptor {
     listener: TcpListener,
     places: Arc<Semaphore>,
+    protocol: Protocol,
+    tls: Option<Tls>,
+    needs_tls: bool,
+    /// Each has a task, so that a slow client holds up no other.
+    starting: JoinSet<Option<Socket>>,
 }
 
 /// A client's socket, with what its protocol knows of the client.
 pub struct Socket<T = ()> {
-    stream: TcpStream,
+    stream: Stream,
+    identity: Option<Arc<Identity>>,
+    needs_tls: bool,
     pub peer: T,
     _place: OwnedSemaphorePermit,
 }
 
+enum Stream {
+    Plain(TcpStream),
+    Tls(Box<Accepted>),
+    /// A handshake has taken the socket, and not given it back.
+    Lost,
+}
+
 impl Acceptor {
-    pub fn new(listener: TcpListener, max_sockets: usize) -> Self {
-        Self { listener, places: Arc::new(Semaphore::new(max_sockets)) }
+    pub fn new(
+        listener: TcpListener,
+        max_sockets: usize,
+        protocol: Protocol,
+        tls: Option<Tls>,
+    ) -> Self {
+        // The client's address does not count, as a port on loopback may be forwarded.
+        let is_loopback = listener.local_addr().is_ok_and(|at| at.ip().is_loopback());
+        let needs_tls = tls.as_ref().is_some_and(|tls| tls.is_required_on_loopback || !is_loopback);
+        let places = Arc::new(Semaphore::new(max_sockets));
+        Self { listener, places, protocol, tls, needs_tls, starting: JoinSet::new() }
     }
 
-    /// The next socket, once there is a place for it.
-    pub async fn next<T>(&self, peer: T) -> Socket<T> {
-        let _place = self.places.clone().acquire_owned().await.expect("it is never closed");
+    /// The next socket, past its handshake if the client begins with one. Dropping the future loses
+    /// nothing.
+    pub async fn next(&mut self) -> Socket {
         loop {
-            match self.listener.accept().await {
-                Ok((stream, _)) => {
-                    let _ = stream.set_nodelay(true);
-                    return Socket { stream, peer, _place };
-                }
-                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            let (stream, _place) = tokio::select! {
+                accepted = accept(&self.listener, &self.places) => accepted,
+                Some(started) = self.starting.join_next() => match started {
+                    Ok(Some(socket)) => return socket,
+                    Ok(None) | Err(_) => continue,
+                },
+            };
+            let identity = self.tls.as_ref().map(|tls| tls.identity.read().clone());
+            let (stream, needs_tls) = (Stream::Plain(stream), self.needs_tls);
+            let socket = Socket { stream, identity, needs_tls, peer: (), _place };
+            if !socket.can_start_tls() {
+                return socket;
             }
-            tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+            let start = timeout(HANDSHAKE_LIMIT, socket.follow_client(self.protocol));
+            self.starting.spawn(async { start.await.ok()?.ok() });
+        }
+    }
+}
+
+/// The next connection, once there is a place for it.
+async fn accept(
+    listener: &TcpListener,
+    places: &Arc<Semaphore>,
+) -> (TcpStream, OwnedSemaphorePermit) {
+    let place = places.clone().acquire_owned().await.expect("it is never closed");
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let _ = stream.set_nodelay(true);
+                return (stream, place);
+            }
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+    }
+}
+
+impl Socket {
+    async fn follow_client(mut self, protocol: Protocol) -> io::Result<Self> {
+        let mut first = [0];
+        if let Stream::Plain(stream) = &self.stream {
+            stream.peek(&mut first).await?;
+        }
+        if first == [FIRST_BYTE] {
+            self.start_tls(protocol).await?;
+        }
+        Ok(self)
+    }
+
+    pub fn can_start_tls(&self) -> bool {
+        self.identity.is_some() && matches!(self.stream, Stream::Plain(_))
+    }
+
+    /// If this fails or is dropped, the socket is closed.
+    pub async fn start_tls(&mut self, protocol: Protocol) -> io::Result<()> {
+        let stream = std::mem::replace(&mut self.stream, Stream::Lost);
+        let (Stream::Plain(stream), Some(identity)) = (stream, &self.identity) else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        let accepted = identity.accept(stream, protocol).await;
+        let accepted = accepted.inspect_err(|error| tracing::debug!(%error, "a handshake failed"));
+        self.stream = Stream::Tls(accepted?.into());
+        Ok(())
+    }
+
+    /// Whether the client speaks in the clear where it must not. It is still told why it is refused.
+    pub fn lacks_tls(&self) -> bool {
+        self.needs_tls && !matches!(self.stream, Stream::Tls(_))
+    }
+
+    #[expect(dead_code, reason = "SCRAM does not offer binding yet")]
+    pub fn channel_binding(&self) -> Option<&[u8]> {
+        self.identity.as_ref().filter(|_| matches!(self.stream, Stream::Tls(_)))?.channel_binding()
+    }
+
+    pub fn with<T>(self, peer: T) -> Socket<T> {
+        let Self { stream, identity, needs_tls, _place, .. } = self;
+        Socket { stream, identity, needs_tls, peer, _place }
+    }
+}
+
+/// The refusal of a client in the clear, with what it should do.
+pub fn tls_required(advice: &str) -> Error {
+    Code(*b"28000").error(format!("this port requires TLS: {advice}"))
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+
+impl Stream {
+    fn open(&mut self) -> io::Result<Pin<&mut dyn Duplex>> {
+        match self {
+            Self::Plain(stream) => Ok(Pin::new(stream)),
+            Self::Tls(stream) => Ok(Pin::new(&mut **stream)),
+            Self::Lost => Err(io::ErrorKind::NotConnected.into()),
         }
     }
 }
@@ -67,7 +202,7 @@ impl<T: Unpin> AsyncRead for Socket<T> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        self.stream.open()?.poll_read(cx, buffer)
     }
 }
 
@@ -77,14 +212,14 @@ impl<T: Unpin> AsyncWrite for Socket<T> {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        self.stream.open()?.poll_write(cx, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+        self.stream.open()?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+        self.stream.open()?.poll_shutdown(cx)
     }
 }

@@ -27,6 +27,7 @@ use tidemark_sql::value;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use accept::Tls;
 use accept::bind;
 
 /// How long running statements and writing transactions have to finish at a shutdown.
@@ -38,6 +39,7 @@ pub struct Config {
     pub sql: String,
     pub http: String,
     pub flight: String,
+    pub tls: Option<Tls>,
     /// What SQL clients must know, whatever their user name.
     pub password: Option<String>,
 }
@@ -54,6 +56,7 @@ pub struct Gateway {
 struct Shared {
     node: Arc<Node>,
     engine: Arc<Engine>,
+    tls: Option<Tls>,
     password: Option<password::Verifier>,
     clients: postgres::Registry,
     metrics: metrics::Metrics,
@@ -75,6 +78,7 @@ impl Gateway {
         let shared = Arc::new(Shared {
             node,
             engine,
+            tls: config.tls,
             password: config.password.as_deref().map(password::Verifier::new),
             clients: Default::default(),
             metrics: Default::default(),

@@ -10,7 +10,6 @@ use anyhow::{Context, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Deserialize;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::run::{Local, PATIENCE};
@@ -179,22 +178,7 @@ impl Node {
 
     /// The body of a `GET` that succeeds.
     pub async fn get(&self, path: &str) -> anyhow::Result<String> {
-        let address = self.http.trim_start_matches("http://");
-        let mut response = String::new();
-        let exchange = async {
-            let mut stream = tokio::net::TcpStream::connect(address).await?;
-            stream
-                .write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())
-                .await?;
-            stream.read_to_string(&mut response).await
-        };
-        timeout(HTTP_TIMEOUT, exchange).await??;
-        let (head, body) = response.split_once("\r\n\r\n").context("no HTTP response")?;
-        ensure!(
-            head.split(' ').nth(1) == Some("200"),
-            "node {} answers {path} with {body}",
-            self.id
-        );
-        Ok(body.to_owned())
+        let server = tidemark_client::parse(&self.sql)?;
+        timeout(HTTP_TIMEOUT, server.get(&self.http, path)).await?
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::record::{Action, Failure, Reading, Recorder, When};
 use crate::schema::{self, NULL, Source};
@@ -115,8 +115,9 @@ impl Connection {
     ) -> Result<Self, Failure> {
         let url = shared.urls.lock()[node].clone();
         let url = url.ok_or_else(|| Failure::NoAnswer("the node is retired".into()))?;
-        let (client, socket) =
-            within(CONNECT_TIMEOUT, tokio_postgres::connect(&url, NoTls)).await?;
+        let server = tidemark_client::parse(&url);
+        let server = server.map_err(|error| Failure::NoAnswer(format!("{error:#}")))?;
+        let (client, socket) = within(CONNECT_TIMEOUT, server.connect()).await?;
         let socket = tokio::spawn(socket);
         Ok(Self { shared: shared.clone(), client, node, timeout, id: shared.next_id(), socket })
     }

@@ -8,32 +8,19 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use tidemark_base::{Error, Result};
+pub use tidemark_tls::FIRST_BYTE;
+use tidemark_tls::{PROVIDER, Trust};
 use tokio::net::TcpStream;
-use tokio_rustls::rustls::client::danger::{
-    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
-};
-use tokio_rustls::rustls::crypto::{self, CryptoProvider};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::pki_types::{PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{
-    self, ClientConfig, DigitallySignedStruct, ServerConfig, SignatureScheme,
-};
+use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 /// The same at both ends of a session, and in no other.
 pub type Binding = [u8; 32];
 
-/// No frame of ours begins as a TLS session does.
-pub const FIRST_BYTE: u8 = 0x16;
 const BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
-
-#[expect(
-    deprecated,
-    reason = "ring has no post-quantum key exchange, but is the one library in use"
-)]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| crypto::ring::default_provider().into());
 
 static ACCEPTOR: LazyLock<Result<TlsAcceptor>> = LazyLock::new(|| {
     let made = rcgen::generate_simple_self_signed(Vec::new()).map_err(Error::internal)?;
@@ -50,7 +37,7 @@ static CONNECTOR: LazyLock<Result<TlsConnector>> = LazyLock::new(|| {
     let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .map_err(Error::internal)?;
-    let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(AnyCertificate));
+    let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(Trust::Anyone));
     Ok(Arc::new(builder.with_no_client_auth()).into())
 });
 
@@ -70,47 +57,6 @@ pub fn binding(stream: &Stream) -> Result<Binding> {
         Stream::Server(it) => it.get_ref().1.export_keying_material(output, BINDING_LABEL, None),
     }
     .map_err(Error::internal)
-}
-
-/// Takes any certificate whose key the peer holds. Something else must show who the peer is.
-#[derive(Debug)]
-struct AnyCertificate;
-
-impl ServerCertVerifier for AnyCertificate {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        let algorithms = &PROVIDER.signature_verification_algorithms;
-        crypto::verify_tls12_signature(message, certificate, signed, algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        let algorithms = &PROVIDER.signature_verification_algorithms;
-        crypto::verify_tls13_signature(message, certificate, signed, algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        PROVIDER.signature_verification_algorithms.supported_schemes()
-    }
 }
 
 #[cfg(test)]

@@ -16,6 +16,10 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
+pub fn host_name() -> Option<String> {
+    Some(fs::read_to_string("/proc/sys/kernel/hostname").ok()?.trim().into())
+}
+
 /// The default `--memory` of each of `nodes` that share this machine.
 pub fn memory_share(nodes: usize) -> u64 {
     let total = physical_memory().into_iter().chain(cgroup_limits()).min();

@@ -5,14 +5,17 @@ mod allocator;
 mod credentials;
 mod files;
 mod lock;
+mod logs;
 mod machine;
 mod node;
 mod process;
+mod settings;
+mod tls;
 mod up;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[global_allocator]
 static ALLOCATOR: allocator::Chosen = allocator::Chosen;
@@ -25,23 +28,29 @@ enum Command {
     /// Runs a cluster on this machine until it is interrupted.
     Up(up::Args),
     /// Runs one node of a cluster.
-    Node(node::Args),
+    Node(Box<node::Args>),
     /// Founds a cluster, once, on running nodes.
     Init(admin::InitArgs),
     /// Shows the health of a cluster.
     Status(admin::StatusArgs),
     /// Goes on without nodes that are lost for good, where they leave a group no majority.
     Recover(admin::RecoverArgs),
+    /// Prints the certificate with which clients check a cluster's nodes.
+    Authority(credentials::SecretArgs),
     /// Loads files of CSV, JSON Lines or Parquet into a table. Safe to run again.
     Load(files::load::Args),
     /// Writes the result of a query to a file of CSV or Parquet.
     Export(files::export::Args),
     /// Measures freshness and cost under a fixed workload, and checks the answers.
     Bench(Box<tidemark_bench::Args>),
+    /// Prints a script that completes commands and flags in a shell.
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
+    let given = settings::apply(Command::command()).and_then(clap::Command::try_get_matches);
+    let command = given.and_then(|given| Command::from_arg_matches(&given));
+    run(command.unwrap_or_else(|error| error.exit())).unwrap_or_else(|error| {
         process::warn(format_args!("{error:#}"));
         ExitCode::FAILURE
     })
@@ -57,10 +66,18 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Up(args) => one_thread()?.block_on(up::run(args))?,
         Command::Load(args) => files::load::run(args, &one_thread()?)?,
         Command::Export(args) => one_thread()?.block_on(files::export::run(args))?,
-        Command::Node(args) => node::run(args)?,
+        Command::Node(args) => node::run(*args)?,
+        Command::Authority(args) => tls::print_authority(args)?,
         Command::Init(args) => one_thread()?.block_on(admin::init(args))?,
         Command::Recover(args) => one_thread()?.block_on(admin::recover(args))?,
         Command::Status(args) => one_thread()?.block_on(admin::status(args))?,
+        Command::Completions { shell } => print_completions(shell),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_completions(shell: clap_complete::Shell) {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "tidemark", &mut script);
+    process::say(String::from_utf8_lossy(&script));
 }

@@ -18,8 +18,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::credentials::{self, PASSWORD_VARIABLE, SecretArgs};
 use crate::lock::FolderLock;
-use crate::machine;
 use crate::process::{self, Signals, Stop};
+use crate::{logs, machine, tls};
 
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7433";
 pub const DEFAULT_SQL_PORT: u16 = 5433;
@@ -29,7 +29,12 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(30);
 const STACK_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
+#[command(after_help = "Each flag is also a variable, such as TIDEMARK_SECRET_FILE, and a key of \
+    the --config file, such as secret-file. A flag wins over a variable, and that over the file.")]
 pub struct Args {
+    /// A TOML file of settings, whose keys are the names of these flags
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// The folder for this node's data
     #[arg(long)]
     dir: PathBuf,
@@ -54,7 +59,7 @@ pub struct Args {
     /// Where to listen for PostgreSQL clients
     #[arg(long, value_name = "ADDR", default_value_t = format!("127.0.0.1:{DEFAULT_SQL_PORT}"))]
     sql: String,
-    /// Where to serve metrics and health checks
+    /// Where to serve the console, metrics and health checks
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8433")]
     http: String,
     /// Where to listen for Arrow Flight SQL clients
@@ -65,6 +70,10 @@ pub struct Args {
     /// A file with the clients' password [default: the variable TIDEMARK_PASSWORD]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    #[command(flatten)]
+    tls: tls::Args,
+    #[command(flatten)]
+    log: logs::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -72,9 +81,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let memory_bytes = args.memory.unwrap_or_else(|| machine::memory_share(1));
     // This comes before the secret is read, which may be from a pipe.
     crate::allocator::tune(memory_bytes);
+    logs::start(&args.log)?;
     let (node, gateway) = configure(args, memory_bytes.try_into()?)?;
     let _lock = FolderLock::take(&node.dir)?;
-    process::start_logging()?;
     process::halt_on_panics();
 
     let (own, clients) = (runtime("node", threads)?, runtime(process::CLIENT_THREADS, threads)?);
@@ -113,9 +122,12 @@ fn configure(
     let password = credentials::read_password(args.password_file.as_deref())?;
     check_addresses(&args, password.is_some())?;
 
+    let peers = args.advertise.as_ref().unwrap_or(&args.listen);
+    let tls = args.tls.configure(&secret, peers, [&args.sql, &args.http, &args.flight])?;
+
     let Args { dir, listen, join, advertise, zone, sql, http, flight, .. } = args;
     let node = tidemark_node::Config { dir, listen, advertise, join, zone, memory_bytes, secret };
-    Ok((node, tidemark_gateway::Config { sql, http, flight, password }))
+    Ok((node, tidemark_gateway::Config { sql, http, flight, tls, password }))
 }
 
 fn check_addresses(args: &Args, has_password: bool) -> anyhow::Result<()> {
@@ -175,7 +187,7 @@ async fn start(
     gateway: tidemark_gateway::Config,
     clients: &Handle,
 ) -> anyhow::Result<(Arc<Node>, Gateway)> {
-    let (dir, listen) = (node.dir.clone(), node.listen.clone());
+    let dir = node.dir.clone();
     let node =
         Node::start_with(node, start_raft_thread()?).await.context("cannot start the node")?;
     let served = node.clone();
@@ -184,7 +196,9 @@ async fn start(
         Gateway::start(served, engine, gateway).await
     });
     let gateway = gateway.await?.context("cannot serve clients")?;
+    let listen = node.net().address();
     let version = env!("CARGO_PKG_VERSION");
-    tracing::info!(version, dir = %dir.display(), listen, sql = %gateway.sql, http = %gateway.http, "started");
+    let Gateway { sql, http, flight, .. } = &gateway;
+    tracing::info!(version, dir = %dir.display(), listen, %sql, %http, %flight, "started");
     Ok((node, gateway))
 }

@@ -1,45 +1,36 @@
-//! What concerns the process as a whole: output, logs, signals and panics.
+//! What concerns the process as a whole: output, signals and panics.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::fmt::Display;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 /// The name of the threads that serve clients and run queries.
 pub const CLIENT_THREADS: &str = "client";
-const DEFAULT_LOG_FILTER: &str = "warn,tidemark=info";
 
 /// Prints a line. A reader that has gone away is no reason to stop a cluster.
 pub fn say(line: impl Display) {
     let _ = writeln!(io::stdout(), "{line}");
 }
 
+/// Goes to the log, in a process that has one.
 pub fn warn(line: impl Display) {
-    let _ = writeln!(io::stderr(), "tidemark: {line}");
-}
-
-pub fn start_logging() -> anyhow::Result<()> {
-    let filter = std::env::var("RUST_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_new(filter)?)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Otherwise a full disk turns every line into a panic.
-        .log_internal_errors(false)
-        .init();
-    Ok(())
+    match crate::logs::is_started() {
+        true => tracing::error!("{line}"),
+        false => _ = writeln!(io::stderr(), "tidemark: {line}"),
+    }
 }
 
 /// Makes a panic stop the node, unless it belongs to one statement or one attempt at an epoch.
 ///
 /// Tokio would otherwise end only the task, and leave a node that looks alive without, say, its log.
 pub fn halt_on_panics() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        let thread = std::thread::current();
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let backtrace = (trace.status() == BacktraceStatus::Captured).then(|| trace.to_string());
+        tracing::error!(thread = thread.name(), backtrace, "{panic}");
         let is_named = |prefix| thread.name().is_some_and(|name| name.starts_with(prefix));
         // The threads that read the log at the start have no names, and pass panics to its opener.
         let is_contained = tidemark_base::env::is_contained() || thread.name().is_none();

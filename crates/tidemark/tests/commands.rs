@@ -3,6 +3,10 @@
 #[path = "commands/files.rs"]
 mod files;
 mod harness;
+#[path = "commands/settings.rs"]
+mod settings;
+#[path = "commands/tls.rs"]
+mod tls;
 
 use std::fs;
 use std::net::TcpListener;

@@ -82,6 +82,30 @@ async fn a_short_run_is_valid() {
 }
 
 #[tokio::test]
+async fn a_run_can_use_tls_on_all_three_ports() {
+    let _turn = TURN.lock().await;
+    let mut cluster = Cluster::start(&["--nodes", "1"]).await;
+    cluster.kill(&[0]).await;
+    cluster.nodes[0].argv.extend(["--tls".into(), "on".into()]);
+    cluster.restart(0);
+    cluster.await_ready().await;
+    let (node, roots) = (&cluster.nodes[0], cluster.dir.path().join("ca.pem"));
+    let mut authority = tidemark();
+    authority.args(["authority", "--secret-file"]).arg(cluster.dir.path().join("secret"));
+    fs::write(&roots, authority.output().unwrap().stdout).unwrap();
+
+    let sql = format!("{}&sslmode=verify-full&sslrootcert={}", node.psql, roots.display());
+    let (http, flight) =
+        (node.http.replace("http", "https"), node.flight.replace("grpc", "grpc+tls"));
+    let urls = ["--connect", &sql, "--metrics", &http, "--flight", &flight];
+    let bench =
+        Bench::start(&[&urls[..], &["--writer", "flight", "--seconds", "3"]].concat()).await;
+    let report = bench.finish().await;
+    assert_eq!(report["rows_saved"], report["rows_offered"]);
+    assert!(report["cpu_s_per_million_rows"].as_f64() > Some(0.0));
+}
+
+#[tokio::test]
 async fn three_shares_give_one_checked_report() {
     let _turn = TURN.lock().await;
     let (cluster, dir) = (Cluster::start(&[]).await, TempDir::new().unwrap());

@@ -10,19 +10,16 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use parking_lot::Mutex;
 use postgres_protocol::message::backend::{ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
+use tidemark_client::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio_postgres::NoTls;
-use tokio_postgres::config::Host;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
 use super::{Address, Failure, Link, Place, Request};
 
-const DEFAULT_PORT: u16 = 5432;
 const READ_BYTES: usize = 1024;
 
 pub struct Pipe {
-    stream: TcpStream,
+    stream: Stream,
     input: BytesMut,
 }
 
@@ -34,20 +31,20 @@ impl From<io::Error> for Failure {
 
 impl Link for Pipe {
     async fn open(address: &Address) -> Result<Self, Failure> {
-        let config = &address.config;
-        let Some(Host::Tcp(host)) = config.get_hosts().first() else {
-            return Err(Failure::Malformed("the URL names no TCP host".into()));
-        };
-        let port = config.get_ports().first().copied().unwrap_or(DEFAULT_PORT);
-        let mut stream = TcpStream::connect((host.as_str(), port)).await?;
-        stream.set_nodelay(true)?;
-        drop(config.connect_raw(&mut stream, NoTls).await?);
+        let stream = address.server.connect_bare().await.map_err(|error| {
+            let unrefused = |error| Failure::Silent(format!("{error:#}"));
+            error.downcast::<tokio_postgres::Error>().map_or_else(unrefused, Failure::from)
+        })?;
         Ok(Self { stream, input: BytesMut::new() })
     }
 
     /// All that a node says to an idle connection is goodbye.
     fn is_closed(&self) -> bool {
-        !self.stream.try_read(&mut [0]).is_err_and(|e| e.kind() == io::ErrorKind::WouldBlock)
+        let socket = match &self.stream {
+            Stream::Left(socket) => socket,
+            Stream::Right(session) => session.get_ref().0,
+        };
+        !socket.try_read(&mut [0]).is_err_and(|e| e.kind() == io::ErrorKind::WouldBlock)
     }
 
     fn pool(address: &Address) -> Option<&Mutex<Vec<Self>>> {
@@ -107,6 +104,7 @@ impl Request<Pipe> for NamedCopy<'_> {
         frontend::copy_done(&mut tail);
         frontend::query("SHOW last_write", &mut tail)?;
         pipe.stream.write_all_buf(&mut head.chain(&self.data[..]).chain(tail)).await?;
+        pipe.stream.flush().await?;
         let (written, shown) = (pipe.answer().await, pipe.answer().await);
         written?;
         Place::of(shown)

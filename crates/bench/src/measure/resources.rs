@@ -9,6 +9,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parquet::file::metadata::ParquetMetaDataReader;
 use serde::{Deserialize, Serialize};
+use tidemark_client::Server;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -66,9 +67,9 @@ struct Account {
 }
 
 impl Account {
-    async fn read(&mut self, url: &str, tries: usize) {
+    async fn read(&mut self, server: &Server, url: &str, tries: usize) {
         for _ in 0..tries {
-            if let Some(page) = http::get(url, "/metrics").await {
+            if let Some(page) = http::get(server, url, "/metrics").await {
                 let metrics: BTreeMap<_, _> =
                     page.lines().filter_map(|line| line.split_once(' ')).collect();
                 let value = |(_, metric)| metrics.get(metric)?.parse().ok();
@@ -156,20 +157,20 @@ pub struct Meter {
 
 impl Meter {
     /// Reads all nodes now, then in turn, and all once more at the finish.
-    pub fn start(urls: Vec<String>) -> Self {
+    pub fn start(server: &Server, urls: Vec<String>) -> Self {
         let (stop, mut nodes) = (CancellationToken::new(), JoinSet::new());
         let count = urls.len() as Micros;
         let interval = MIN_INTERVAL.max(count * SECOND / MAX_READS_PER_S);
         for (turn, url) in (1..).zip(urls) {
-            let (stop, mut account) = (stop.clone(), Account::default());
+            let (stop, server, mut account) = (stop.clone(), server.clone(), Account::default());
             let mut tick = clock::now() + interval * turn / count;
             nodes.spawn(async move {
-                account.read(&url, TRIES_AT_ENDS).await;
+                account.read(&server, &url, TRIES_AT_ENDS).await;
                 while stop.run_until_cancelled(clock::sleep_until(tick)).await.is_some() {
-                    account.read(&url, 1).await;
+                    account.read(&server, &url, 1).await;
                     tick = (tick + interval).max(clock::now());
                 }
-                account.read(&url, TRIES_AT_ENDS).await;
+                account.read(&server, &url, TRIES_AT_ENDS).await;
                 account
             });
         }

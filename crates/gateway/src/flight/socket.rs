@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::{Stream, stream};
 use pgwire::api::auth::sasl::scram::random_nonce;
 use tidemark_base::{Code, Error, Result};
+use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::Request;
@@ -13,7 +14,7 @@ use tonic::transport::server::Connected;
 
 use super::session::Session;
 use crate::Shared;
-use crate::accept::{Acceptor, Socket};
+use crate::accept::{Acceptor, Socket, tls_required};
 use crate::password::check_basic;
 
 /// The most Flight connections to one node.
@@ -27,21 +28,25 @@ pub struct Peer {
     token: Arc<str>,
     /// Whether the current call came with the token.
     pub has_token: bool,
+    lacks_tls: bool,
 }
 
 pub fn accept(
     listener: TcpListener,
     shared: Arc<Shared>,
 ) -> impl Stream<Item = io::Result<Socket<Peer>>> {
-    stream::unfold((Acceptor::new(listener, MAX_SOCKETS), shared), async |(acceptor, shared)| {
+    let acceptor = Acceptor::new(listener, MAX_SOCKETS, Protocol::Grpc, shared.tls.clone());
+    stream::unfold((acceptor, shared), async |(mut acceptor, shared)| {
+        let socket = acceptor.next().await;
         let session = Arc::new(Mutex::new(Session::new(shared.clone())));
         let peer = Peer {
             shared: shared.clone(),
             session,
             token: random_nonce().into(),
             has_token: false,
+            lacks_tls: socket.lacks_tls(),
         };
-        Some((Ok(acceptor.next(peer).await), (acceptor, shared)))
+        Some((Ok(socket.with(peer)), (acceptor, shared)))
     })
 }
 
@@ -55,6 +60,9 @@ impl Peer {
     /// no password is set.
     pub fn admit(mut request: Request<()>) -> Result<Request<()>> {
         let mut peer = Self::of(&request)?;
+        if peer.lacks_tls {
+            return Err(tls_required("connect to grpc+tls://"));
+        }
         if peer.shared.closed.is_cancelled() {
             return Err(crate::shutting_down());
         }

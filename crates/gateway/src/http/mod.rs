@@ -7,15 +7,20 @@ mod sql;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::connect_info::Connected;
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::serve::IncomingStream;
 use serde_json::json;
+use tidemark_base::Error;
+use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 
-use crate::accept::{Acceptor, Socket};
+use crate::accept::{Acceptor, Socket, tls_required};
 use crate::{Shared, metrics};
 
 const MAX_SOCKETS: usize = 1000;
@@ -23,17 +28,18 @@ const MAX_SOCKETS: usize = 1000;
 /// Serves requests until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let closing = shared.closing.clone().cancelled_owned();
+    let acceptor = Acceptor::new(listener, MAX_SOCKETS, Protocol::Http, shared.tls.clone());
     let routes = console::routes()
         .route("/sql", post(sql::post))
-        .route("/healthz", get("alive\n"))
-        .route("/readyz", get(ready))
         .route("/status", get(status))
         .route("/metrics", get(metrics))
-        .with_state(shared);
-    if let Err(error) = axum::serve(Acceptor::new(listener, MAX_SOCKETS), routes)
-        .with_graceful_shutdown(closing)
-        .await
-    {
+        .layer(from_fn(require_tls))
+        // Probes send no secret and learn one bit, and many cannot speak TLS.
+        .route("/healthz", get("alive\n"))
+        .route("/readyz", get(ready))
+        .with_state(shared)
+        .into_make_service_with_connect_info::<Peer>();
+    if let Err(error) = axum::serve(acceptor, routes).with_graceful_shutdown(closing).await {
         tracing::error!(%error, "the HTTP server has stopped");
     }
 }
@@ -43,12 +49,39 @@ impl axum::serve::Listener for Acceptor {
     type Addr = ();
 
     async fn accept(&mut self) -> (Socket, ()) {
-        (self.next(()).await, ())
+        (self.next().await, ())
     }
 
     fn local_addr(&self) -> std::io::Result<()> {
         Ok(())
     }
+}
+
+/// The client at the other end of a socket.
+#[derive(Clone)]
+struct Peer {
+    lacks_tls: bool,
+}
+
+impl Connected<IncomingStream<'_, Acceptor>> for Peer {
+    fn connect_info(stream: IncomingStream<'_, Acceptor>) -> Self {
+        Self { lacks_tls: stream.io().lacks_tls() }
+    }
+}
+
+async fn require_tls(
+    ConnectInfo(peer): ConnectInfo<Peer>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match peer.lacks_tls {
+        true => refusal(StatusCode::FORBIDDEN, tls_required("use https://")),
+        false => next.run(request).await,
+    }
+}
+
+fn refusal(status: StatusCode, error: Error) -> Response {
+    (status, Json(json!({"code": error.code.as_str(), "error": error.message}))).into_response()
 }
 
 async fn ready(State(shared): State<Arc<Shared>>) -> (StatusCode, &'static str) {
@@ -61,10 +94,7 @@ async fn ready(State(shared): State<Arc<Shared>>) -> (StatusCode, &'static str) 
 async fn status(State(shared): State<Arc<Shared>>) -> Response {
     match shared.node.status().await {
         Ok(status) => Json(status).into_response(),
-        Err(error) => {
-            let body = json!({"code": error.code.as_str(), "error": error.message});
-            (StatusCode::SERVICE_UNAVAILABLE, Json(body)).into_response()
-        }
+        Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error),
     }
 }
 

@@ -7,6 +7,7 @@ use tidemark_base::{Error, Result};
 
 use super::cancel::Key;
 use super::wire::{Body, Wire, violation};
+use crate::accept::tls_required;
 use crate::connection::Settings;
 use crate::password::{Verifier, wrong_password};
 
@@ -25,6 +26,7 @@ pub async fn greet(wire: &mut Wire, verifier: Option<&Verifier>) -> Result<Reque
     let (version, mut body) = loop {
         let mut body = wire.next_untagged().await?;
         match body.int()? {
+            TLS_REQUEST if wire.socket.can_start_tls() => wire.start_tls().await?,
             TLS_REQUEST | GSS_REQUEST => wire.output.extend_from_slice(b"N"),
             CANCEL_REQUEST => {
                 return Ok(Request::Cancel(Key { id: body.int()?, secret: body.int()? }));
@@ -35,6 +37,10 @@ pub async fn greet(wire: &mut Wire, verifier: Option<&Verifier>) -> Result<Reque
             }
         }
     };
+    // Older drivers cancel in the clear whatever their connection uses, so this check comes after.
+    if wire.socket.lacks_tls() {
+        return Err(tls_required("connect with sslmode=require or verify-full"));
+    }
     let (mut parameters, mut extensions) = (Vec::new(), Vec::new());
     loop {
         match body.string()? {

@@ -22,6 +22,7 @@ use futures::future::poll_immediate;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use tidemark_base::{Code, Error, Result};
+use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
@@ -67,8 +68,9 @@ enum State {
 
 /// Accepts connections until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
-    let acceptor = Acceptor::new(listener, MAX_CONNECTIONS + MAX_SPARE_SOCKETS);
-    while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next(())).await {
+    let max_sockets = MAX_CONNECTIONS + MAX_SPARE_SOCKETS;
+    let mut acceptor = Acceptor::new(listener, max_sockets, Protocol::Postgres, shared.tls.clone());
+    while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next()).await {
         shared.spawn(Box::pin(serve(socket, shared.clone())));
     }
 }

@@ -10,6 +10,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pgwire::messages::Message;
 use tidemark_base::{Code, Error, Result};
+use tidemark_tls::Protocol;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::accept::Socket;
@@ -28,7 +29,7 @@ const HEADER_BYTES: usize = 5;
 pub const COPY_DATA: u8 = b'd';
 
 pub struct Wire {
-    socket: Socket,
+    pub socket: Socket,
     input: BytesMut,
     pub output: BytesMut,
     pub max_message_bytes: usize,
@@ -80,6 +81,17 @@ impl Wire {
         self.fill(4 + length).await?;
         self.input.advance(4);
         Ok(Body(self.input.split_to(length).freeze()))
+    }
+
+    /// Agrees to a client's request for TLS.
+    pub async fn start_tls(&mut self) -> Result<()> {
+        // These bytes could be anyone's, and would pass for the first of the session.
+        if !self.input.is_empty() {
+            return Err(violation("unencrypted data follows the request for TLS"));
+        }
+        self.output.put_u8(b'S');
+        self.flush().await?;
+        self.socket.start_tls(Protocol::Postgres).await.map_err(|_| self.client_left())
     }
 
     /// The next message, or the next piece of COPY's data. Dropping the future loses nothing.
@@ -189,7 +201,8 @@ impl Wire {
     /// Sends the output. Dropping the future loses nothing.
     pub async fn flush(&mut self) -> Result<()> {
         let is_large = self.output.len() > MAX_KEPT_BYTES;
-        if self.socket.write_all_buf(&mut self.output).await.is_err() {
+        let written = self.socket.write_all_buf(&mut self.output).await;
+        if written.is_err() || self.socket.flush().await.is_err() {
             return Err(self.client_left());
         }
         if is_large {

@@ -42,7 +42,7 @@ impl Server {
         tidemark_node::found(node.net().address(), &secret, founding).await.unwrap();
         node.joined().await;
         let [sql, http, flight] = [ANY_PORT; 3].map(String::from);
-        let config = Config { sql, http, flight, password: password.map(String::from) };
+        let config = Config { sql, http, flight, tls: None, password: password.map(String::from) };
         let gateway =
             Gateway::start(node.clone(), Engine::start(node.clone()), config).await.unwrap();
         Self { gateway, node, _dir: dir }

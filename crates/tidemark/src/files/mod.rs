@@ -21,7 +21,7 @@ mod table;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::Client;
 
 use crate::up::Layout;
 
@@ -42,12 +42,12 @@ impl Server {
             Some(dir) => Layout::existing(dir)?.url()?,
             None => self.connect.clone(),
         };
-        let config = tidemark_client::parse(&url).context("--connect")?;
-        let failure = match config.get_password() {
+        let server = tidemark_client::parse(&url).context("--connect")?;
+        let failure = match server.password() {
             Some(_) => "cannot connect",
             None => "cannot connect without a password (give the --dir of `tidemark up`)",
         };
-        let (client, driver) = config.connect(NoTls).await.map_err(explain).context(failure)?;
+        let (client, driver) = server.connect().await.map_err(explain).context(failure)?;
         tokio::spawn(driver);
         Ok(client)
     }

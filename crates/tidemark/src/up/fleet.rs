@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::layout::Listed;
-use crate::lock;
+use crate::{lock, settings};
 
 /// How long a node has to obey each signal that stops it.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -86,6 +86,10 @@ fn spawn(node: &Listed) -> std::io::Result<Child> {
     let log = File::options().create(true).append(true).open(&node.log)?;
     let mut command = Command::new(&node.argv[0]);
     command.args(&node.argv[1..]);
+    // These are meant for a node that runs alone, and would belie the listed addresses.
+    for variable in settings::variables().iter().filter(|it| !it.starts_with("TIDEMARK_LOG_")) {
+        command.env_remove(variable);
+    }
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
 }
 

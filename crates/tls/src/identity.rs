@@ -1,0 +1,65 @@
+//! The certificate that a node shows its clients, with its key.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{Error, ServerConfig};
+
+use crate::{PROVIDER, Protocol, channel_binding, read_certificates};
+
+pub type Accepted = tokio_rustls::server::TlsStream<TcpStream>;
+
+pub struct Identity {
+    /// In the order of `Protocol`.
+    acceptors: [TlsAcceptor; 3],
+    binding: Option<Vec<u8>>,
+}
+
+impl Identity {
+    /// From files in PEM form. The node's certificate comes first, then any that vouch for it.
+    pub fn read(certificates: &Path, key: &Path) -> anyhow::Result<Self> {
+        let (chain, file) = (read_certificates(certificates)?, key.display());
+        let key = match PrivateKeyDer::from_pem_file(key) {
+            Err(pem::Error::NoItemsFound) => bail!("{file} holds no unencrypted key in PEM form"),
+            read => read.with_context(|| format!("cannot read {file}"))?,
+        };
+        Self::new(chain, key)
+            .with_context(|| format!("cannot use {} with {file}", certificates.display()))
+    }
+
+    pub(crate) fn new(
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> anyhow::Result<Self> {
+        let binding = chain.first().and_then(channel_binding);
+        let builder = ServerConfig::builder_with_provider(PROVIDER.clone());
+        let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+        let mut config = match builder.with_single_cert(chain, key) {
+            Err(Error::InconsistentKeys(_)) => {
+                bail!("the key is not that of the first certificate")
+            }
+            config => config?,
+        };
+        config.send_tls13_tickets = 0;
+        let acceptors = [Protocol::Postgres, Protocol::Http, Protocol::Grpc].map(|protocol| {
+            let mut config = config.clone();
+            config.alpn_protocols = protocol.names();
+            Arc::new(config).into()
+        });
+        Ok(Self { acceptors, binding })
+    }
+
+    pub async fn accept(&self, stream: TcpStream, protocol: Protocol) -> io::Result<Accepted> {
+        self.acceptors[protocol as usize].accept(stream).await
+    }
+
+    pub fn channel_binding(&self) -> Option<&[u8]> {
+        self.binding.as_deref()
+    }
+}
