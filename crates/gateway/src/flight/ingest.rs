@@ -19,7 +19,7 @@ use super::session::Call;
 use crate::connection::offload;
 use crate::copy::find_columns;
 use crate::statement::{check_schema, quote};
-use crate::value::{ColumnReader, ColumnWriter, Format, Zone};
+use crate::value::{ColumnReader, ColumnWriter, Format, Zone, is_as_if_read};
 
 pub async fn run(
     call: &mut Call,
@@ -89,14 +89,26 @@ fn holding(field: &Field) -> Result<ColumnType> {
 pub fn normalize(batch: &RecordBatch) -> Result<RecordBatch> {
     let (mut fields, mut arrays) = (Vec::new(), Vec::new());
     for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        let data_type =
-            if array.data_type().is_null() { DataType::Null } else { holding(field)?.arrow() };
-        arrays.push(cast(array, &data_type, field.name())?);
-        fields.push(Field::new(field.name(), data_type, true));
+        let array = match array.data_type().is_null() {
+            true => array.clone(),
+            false => hold(array, holding(field)?, field.name())?,
+        };
+        fields.push(Field::new(field.name(), array.data_type().clone(), true));
+        arrays.push(array);
     }
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(Schema::new(fields).into(), arrays, &options)
         .map_err(Error::internal)
+}
+
+/// Arrow's types have more NaNs and more years than the column types do.
+fn hold(array: &ArrayRef, of: ColumnType, name: &str) -> Result<ArrayRef> {
+    let array = cast(array, &of.arrow(), name)?;
+    if is_as_if_read(&array) {
+        return Ok(array);
+    }
+    through_text(&array, of, Zone::UTC)
+        .map_err(|(_, error)| error.code.error(format!("column {name}: {error}")))
 }
 
 fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {
@@ -116,6 +128,7 @@ fn is_exact(batch: &RecordBatch, table: &Relation) -> bool {
                 && *array.data_type() == column.data_type.arrow()
                 && (column.nullable || array.null_count() == 0)
                 && fits(array, column.data_type)
+                && is_as_if_read(array)
         })
 }
 

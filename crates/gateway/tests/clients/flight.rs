@@ -1,6 +1,8 @@
 //! Arrow Flight SQL.
 
-use arrow::array::{ArrayRef, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::array::{
+    ArrayRef, Date32Array, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray,
+};
 use arrow::datatypes::Int8Type;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
@@ -181,5 +183,21 @@ async fn a_cancelled_ingest_saves_nothing_and_leaves_its_name_free() {
     let reply = put(&messages, true).0.await.unwrap();
     assert!(reply.headers().contains_key("last_write"), "{reply:?}");
     assert_eq!(ask(&sql, "FLUSH; SELECT id FROM t ORDER BY id").await, "1;2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_brings_in_no_value_that_a_copy_could_not() {
+    let (server, sql) = Server::with("CREATE TABLE t (kw double precision, day date)").await;
+    let mut client = connect(&server).await;
+    let batch = |days: i32| {
+        let nans = Arc::new(Float64Array::from(vec![f64::NAN, -f64::NAN])) as ArrayRef;
+        vec![("kw", nans), ("day", Arc::new(Date32Array::from(vec![0, days])) as ArrayRef)]
+    };
+    let error = ingest(&mut client, "p:1", vec![batch(i32::MAX)]).await.unwrap_err();
+    assert!(error.contains("22008: column day"), "{error}");
+    assert_eq!(ingest(&mut client, "p:1", vec![batch(1)]).await, Ok(2));
+    let above_zero = "FLUSH; SELECT kw, count(*) FROM t WHERE kw > 0 GROUP BY kw";
+    assert_eq!(ask(&sql, above_zero).await, "NaN|2");
     server.stop().await;
 }

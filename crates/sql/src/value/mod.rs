@@ -13,7 +13,7 @@ mod zone;
 use tidemark_base::{Code, Error, Result};
 
 pub use interval::parse_duration;
-pub use read::{ColumnReader, read_parameter};
+pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub(crate) use time::{MICROS_PER_DAY, MICROS_PER_SECOND, out_of_range as timestamp_out_of_range};
 pub use write::ColumnWriter;
 pub use zone::Zone;

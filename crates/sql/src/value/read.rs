@@ -4,7 +4,9 @@ use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringArray,
+};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
 use datafusion::common::ScalarValue;
@@ -206,8 +208,8 @@ impl ColumnReader {
             Values::SmallInt(rows) => primitive::<Int16Type>(rows, nulls, of),
             Values::Int(rows) => primitive::<Int32Type>(rows, nulls, of),
             Values::BigInt(rows) => primitive::<Int64Type>(rows, nulls, of),
-            Values::Real(rows) => primitive::<Float32Type>(rows, nulls, of),
-            Values::Double(rows) => primitive::<Float64Type>(rows, nulls, of),
+            Values::Real(rows) => primitive::<Float32Type>(one_nan(rows, f32::NAN), nulls, of),
+            Values::Double(rows) => primitive::<Float64Type>(one_nan(rows, f64::NAN), nulls, of),
             Values::Numeric(rows, ..) => primitive::<Decimal128Type>(rows, nulls, of),
             Values::Text(mut offsets, bytes) => {
                 offsets.insert(0, 0);
@@ -255,6 +257,25 @@ impl Run<'_> {
         }
         is_valid
     }
+}
+
+/// Arrow tells NaNs apart by their bits, and orders the one that x86 computes below all numbers.
+fn one_nan<T: Copy + Into<f64>>(mut rows: Vec<T>, nan: T) -> Vec<T> {
+    rows.iter_mut().for_each(|value| *value = if (*value).into().is_nan() { nan } else { *value });
+    rows
+}
+
+/// Whether a [`ColumnReader`] could have made these floats or times. Other types always pass.
+pub fn is_as_if_read(array: &dyn Array) -> bool {
+    /// Without an early exit, many values are tested at a time.
+    fn all<T: ArrowPrimitiveType>(array: &dyn Array, passes: impl Fn(T::Native) -> bool) -> bool {
+        let values = array.as_primitive_opt::<T>().map_or(&[][..], |array| array.values());
+        values.iter().fold(true, |all, &value| all & passes(value))
+    }
+    all::<Float32Type>(array, |it| !it.is_nan() | (it.to_bits() == f32::NAN.to_bits()))
+        && all::<Float64Type>(array, |it| !it.is_nan() | (it.to_bits() == f64::NAN.to_bits()))
+        && all::<Date32Type>(array, |days| time::DAYS.contains(&days))
+        && all::<TimestampMicrosecondType>(array, |micros| time::MICROS.contains(&micros))
 }
 
 fn binary_date(bytes: [u8; 4]) -> Option<i32> {

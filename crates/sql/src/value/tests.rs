@@ -140,3 +140,17 @@ fn no_text_makes_a_reader_panic() {
         }
     }
 }
+
+#[test]
+fn every_nan_is_read_as_the_same_one() {
+    let (real, double) = ((-f32::NAN).to_be_bytes(), (-f64::NAN).to_be_bytes());
+    for (data_type, negative) in [(Real, &real[..]), (Double, &double[..])] {
+        let mut reader = ColumnReader::new(data_type, Zone::UTC);
+        (0..3).for_each(|_| reader.push_text(b"NaN").unwrap());
+        let expected = reader.finish();
+        reader.push_text(b"-NaN").unwrap();
+        reader.push_binary(negative).unwrap();
+        assert!(reader.extend_binary(&[&[0], negative].concat(), &[1]));
+        assert_eq!(&reader.finish(), &expected);
+    }
+}
