@@ -69,6 +69,10 @@ impl Client {
 
     pub(super) fn complete(&mut self, completion: Completion) {
         self.send_notices();
+        // The next transaction may begin before the next Sync.
+        if matches!(completion, Completion::Tag("COMMIT" | "ROLLBACK")) {
+            self.portals.clear();
+        }
         match completion {
             Completion::Empty => self.wire.send(EmptyQueryResponse::new()),
             Completion::Tag(tag) => self.wire.send(CommandComplete::new(tag.into())),

@@ -97,6 +97,11 @@ async fn a_portal_gives_its_rows_in_portions_while_its_transaction_lasts() {
     assert_eq!(raw.send(&[execute(2), execute(2), sync()]).await, "D D s D C(SELECT 1) Z(T)");
     raw.send(&[query("COMMIT")]).await;
     assert_eq!(raw.send(&[execute(2), sync()]).await, "E(34000) Z(I)");
+    let open = message(b'B', b"rows\0\0\0\0\0\0\0\0");
+    raw.send(&[query("BEGIN")]).await;
+    assert_eq!(raw.send(&[bind("SELECT * FROM n"), open, sync()]).await, "1 2 2 Z(T)");
+    raw.send(&[query("COMMIT; BEGIN")]).await;
+    assert_eq!(raw.send(&[message(b'E', b"rows\0\0\0\0\0"), sync()]).await, "E(34000) Z(E)");
     server.stop().await;
 }
 
