@@ -14,11 +14,12 @@ pub fn write_atomically(path: &Path, contents: &[u8]) -> io::Result<()> {
     sync_parent(path)
 }
 
-/// Reads a file, or returns `None` if there is none.
+/// Reads a file, or returns `None` if there is none. A process that was killed may have replaced it
+/// without the last sync, so that is made up for before anything rests on the contents.
 pub fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => read.map(Some),
+        read => read.and_then(|contents| sync_parent(path).map(|()| Some(contents))),
     }
 }
 

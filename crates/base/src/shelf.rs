@@ -37,7 +37,10 @@ impl Shelf {
 
     pub fn clear(&self) -> Result<()> {
         match self {
-            Self::File(path) if path.exists() => std::fs::remove_file(path)?,
+            Self::File(path) if path.exists() => {
+                std::fs::remove_file(path)?;
+                fs::sync_parent(path)?;
+            }
             Self::File(_) => {}
             Self::Memory(slot) => *slot.lock() = None,
         }

@@ -56,6 +56,7 @@ pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
     }
     draft.as_file().sync_all().with_context(cannot_write)?;
     draft.persist(&file).with_context(cannot_write)?;
+    tidemark_base::fs::sync_parent(&file).with_context(cannot_write)?;
     say(format_args!("wrote {}", file.display()));
     Ok(())
 }
