@@ -19,7 +19,10 @@ fn replication_keeps_its_word() {
 
 #[test]
 fn whole_nodes_keep_the_promises() {
-    run_all((0..100).step_by(2), &["writes", "flushes", "queries", "partitions compared"]);
+    run_all(
+        (0..100).step_by(2),
+        &["writes", "flushes", "queries", "partitions compared", "truncations"],
+    );
 }
 
 #[test]

@@ -162,8 +162,14 @@ impl Client {
         let catalog = self.cluster.catalog_at(record.catalog).await?;
         fills::check_homes(&catalog);
         self.check_corrections(record).await?;
-        let of_region = |(region, &end)| self.nodes.writes_in(RegionId(region), end);
+        let of_region =
+            |(region, end): (u32, &Position)| self.nodes.writes_in(RegionId(region), *end);
         let writes: Vec<_> = (0..).zip(&record.ends).flat_map(of_region).collect();
+        let starts =
+            (0..self.nodes.regions).map(|id| (id, fills::start_in(&catalog, RegionId(id))));
+        let truncated: BTreeSet<_> =
+            starts.flat_map(|(id, start)| of_region((id, &start))).collect();
+        let kept: Vec<_> = writes.iter().filter(|it| !truncated.contains(it)).copied().collect();
         for partition in self.cluster.topology().partition_ids() {
             let (group, staged) = (GroupId::State(partition), record.staged[partition.index()]);
             if self.cluster.host().status(group).is_some() {
@@ -177,6 +183,7 @@ impl Client {
                     "{group} has {found:?} instead of {expected:?} in {record:?}"
                 );
                 check::note("partitions compared", found);
+                let expected = Tally::of(&kept, partition, self.nodes.partitions);
                 for id in catalog.cohorts.keys().filter(|id| catalog.filling(**id).is_none()) {
                     let found = tallies.as_ref().and_then(|tallies| tallies.cohorts.get(id));
                     let is_right = found == Some(&expected);

@@ -1,5 +1,5 @@
 //! The life of toy views. Every view tallies all writes, so a cohort that serves any must hold just
-//! what the partitions have tallied from the start, however its history was sliced.
+//! the writes since the table was last truncated, however its history was sliced.
 
 use std::time::Duration;
 
@@ -32,6 +32,7 @@ impl Database {
             fed.error = Some(Code::IO_ERROR.error("a segment cannot be read").into());
             return Ok((fed, parcels));
         }
+        let catalog = cluster.catalog_at(job.open.catalog).await?;
         for (region, end) in cluster.unread(job.attempt(), regions).await? {
             tokio::time::sleep(Duration::from_millis(pick(&[0, 0, 30]))).await;
             let allowed = slice.rows.saturating_sub(fed.rows).div_ceil(ROWS_PER_WRITE);
@@ -39,7 +40,7 @@ impl Database {
                 break;
             }
             let start = Position(end.0.saturating_sub(pick(&[allowed, allowed, 1])));
-            for write in self.scan(region, start, end)? {
+            for write in self.scan(region, start.max(start_in(&catalog, region)), end)? {
                 parcels
                     .push(Letter { write, only: Some(slice.cohort) }.parcel(0, job.owners.len()));
                 fed.rows += ROWS_PER_WRITE;
@@ -52,9 +53,17 @@ impl Database {
     }
 }
 
+/// The position after which the table's rows begin.
+pub fn start_in(catalog: &Catalog, region: RegionId) -> Position {
+    catalog.get(TABLE).map(|table| table.start_in(region)).unwrap_or_default()
+}
+
 fn random_change(catalog: &Catalog) -> Change {
     if catalog.get(TABLE).is_err() {
         return Change::Create(Relation::new("t", Vec::new(), Kind::Stream { shard_by: None }));
+    }
+    if one_in(8) {
+        return Change::Truncate(vec![TABLE]);
     }
     let source = catalog.find(pick(&NAMES)).map_or(TABLE, |view| pick(&[view.id, TABLE, TABLE]));
     let sources = [("t".into(), TABLE), ("other".into(), source)].into();
@@ -74,7 +83,10 @@ fn random_change(catalog: &Catalog) -> Change {
 
 /// Makes a random change, and waits for an epoch that has no fill left to do.
 pub async fn define(cluster: &Cluster) -> Result<()> {
-    let change = random_change(&cluster.current().await?.catalog);
+    let before = cluster.current().await?;
+    let (change, ends) = (random_change(&before.catalog), before.record.ends.clone());
+    let is_truncation = matches!(change, Change::Truncate(_));
+    drop(before);
     tracing::info!(?change, "defining");
     let mut need = Need::default();
     match cluster.command(&Command::Alter { request: env::random(), change }).await? {
@@ -84,7 +96,13 @@ pub async fn define(cluster: &Cluster) -> Result<()> {
     loop {
         let catalog = cluster.await_epoch(need.clone(), None).await?.catalog.clone();
         check_homes(&catalog);
-        if catalog.unfilled.is_empty() {
+        if catalog.unfilled.is_empty() && catalog.truncating.is_empty() {
+            if is_truncation {
+                let is_emptied =
+                    (0..).zip(&ends).all(|(id, end)| start_in(&catalog, RegionId(id)) >= *end);
+                ensure!(ExactlyOnce, is_emptied, "rows up to {ends:?} survive in {catalog:?}");
+                check::note("truncations", ());
+            }
             return Ok(());
         }
         need.catalog = catalog.version.next();
