@@ -434,3 +434,41 @@ async fn a_rescan_does_not_overlook_a_stray_that_has_expired() {
         Err(error) => assert_eq!(error.code().unwrap().code(), "55000"),
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn strays_that_were_too_few_to_move_go_once_they_have_company() {
+    let cluster = Cluster::start(&["--nodes", "1", "--regions", "300"]).await;
+    let client = cluster.connect(0).await;
+    let setup = [
+        "ALTER SYSTEM SET compaction_delay = '1s'",
+        "CREATE TABLE r (k int) WITH (shard_by = 'k')",
+    ];
+    for statement in setup {
+        client.batch_execute(statement).await.unwrap();
+    }
+    // Each write has ten rows for each home. The pause lets the mover pass it over.
+    for _ in 0..4 {
+        client.batch_execute("INSERT INTO r SELECT * FROM generate_series(1, 3000)").await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+    }
+    let has_moved = async || cluster.metric("tidemark_moved_rows_total").await > 11_000.0;
+    eventually("the strays are moved", async || has_moved().await.then_some(())).await;
+    assert_eq!(rows(&client, "SELECT count(*) FROM r WHERE k = 17").await.unwrap(), ["4"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stray_of_the_largest_size_is_moved() {
+    let cluster = start("1", "4GiB").await;
+    let client = cluster.connect(0).await;
+    for statement in [
+        "ALTER SYSTEM SET compaction_delay = '1s'",
+        "CREATE TABLE r (k int, x text) WITH (shard_by = 'k')",
+        "SET write_id = 'stray:1'",
+        "INSERT INTO r SELECT 1, repeat('x', (1024 * 1024 * 64) - 8)",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    let has_moved = async || cluster.metric("tidemark_moved_rows_total").await == 1.0;
+    eventually("the row is moved", async || has_moved().await.then_some(())).await;
+    assert_eq!(rows(&client, "SELECT length(x) FROM r WHERE k = 1").await.unwrap(), ["67108856"]);
+}

@@ -45,6 +45,8 @@ const MAX_MOVE_BYTES: usize = 96 << 20;
 const MOVES_PER_BUDGET: usize = 16;
 /// Rows stay where they are if they would go to more homes than this, with fewer rows than this each.
 const SLIVERS: (usize, u64) = (256, 32);
+/// The wait before slivers are looked at again doubles at most this often.
+const MAX_DOUBLINGS: u32 = 5;
 /// A region is reported free of strays only once its stream has had no new one for so many epochs.
 const SETTLED_EPOCHS: u64 = 2;
 /// After a failure, the mover waits this long.
@@ -56,8 +58,27 @@ const SETBACK: Duration = Duration::from_secs(2);
 struct Progress {
     all: Position,
     bulk: Position,
-    /// Some strays up to there were not worth moving.
-    has_slivers: bool,
+    slivers: Option<Slivers>,
+    /// How often in a row they have been looked at in vain.
+    vain_looks: u32,
+}
+
+/// Strays that were passed over, because they were not worth moving.
+#[derive(Clone, Copy)]
+struct Slivers {
+    after: Position,
+    found_at: Instant,
+}
+
+impl Progress {
+    /// Goes back to the slivers once they have waited `delay`, doubled for each look in vain. By then
+    /// they may be gone, or have company enough.
+    fn revisit(&mut self, delay: Duration) {
+        let pause = delay.max(LOOK_EVERY) * (1 << self.vain_looks.min(MAX_DOUBLINGS));
+        if let Some(slivers) = self.slivers.take_if(|it| it.found_at.elapsed() >= pause) {
+            (self.all, self.vain_looks) = (slivers.after, self.vain_looks + 1);
+        }
+    }
 }
 
 struct Mover {
@@ -110,8 +131,11 @@ impl Mover {
             if self.debt > 0.0 || known.catalog.is_filling() {
                 break;
             }
-            let takes_all = self.busy_at.elapsed() + LOOK_EVERY
-                >= cluster.news().settings.get(Setting::CompactionDelay);
+            let delay = cluster.news().settings.get(Setting::CompactionDelay);
+            let takes_all = self.busy_at.elapsed() + LOOK_EVERY >= delay;
+            if takes_all {
+                self.progress.entry((stream, region)).or_default().revisit(delay);
+            }
             self.advance(node, &Snapshot::of(known), (stream, region), takes_all).await?;
         }
         Ok(())
@@ -159,10 +183,15 @@ impl Mover {
         let mut departure = node.gather(region, stream.clone(), pieces, deadline).await?;
         let homes = departure.arrivals.len();
         if homes > SLIVERS.0 && departure.count() < homes as u64 * SLIVERS.1 {
-            (departure, progress.has_slivers) = (Departure::default(), true);
+            departure = Departure::default();
+            progress
+                .slivers
+                .get_or_insert(Slivers { after: progress.all, found_at: Instant::now() });
+        } else if progress.slivers.is_none() && departure.count() > 0 {
+            progress.vain_looks = 0;
         }
         let through = departure.rest_from.map_or(end, |first| Position(first.0 - 1));
-        let is_last = is_thorough && departure.rest_from.is_none() && !progress.has_slivers;
+        let is_last = is_thorough && departure.rest_from.is_none() && progress.slivers.is_none();
         let newest = snapshot.record().strays.newest(id);
         if departure.count() > 0 || is_last && newest.0 + SETTLED_EPOCHS <= snapshot.epoch.0 {
             self.debt += departure.count() as f64;

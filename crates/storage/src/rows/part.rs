@@ -55,7 +55,8 @@ pub fn encode_parts(
         encode_parts(table, op, &batch.slice(0, rows / 2), out)?;
         return encode_parts(table, op, &batch.slice(rows / 2, rows - rows / 2), out);
     }
-    if plain_bytes > MAX_ROW_BYTES {
+    // A row that is moved has passed this test, and has gained the columns of its identity since.
+    if plain_bytes > MAX_ROW_BYTES && !matches!(op, Op::Arrive { .. }) {
         return Err(Code::LIMIT_EXCEEDED.error(format!(
             "a row of {plain_bytes} bytes is larger than the limit of {} MiB",
             MAX_ROW_BYTES >> 20
