@@ -118,10 +118,7 @@ impl Catalog {
 
     fn check_sources(&self, view: &Relation) -> Result<()> {
         for source in view.sources() {
-            let Relation { name, retention, kind, .. } = &**self.get(source)?;
-            if retention.is_some() && matches!(kind, Kind::View { .. }) {
-                return Err(Error::unsupported("a view over a view that has a retention"));
-            }
+            let name = &self.get(source)?.name;
             if self.suspended.contains_key(&source) {
                 return Err(wrong_state(format!("materialized view {name} is suspended")));
             }
@@ -183,11 +180,9 @@ impl Catalog {
                 "materialized view {name} is being created or replaced"
             )));
         }
-        let is_alike = old.columns == new.columns && new.retention.is_none();
-        match affected.iter().nth(1).filter(|_| !is_alike) {
+        match affected.iter().nth(1).filter(|_| old.columns != new.columns) {
             Some(reader) => Err(Code::DEPENDENT_OBJECTS.error(format!(
-                "cannot change the columns or retention of {name} because materialized view {} \
-                 depends on it",
+                "cannot change the columns of {name} because materialized view {} depends on it",
                 self.relations[reader].name
             ))),
             None => Ok(()),

@@ -11,6 +11,9 @@ use crate::Catalog;
 /// The code of an error that does not heal: the view stays suspended until it is resumed.
 pub const SUSPENDED: Code = Code(*b"53400");
 
+/// A view is suspended once this many epochs have passed `view_time_limit` for it.
+pub const MAX_SLOW_EPOCHS: u32 = 3;
+
 /// Views that are planned together and share state.
 ///
 /// A cohort's members never change, so neither does the layout of its state. It starts empty, is
@@ -60,6 +63,9 @@ pub struct ViewReport {
     pub row_delta: i64,
     /// The view's share of the owner's time. Shared work is split equally.
     pub cpu: Duration,
+    /// Its share of all readers' time, and the most of one reader's. Only partition 0 has them.
+    pub readers_cpu: Duration,
+    pub slowest_reader: Duration,
     /// Its share of the partition's state before the epoch, split in the same way.
     pub state_bytes: u64,
     /// The cohort has yet to get some rows of a keyed table or a view that this view reads.
@@ -69,6 +75,11 @@ pub struct ViewReport {
 }
 
 impl ViewReport {
+    /// For how long the view kept the epoch waiting.
+    pub fn delay(&self) -> Duration {
+        self.slowest_reader + self.cpu
+    }
+
     pub fn has_news(&self) -> bool {
         *self != Self { id: self.id, cohort: self.cohort, ..Self::default() }
     }
@@ -112,6 +123,13 @@ impl Catalog {
         let sources: BTreeSet<_> =
             views.iter().flat_map(|id| self.relations[id].sources()).collect();
         sources.difference(views).copied().collect()
+    }
+
+    /// Whether one of these views reads a view with a retention. Filling it again would lose what
+    /// that one's expired rows gave it.
+    pub(crate) fn reads_expiring_view(&self, views: &BTreeSet<RelationId>) -> bool {
+        let mut sources = views.iter().flat_map(|id| self.relations[id].sources());
+        sources.any(|id| self.relations[&id].is_view() && self.relations[&id].retention.is_some())
     }
 
     /// The relations whose earlier rows a filling cohort needs.

@@ -106,7 +106,9 @@ impl Catalog {
         }
         if let Some(&newest) = self.cohorts.keys().next_back().filter(|_| !self.is_filling()) {
             let joined = self.members(newest).chain(views.iter().copied()).collect();
-            if cost(&self.sources_of(&joined)) == Refill::Cheap {
+            if cost(&self.sources_of(&joined)) == Refill::Cheap
+                && !self.reads_expiring_view(&joined)
+            {
                 views = joined;
             }
         }

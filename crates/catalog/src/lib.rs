@@ -20,7 +20,7 @@ use tidemark_base::{
 };
 
 pub use change::Change;
-pub use cohort::{Cohort, Filling, SUSPENDED, Slice, ViewReport};
+pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
 pub use types::{ColumnType, UTC};
 
@@ -57,6 +57,8 @@ pub struct Relation {
     pub retention: Option<Duration>,
     /// A view is suspended once its state is larger than this.
     pub state_limit_bytes: Option<u64>,
+    /// The zone in which a view's query is read: its creator's, unless that was UTC.
+    pub time_zone: Option<String>,
     pub dropped: bool,
     pub truncated: Option<Arc<Truncation>>,
     /// How many columns each table that a view reads had when the view was defined. The view never
@@ -158,6 +160,7 @@ impl Relation {
             time_column: None,
             retention: None,
             state_limit_bytes: None,
+            time_zone: None,
             dropped: false,
             truncated: None,
             source_widths: BTreeMap::new(),

@@ -60,7 +60,7 @@ impl Catalog {
     fn group(&self, cohort: CohortId, cost: impl Fn(&[RelationId]) -> Refill) -> Option<Group> {
         let views: BTreeSet<_> = self.members(cohort).collect();
         let sources = self.sources_of(&views);
-        let cost = cost(&sources);
+        let cost = if self.reads_expiring_view(&views) { Refill::Lossy } else { cost(&sources) };
         let mut readers = self.with_dependents(views.clone());
         readers.retain(|id| !views.contains(id) && !self.suspended.contains_key(id));
         let departed = self.cohorts[&cohort].views.len() - views.len();

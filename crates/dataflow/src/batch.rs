@@ -115,3 +115,12 @@ pub fn take_rows(columns: &[ArrayRef], rows: &[u32]) -> Vec<ArrayRef> {
     let taken = |column: &ArrayRef| take(column, &rows, None).expect("the rows are in range");
     columns.iter().map(taken).collect()
 }
+
+/// The values of at least one array, in order.
+pub(crate) fn joined(parts: &[ArrayRef]) -> ArrayRef {
+    match parts {
+        [whole] => ArrayRef::clone(whole),
+        _ => arrow::compute::concat(&parts.iter().map(|part| &**part).collect::<Vec<_>>())
+            .expect("the parts have one type"),
+    }
+}

@@ -10,9 +10,11 @@ use arrow::array::{ArrayRef, BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::Expr;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, lit};
 use tidemark_base::{Error, Map, Result};
 
+use crate::meter::Meter;
 use crate::{Evaluated, Scalar};
 
 /// An expression of a [`Program`].
@@ -42,6 +44,28 @@ impl Program {
 
     pub fn add_all(&mut self, exprs: &[Expr]) -> Result<Vec<ExprId>> {
         exprs.iter().map(|expr| self.add(expr)).collect()
+    }
+
+    /// Makes an expression NULL, unless it costs next to nothing. It keeps its id and its type.
+    pub fn mute(&mut self, id: ExprId) -> Result<()> {
+        if !self.scalars[id].is_trivial() {
+            let null = ScalarValue::try_new_null(self.scalars[id].data_type());
+            self.scalars[id] = Scalar::new(&lit(null.map_err(Error::internal)?), &self.types)?;
+        }
+        Ok(())
+    }
+
+    /// An expression's value for each row.
+    pub fn evaluate(
+        &self,
+        id: ExprId,
+        (columns, rows): (&[ArrayRef], usize),
+        meter: Option<&Meter>,
+    ) -> Evaluated {
+        match meter {
+            Some(meter) => meter.evaluate((id, &self.scalars[id]), columns, rows),
+            None => self.scalars[id].evaluate(columns, rows),
+        }
     }
 
     pub fn scalar(&self, id: ExprId) -> &Scalar {
@@ -149,16 +173,26 @@ pub(crate) struct Frame<'a> {
     columns: &'a [ArrayRef],
     pub rows: usize,
     wholes: Vec<OnceCell<Option<ArrayRef>>>,
+    meter: Option<&'a Meter>,
 }
 
 impl<'a> Frame<'a> {
     pub fn new(program: &'a Program, columns: &'a [ArrayRef], rows: usize) -> Self {
-        Self { program, columns, rows, wholes: vec![OnceCell::new(); program.scalars.len()] }
+        let wholes = vec![OnceCell::new(); program.scalars.len()];
+        Self { program, columns, rows, wholes, meter: None }
+    }
+
+    pub fn metered(self, meter: Option<&'a Meter>) -> Self {
+        Self { meter, ..self }
     }
 
     /// The values of all rows, unless one of them fails.
     pub fn whole(&self, id: ExprId) -> Option<&ArrayRef> {
-        let evaluate = || self.program.scalar(id).try_evaluate(self.columns, 0, self.rows).ok();
+        let scalar = self.program.scalar(id);
+        let evaluate = || match self.meter {
+            Some(meter) => meter.try_evaluate((id, scalar), self.columns, self.rows).ok(),
+            None => scalar.try_evaluate(self.columns, 0, self.rows).ok(),
+        };
         self.wholes[id].get_or_init(evaluate).as_ref()
     }
 
@@ -169,7 +203,8 @@ impl<'a> Frame<'a> {
         }
         let (scalar, rows) = (self.program.scalar(id), wanted.rows());
         let columns = take_columns(self.columns, scalar.reads(), rows);
-        let Evaluated { values, mut errors } = scalar.evaluate(&columns, rows.len());
+        let Evaluated { values, mut errors } =
+            self.program.evaluate(id, (&columns, rows.len()), self.meter);
         errors.iter_mut().for_each(|(row, _)| *row = rows[*row as usize]);
         let mut places = vec![None; self.rows];
         rows.iter().zip(0..).for_each(|(&row, place)| places[row as usize] = Some(place));

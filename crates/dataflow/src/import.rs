@@ -91,7 +91,7 @@ impl Import {
     /// The source has raised the errors of the rows that this leaves out.
     fn changes_before(&self, changes: &Flow, cursor: Option<&[u8]>) -> Result<Batch> {
         let wanted = self.with_keys.all_columns();
-        let mut rows = changes.map(&self.with_keys, &wanted, &mut Errors::new())?;
+        let mut rows = changes.map(&self.with_keys, &wanted, &mut Errors::new(), None)?;
         let keys = rows.columns.split_off(self.stored.mapper.all_columns().len());
         let Some(cursor) = cursor else { return Ok(rows) };
         let keys = self.encode(Batch::new(keys, rows.weights.clone()));

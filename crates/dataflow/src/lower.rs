@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Relation};
 
 use crate::aggregate::{Combine, Merge, Rollups, Schema};
+use crate::demand::{Consumer, Consumers, Demand};
+use crate::frame::ExprId;
 use crate::import::Import;
 use crate::map::Mapper;
 use crate::plan::{Plan, errors_of, state_of};
@@ -80,6 +82,11 @@ pub(crate) struct Lowering<'a> {
     finished: BTreeMap<VertexId, TaskId>,
     /// Each exchange's input, need and receiver.
     exchanges: Vec<(TaskId, Need, TaskId)>,
+    demand: Demand,
+    /// Who reads each expression of each combine.
+    readers: Vec<((TaskId, ExprId), Consumers)>,
+    /// The task that ends each view.
+    ends: BTreeMap<RelationId, TaskId>,
 }
 
 impl<'a> Lowering<'a> {
@@ -102,9 +109,22 @@ impl<'a> Lowering<'a> {
                 inputs.iter().for_each(|input| is_live[input.0] = true);
             }
         }
-        let (tasks, schemas, finished, exchanges) = Default::default();
-        let mut lowering =
-            Self { plan, graph, catalog, cohorts, is_live, tasks, schemas, finished, exchanges };
+        let demand = Demand::new(graph, views.iter().map(|(view, it)| (view.id, *it)), &is_live);
+        let (tasks, schemas, finished, exchanges, readers, ends) = Default::default();
+        let mut lowering = Self {
+            plan,
+            graph,
+            catalog,
+            cohorts,
+            is_live,
+            tasks,
+            schemas,
+            finished,
+            exchanges,
+            demand,
+            readers,
+            ends,
+        };
         let lifetimes = lifetimes(graph, &views);
         for (id, vertex) in lowering.live().collect::<Vec<_>>() {
             if !lowering.tasks.contains_key(&id) {
@@ -120,7 +140,18 @@ impl<'a> Lowering<'a> {
                 lowering.publish(view, output)?;
             }
         }
+        lowering.name_payers();
         Ok(())
+    }
+
+    fn name_payers(self) {
+        let task = |consumer| match consumer {
+            Consumer::Vertex(id) => self.tasks[&id],
+            Consumer::View(id) => self.ends[&id],
+        };
+        for (expr, consumers) in self.readers {
+            self.plan.payers.insert(expr, consumers.into_iter().map(task).collect());
+        }
     }
 
     fn live(&self) -> impl Iterator<Item = (VertexId, &'a Vertex)> {
@@ -302,8 +333,11 @@ impl<'a> Lowering<'a> {
         };
         let mut combine = Combine::new(self.graph.rows(input), &never_null, &aggregates)?;
         let tops = self.add_tops(input, &mut combine)?;
+        let members = ids.iter().copied().zip(aggregates.iter().copied());
+        let readers = self.demand.apply(&mut combine, members, tops.iter().map(|top| top.0))?;
         let (combine, input) = (Arc::new(combine), self.rows_of(input)?);
         let send = self.push(Work::Send(Sender::Combine(Arc::clone(&combine))), vec![input], false);
+        self.readers.extend(readers.into_iter().map(|(expr, readers)| ((send, expr), readers)));
         for (index, (id, top, columns)) in tops.into_iter().enumerate() {
             let placed_by = top.keys[..top.partition_keys].to_vec();
             let is_local = self.is_placed_by(input, placed_by.iter().map(|&key| &columns[key]));
@@ -327,6 +361,12 @@ impl<'a> Lowering<'a> {
             let task =
                 self.push(Work::Merge(Merge::new(&combine, index, is_facts)), vec![gather], false);
             self.bind_groups(id, task, &combine.members[index].schema);
+            let is_unread =
+                |call: &usize| self.demand.of(id, aggregate.keys.len() + call).is_empty();
+            let unread = (0..aggregate.calls.len()).filter(is_unread);
+            self.plan
+                .unread_calls
+                .extend(unread.map(|call| (state_of(self.graph.cohort, id), call)));
         }
         Ok(())
     }
@@ -433,6 +473,7 @@ impl<'a> Lowering<'a> {
             Arc::new(Stored { state, store, keys, partition_keys, mapper, schema: view.schema() });
         let work = Work::View { id: view.id, stored: Arc::clone(&stored), is_imported: false };
         let id = self.push(work, vec![input], false);
+        self.ends.insert(view.id, id);
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));

@@ -6,7 +6,8 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use tidemark_base::Result;
 
 use crate::aggregate::{Groups, groups};
-use crate::frame::{ExprId, Frame, Program, Selection, keep_least, take_columns};
+use crate::frame::{ExprId, Frame, Program, keep_least, take_columns};
+use crate::meter::Meter;
 use crate::{Batch, Errors, position_of};
 
 #[derive(Debug)]
@@ -62,33 +63,25 @@ impl Mapper {
     }
 
     /// The columns `wanted` of the rows that pass. A row that fails is left out.
-    pub fn map_rows(&self, input: &Batch, wanted: &[usize], errors: &mut Errors) -> Batch {
+    pub fn map_rows(
+        &self,
+        input: &Batch,
+        wanted: &[usize],
+        errors: &mut Errors,
+        meter: Option<&Meter>,
+    ) -> Batch {
         let wanted: Vec<ExprId> = wanted.iter().map(|&column| self.columns[column]).collect();
-        let passed = self.select(input, errors);
-        self.keep(input, &passed, &wanted, errors)
-    }
-
-    fn select(&self, input: &Batch, errors: &mut Errors) -> Selection {
-        let passed = Frame::new(&self.program, &input.columns, input.len()).select(&self.filter);
+        let frame = Frame::new(&self.program, &input.columns, input.len()).metered(meter);
+        let passed = frame.select(&self.filter);
         for (row, error) in &passed.errors {
             *errors.entry(error.clone()).or_default() += input.weights[*row as usize];
         }
-        passed
-    }
-
-    fn keep(
-        &self,
-        input: &Batch,
-        passed: &Selection,
-        wanted: &[ExprId],
-        errors: &mut Errors,
-    ) -> Batch {
         if passed.is_all() {
-            return self.project(&input.columns, input.weights.clone(), wanted, errors);
+            return self.project(&input.columns, input.weights.clone(), &wanted, errors, meter);
         }
-        let columns = take_columns(&input.columns, &self.program.reads(wanted), passed.rows());
+        let columns = take_columns(&input.columns, &self.program.reads(&wanted), passed.rows());
         let weights = passed.rows().iter().map(|&row| input.weights[row as usize]).collect();
-        self.project(&columns, weights, wanted, errors)
+        self.project(&columns, weights, &wanted, errors, meter)
     }
 
     /// As [`Self::map_rows`] over groups, leaving out those whose wanted columns stay as they were.
@@ -97,6 +90,7 @@ impl Mapper {
         input: &Groups,
         wanted: &[usize],
         errors: &mut Errors,
+        meter: Option<&Meter>,
     ) -> Result<Batch> {
         let wanted: Vec<ExprId> = wanted.iter().map(|&column| self.columns[column]).collect();
         let reads = self.program.reads(&wanted);
@@ -105,7 +99,8 @@ impl Mapper {
         let mut versions = input.rows_that_differ(&whole, &self.signs);
         if !self.filter.is_empty() {
             let columns = input.columns(&self.program.reads(&self.filter), &versions)?;
-            let passed = Frame::new(&self.program, &columns, versions.len()).select(&self.filter);
+            let frame = Frame::new(&self.program, &columns, versions.len()).metered(meter);
+            let passed = frame.select(&self.filter);
             for (row, error) in &passed.errors {
                 *errors.entry(error.clone()).or_default() +=
                     groups::weight(versions[*row as usize]);
@@ -116,7 +111,7 @@ impl Mapper {
         }
         input.drop_unchanged(&mut versions, &reads);
         let weights = versions.iter().copied().map(groups::weight).collect();
-        Ok(self.project(&input.columns(&reads, &versions)?, weights, &wanted, errors))
+        Ok(self.project(&input.columns(&reads, &versions)?, weights, &wanted, errors, meter))
     }
 
     fn project(
@@ -125,14 +120,19 @@ impl Mapper {
         weights: Vec<i64>,
         wanted: &[ExprId],
         errors: &mut Errors,
+        meter: Option<&Meter>,
     ) -> Batch {
         let (mut columns, mut failed) = (Vec::new(), Vec::new());
         for &id in wanted {
-            let evaluated = self.program.scalar(id).evaluate(input, weights.len());
+            let evaluated = self.program.evaluate(id, (input, weights.len()), meter);
             columns.push(evaluated.values);
             failed.extend(evaluated.errors);
         }
         let batch = Batch::new(columns, weights);
+        // The NULLs of a stopped expression would retract rows that were never there.
+        if meter.is_some_and(Meter::has_stopped) {
+            return batch.take(&[]);
+        }
         if failed.is_empty() {
             return batch;
         }

@@ -7,7 +7,7 @@ use tidemark_base::{ArrangementId, Error, PartitionId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
 use crate::correct::Mending;
-use crate::{Batch, Expiry, Rows, codec};
+use crate::{Batch, Expiry, Lifetime, Rows, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements.
 pub trait Operator: Debug + Send + Sync {
@@ -21,6 +21,11 @@ pub trait Operator: Debug + Send + Sync {
     /// not depend on that order. A row's failure goes to [`Context::raise`]; an `Err` fails the
     /// whole attempt, so it is only for state that cannot be read.
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch>;
+
+    /// For how long it needs the changes to an input's row, unless that is for ever.
+    fn lifetime(&self) -> Option<Lifetime> {
+        None
+    }
 }
 
 /// What the plan needs to know of an operator.
@@ -57,6 +62,8 @@ pub struct Context<'a> {
     pub(crate) partitions: u32,
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Option<Timestamp>,
+    /// The time by which its cohort counts retention.
+    pub(crate) expiry_clock: Timestamp,
     /// Which of the vertex's stored rows take no more changes.
     pub(crate) expiry: Option<Expiry>,
 }

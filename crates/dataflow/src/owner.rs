@@ -21,10 +21,11 @@ use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
 use crate::correct::{Corrections, Effects, Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox};
+use crate::meter::Meter;
 use crate::plan::errors_of;
 use crate::reader::combine_forwarded;
 use crate::report::Tally;
-use crate::task::{BATCH_ROWS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
+use crate::task::{BATCH_ROWS, BILLS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
 use crate::{Batch, Context, Errors, Step, errors};
 
 /// What an epoch did to one partition.
@@ -153,7 +154,7 @@ impl Run {
         Ok(())
     }
 
-    /// Learns all the rejections, and takes in the errors that readers raised for the other writes.
+    /// Learns all the rejections, and takes in the readers' charges, and their errors for the other writes.
     fn admit(&mut self) -> Result<()> {
         for (at, _) in self.inbox.take(Address::new(0, FAILURES)).open()? {
             self.rejected.insert(stored::from_slice(at)?);
@@ -162,6 +163,9 @@ impl Run {
         Corrections::admit(step, *partition, overlay, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         let plan = Arc::clone(&self.step.plan);
+        for (_, charges) in self.inbox.take(BILLS).open()? {
+            self.tally.charge_reader(&plan, stored::from_slice(charges)?);
+        }
         for &id in
             plan.stages[READERS].iter().filter(|&&id| matches!(plan.tasks[id].work, Work::Map(_)))
         {
@@ -176,7 +180,7 @@ impl Run {
     fn sweep(&mut self) -> Result<()> {
         let plan = Arc::clone(&self.step.plan);
         for (&state, sweep) in &plan.sweeps {
-            let deleted = sweep.run(&mut self.overlay, state, self.step.now)?;
+            let deleted = sweep.run(&mut self.overlay, state, self.step.expiry_clock(state))?;
             for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
                 let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
                 let mut errors = Errors::new();
@@ -253,6 +257,8 @@ impl Tasks<'_> {
         let (started, Self { step, .. }) = (Instant::now(), self);
         let (task, mut shared) = (&step.plan.tasks[id], self.shared.lock());
         let flows = task.inputs.iter().map(|&input| shared.take_flow(input)).collect();
+        let (meter, expiry_clock) =
+            (Meter::new(step.duties.time_limit), step.expiry_clock(task.state));
         let context = Context {
             overlay: self.overlay,
             mending: shared.mendings.remove(&task.state),
@@ -261,11 +267,12 @@ impl Tasks<'_> {
             partition: self.partition,
             partitions: step.partitions,
             now: step.now,
-            expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(step.now)),
+            expiry_clock,
+            expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(expiry_clock)),
             previous_now: (!step.is_new(id)).then_some(step.previous_now),
         };
         drop(shared);
-        let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
+        let mut turn = Turn { id, task, context, meter: &meter, tasks: self, outbox, flows };
         let flow = turn.run()?;
         let Context { errors, mending, .. } = turn.context;
         let row_delta = match (&task.work, &flow) {
@@ -280,7 +287,8 @@ impl Tasks<'_> {
         shared.mendings.extend(mending.map(|mending| (task.state, mending)));
         shared.inbox.receive_own(turn.outbox, self.partition)?;
         shared.flows[id] = flow.map(Arc::new);
-        (shared.tally.row_deltas[id], shared.tally.spent[id]) = (row_delta, started.elapsed());
+        shared.tally.row_deltas[id] = row_delta;
+        shared.tally.charge(&step.plan, meter.charges(id, started.elapsed(), None));
         Ok(())
     }
 
@@ -294,6 +302,7 @@ struct Turn<'a, 'b> {
     id: TaskId,
     task: &'a Task,
     context: Context<'a>,
+    meter: &'a Meter,
     tasks: &'a Tasks<'b>,
     outbox: &'a mut Outbox,
     /// One for each of its inputs.
@@ -323,7 +332,7 @@ impl Turn<'_, '_> {
             (Work::Import(_), Some(input)) => input.rows().clone().narrowed(types.len()),
             (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
             (Work::Map(mapper), Some(input)) => {
-                input.map(mapper, &mapper.all_columns(), &mut context.errors)?
+                input.map(mapper, &mapper.all_columns(), &mut context.errors, Some(self.meter))?
             }
             (Work::View { stored, is_imported, .. }, Some(input)) => {
                 let wanted = if *is_imported {
@@ -331,7 +340,7 @@ impl Turn<'_, '_> {
                 } else {
                     stored.mapper.computed_columns()
                 };
-                input.map(&stored.mapper, &wanted, &mut context.errors)?
+                input.map(&stored.mapper, &wanted, &mut context.errors, Some(self.meter))?
             }
             (Work::Union, _) => Batch::concat(
                 types,
@@ -339,7 +348,10 @@ impl Turn<'_, '_> {
             ),
             (Work::Send(sender), Some(input)) => {
                 let mut sending = sender.start(self.id);
-                input.rows().split(BATCH_ROWS).for_each(|rows| sending.push(&rows, self.outbox));
+                input
+                    .rows()
+                    .split(BATCH_ROWS)
+                    .for_each(|rows| sending.push(&rows, self.meter, self.outbox));
                 sending.finish(self.outbox);
                 return Ok(None);
             }

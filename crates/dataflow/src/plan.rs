@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 
 use crate::correct::Site;
+use crate::frame::ExprId;
 use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
@@ -49,6 +51,8 @@ pub struct Plan {
     /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,
     pub(crate) cohorts: BTreeSet<CohortId>,
+    /// When each cohort that is being filled began.
+    fills: BTreeMap<CohortId, Timestamp>,
     /// For each stored vertex whose rows expire, by its first arrangement.
     pub(crate) sweeps: BTreeMap<ArrangementId, Sweep>,
     /// The views that have a retention.
@@ -63,12 +67,17 @@ pub struct Plan {
     /// For each task, how many views rest on it, and how many tasks take its flow.
     pub(crate) sharers: Vec<u32>,
     pub(crate) consumers: Vec<u32>,
+    /// For each expression of a combine, the tasks that read what is made of it.
+    pub(crate) payers: BTreeMap<(TaskId, ExprId), Vec<TaskId>>,
+    /// The calls that no view reads any more, by their aggregate's first arrangement.
+    pub(crate) unread_calls: BTreeSet<(ArrangementId, usize)>,
 }
 
 impl Plan {
     /// `cohorts` are in ascending order. Views that `catalog` has dropped are not computed.
     pub fn new(catalog: &Catalog, cohorts: &[Arc<Graph>]) -> Result<Self> {
-        let mut plan = Self { graphs: cohorts.to_vec(), ..Self::default() };
+        let fills = catalog.fillings().map(|(id, filling)| (id, filling.since)).collect();
+        let mut plan = Self { graphs: cohorts.to_vec(), fills, ..Self::default() };
         for relation in catalog.live() {
             if let Kind::Keyed { primary_key } = &relation.kind {
                 plan.add_table(relation, primary_key)?;
@@ -191,6 +200,8 @@ pub struct Duties {
     pub slice: Option<Slice>,
     /// Whether a bug in an owner's task suspends the views that rest on it, and spares the attempt.
     pub isolates_bugs: bool,
+    /// The setting `view_time_limit`, by which a slow expression is stopped.
+    pub time_limit: Option<Duration>,
 }
 
 /// One epoch's work.
@@ -233,6 +244,12 @@ impl Step {
     /// How many rows of history this epoch gives a task's cohort.
     pub(crate) fn slice_rows(&self, task: &Task) -> u64 {
         self.duties.slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
+    }
+
+    /// The time by which a vertex counts retention. It stands still while the cohort is filled, so
+    /// that no row expires with only a part of its history.
+    pub(crate) fn expiry_clock(&self, state: ArrangementId) -> Timestamp {
+        self.plan.fills.get(&cohort_of(state)).copied().unwrap_or(self.now)
     }
 
     pub(crate) fn is_new(&self, task: TaskId) -> bool {

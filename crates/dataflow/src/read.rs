@@ -55,7 +55,7 @@ impl Stored {
             Store::Top(ranking) => Flow::Rows(ranking.decode_stored(&keys, &values)?),
             Store::Groups(schema) => Flow::Groups(Box::new(Groups::decode(schema, keys, &values)?)),
         };
-        flow.map(&self.mapper, columns, errors)
+        flow.map(&self.mapper, columns, errors, None)
     }
 
     /// All of a partition's rows, without those that fail.

@@ -8,6 +8,7 @@ use tidemark_catalog::{SUSPENDED, ViewReport};
 
 use crate::arrangement::Overlay;
 use crate::import::Import;
+use crate::meter::Charge;
 use crate::plan::errors_of;
 use crate::task::{Task, TaskId, Work};
 use crate::{Plan, errors};
@@ -16,10 +17,13 @@ type ViewErrors = Vec<(RelationId, Error)>;
 
 /// What each task did in one epoch and partition.
 pub(crate) struct Tally {
-    pub spent: Vec<Duration>,
+    spent: Vec<Duration>,
+    /// The same for each reader whose charges this partition was sent.
+    spent_by_readers: Vec<Vec<Duration>>,
     /// Of the tasks that end a view.
     pub row_deltas: Vec<i64>,
-    bugs: BTreeMap<TaskId, Error>,
+    /// Why the views that rest on a task are suspended.
+    faults: BTreeMap<TaskId, Error>,
 }
 
 impl Tally {
@@ -27,8 +31,20 @@ impl Tally {
         Self {
             spent: vec![Duration::ZERO; tasks],
             row_deltas: vec![0; tasks],
-            bugs: BTreeMap::new(),
+            spent_by_readers: Vec::new(),
+            faults: BTreeMap::new(),
         }
+    }
+
+    pub fn charge(&mut self, plan: &Plan, charges: Vec<Charge>) {
+        share_out(plan, charges, &mut self.spent, &mut self.faults);
+    }
+
+    /// Takes in all of one reader's charges.
+    pub fn charge_reader(&mut self, plan: &Plan, charges: Vec<Charge>) {
+        let mut spent = vec![Duration::ZERO; self.spent.len()];
+        share_out(plan, charges, &mut spent, &mut self.faults);
+        self.spent_by_readers.push(spent);
     }
 
     /// Lays a bug on the views that rest on its task. Any other failure is the attempt's.
@@ -36,7 +52,7 @@ impl Tally {
         if error.code != Code::INTERNAL {
             return Err(error);
         }
-        self.bugs.insert(task, SUSPENDED.error(error.message));
+        self.faults.insert(task, SUSPENDED.error(error.message));
         Ok(())
     }
 
@@ -74,21 +90,44 @@ impl Tally {
             };
             let raised =
                 |task: &TaskId| sites.get(&(plan.tasks[*task].cohort, plan.tasks[*task].site));
-            let errors = || tasks.iter().filter_map(|task| self.bugs.get(task).or(raised(task)));
+            let errors = || tasks.iter().filter_map(|task| self.faults.get(task).or(raised(task)));
             let suspension = errors().find(|error| error.code == SUSPENDED);
             if plan.relations.get(&id).is_some_and(|(served, _)| *served == last) {
                 view_errors.extend(suspension.or(errors().next()).map(|error| (id, error.clone())));
             }
+            let share = |spent: &Vec<Duration>| -> Duration {
+                tasks.iter().map(|&task| spent[task] / plan.sharers[task]).sum()
+            };
+            let by_readers: Vec<_> = self.spent_by_readers.iter().map(share).collect();
             reports.push(ViewReport {
                 id,
                 cohort,
                 row_delta: self.row_deltas[last],
-                cpu: tasks.iter().map(|&task| self.spent[task] / plan.sharers[task]).sum(),
+                cpu: share(&self.spent),
+                readers_cpu: by_readers.iter().sum(),
+                slowest_reader: by_readers.into_iter().max().unwrap_or_default(),
                 state_bytes: tasks.iter().map(|&it| sizes[it] / u64::from(plan.sharers[it])).sum(),
                 is_importing: importing.contains(&Some(cohort)),
                 suspension: suspension.cloned(),
             });
         }
         Ok((reports, view_errors))
+    }
+}
+
+/// Lays each charge on the tasks that read its expression, or else on its own.
+fn share_out(
+    plan: &Plan,
+    charges: Vec<Charge>,
+    spent: &mut [Duration],
+    faults: &mut BTreeMap<TaskId, Error>,
+) {
+    for charge in charges {
+        let payers = charge.expr.and_then(|expr| plan.payers.get(&(charge.task, expr)));
+        let payers = payers.map_or(std::slice::from_ref(&charge.task), Vec::as_slice);
+        for &payer in payers {
+            spent[payer] += charge.spent / payers.len() as u32;
+            faults.extend(charge.stop.clone().map(|why| (payer, why)));
+        }
     }
 }

@@ -33,9 +33,15 @@ const PAUSES_PER_RETENTION: u32 = 16;
 
 /// No view needs a row whose time in `column` is older than `retention`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Lifetime {
+pub struct Lifetime {
     column: usize,
     retention: Duration,
+}
+
+impl Lifetime {
+    pub(crate) fn of(view: &Relation) -> Option<Self> {
+        view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
+    }
 }
 
 /// Of the vertices that some views rest on, those whose rows are not needed for ever.
@@ -45,9 +51,7 @@ pub(crate) fn lifetimes(
 ) -> BTreeMap<VertexId, Lifetime> {
     let mut needs = Needs::default();
     for (view, output) in views {
-        let own = view.time_column.zip(view.retention);
-        let own = own.map(|(column, retention)| Lifetime { column, retention });
-        needs.add(output.vertex, below(graph, own, &output.columns, output.vertex));
+        needs.add(output.vertex, below(graph, Lifetime::of(view), &output.columns, output.vertex));
     }
     for id in (0..graph.vertices.len()).rev().map(VertexId) {
         let Some(&own) = needs.0.get(&id) else { continue };
@@ -64,6 +68,9 @@ pub(crate) fn lifetimes(
             }
             vertex @ (Vertex::Arrange { .. } | Vertex::Union(_)) => {
                 vertex.inputs().into_iter().for_each(|input| needs.add(input, own));
+            }
+            Vertex::Operator { inputs, operator } => {
+                inputs.iter().for_each(|&input| needs.add(input, operator.lifetime()));
             }
             vertex => vertex.inputs().into_iter().for_each(|input| needs.add(input, None)),
         }

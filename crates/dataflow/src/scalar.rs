@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::concat;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::physical_expr::PhysicalExpr;
 use tidemark_base::{Error, Result, Timestamp, env};
 
+use crate::batch::joined;
 use crate::bucket::Bucket;
 use crate::comparison::Comparison;
 
@@ -56,6 +57,7 @@ pub struct Scalar {
     column: Option<usize>,
     bucket: Option<Bucket>,
     comparison: Option<Comparison>,
+    handles_text: bool,
 }
 
 /// An expression's value for each row.
@@ -81,6 +83,7 @@ impl Scalar {
         let physical = tidemark_sql::physical_expr(expr, &schema, now)?;
         let data_type = physical.data_type(schema.as_arrow()).map_err(tidemark_sql::error)?;
         let bucket = Bucket::of(expr, types).filter(|bucket| types[bucket.column] == data_type);
+        let handles_text = handles_text(expr, &schema);
         let (schema, comparison) = (Arc::clone(schema.inner()), Comparison::of(expr, types));
         Ok(Self {
             physical,
@@ -90,6 +93,7 @@ impl Scalar {
             column: position_of(expr),
             bucket,
             comparison,
+            handles_text,
         })
     }
 
@@ -103,6 +107,15 @@ impl Scalar {
         self.bucket
     }
 
+    /// Whether it is a column, a time bucket or a plain comparison, which cost next to nothing.
+    pub(crate) fn is_trivial(&self) -> bool {
+        self.column.is_some() || self.bucket.is_some() || self.comparison.is_some()
+    }
+
+    pub(crate) fn handles_text(&self) -> bool {
+        self.handles_text
+    }
+
     pub fn data_type(&self) -> &DataType {
         &self.data_type
     }
@@ -114,14 +127,14 @@ impl Scalar {
 
     /// Evaluates every row. One that fails does not disturb the others.
     pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Evaluated {
+        self.evaluate_by(rows, &mut |start, rows| self.try_evaluate(columns, start, rows))
+    }
+
+    /// As [`Self::evaluate`], with something else in the place of [`Self::try_evaluate`].
+    pub(crate) fn evaluate_by(&self, rows: usize, attempt: &mut Attempt) -> Evaluated {
         let (mut parts, mut errors) = (Vec::new(), Vec::new());
-        self.bisect(columns, 0, rows, &mut parts, &mut errors);
-        let values = match parts.as_slice() {
-            [whole] => Arc::clone(whole),
-            _ => concat(&parts.iter().map(|part| &**part).collect::<Vec<_>>())
-                .expect("an expression has one type"),
-        };
-        Evaluated { values, errors }
+        self.bisect((0, rows), attempt, &mut parts, &mut errors);
+        Evaluated { values: joined(&parts), errors }
     }
 
     /// Evaluates a range of rows, or fails if any of them does.
@@ -165,24 +178,33 @@ impl Scalar {
     /// Kernels fail whole batches, so the rows at fault are found by halving.
     fn bisect(
         &self,
-        columns: &[ArrayRef],
-        start: usize,
-        rows: usize,
+        (start, rows): (usize, usize),
+        attempt: &mut Attempt,
         parts: &mut Vec<ArrayRef>,
         errors: &mut Vec<(u32, Error)>,
     ) {
-        match self.try_evaluate(columns, start, rows) {
+        match attempt(start, rows) {
             Ok(values) => parts.push(values),
             Err(error) if rows == 1 => {
                 errors.push((start as u32, error));
                 parts.push(new_null_array(&self.data_type, 1));
             }
             Err(_) => {
-                self.bisect(columns, start, rows / 2, parts, errors);
-                self.bisect(columns, start + rows / 2, rows - rows / 2, parts, errors);
+                self.bisect((start, rows / 2), attempt, parts, errors);
+                self.bisect((start + rows / 2, rows - rows / 2), attempt, parts, errors);
             }
         }
     }
+}
+
+/// Evaluates so many rows from a start, or fails if any of them does.
+type Attempt<'a> = dyn FnMut(usize, usize) -> Result<ArrayRef> + 'a;
+
+/// Whether some part of an expression, other than a constant, is text.
+fn handles_text(expr: &Expr, schema: &DFSchema) -> bool {
+    let is_text =
+        |part: &Expr| Ok(part.as_literal().is_none() && part.get_type(schema)?.is_string());
+    expr.exists(is_text).unwrap_or(true)
 }
 
 impl Evaluated {

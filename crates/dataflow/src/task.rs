@@ -9,6 +9,7 @@ use crate::aggregate::{Combine, Combiner, Gathered, Groups, Layout, Merge, Rollu
 use crate::import::Import;
 use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
+use crate::meter::Meter;
 use crate::read::Stored;
 use crate::table::Table;
 use crate::top::Ranking;
@@ -25,6 +26,9 @@ pub(crate) type TaskId = usize;
 
 /// The port from which a reader sends a map's errors, and a table the writes that it rejects.
 pub(crate) const FAILURES: usize = 1;
+
+/// Where a reader sends its charges from. Partition 0 gets them, a letter for each reader.
+pub(crate) const BILLS: Address = Address { task: 0, port: 1 << 21 };
 
 #[derive(Debug)]
 pub(crate) struct Task {
@@ -107,10 +111,16 @@ impl Flow {
         groups
     }
 
-    pub fn map(&self, mapper: &Mapper, wanted: &[usize], errors: &mut Errors) -> Result<Batch> {
+    pub fn map(
+        &self,
+        mapper: &Mapper,
+        wanted: &[usize],
+        errors: &mut Errors,
+        meter: Option<&Meter>,
+    ) -> Result<Batch> {
         match self {
-            Self::Groups(groups) => mapper.map_groups(groups, wanted, errors),
-            _ => Ok(mapper.map_rows(self.rows(), wanted, errors)),
+            Self::Groups(groups) => mapper.map_groups(groups, wanted, errors, meter),
+            _ => Ok(mapper.map_rows(self.rows(), wanted, errors, meter)),
         }
     }
 }
@@ -139,10 +149,10 @@ impl Sender {
 }
 
 impl Sending {
-    pub fn push(&mut self, rows: &Batch, outbox: &mut Outbox) {
+    pub fn push(&mut self, rows: &Batch, meter: &Meter, outbox: &mut Outbox) {
         match self {
             Self::Rows(need, from) => post_rows(rows, need, *from, outbox),
-            Self::Combine(combiner) => combiner.push(rows, outbox),
+            Self::Combine(combiner) => combiner.push(rows, meter, outbox),
         }
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Attempt, CatalogVersion, Code, CohortId, Error, Position, RegionId, RelationId, Timestamp,
 };
-use tidemark_catalog::{Catalog, Refill, SUSPENDED, Slice, ViewReport};
+use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, Refill, SUSPENDED, Slice, ViewReport};
 
 use crate::fills::{CHEAP_ROWS, Fill, Pace, Progress};
 use crate::{Commit, MetaState, OwnerReport, Setting};
@@ -28,10 +28,8 @@ const MAX_FAILED_SLICES: u32 = 16;
 const MERGE_AFTER: Duration = Duration::from_secs(5);
 /// That time doubles, up to this, whenever a merge gives way to a correction.
 const LONGEST_MERGE_PAUSE: Duration = Duration::from_secs(3600);
-/// A view is suspended once this many epochs have passed `view_time_limit` for it.
-const MAX_SLOW_EPOCHS: u32 = 3;
-/// Its count starts again once it has had none for this long. Quick epochs between slow ones prove
-/// nothing, since they may have had no rows.
+/// A view's count of slow epochs starts again once it has had none for this long. Quick epochs
+/// between slow ones prove nothing, since they may have had no rows.
 const SLOW_EPOCHS_FORGIVEN_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -246,7 +244,8 @@ impl MetaState {
         }
         for report in reports() {
             let stats = self.stats.entry(report.id).or_default();
-            (stats.cpu, stats.last_cpu) = (stats.cpu + report.cpu, stats.last_cpu + report.cpu);
+            let cpu = report.cpu + report.readers_cpu;
+            (stats.cpu, stats.last_cpu) = (stats.cpu + cpu, stats.last_cpu + cpu);
             stats.state_bytes += report.state_bytes;
             if let Some(fill) = self.views.fills.get_mut(&report.cohort) {
                 *fill.view_rows.entry(report.id).or_default() += report.row_delta;
@@ -317,13 +316,13 @@ impl MetaState {
     ) -> Option<(&'a ViewReport, Error)> {
         let (limit, now) = (self.settings.get(Setting::ViewTimeLimit), self.epochs.current().clock);
         let counts = &mut self.views.slow_epochs;
-        let slow = reports.iter().copied().filter(|report| report.cpu > limit);
+        let slow = reports.iter().copied().filter(|report| report.delay() > limit);
         for id in slow.clone().map(|report| report.id).collect::<BTreeSet<_>>() {
             counts.insert(id, (counts.get(&id).map_or(0, |(epochs, _)| *epochs) + 1, now));
         }
         counts.retain(|_, (_, last)| now - *last < SLOW_EPOCHS_FORGIVEN_AFTER);
         let slowest =
-            slow.filter(|it| counts[&it.id].0 >= MAX_SLOW_EPOCHS).max_by_key(|it| it.cpu)?;
+            slow.filter(|it| counts[&it.id].0 >= MAX_SLOW_EPOCHS).max_by_key(|it| it.delay())?;
         counts.remove(&slowest.id);
         let why =
             format!("it took longer than view_time_limit ({limit:?}) in {MAX_SLOW_EPOCHS} epochs");

@@ -10,7 +10,7 @@ use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
-use tidemark_meta::{OwnerReport, Staged};
+use tidemark_meta::{OwnerReport, Setting, Staged};
 
 use crate::memory::Budgets;
 use crate::plans::Plans;
@@ -55,12 +55,16 @@ impl Dataflow {
         let previous = self.cluster.catalog_at(job.previous.catalog).await?;
         let catalog = self.cluster.catalog_at(job.open.catalog).await?;
         let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
+        let time_limit = Some(self.cluster.news().settings.get(Setting::ViewTimeLimit));
         let planned = compute_off_thread(move || {
             let (previous, plan) = (plans.of(&previous)?, plans.of(&catalog)?);
             let (now, before) = (job.open.pinned_at, job.previous.pinned_at);
             let failed = job.attempt().0 - job.previous.attempt.0 - 1;
-            let duties =
-                Duties { slice: job.open.slice, isolates_bugs: failed >= BUGS_ISOLATED_AFTER };
+            let duties = Duties {
+                slice: job.open.slice,
+                isolates_bugs: failed >= BUGS_ISOLATED_AFTER,
+                time_limit,
+            };
             let step = Step::new(
                 plan,
                 previous,

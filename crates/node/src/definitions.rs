@@ -11,6 +11,7 @@ use tidemark_catalog::{Catalog, Change, Column, ColumnType, Relation};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting};
+use tidemark_sql::Zone;
 use tidemark_storage::drop_tables_entry;
 
 use crate::Node;
@@ -62,12 +63,13 @@ impl Node {
         &self,
         name: &str,
         query: &str,
+        zone: Zone,
         options: ViewOptions,
     ) -> Result<NewView> {
         let (catalog, plans) = (self.catalog().await?, self.plans.clone());
         let (name, query, known) = (name.to_owned(), query.to_owned(), catalog.clone());
         let mut view =
-            compute_off_thread(move || plans.planner.define(&known, &name, &query)).await?;
+            compute_off_thread(move || plans.planner.define(&known, &name, &query, zone)).await?;
         let change = if options.replaces { Change::Replace } else { Change::Create };
         options.apply(&mut view)?;
         let cluster = self.cluster()?;

@@ -12,7 +12,10 @@ use tidemark_storage::WriteBuilder;
 const SECRET: &[u8] = b"a secret of sufficient length";
 
 async fn create_view(node: &Node, name: &str, query: &str) {
-    let view = node.start_view(name, query, ViewOptions::default()).await.unwrap();
+    let view = node
+        .start_view(name, query, tidemark_sql::Zone::UTC, ViewOptions::default())
+        .await
+        .unwrap();
     node.await_view(view).await.unwrap();
 }
 

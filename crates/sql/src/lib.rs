@@ -24,7 +24,7 @@ pub use lower::{Arguments, compile, evaluate_constant, physical_expr};
 pub use parse::{MAX_SQL_BYTES, identifier, parse};
 pub use types::{ANY_NUMERIC, column_type};
 pub use value::Zone;
-pub use view::{PlannedView, RelationSource, check_view_zone, plan_view};
+pub use view::{PlannedView, RelationSource, plan_view};
 
 /// What a connection can set that changes the meaning of its SQL.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -44,7 +44,9 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     let statements = parser.with_tokens_with_locations(tokens).parse_statements();
     let mut statements = statements.map_err(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),
-        ParserError::TokenizerError(what) | ParserError::ParserError(what) => syntax_error(&what),
+        ParserError::TokenizerError(what) | ParserError::ParserError(what) => {
+            unparsed_construct(sql).map_or_else(|| syntax_error(&what), Error::unsupported)
+        }
     })?;
     if may_misgroup {
         let _never_breaks = visit_expressions_mut(&mut statements, |expr| {
@@ -53,6 +55,26 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
         });
     }
     Ok(statements)
+}
+
+/// Names the syntax of PostgreSQL's, if a text has any, that the parser does not know.
+fn unparsed_construct(sql: &str) -> Option<&'static str> {
+    use Keyword::*;
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().ok()?;
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    tokens.windows(2).find_map(|pair| {
+        let are = |first: &[Keyword], second| {
+            is_keyword(&pair[0], first) && is_keyword(&pair[1], &[second])
+        };
+        Some(match pair {
+            _ if are(&[PRECEDING, FOLLOWING, ROW], EXCLUDE) => "EXCLUDE in a window's frame",
+            _ if are(&[BETWEEN], SYMMETRIC) => "BETWEEN SYMMETRIC",
+            _ if are(&[BY], DISTINCT) => "GROUP BY DISTINCT",
+            [using, Token::Lt | Token::Gt] if is_keyword(using, &[USING]) => "ORDER BY with USING",
+            [Token::LParen, table] if is_keyword(table, &[TABLE]) => "TABLE as a subquery",
+            _ => return None,
+        })
+    })
 }
 
 /// Gives an operator PostgreSQL's precedence where the parser lets its last operand reach too far,

@@ -31,31 +31,10 @@ impl TableSource for RelationSource {
     }
 }
 
-/// Plans a view's query, in UTC. The same input gives the same plan on every node.
+/// Plans a view's query. The same input gives the same plan on every node.
 ///
 /// Names mean the catalog's live relations, or what `sources` says for a view that exists.
 pub fn plan_view(
-    catalog: &Catalog,
-    query: &str,
-    sources: Option<&BTreeMap<String, RelationId>>,
-) -> Result<PlannedView> {
-    plan_in_zone(catalog, query, sources, Zone::UTC)
-}
-
-/// Refuses a new view whose query could mean something else in its creator's zone than in UTC.
-pub fn check_view_zone(catalog: &Catalog, query: &str, zone: Zone) -> Result<()> {
-    let plan = |zone| plan_in_zone(catalog, query, None, zone).map(|view| view.plan);
-    if zone == Zone::UTC || plan(Zone::UTC)? == plan(zone)? {
-        return Ok(());
-    }
-    Err(Code::NOT_SUPPORTED.error(format!(
-        "a view that depends on the session's time zone ({}) is not supported; \
-         SET TIME ZONE 'UTC' first, or name the zone with AT TIME ZONE or in date_trunc",
-        zone.arrow_name()
-    )))
-}
-
-fn plan_in_zone(
     catalog: &Catalog,
     query: &str,
     sources: Option<&BTreeMap<String, RelationId>>,

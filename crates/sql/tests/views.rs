@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use tidemark_base::{Code, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, Kind, Relation};
 use tidemark_sql::sqlparser::ast::Statement;
-use tidemark_sql::{column_type, parse, physical_expr, plan_view};
+use tidemark_sql::{Zone, column_type, parse, physical_expr, plan_view};
 
 const SCHEMA: &str = include_str!("../../bench/halvard/schema.sql");
 const VIEWS: &str = include_str!("../../bench/halvard/views.sql");
@@ -29,7 +29,7 @@ fn catalog(sql: &str) -> Catalog {
             }
             Statement::CreateView(view) => {
                 let query = view.query.to_string();
-                let planned = plan_view(&catalog, &query, None)
+                let planned = plan_view(&catalog, &query, None, Zone::UTC)
                     .unwrap_or_else(|error| panic!("{query}: {error}"));
                 check(&planned.plan, &planned.columns);
                 Relation::new(
@@ -71,7 +71,7 @@ fn every_view_of_the_workload_plans() {
 #[test]
 fn a_view_refuses_what_varies_within_an_epoch() {
     let catalog = catalog(SCHEMA);
-    let code = |query| plan_view(&catalog, query, None).unwrap_err().code;
+    let code = |query| plan_view(&catalog, query, None, Zone::UTC).unwrap_err().code;
     assert_eq!(code("SELECT random() FROM readings"), Code::NOT_SUPPORTED);
     assert_eq!(code("SELECT current_epoch()"), Code::NOT_SUPPORTED);
     assert_eq!(code("SELECT * FROM system.nodes"), Code::NOT_SUPPORTED);
@@ -92,7 +92,7 @@ fn statements_past_the_limits_are_refused() {
         format!("WITH t0 AS (SELECT 1){} SELECT * FROM t39", doubling.collect::<String>()),
     ] {
         assert_eq!(
-            plan_view(&catalog, &query, None).unwrap_err().code,
+            plan_view(&catalog, &query, None, Zone::UTC).unwrap_err().code,
             Code::TOO_COMPLEX,
             "{:.60}",
             query

@@ -2,7 +2,6 @@
 //! segments of dropped tables and of expired rows. Each replica can do it by itself, and no reader
 //! can tell.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -26,8 +25,8 @@ const PURGE_EVERY: Duration = Duration::from_secs(2);
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// What is known of a table. The catalog may be older or newer than the region.
-enum Fate<'a> {
-    Live(Cow<'a, Relation>),
+enum Fate {
+    Live(Arc<Relation>),
     Dropped,
     /// Created after this catalog.
     Unknown,
@@ -39,16 +38,16 @@ struct Tables<'a> {
 }
 
 impl Tables<'_> {
-    fn fate(&self, id: RelationId) -> Fate<'_> {
+    fn fate(&self, id: RelationId) -> Fate {
         if let Some(stream) = guests::host_of(id) {
             return match self.fate(stream) {
-                Fate::Live(stream) => Fate::Live(Cow::Owned(guests::table(&stream))),
+                Fate::Live(stream) => Fate::Live(Arc::new(guests::table(&stream))),
                 other => other,
             };
         }
         match self.catalog.get(id) {
             _ if self.dropped.contains(&id) => Fate::Dropped,
-            Ok(table) => Fate::Live(Cow::Borrowed(table)),
+            Ok(table) => Fate::Live(Arc::clone(table)),
             Err(_) if self.catalog.was_dropped(id) => Fate::Dropped,
             Err(_) => Fate::Unknown,
         }

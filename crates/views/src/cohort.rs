@@ -14,6 +14,7 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, cast};
 use tidemark_base::{RelationId, Result};
 use tidemark_catalog::Relation;
+use tidemark_dataflow::operators::Unexpired;
 use tidemark_dataflow::{Output, VertexId};
 
 use self::aggregate::FactKeys;
@@ -176,10 +177,14 @@ impl Builder<'_> {
 
     fn scan(&mut self, relation: &Arc<Relation>, columns: &[Id]) -> Result<Flow> {
         // A view is read with all its columns, so that its readers fail whenever it does.
-        let vertex = match self.views.get(&relation.id).cloned() {
+        let mut vertex = match self.views.get(&relation.id).cloned() {
             Some(Output { vertex, filter, columns }) => self.map(vertex, filter, columns)?,
             None => self.draft.add(Node::Source(Arc::clone(relation)))?,
         };
+        if relation.is_view() && relation.retention.is_some() {
+            vertex =
+                self.draft.add(Spec::Unexpired(Unexpired(Arc::clone(relation))).over([vertex]))?;
+        }
         Ok(Flow::of(vertex, columns.iter().copied().zip(0..)))
     }
 

@@ -9,7 +9,9 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{CohortId, RelationId, Result};
 use tidemark_catalog::{ColumnType, Kind, Relation};
-use tidemark_dataflow::operators::{Clock, Describe, Join, JoinKind, NowFilter, TopN, Window};
+use tidemark_dataflow::operators::{
+    Clock, Describe, Join, JoinKind, NowFilter, TopN, Unexpired, Window,
+};
 use tidemark_dataflow::{Aggregate, Batch, Call, Graph, Output, RollupCall, Vertex, VertexId};
 
 use crate::expr::{as_column, col};
@@ -30,6 +32,7 @@ pub enum Spec {
     Window(Window),
     NowFilter(NowFilter),
     Clock,
+    Unexpired(Unexpired),
 }
 
 /// What the planner knows of a node's rows.
@@ -65,6 +68,7 @@ impl Spec {
             Self::Window(window) => window,
             Self::NowFilter(filter) => filter,
             Self::Clock => &Clock,
+            Self::Unexpired(unexpired) => unexpired,
         };
         let rows: Vec<_> = inputs.iter().map(|&input| graph.rows(input).clone()).collect();
         Ok(Vertex::Operator { operator: description.build(&rows)?, inputs })
@@ -203,6 +207,8 @@ impl Draft {
                 facts
             }
             Spec::NowFilter(filter) => input.placed(&filter.placed_by),
+            // An expired row stays, so another may come to have its key.
+            Spec::Unexpired(_) => Facts { types: input.types, ..Facts::default() },
             Spec::Clock => grouped([ColumnType::TimestampTz.arrow()].into_iter().collect(), 0, 0),
         })
     }

@@ -189,6 +189,7 @@ impl<'a> Explainer<'a> {
     fn describe_operator(&self, spec: &Spec, inputs: &[VertexId], seen: Vec<String>) -> String {
         match spec {
             Spec::Clock => "Clock".into(),
+            Spec::Unexpired(view) => format!("Changes to the unexpired rows of {}", view.0.name),
             Spec::Dimension { columns, .. } => format!("Map {}", named(columns, &seen)),
             Spec::TopN(top) => {
                 let limit = top.limit.map_or("rows".into(), |limit| limit.to_string());
@@ -216,7 +217,7 @@ impl<'a> Explainer<'a> {
             }
             Spec::NowFilter(now) => {
                 let kept =
-                    if now.bounds_only_rise { "the rows not yet passed" } else { "its input" };
+                    if now.floors.is_some() { "the rows not yet passed" } else { "its input" };
                 format!("Slide{}; keeps {kept}", filter(&now.conditions, &seen))
             }
         }

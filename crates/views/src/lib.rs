@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use tidemark_base::{Code, CohortId, Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Cohort, Column, Kind, Relation};
 use tidemark_dataflow::{Graph, Plan};
+use tidemark_sql::Zone;
 
 use crate::draft::Draft;
 use crate::explain::Explainer;
@@ -77,12 +78,19 @@ impl Planner {
     }
 
     /// Describes a new view, or refuses it with `0A000` and the name of what cannot be kept.
-    pub fn define(&self, catalog: &Catalog, name: &str, query: &str) -> Result<Relation> {
-        let planned = tidemark_sql::plan_view(catalog, query, None)?;
+    pub fn define(
+        &self,
+        catalog: &Catalog,
+        name: &str,
+        query: &str,
+        zone: Zone,
+    ) -> Result<Relation> {
+        let planned = tidemark_sql::plan_view(catalog, query, None, zone)?;
         let kind = Kind::View { query: query.into(), sources: planned.sources };
         // As in PostgreSQL, a view promises nothing about NULL.
         let columns = planned.columns.into_iter().map(|column| Column { nullable: true, ..column });
         let mut view = Relation::new(name, columns.collect(), kind);
+        view.time_zone = (zone != Zone::UTC).then(|| zone.into());
         let tables = view.sources().into_iter().map(|id| &catalog.relations[&id]);
         let tables = tables.filter(|source| !source.is_view());
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
@@ -158,7 +166,9 @@ impl Cache {
         let Kind::View { query, sources } = &view.kind else {
             return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
         };
-        let planned = tidemark_sql::plan_view(&catalog.as_seen_by(view), query, Some(sources))?;
+        let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
+        let planned =
+            tidemark_sql::plan_view(&catalog.as_seen_by(view), query, Some(sources), zone)?;
         let normal = Arc::new(normalize(&planned.plan)?);
         self.views.insert(view.id, Arc::clone(&normal));
         Ok(normal)

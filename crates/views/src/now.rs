@@ -3,8 +3,9 @@
 //! A predicate that only compares it with one expression of the row becomes a filter whose state is
 //! ordered by that expression. Any other use reads the clock through a join.
 
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit};
 use tidemark_base::Result;
 use tidemark_catalog::ColumnType;
 
@@ -41,23 +42,49 @@ fn is_bound(expr: &Expr) -> bool {
     uses_now(expr) && columns_of([expr]).is_empty()
 }
 
-/// Whether a bound never goes back as `now()` advances.
-pub fn only_rises(bound: &Expr) -> bool {
-    match bound {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
-            only_rises(left) && is_fixed_length(right)
+/// A value that never goes back as `now()` advances, and that a bound is never below.
+pub fn floor(bound: &Expr) -> Option<Expr> {
+    let call = match bound {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_fixed_length(right) => {
+            let is_shift = matches!(op, Operator::Plus | Operator::Minus);
+            return is_shift.then_some(binary_expr(floor(left)?, *op, (**right).clone()));
         }
-        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("date_trunc", [Expr::Literal(..), time])
-            | ("date_bin", [Expr::Literal(..), time, Expr::Literal(..)]) => only_rises(time),
-            ("cast", [time]) => {
-                returns(call).is_some_and(|to| to.is_temporal()) && only_rises(time)
-            }
-            ("add_days", [date, Expr::Literal(..)]) => only_rises(date),
-            _ => is_now(bound),
-        },
-        _ => false,
-    }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus, right }) => {
+            return Some(floor(left)? + shortest(right, 1)?);
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Minus, right }) => {
+            return Some(floor(left)? + shortest(right, -1)?);
+        }
+        Expr::ScalarFunction(call) => call,
+        _ => return None,
+    };
+    let is_date = |part: &Expr| matches!(part, Expr::ScalarFunction(call) if returns(call) == Some(DataType::Date32));
+    let rises_with = match (call.name(), &call.args[..]) {
+        ("add_interval_in_zone", [time, by]) => return Some(floor(time)? + shortest(by, 1)?),
+        ("subtract_interval_in_zone", [time, by]) => return Some(floor(time)? + shortest(by, -1)?),
+        ("date_trunc" | "date_trunc_in_zone", [Expr::Literal(..), _])
+        | ("date_bin", [Expr::Literal(..), _, Expr::Literal(..)]) => 1,
+        ("cast", [_]) if returns(call).is_some_and(|to| to.is_temporal()) => 0,
+        // A zone's clocks go back, but not its dates.
+        ("cast_in_zone", [_]) if returns(call)?.is_temporal() && any(bound, is_date) => 0,
+        ("add_days", [_, Expr::Literal(..)]) => 0,
+        _ => return is_now(bound).then(|| bound.clone()),
+    };
+    let mut call = call.clone();
+    call.args[rises_with] = floor(&call.args[rises_with])?;
+    Some(Expr::ScalarFunction(call))
+}
+
+/// An interval without months that moves no time further on than `sign * by` does, in any zone.
+fn shortest(by: &Expr, sign: i32) -> Option<Expr> {
+    const LONGEST_CLOCK_CHANGE_DAYS: i32 = 1;
+    let ScalarValue::IntervalMonthDayNano(Some(by)) = by.as_literal()? else { return None };
+    let months = by.months.checked_mul(sign)?;
+    let of_months = months.checked_mul(if months > 0 { 28 } else { 31 })?;
+    let days = of_months
+        .checked_add(by.days.checked_mul(sign)?)?
+        .checked_sub(LONGEST_CLOCK_CHANGE_DAYS)?;
+    Some(lit(ScalarValue::new_interval_mdn(0, days, by.nanoseconds.checked_mul(sign.into())?)))
 }
 
 /// Months differ in length: a month before 31 March 01:00 is earlier than one before 30 March 23:00.

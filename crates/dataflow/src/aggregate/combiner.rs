@@ -24,6 +24,7 @@ use crate::dictionary::Dictionary;
 use crate::frame::{ExprId, Frame};
 use crate::grouper::{KeyId, Numbered, Numbering};
 use crate::mail::{Address, Outbox};
+use crate::meter::Meter;
 use crate::shortlist::Shortlist;
 
 /// A smaller batch says too little about cardinalities.
@@ -76,9 +77,9 @@ impl Combiner {
         Self { combine: Arc::clone(combine), task, is_sharing: true, pending: None }
     }
 
-    pub fn push(&mut self, batch: &Batch, outbox: &mut Outbox) {
+    pub fn push(&mut self, batch: &Batch, meter: &Meter, outbox: &mut Outbox) {
         let combine = Arc::clone(&self.combine);
-        let frame = Frame::new(&combine.program, &batch.columns, batch.len());
+        let frame = Frame::new(&combine.program, &batch.columns, batch.len()).metered(Some(meter));
         let mut leading = combine.families.iter().flat_map(|family| &family.keys.leading);
         if self.is_sharing && leading.any(|&key| frame.whole(key).is_none()) {
             self.flush(outbox);

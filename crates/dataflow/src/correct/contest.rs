@@ -114,6 +114,8 @@ pub(super) struct Extreme {
     is_max: bool,
     pub slot: Slot,
     count: Slot,
+    /// Once no view reads it, no row enters its contest, and so no correction waits for it.
+    is_read: bool,
 }
 
 #[derive(Debug)]
@@ -152,7 +154,7 @@ impl Site {
                     (Vertex::Aggregate(aggregate), Work::Merge(merge))
                         if graph.rows(aggregate.input).append_only =>
                     {
-                        Self::of_aggregate(graph, state, aggregate, &merge.schema)?
+                        Self::of_aggregate((plan, graph), state, aggregate, &merge.schema)?
                     }
                     (Vertex::Top(top), Work::Top(ranking, ..)) => {
                         let keys: Vec<_> = top.keys.iter().copied().map(col).collect();
@@ -183,7 +185,7 @@ impl Site {
     }
 
     fn of_aggregate(
-        graph: &Graph,
+        (plan, graph): (&Plan, &Graph),
         vertex: ArrangementId,
         aggregate: &Aggregate,
         schema: &Arc<Schema>,
@@ -192,17 +194,20 @@ impl Site {
         let keys = (&aggregate.keys[..], aggregate.partition_keys);
         let mut site = Self::new(graph, vertex, aggregate.input, keys, form(Vec::new()))?;
         let mut extremes = Vec::<Extreme>::new();
-        for (call, finisher) in aggregate.calls.iter().zip(&schema.calls) {
+        for (index, (call, finisher)) in aggregate.calls.iter().zip(&schema.calls).enumerate() {
             let (Function::Min | Function::Max, Some(expr)) = (call.function, &call.argument)
             else {
                 continue;
             };
             let (count, slot, is_max) =
                 (finisher.slots[1], finisher.slots[2], call.function == Function::Max);
-            if extremes.iter().all(|known| known.slot != slot) {
+            let is_read = !plan.unread_calls.contains(&(vertex, index));
+            if let Some(known) = extremes.iter_mut().find(|known| known.slot == slot) {
+                known.is_read |= is_read;
+            } else {
                 let (filter, argument) =
                     (site.program.add_all(&call.filter)?, site.program.add(expr)?);
-                extremes.push(Extreme { filter, argument, is_max, slot, count });
+                extremes.push(Extreme { filter, argument, is_max, slot, count, is_read });
                 site.greatest_of.push(position_of(expr).filter(|_| is_max));
             }
         }
@@ -233,8 +238,9 @@ impl Site {
         standings: &mut Standings,
     ) {
         for path in self.paths.iter().filter(|path| path.stream.id == stream) {
-            let map =
-                |rows, map: &Mapper| map.map_rows(&rows, &map.all_columns(), &mut Errors::new());
+            let map = |rows, map: &Mapper| {
+                map.map_rows(&rows, &map.all_columns(), &mut Errors::new(), None)
+            };
             let rows = path.maps.iter().fold(rows.clone(), map);
             let places = self.place(&rows, wanted, standings);
             let placed: Vec<u32> =
@@ -290,7 +296,7 @@ impl Site {
             }
         };
         let frame = Frame::new(&self.program, &rows.columns, rows.len());
-        for (contest, extreme) in extremes.iter().enumerate() {
+        for (contest, extreme) in extremes.iter().enumerate().filter(|(_, it)| it.is_read) {
             let passed = frame.select(&extreme.filter);
             let values = frame.values(extreme.argument, &passed).values;
             let entries: ByteRows = match extreme.slot {

@@ -4,6 +4,7 @@ mod join;
 mod now;
 mod sorted;
 mod top_n;
+mod unexpired;
 mod window;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tidemark_base::Result;
 pub use join::{Join, JoinKind, JoinSide};
 pub use now::{Clock, NowFilter};
 pub use top_n::TopN;
+pub use unexpired::Unexpired;
 pub use window::Window;
 
 use crate::{Batch, Context, Operator, Rows, Scalar, take_rows};

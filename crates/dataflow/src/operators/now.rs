@@ -24,8 +24,9 @@ pub struct NowFilter {
     /// What the conditions compare the column `time` with. They have its type and read no column.
     pub bounds: Vec<Expr>,
     pub conditions: Vec<Expr>,
-    /// Whether no bound ever goes back. Then a row is forgotten once all have passed it.
-    pub bounds_only_rise: bool,
+    /// For each bound, a value that never goes back and that it is never below, if all have one.
+    /// Then a row is forgotten once those have passed it.
+    pub floors: Option<Vec<Expr>>,
     /// The columns that choose a row's partition, unless the input is append-only.
     pub placed_by: Vec<usize>,
     /// Whether the input never has the same row twice.
@@ -61,7 +62,7 @@ impl Operator for Slider {
     fn run(&self, context: &mut Context, mut inputs: Vec<Batch>) -> Result<Batch> {
         let (changes, now) = (inputs.remove(0), context.now());
         let bounds = self.bounds(now)?;
-        let horizon = bounds.iter().min().filter(|_| self.spec.bounds_only_rise);
+        let horizon = bounds[self.spec.bounds.len()..].iter().min();
         let conditions = self.compile(&self.spec.conditions, now)?;
         let mut output = vec![verdicts(context, &conditions, &changes)];
         if let Some(then) = context.previous_now().filter(|&then| then != now) {
@@ -97,14 +98,15 @@ impl Slider {
         exprs.iter().map(|expr| Scalar::at(expr, self.rows.types(), now)).collect()
     }
 
-    /// Each bound as a key, or `None` if it is NULL or fails.
+    /// Each bound and then each floor as a key, or `None` if it is NULL or fails.
     fn bounds(&self, now: Timestamp) -> Result<Vec<Option<Vec<u8>>>> {
         let key = |bound: &Scalar| {
             let value = bound.evaluate(&[], 1).values;
             (value.logical_null_count() == 0)
                 .then(|| codec::encode_keys(&[value], 1).get(0).to_vec())
         };
-        Ok(self.compile(&self.spec.bounds, now)?.iter().map(key).collect())
+        let all = [&self.spec.bounds, self.spec.floors.as_deref().unwrap_or_default()].concat();
+        Ok(self.compile(&all, now)?.iter().map(key).collect())
     }
 }
 

@@ -9,9 +9,8 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
 use tidemark_net::{Lane, Request, Service};
 use tidemark_node::Node;
-use tidemark_sql::{Zone, check_view_zone};
 
-use super::{Block, Connection, NOTICE, offload};
+use super::{Block, Connection, NOTICE};
 use crate::statement::Definition::{self, *};
 
 const ANNOUNCE_PATIENCE: Duration = Duration::from_millis(500);
@@ -54,13 +53,6 @@ impl Connection {
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
         let targets = self.find_targets(definition).await?;
-        if let CreateView { query, .. } = definition
-            && self.settings.zone != Zone::UTC
-        {
-            let (query, zone) = (query.clone(), self.settings.zone);
-            let catalog = self.shared.node.catalog().await?;
-            offload(move || check_view_zone(&catalog, &query, zone)).await?;
-        }
         let node = &self.shared.node.clone();
         self.awaits_outcome = true;
         let outcome = match definition {

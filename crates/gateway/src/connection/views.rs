@@ -24,7 +24,7 @@ impl Connection {
         query: &str,
         options: ViewOptions,
     ) -> Result<()> {
-        let view = self.shared.node.start_view(name, query, options).await?;
+        let view = self.shared.node.start_view(name, query, self.settings.zone, options).await?;
         self.unfilled_view = Some(view.id);
         let outcome = self.shared.node.await_view(view).await;
         self.unfilled_view = None;

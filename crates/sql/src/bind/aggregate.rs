@@ -132,10 +132,6 @@ impl Clauses {
 impl Binder<'_> {
     pub(super) fn aggregate_call(&mut self, call: &Call, at: Place) -> Result<Typed> {
         let over = call.syntax.over.as_ref().map(|over| self.over(over, at)).transpose()?;
-        if over.is_none() && !at.allows_aggregates {
-            let message = format!("aggregate functions are not allowed in {}", at.clause);
-            return Err(Code::GROUPING_ERROR.error(message));
-        }
         let (name, within_group) = (call.name.as_str(), &call.syntax.within_group);
         refuse(&[
             (over.is_some() && call.distinct, "DISTINCT in a window function"),
@@ -185,6 +181,10 @@ impl Binder<'_> {
             outer && !(own && self.for_view),
             "an aggregate over a column of an outer query",
         )])?;
+        if over.is_none() && !at.allows_aggregates {
+            let message = format!("aggregate functions are not allowed in {}", at.clause);
+            return Err(Code::GROUPING_ERROR.error(message));
+        }
         let descending = within_group.first().is_some_and(|key| key.options.asc == Some(false));
         let clauses = Clauses { distinct: call.distinct, filter, order_by, over };
         let value = match (name, args.as_slice()) {
@@ -330,6 +330,7 @@ impl Binder<'_> {
         ascending: bool,
         clauses: &Clauses,
     ) -> Result<Option<Typed>> {
+        refuse(&[(value.data_type == Some(Interval), "percentile_cont of intervals")])?;
         let Some(args) = self.arguments(&[value.clone(), fraction.clone()], &[Double, Double])?
         else {
             return Ok(None);

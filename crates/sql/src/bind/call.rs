@@ -90,9 +90,11 @@ impl Binder<'_> {
         if aggregate::is_aggregate(&call.name) {
             return self.aggregate_call(&call, at);
         }
-        if window::is_window_function(&call.name) {
+        if window::is_window_function(&call.name) && syntax.within_group.is_empty() {
             return self.window_call(&call, at);
         }
+        let is_hypothetical = window::is_window_function(&call.name);
+        refuse(&[(is_hypothetical, &format!("the hypothetical-set aggregate {}", call.name))])?;
         if syntax.over.is_some() || !syntax.within_group.is_empty() {
             return Err(Error::unsupported(format!(
                 "the aggregate or window function {}",

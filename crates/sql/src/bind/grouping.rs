@@ -133,6 +133,9 @@ impl Binder<'_> {
             || !input.schema().has_column(column)
         {
             true => Ok(()),
+            false if columns.iter().any(|(key, _)| key.try_as_col() == Some(column)) => {
+                Err(Error::unsupported("a subquery that uses a key of several grouping sets"))
+            }
             false => Err(ungrouped(column, scope)),
         };
         substitute(exprs, &columns, grouped)?;

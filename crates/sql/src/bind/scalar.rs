@@ -15,7 +15,7 @@ use super::call::no_function;
 use super::coerce::{null_of, picked};
 use super::expr::choose;
 use super::{Binder, Typed, refuse};
-use crate::functions::{IntervalPart, Kernel, Math, Rounding, Unit};
+use crate::functions::{IntervalPart, Kernel, Math, Rounding, Unit, check_template};
 use crate::types::{
     ANY_NUMERIC, Context, MAX_DIGITS, can_cast, digits, is_float, is_integer, is_number, is_time,
     numeric,
@@ -23,13 +23,19 @@ use crate::types::{
 use crate::{Zone, error};
 
 /// PostgreSQL's functions that are refused by name. Any other unknown name does not exist.
-const NOT_BUILT: &str = "age array_agg array_length array_to_string bit_length clock_timestamp \
-    current_setting current_time date_add date_subtract decode encode format gcd gen_random_uuid \
-    generate_series initcap json_agg json_build_object jsonb_agg jsonb_build_object justify_days \
-    justify_hours justify_interval lcm localtime make_interval make_timestamp make_timestamptz md5 \
-    mode percentile_disc pg_sleep quote_ident quote_literal regexp_count regexp_match regexp_matches \
-    regexp_replace regexp_split_to_array regexp_substr row sha256 string_to_array to_char to_date \
-    to_hex to_json to_number unnest width_bucket";
+const NOT_BUILT: &str = "\
+    acosh age any_value array_agg array_length array_to_string asinh atanh bit_length bit_xor \
+    cardinality clock_timestamp convert_from convert_to cosd cosh cot current_setting \
+    current_time date_add date_subtract decode div encode factorial format gcd gen_random_uuid \
+    generate_series initcap isfinite json_agg json_build_array json_build_object json_object_agg \
+    jsonb_agg jsonb_build_object jsonb_object_agg justify_days justify_hours justify_interval lcm \
+    localtime make_interval make_time make_timestamp make_timestamptz md5 min_scale mode \
+    normalize num_nonnulls num_nulls percentile_disc pg_sleep quote_ident quote_literal \
+    quote_nullable range_agg regexp_count regexp_instr regexp_like regexp_match regexp_matches \
+    regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr row row_to_json \
+    scale sha224 sha256 sha384 sha512 sind sinh string_to_array string_to_table tand tanh \
+    timeofday to_date to_hex to_json to_jsonb to_number to_tsquery to_tsvector trim_scale unnest \
+    width_bucket xmlagg";
 
 /// A function of DataFusion's: its parameters, how many of them are required, and its result.
 type Borrowed = (Arc<ScalarUDF>, &'static [ColumnType], usize, ColumnType);
@@ -192,6 +198,7 @@ impl Binder<'_> {
                 self.ours(Kernel::Math(Math::Round(rounding)), args, &[Double], Double)?
             }
             ("power" | "pow", ..) => self.ours(Kernel::Power, args, &[Double, Double], Double)?,
+            ("log", ..) if args.len() == 2 => return Err(Error::unsupported("log with a base")),
             ("atan2", ..) => self.ours(Kernel::Atan2, args, &[Double, Double], Double)?,
             (.., Some(function)) => self.ours(Kernel::Math(function), args, &[Double], Double)?,
             _ => None,
@@ -226,6 +233,7 @@ impl Binder<'_> {
 
     fn of_text(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
         match (name, args.len()) {
+            ("to_char", 2) => return self.formatted(&args[0], &args[1]),
             ("lower", _) => return self.ours(Kernel::Lower, args, &[Text], Text),
             ("upper", _) => return self.ours(Kernel::Upper, args, &[Text], Text),
             ("repeat", _) => return self.ours(Kernel::Repeat, args, &[Text, Int], Text),
@@ -269,6 +277,32 @@ impl Binder<'_> {
             Ok((self.convert(Typed::new(arg, parameter), wide)?, wide))
         });
         call_borrowed(function, widened.collect::<Result<_>>()?, returns).map(Some)
+    }
+
+    /// `to_char`.
+    fn formatted(&mut self, value: &Typed, template: &Typed) -> Result<Option<Typed>> {
+        let value = match value.data_type {
+            Some(Interval) => return Err(Error::unsupported("to_char of an interval")),
+            Some(Date) => Typed::new(self.convert(value.clone(), TimestampTz)?, TimestampTz),
+            Some(exact) if digits(exact).is_some() => {
+                self.numeric_of(value.clone(), Context::Implicit)?
+            }
+            Some(other) if is_time(other) || is_float(other) => value.clone(),
+            _ => return Ok(None),
+        };
+        let Some(template) = self.arguments(std::slice::from_ref(template), &[Text])? else {
+            return Ok(None);
+        };
+        let text = template[0].as_literal().and_then(ScalarValue::try_as_str);
+        let text = text
+            .ok_or_else(|| Error::unsupported("to_char with a template that is not a constant"))?;
+        let is_time = is_time(value.type_or_text());
+        let Some(text) = text.filter(|text| !(is_time && text.is_empty())) else {
+            return Ok(Some(Typed::new(null_of(Text), Text)));
+        };
+        check_template(text, is_time)?;
+        let zone = if value.data_type == Some(TimestampTz) { self.zone } else { Zone::UTC };
+        Ok(Some(Typed::call(Kernel::ToChar(zone), [vec![value.expr], template].concat(), Text)))
     }
 
     /// A value as a client would see it. Only a boolean's cast differs from that.

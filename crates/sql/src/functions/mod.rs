@@ -16,6 +16,7 @@ mod ranking;
 mod strings;
 mod text;
 mod time;
+mod to_char;
 
 use std::sync::{Arc, LazyLock};
 
@@ -44,6 +45,7 @@ pub use ordered_set::ordered_set;
 pub use percentile::{interpolate, percentile_cont};
 pub use ranking::ranking;
 pub(crate) use time::Unit;
+pub(crate) use to_char::check_template;
 
 use crate::{Zone, error, external};
 
@@ -112,6 +114,7 @@ pub(crate) enum Kernel {
     /// An aggregate of doubles, or an error if it overflowed. It also takes how many of them were
     /// not finite.
     NoOverflow,
+    ToChar(Zone),
 }
 
 impl Function {
@@ -179,6 +182,7 @@ impl Function {
             Kernel::MakeInterval => interval::make(args),
             Kernel::IntervalRank => interval::rank(&args.array(0)?, returns),
             Kernel::IntervalOfRank => interval::of_rank(&args.array(0)?),
+            Kernel::ToChar(zone) => to_char::to_char(args, zone),
             Kernel::NotFinite => Ok(arithmetic::not_finite(&args.array(0)?)),
             Kernel::NoOverflow => args.zip(arithmetic::no_overflow).map(finish::<Float64Type>),
         }
@@ -191,7 +195,8 @@ impl ScalarUDFImpl for Function {
             // Planners nest the buckets of the plain names, which is sound only in UTC.
             Kernel::Cast { zone, .. } if zone != Zone::UTC => "cast_in_zone",
             Kernel::DateTrunc(zone) if zone != Zone::UTC => "date_trunc_in_zone",
-            Kernel::Shift { zone, .. } if zone != Zone::UTC => "shift_in_zone",
+            Kernel::Shift { zone, back: false } if zone != Zone::UTC => "add_interval_in_zone",
+            Kernel::Shift { zone, back: true } if zone != Zone::UTC => "subtract_interval_in_zone",
             Kernel::Now => "now",
             Kernel::CurrentEpoch => "current_epoch",
             Kernel::Arithmetic(op) => op.name(),
@@ -225,6 +230,7 @@ impl ScalarUDFImpl for Function {
             Kernel::MakeInterval => "make_interval",
             Kernel::IntervalRank => "interval_rank",
             Kernel::IntervalOfRank => "interval_of_rank",
+            Kernel::ToChar(_) => "to_char",
             Kernel::NotFinite => "not_finite",
             Kernel::NoOverflow => "no_overflow",
         }

@@ -1,7 +1,7 @@
 //! Functions of dates and timestamps.
 //!
 //! `date_trunc` and `date_bin` run on every ingested row. Neighbouring rows mostly share a bucket,
-//! so in UTC both remember the last bucket and compute a new one only when a row lies outside it.
+//! so both remember the last bucket and compute a new one only when a row lies outside it.
 
 use std::ops::Range;
 
@@ -127,7 +127,7 @@ impl Unit {
 }
 
 /// The calendar's reading of a count of microseconds since 1970.
-fn calendar(micros: i64) -> Result<NaiveDateTime> {
+pub(super) fn calendar(micros: i64) -> Result<NaiveDateTime> {
     Ok(DateTime::from_timestamp_micros(micros).ok_or_else(timestamp_out_of_range)?.naive_utc())
 }
 
@@ -142,21 +142,25 @@ fn bin(time_us: i64, width_us: i64, origin_us: i64) -> Result<Range<i64>> {
     Ok(start..start.saturating_add(width_us))
 }
 
-/// The start of each timestamp's bucket.
+/// The start of each timestamp's bucket. `bucket` also gives some times that have the same.
 fn bucket_starts(
     times: &ArrayRef,
     returns: ColumnType,
-    bucket: impl Fn(i64) -> Result<Range<i64>>,
+    bucket: impl Fn(i64) -> Result<(i64, Range<i64>)>,
 ) -> Result<ArrayRef> {
     let times = times.as_primitive::<Micros>();
-    let (mut starts, mut last) = (vec![0; times.len()], 0..0);
+    let (mut starts, mut last) = (vec![0; times.len()], (0, 0..0));
     for (row, (start, &time)) in starts.iter_mut().zip(times.values()).enumerate() {
-        if !last.contains(&time) && times.is_valid(row) {
+        if !last.1.contains(&time) && times.is_valid(row) {
             last = bucket(time)?;
         }
-        *start = last.start;
+        *start = last.0;
     }
     Ok(finish_as(PrimitiveArray::<Micros>::new(starts.into(), times.nulls().cloned()), returns))
+}
+
+fn with_start(bucket: Range<i64>) -> (i64, Range<i64>) {
+    (bucket.start, bucket)
 }
 
 pub(super) fn date_trunc(args: &Args, zone: Zone, returns: ColumnType) -> Result<ArrayRef> {
@@ -167,14 +171,17 @@ pub(super) fn date_trunc(args: &Args, zone: Zone, returns: ColumnType) -> Result
     };
     let times = args.array(1)?;
     if zone == Zone::UTC {
-        return bucket_starts(&times, returns, |time| unit.bucket(time));
+        return bucket_starts(&times, returns, |time| unit.bucket(time).map(with_start));
     }
     // Below a day the instant keeps its offset, so that a repeated hour makes two buckets.
     let keeps_offset = unit.width_us().is_some_and(|width_us| width_us < MICROS_PER_DAY);
-    map::<Micros, Micros>(&times, returns, |time| {
+    // Offsets are whole seconds, and change on one.
+    let same_us = unit.width_us().unwrap_or(MICROS_PER_SECOND).min(MICROS_PER_SECOND);
+    bucket_starts(&times, returns, |time| {
         let local = zone.to_local(time)?;
         let start = unit.bucket(local)?.start;
-        if keeps_offset { Ok(time - (local - start)) } else { zone.to_instant(start) }
+        let start = if keeps_offset { time - (local - start) } else { zone.to_instant(start)? };
+        Ok((start, bin(time, same_us, 0)?))
     })
 }
 
@@ -183,7 +190,9 @@ pub(super) fn date_bin(args: &Args, returns: ColumnType) -> Result<ArrayRef> {
         && let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = args.constant(2)
     {
         let width_us = stride_us(*stride)?;
-        return bucket_starts(&args.array(1)?, returns, |time| bin(time, width_us, origin));
+        return bucket_starts(&args.array(1)?, returns, |time| {
+            bin(time, width_us, origin).map(with_start)
+        });
     }
     let starts = args.zip3(|stride, time, origin| Ok(bin(time, stride_us(stride)?, origin)?.start));
     Ok(finish_as::<Micros>(starts?, returns))

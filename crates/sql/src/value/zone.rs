@@ -115,6 +115,15 @@ impl Zone {
         }
     }
 
+    /// What the zone is called at an instant, such as `CEST` or `+05:30`.
+    pub(crate) fn abbreviation_at(self, unix_seconds: i64) -> String {
+        match (self, within_tables(unix_seconds)) {
+            (Self::Named(tz), Some(instant)) => tz.offset_from_utc_datetime(&instant).to_string(),
+            (Self::UTC, _) => "UTC".into(),
+            _ => self.arrow_name().trim_end_matches(":00").into(),
+        }
+    }
+
     /// Seconds east of Greenwich when clocks show a local time. A repeated time is the later one,
     /// and a skipped time is read by the clock from before the change.
     pub fn offset_of_local(self, local_seconds: i64) -> i32 {

@@ -86,13 +86,24 @@ impl Pair {
 
     async fn create_view(&mut self, number: usize) {
         let (name, query) = (format!("v{number}"), self.generator.view(number));
+        let (node, zone) = (self.random.choice(&self.nodes).unwrap(), self.generator.zone());
         let create = format!("CREATE MATERIALIZED VIEW {name} AS {query}");
-        match self.random.choice(&self.nodes).unwrap().batch_execute(&create).await {
+        run(node, &format!("SET TIME ZONE '{zone}'")).await;
+        let outcome = node.batch_execute(&create).await;
+        run(node, "RESET TIME ZONE").await;
+        match outcome {
             Err(error) if error.code() == Some(&SqlState::STATEMENT_TOO_COMPLEX) => return,
             outcome => outcome.unwrap_or_else(|error| panic!("{create}: {error:?}")),
         }
         let timeless = query.replace("now()", "(SELECT t FROM clock)");
-        run(&self.postgres, &format!("CREATE TEMP VIEW {name} AS {timeless}")).await;
+        // Only a function keeps a zone of its own.
+        let script = format!(
+            "CREATE TEMP VIEW query_{name} AS {timeless};
+             CREATE FUNCTION pg_temp.{name}() RETURNS SETOF query_{name} LANGUAGE sql STABLE
+               SET timezone = '{zone}' AS 'TABLE query_{name}';
+             CREATE TEMP VIEW {name} AS SELECT * FROM pg_temp.{name}()"
+        );
+        run(&self.postgres, &script).await;
         let types = types_of(&self.postgres, &name).await;
         assert_eq!(types_of(&self.nodes[0], &name).await, types, "seed {}: {query}", self.seed);
         self.generator.created(&name, &query);

@@ -13,7 +13,7 @@ use super::{Builder, Flow, Projected};
 use crate::calls::count;
 use crate::draft::{Node, Spec};
 use crate::expr::{as_column, col, columns_of, join_key, replace, uses_only};
-use crate::now::{Comparisons, only_rises};
+use crate::now::{Comparisons, floor};
 use crate::tree::{Id, Ids, JoinKind, Tree};
 
 fn sort_options(order: &[SortExpr]) -> impl Iterator<Item = SortOptions> {
@@ -219,7 +219,7 @@ impl Builder<'_> {
         names.columns.insert(stand_in, col(rows.extra[0]));
         let filter = NowFilter {
             time: rows.extra[0],
-            bounds_only_rise: bounds.iter().all(only_rises),
+            floors: bounds.iter().map(floor).collect(),
             bounds,
             conditions: names.translate_all(&conditions),
             placed_by: self.placement(rows.vertex),

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use tidemark_base::Code;
+use tidemark_catalog::{Catalog, Change};
+use tidemark_sql::Zone;
 
 use crate::halvard::time;
 use crate::schema;
@@ -175,6 +177,16 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("SELECT random() AS r FROM t", "random"),
         ("SELECT current_epoch() AS e FROM t", "current_epoch"),
         ("WITH RECURSIVE r AS (SELECT 1 AS n) SELECT n FROM r", "RECURSIVE"),
+        ("SELECT sum(n) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM t", "EXCLUDE"),
+        ("SELECT rank(3) WITHIN GROUP (ORDER BY n) FROM t", "hypothetical-set aggregate rank"),
+        ("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY ts - ts) FROM s", "of intervals"),
+        ("SELECT (SELECT count(*) FROM s WHERE s.n < max(t.n)) FROM t", "outer query"),
+        ("SELECT (SELECT 1 FROM s WHERE k = t.n) AS x FROM t GROUP BY ROLLUP (n)", "grouping sets"),
+        ("SELECT n FROM t GROUP BY DISTINCT ROLLUP (n), ROLLUP (n)", "GROUP BY DISTINCT"),
+        ("SELECT n BETWEEN SYMMETRIC 2 AND 1 FROM t", "SYMMETRIC"),
+        ("SELECT n FROM t ORDER BY n USING < LIMIT 1", "USING"),
+        ("SELECT array_agg(n) FROM t", "array_agg"),
+        ("SELECT to_char(n, '999PR') FROM t", "PR"),
         ("SELECT now() - ts AS age FROM s", "now()"),
         ("SELECT id FROM t WHERE now() + n * interval '1s' > to_timestamp(f)", "now()"),
         ("SELECT k FROM s LEFT JOIN t ON s.ts < now()", "now()"),
@@ -238,6 +250,84 @@ fn a_join_that_explodes_suspends_only_its_view() {
     assert_eq!([world.show("pairs"), world.show("heavy")], ["53400", "53400"]);
 }
 
+const SLOW: &str = "length(replace(repeat(n::text, 3000), '1', '22'))";
+
+#[test]
+fn a_slow_call_suspends_its_view_and_not_one_that_shares_its_groups() {
+    let slow = format!("SELECT k, sum({SLOW}) AS size, max({SLOW}) AS most FROM s GROUP BY 1");
+    let mut world =
+        world_with(&[("slow", &slow), ("v", "SELECT k, sum(n) AS n FROM s GROUP BY 1")]);
+    append(&mut world, [(1, 7)]);
+    world.commit_and_check(SECOND);
+    let text = world.engine.planner.explain(&world.engine.catalog, world.engine.id("v")).unwrap();
+    assert!(text.contains("shared with 1 view"), "{text}");
+    world.engine.time_limit = Some(Duration::from_millis(20));
+    append(&mut world, (0..200_000).map(|n| (2, n)));
+    world.engine.commit(SECOND);
+    assert_eq!([world.show("slow"), world.show("v")], ["53400", "1 7, 2 19999900000"]);
+    (world.engine.time_limit, world.engine.shares_cohort) = (None, false);
+    world.engine.drop("slow");
+    append(&mut world, [(1, 1), (3, 3)]);
+    world.commit_and_check(SECOND);
+}
+
+#[test]
+fn text_that_explodes_suspends_only_the_views_that_read_it() {
+    let copies = vec!["SELECT repeat(k::text, 200) AS x FROM s"; 40].join(" UNION ALL ");
+    let mut world = world_with(&[
+        ("rows", "SELECT repeat('x', n) AS x FROM s"),
+        ("longest", "SELECT k, max(repeat('x', n)) AS x FROM s GROUP BY 1"),
+        ("joined", "SELECT f, max(repeat('x', s.n)) AS x FROM s JOIN t ON k = id GROUP BY 1"),
+        ("keyed", "SELECT repeat('x', n) AS x FROM t"),
+        ("later", "SELECT count(x) AS n FROM longest"),
+        ("copies", &copies),
+        ("short", "SELECT k, max(repeat('y', n)) AS x FROM s WHERE n < 5 GROUP BY 1"),
+        ("v", "SELECT f, count(*) AS n FROM s JOIN t ON k = id GROUP BY 1"),
+    ]);
+    append(&mut world, (0..20_000).map(|row| (1, if row == 0 { 2 } else { 1_000_000 })));
+    world.insert("t", (0..5000).map(|id| vec![id.into(), 1_000_000.into(), 0.5.into()]).collect());
+    assert_eq!(after_epoch(&mut world, "v"), "0.5 20000");
+    assert_eq!(world.show("short"), "1 yy");
+    for view in ["rows", "longest", "joined", "keyed", "later", "copies"] {
+        assert_eq!(world.engine.errors[&world.engine.id(view)].code.as_str(), "53400", "{view}");
+    }
+}
+
+#[test]
+fn a_dropped_views_call_is_not_evaluated() {
+    let query = "SELECT k, max(repeat('x', n)) AS x FROM s GROUP BY 1";
+    let mut world =
+        world_with(&[("big", query), ("v", "SELECT k, count(*) AS n FROM s GROUP BY 1")]);
+    world.engine.commit(SECOND);
+    world.engine.catalog =
+        world.engine.catalog.altered(Change::Suspend(world.engine.id("big"))).unwrap();
+    append(&mut world, [(1, 1_000_000)]);
+    assert_eq!(after_epoch(&mut world, "v"), "1 1");
+    assert!(world.engine.costs.change_bytes < 1000);
+}
+
+#[test]
+fn a_window_that_slides_by_local_days_is_right_as_the_clocks_go_back_and_forgets_its_rows() {
+    let mut world = world_with(&[]);
+    world.engine.zone = Zone::parse("Europe/Oslo").unwrap();
+    // 2026-10-23 00:00 UTC, two days before the clocks go back.
+    world.engine.now.0 = 1_792_713_600_000_000;
+    for (name, bound) in [
+        ("day", "now() - interval '1 day'"),
+        ("today", "current_date"),
+        ("since", "date_trunc('day', now()) - interval '1 day'"),
+    ] {
+        world.create_view(name, &format!("SELECT count(*) AS n FROM s WHERE ts > {bound}"));
+    }
+    let mut sizes = (0..360).map(|_| {
+        append(&mut world, [(1, 1)]);
+        world.commit_and_check(SECOND * 1800);
+        world.engine.stored_entries()
+    });
+    let (early, late) = (sizes.nth(215), sizes.last());
+    assert!(late <= early.map(|it| it + 8), "{early:?} {late:?}");
+}
+
 #[test]
 fn a_window_partition_that_is_too_large_fails_until_it_shrinks() {
     let query = "SELECT DISTINCT count(*) OVER () AS n FROM t, t t2, t t3";
@@ -267,12 +357,12 @@ fn equal_intervals_that_shift_differently_stay_apart_below_a_join() {
 
 #[test]
 fn a_cohort_of_an_unknown_layout_is_refused() {
-    use tidemark_catalog::{Catalog, Change};
     use tidemark_views::Planner;
     let empty = Catalog::default();
     let table = schema::tables("CREATE TABLE t (k int)").remove(0);
     let catalog = empty.with(Change::Create(table), |_| true).unwrap();
-    let view = Planner::default().define(&catalog, "v", "SELECT count(*) FROM t").unwrap();
+    let view =
+        Planner::default().define(&catalog, "v", "SELECT count(*) FROM t", Zone::UTC).unwrap();
     let mut catalog = catalog.with(Change::Create(view), |_| true).unwrap();
     assert!(Planner::default().plan(&catalog).is_ok());
     catalog.cohorts.values_mut().for_each(|cohort| cohort.layout += 1);

@@ -11,6 +11,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::{Catalog, Change, Op, Relation, Slice};
 use tidemark_dataflow::{Duties, Outcome, Owner, Plan, Reader, Step, Threads};
+use tidemark_sql::Zone;
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
 
@@ -21,6 +22,10 @@ pub struct Engine {
     pub now: Timestamp,
     /// Whether a new view joins the newest cohort.
     pub shares_cohort: bool,
+    /// The zone of the session that creates views.
+    pub zone: Zone,
+    /// The setting `view_time_limit`.
+    pub time_limit: Option<Duration>,
     /// Whether parcels are shuffled.
     pub is_unruly: bool,
     /// The views that the last epoch left in error.
@@ -71,6 +76,8 @@ impl Engine {
             epoch: Epoch(0),
             now,
             shares_cohort: true,
+            zone: Zone::UTC,
+            time_limit: None,
             is_unruly: true,
             errors: BTreeMap::new(),
             row_counts: BTreeMap::new(),
@@ -100,7 +107,7 @@ impl Engine {
     }
 
     pub fn create_view(&mut self, name: &str, query: &str) -> Result<()> {
-        self.create(self.planner.define(&self.catalog, name, query)?);
+        self.create(self.planner.define(&self.catalog, name, query, self.zone)?);
         Ok(())
     }
 
@@ -137,7 +144,8 @@ impl Engine {
 
     /// Runs and commits an epoch that is pinned `elapsed` after the last.
     pub fn commit(&mut self, elapsed: Duration) {
-        let duties = Duties { slice: self.next_slice(), ..Duties::default() };
+        let duties =
+            Duties { slice: self.next_slice(), time_limit: self.time_limit, ..Duties::default() };
         let plan = self.planner.plan(&self.catalog).unwrap();
         let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let (then, partitions) = (self.now, self.partitions.len() as u32);
@@ -263,7 +271,7 @@ impl Engine {
             if self.catalog.filling(report.cohort).is_none() {
                 self.row_counts.insert(report.id, *count);
             }
-            *self.costs.views.entry(report.id).or_default() += report.cpu;
+            *self.costs.views.entry(report.id).or_default() += report.cpu + report.readers_cpu;
         }
     }
 

@@ -101,6 +101,11 @@ impl Generator {
         self.query(1 + number as u8 % 3)
     }
 
+    /// The time zone of the session that creates the next view.
+    pub fn zone(&mut self) -> String {
+        self.pick(&["UTC", "UTC", "UTC", "Europe/Oslo", "America/New_York", "Asia/Kathmandu"])
+    }
+
     /// Lets later views read one that was created.
     pub fn created(&mut self, name: &str, query: &str) {
         self.views.extend((!query.contains("JOIN")).then(|| name.into()));
@@ -135,6 +140,7 @@ impl Generator {
             "coalesce(@.q, #)",
             "CASE WHEN @.p ~ # THEN @.q END",
             "@.d::int % 5",
+            "extract(hour FROM @.r)::int % 5",
             "extract(hour FROM @.r AT TIME ZONE 'Europe/Oslo')::int % 5",
         ];
         if self.random.u8(..4) == 0 {
@@ -151,6 +157,9 @@ impl Generator {
             "date_trunc('minute', @.r)",
             "date_trunc('minute', @.r)",
             "date_trunc('hour', @.r)",
+            "date_trunc('day', @.r)",
+            "@.r::date::timestamptz",
+            "(@.r + interval '1 day' - interval '24 hours')",
             "date_bin('150 seconds', @.r, timestamptz '2000-01-01 00:00:07+00')",
             "date_trunc('day', @.r, 'Europe/Oslo')",
             "((@.r AT TIME ZONE 'America/New_York' + interval '1 hour') AT TIME ZONE 'America/New_York')",
@@ -221,8 +230,14 @@ impl Generator {
             terms.push(self.condition(&visible));
         }
         if self.random.u8(..7) == 0 {
-            let bound = self
-                .fill(&["~ now() - interval '#0 seconds'", "> now() - interval '# minutes'"], &[]);
+            let bound = self.fill(
+                &[
+                    "~ now() - interval '#0 seconds'",
+                    "> now() - interval '# minutes'",
+                    "~ now() - interval '1 day' + interval '23:5#'",
+                ],
+                &[],
+            );
             terms.push(format!("{} {bound}", self.time(&visible)));
         }
         if self.has_postgres && self.random.u8(..3) == 0 {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::Code;
 use tidemark_catalog::{Change, Refill};
+use tidemark_sql::Zone;
 
 use crate::halvard::time;
 use crate::world::World;
@@ -26,7 +27,7 @@ fn fill(world: &mut World) -> usize {
 fn create_slowly(world: &mut World, views: &[(String, String)]) -> usize {
     let engine = &mut world.engine;
     for (name, query) in views {
-        let view = engine.planner.define(&engine.catalog, name, query).unwrap();
+        let view = engine.planner.define(&engine.catalog, name, query, Zone::UTC).unwrap();
         engine.catalog = engine.catalog.altered(Change::Create(view)).unwrap();
     }
     engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear).unwrap();
@@ -40,7 +41,7 @@ fn views_that_are_filled_in_slices_match_their_queries() {
         (0..3).for_each(|_| shapes::epoch(&mut world));
         let (mut of_tables, mut of_views, mut copies) = (Vec::new(), Vec::new(), Vec::new());
         for (name, query) in shapes::views(&mut world) {
-            match world.engine.planner.define(&world.engine.catalog, name, query) {
+            match world.engine.planner.define(&world.engine.catalog, name, query, Zone::UTC) {
                 Err(error) if error.code == Code::UNDEFINED_TABLE => of_views.push((name, query)),
                 _ => {
                     of_tables.push((name.to_owned(), query.to_owned()));
@@ -68,7 +69,8 @@ fn world_with(views: &[(&str, Option<u32>, &str)]) -> World {
                   CREATE TABLE s (ts timestamptz, k int, n int)";
     schema::tables(script).into_iter().for_each(|table| world.create_table(table));
     for (name, minutes, query) in views {
-        let mut view = world.engine.planner.define(&world.engine.catalog, name, query).unwrap();
+        let mut view =
+            world.engine.planner.define(&world.engine.catalog, name, query, Zone::UTC).unwrap();
         view.time_column = view.columns.iter().position(|column| column.name == "bucket");
         view.retention = minutes.map(|minutes| MINUTE * minutes);
         world.engine.create(view);
@@ -118,4 +120,31 @@ fn groups_that_a_view_without_retention_shares_are_kept() {
     world.engine.drop("lasting");
     minute(&mut world);
     assert!(world.engine.stored_entries() < before / 4);
+}
+
+#[test]
+fn a_view_keeps_what_the_expired_rows_of_another_gave_it() {
+    for is_one_cohort in [false, true] {
+        let mut world = world_with(&[("by_minute", Some(3), BY_MINUTE)]);
+        world.create_view("total", "SELECT sum(c)::int AS c FROM by_minute");
+        if is_one_cohort {
+            let engine = &mut world.engine;
+            engine.catalog =
+                engine.catalog.with(Change::Truncate(vec![engine.id("s")]), |_| true).unwrap();
+        }
+        let served = world.engine.catalog.cohorts.len();
+        assert_eq!(served, if is_one_cohort { 1 } else { 2 });
+        for minute in 1..=30 {
+            let row =
+                |age_s: i64| vec![time(world.engine.now.0 - age_s * 1_000_000), 1.into(), 1.into()];
+            // The last is too late for its bucket.
+            world.insert("s", vec![row(0), row(60), row(600)]);
+            world.engine.commit(MINUTE);
+            assert_eq!(world.show("total"), (2 * minute).to_string());
+        }
+        assert!(world.engine.stored_entries() < 15);
+        world.create_view("late", "SELECT count(*) AS c FROM by_minute");
+        world.engine.commit(Duration::ZERO);
+        assert_eq!([world.show("late"), world.show("total")], ["3", "60"]);
+    }
 }

@@ -6,6 +6,7 @@ use datafusion::common::ScalarValue;
 use itertools::Itertools;
 use tidemark_base::{Code, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
+use tidemark_sql::Zone;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::world::Row;
@@ -16,7 +17,7 @@ impl Postgres {
     pub async fn connect(url: &str) -> Self {
         let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
         tokio::spawn(connection);
-        client.batch_execute("SET TIME ZONE 'UTC'; SET jit = off").await.unwrap();
+        client.batch_execute("SET jit = off").await.unwrap();
         Self(client)
     }
 
@@ -24,7 +25,7 @@ impl Postgres {
         let columns = relation.columns.iter().map(|column| {
             let collation =
                 if column.data_type == ColumnType::Text { r#"COLLATE "C""# } else { "" };
-            format!("{} {} {collation}", column.name, column.data_type)
+            format!("\"{}\" {} {collation}", column.name, column.data_type)
         });
         let name = format!("pg_temp.{}", relation.name);
         let mut script =
@@ -43,9 +44,11 @@ impl Postgres {
     }
 
     /// The rows of a query, with each cell as text.
-    pub async fn run(&self, query: &str, now: Timestamp) -> Result<Vec<Row>> {
+    pub async fn run(&self, query: &str, now: Timestamp, zone: Zone) -> Result<Vec<Row>> {
         let now = format!("(timestamptz 'epoch' + interval '{} microseconds')", now.0);
         let query = query.replace("current_date", "now()::date").replace("now()", &now);
+        let zone = if zone == Zone::UTC { "UTC".into() } else { zone.arrow_name() };
+        let query = format!("SET TIME ZONE '{zone}'; {query}");
         let messages = self.0.simple_query(&query).await.map_err(|error| {
             let error = error.as_db_error().unwrap();
             Code(error.code().code().as_bytes().try_into().unwrap()).error(error.message())

@@ -5,6 +5,7 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use tidemark_base::Code;
 use tidemark_catalog::{Column, Kind, Relation};
+use tidemark_sql::Zone;
 
 use crate::generator::{Generator, Table};
 use crate::schema;
@@ -50,6 +51,7 @@ fn generated_views_match_their_queries() {
         generator.tables.iter().for_each(|table| world.create_table(relation(table)));
         for view in 0..VIEWS {
             let (name, query) = (format!("v{view}"), generator.view(view));
+            world.engine.zone = Zone::parse(&generator.zone()).unwrap();
             world.engine.shares_cohort = world.random.u8(..10) > 0;
             match world.engine.create_view(&name, &query) {
                 Err(error) if error.code == Code::TOO_COMPLEX => continue,

@@ -162,22 +162,27 @@ impl World {
         query: &str,
         contents: &mut Contents,
     ) -> Result<Vec<RecordBatch>> {
+        let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
         // Arrow cannot read PostgreSQL's text for an interval.
         let has_intervals = view.columns.iter().any(|c| c.data_type == ColumnType::Interval);
         let Some(postgres) = self.postgres.as_ref().filter(|_| !has_intervals) else {
-            return self.run(self.equivalents.get(&view.name).map_or(query, |it| it), contents);
+            return self.run(
+                self.equivalents.get(&view.name).map_or(query, |it| it),
+                zone,
+                contents,
+            );
         };
         for source in view.sources() {
             contents.0[&self.engine.catalog.get(source)?.name].1.clone()?;
         }
-        let rows = self.runtime.block_on(postgres.run(query, self.engine.now))?;
+        let rows = self.runtime.block_on(postgres.run(query, self.engine.now, zone))?;
         Ok(vec![batch_of(view, &rows)])
     }
 
-    fn run(&self, query: &str, contents: &mut Contents) -> Result<Vec<RecordBatch>> {
-        let bound = tidemark_sql::bind(&tidemark_sql::parse(query)?[0], contents, &[], Zone::UTC)?;
+    fn run(&self, query: &str, zone: Zone, contents: &mut Contents) -> Result<Vec<RecordBatch>> {
+        let bound = tidemark_sql::bind(&tidemark_sql::parse(query)?[0], contents, &[], zone)?;
         let (epoch, now) = (self.engine.epoch, self.engine.now);
-        let plan = Arguments { parameters: &[], epoch, now, zone: Zone::UTC }.apply(bound.plan)?;
+        let plan = Arguments { parameters: &[], epoch, now, zone }.apply(bound.plan)?;
         let rows = async { self.session.execute_logical_plan(plan).await?.collect().await };
         self.runtime.block_on(rows).map_err(tidemark_sql::error)
     }
