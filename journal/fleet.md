@@ -124,8 +124,8 @@ substations to a region on average, about one region in fifty has none, and only
 5. The next entry does not follow them, and the engine panics.
 
 It takes an idle region beside a busy one, two purges, a restart and then a write, which no shorter test
-had. The simulator has a log of its own. A test now takes these steps, and a write that leaves such a
-gap drops the old entries first.
+had. The simulator has a log of its own. A test now takes these steps, and a replica drops such
+entries when it opens ([assumptions](assumptions.md#the-log-library)).
 
 Our script made it worse by restarting a node every 4 s without waiting for `/readyz`, so that groups
 with a dead replica had another on probation, and waited as they must. We found no sign of lost data,
