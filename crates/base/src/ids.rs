@@ -33,6 +33,8 @@ macro_rules! numbers {
 numbers! {
     /// Drawn at random when a cluster is founded.
     ClusterId(u64);
+    /// Drawn at random when a backup begins.
+    BackupId(u64);
     /// A node, from 1. It outlives the node's disk.
     NodeId(u32);
     /// A region, from 0.

@@ -36,6 +36,7 @@ pub enum Change {
 impl Catalog {
     /// The next version of the catalog.
     pub fn altered(&self, change: Change) -> Result<Self> {
+        self.check_open()?;
         let mut next = self.successor();
         match change {
             Change::Create(relation) => next.create(relation)?,
@@ -83,6 +84,7 @@ impl Catalog {
         next.version.0 += SKIPPED_IDS as u64;
         next.last_relation.0 += SKIPPED_IDS;
         next.last_cohort.0 += SKIPPED_IDS;
+        next.spoil_restore();
         for view in self.live().filter(|view| self.home(view.id).is_some()) {
             next.suspended.insert(view.id, error.clone());
             next.unfilled.insert(view.id, Purpose::Resume);

@@ -63,7 +63,7 @@ impl Catalog {
                 && (!filling.truncates.is_empty()
                     || self.members(id).any(|v| self.home(v).is_some()))
         };
-        !self.waiting().is_empty() && !self.fillings().any(takes_over)
+        !self.is_restoring() && !self.waiting().is_empty() && !self.fillings().any(takes_over)
     }
 
     /// The unfilled views and the truncations that no filling cohort has.

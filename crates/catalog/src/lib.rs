@@ -5,6 +5,7 @@ mod change;
 mod cohort;
 mod filling;
 mod merging;
+mod restoring;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -22,6 +23,7 @@ use tidemark_base::{
 pub use change::Change;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
+pub use restoring::Origin;
 pub use types::{ColumnType, UTC};
 
 pub const MAX_COLUMNS: usize = 1600;
@@ -40,6 +42,7 @@ pub struct Catalog {
     pub suspended: BTreeMap<RelationId, Error>,
     /// The streams whose `TRUNCATE` has yet to take effect.
     pub truncating: BTreeSet<RelationId>,
+    pub origin: Option<Arc<Origin>>,
     /// Why the last few views that were given up could not be created.
     failures: VecDeque<(RelationId, Error)>,
     last_relation: RelationId,
@@ -110,6 +113,7 @@ impl Catalog {
 
     /// The live relation of that name, or `42P01`.
     pub fn find(&self, name: &str) -> Result<&Arc<Relation>> {
+        self.check_open()?;
         let mut named = self.defined().filter(|relation| relation.name == name);
         named.find(|relation| !self.is_pending(relation.id)).ok_or_else(|| {
             let yet = self.find_pending(name).map_or("", |_| " yet; it is being filled");
@@ -230,6 +234,8 @@ pub enum Op {
     Arrive {
         deadline: Timestamp,
     },
+    /// Not rows, but view state from a backup.
+    State,
 }
 
 impl Op {

@@ -88,7 +88,7 @@ requests! {
     FetchRecord => Option<(Arc<EpochRecord>, RowCounts)>, 332, Control;
     FetchCatalog => Option<Arc<Catalog>>, 333, Control;
     FetchVerdict => Option<bool>, 334, Control;
-    FetchStats => BTreeMap<RelationId, RelationStats>, 335, Control;
+    FetchStats => (Epoch, BTreeMap<RelationId, RelationStats>), 335, Control;
     List => Vec<Arc<EpochRecord>>, 336, Bulk;
 }
 
@@ -248,6 +248,11 @@ impl Cluster {
     }
 
     pub async fn relation_stats(&self) -> Result<BTreeMap<RelationId, RelationStats>> {
+        Ok(self.census().await?.1)
+    }
+
+    /// The running totals, and the epoch that they are exactly of.
+    pub async fn census(&self) -> Result<(Epoch, BTreeMap<RelationId, RelationStats>)> {
         self.ask(FetchStats, PATIENCE).await
     }
 
@@ -320,7 +325,7 @@ impl Cluster {
             cluster.find_as_leader(|state| state.epochs.verdict(write)).await
         });
         self.answer(|cluster, _, _: FetchStats| async move {
-            cluster.read_as_leader(|state| state.stats.clone())
+            cluster.read_as_leader(|state| (state.epochs.current().epoch, state.stats.clone()))
         });
         self.answer(|cluster, _, List { epochs, with_pins }| async move {
             cluster.host.read_index(GroupId::Meta).await?;

@@ -47,6 +47,7 @@ mod shortlist;
 mod table;
 mod task;
 mod top;
+pub mod transplant;
 
 pub use arrangement::{Arrangement, Edits};
 pub use batch::{Batch, take_rows};

@@ -107,14 +107,12 @@ impl Owner {
         run.sweep()?;
         let (views, errors) = run.tally.reports(&run.step.plan, &mut run.overlay)?;
         let effects = Corrections::finish(&mut run.overlay);
-        let runs = run.overlay.finish();
+        let mut runs = run.overlay.finish();
+        let internal = run.step.internal(runs.keys());
+        runs.extend(crate::transplant::receive(&mut run.inbox)?);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
-            changes: Changes {
-                internal: run.step.internal(runs.keys()),
-                runs,
-                dropped: run.step.dropped(),
-            },
+            changes: Changes { internal, runs, dropped: run.step.dropped() },
             rejected,
             effects,
             views,

@@ -21,7 +21,7 @@ use crate::task::{READERS, Task, TaskId, Work};
 use crate::{Context, Expiry, Graph, RowLayout, VertexId};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
-const TABLE_BIT: u64 = 1 << 63;
+pub(crate) const TABLE_BIT: u64 = 1 << 63;
 const VERTEX_ARRANGEMENTS: u64 = Context::ARRANGEMENTS as u64;
 
 /// Corrections keep their state where a table numbered zero would.

@@ -60,7 +60,7 @@ impl Table {
         outbox: &mut Outbox,
     ) {
         let (read_at, is_delete) = match op {
-            Op::Insert | Op::Note | Op::Arrive { .. } => (-1, 0),
+            Op::Insert | Op::Note | Op::State | Op::Arrive { .. } => (-1, 0),
             Op::Replace { read_at } => (read_at.0 as i64, 0),
             Op::Delete { read_at } => (read_at.0 as i64, 1),
         };

@@ -7,6 +7,7 @@ mod epochs;
 mod fills;
 mod machine;
 pub mod placement;
+mod restoring;
 mod settings;
 mod state;
 mod strays;
@@ -21,6 +22,7 @@ pub use epochs::{
 };
 pub use fills::{Fed, Progress};
 pub use machine::MetaMachine;
+pub use restoring::Restore;
 pub use settings::{Setting, Settings};
 pub use state::{Command, MetaState, Reply};
 pub use strays::Strays;

@@ -11,8 +11,8 @@ use tidemark_catalog::{Catalog, Change};
 use crate::epochs::LISTED_FOR;
 use crate::views::Views;
 use crate::{
-    Commit, Epochs, Intake, NodeRecord, OpenAttempt, Rebase, RelationStats, Setting, Settings,
-    Topology,
+    Commit, Epochs, Intake, NodeRecord, OpenAttempt, Rebase, RelationStats, Restore, Setting,
+    Settings, Topology,
 };
 
 /// The outcomes of this many catalog changes are kept for their senders' retries.
@@ -48,6 +48,7 @@ pub enum Command {
     Fenced(Vec<RelationId>),
     /// On an operator's word, goes on from what survived, and rebuilds every view from it.
     Rebase(Rebase),
+    Restore(Restore),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +128,8 @@ impl MetaState {
                 return self.alter_once(request, change);
             }
             Command::Begin { now, setback } => {
+                // Time does not go back across a restore either.
+                let now = self.catalog().origin.as_ref().map_or(now, |it| it.pinned_at.max(now));
                 let slice = self.prepare(now, setback);
                 let catalog = self.catalog().version;
                 return Ok(Reply::Begun(self.epochs.begin(now, catalog, slice)));
@@ -134,6 +137,7 @@ impl MetaState {
             Command::Commit(commit) => self.commit(&commit)?,
             Command::Fenced(tables) => self.unfenced.retain(|_, id| !tables.contains(id)),
             Command::Rebase(rebase) => self.rebase(&rebase),
+            Command::Restore(step) => return self.restore(step),
         }
         Ok(Reply::Done)
     }

@@ -61,6 +61,9 @@ impl Outgoing {
         };
         let Some(Err(error)) = until_closed(&self.router, &self.link, work).await else { return };
         tracing::debug!(peer = %self.to, %error, "a connection ended");
+        if error.code == Code::NOT_SUPPORTED {
+            report(&error);
+        }
         let code = match error.code {
             Code::INVALID_PASSWORD | Code::NOT_SUPPORTED => error.code,
             _ => Code::CONNECTION_FAILURE,

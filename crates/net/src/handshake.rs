@@ -55,7 +55,12 @@ pub async fn dial(
 }
 
 pub async fn accept(router: &Router, stream: &mut Stream) -> Result<Hello> {
-    let hello: Hello = receive(stream).await?;
+    let hello = receive::<Hello>(stream).await;
+    if hello.as_ref().is_err_and(|error| error.code == Code::NOT_SUPPORTED) {
+        // Any frame tells a dialer of another protocol version which one this is.
+        let _ = send(stream, &()).await;
+    }
+    let hello = hello?;
     let challenge = (nonce()?, stream.binding()?);
     send(stream, &challenge.0).await?;
     let proof: Bytes = receive(stream).await?;

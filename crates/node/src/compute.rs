@@ -57,8 +57,14 @@ impl Dataflow {
         let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
         let time_limit = Some(self.cluster.news().settings.get(Setting::ViewTimeLimit));
         let planned = compute_off_thread(move || {
-            let (previous, plan) = (plans.of(&previous)?, plans.of(&catalog)?);
-            let (now, before) = (job.open.pinned_at, job.previous.pinned_at);
+            let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
+            let (previous, before) = match &previous.origin {
+                // Restored cohorts are not new: they go on from the backup's epoch.
+                Some(origin) if previous.is_restoring() && !catalog.is_restoring() => {
+                    (plans.planner.plan(&previous.finish_restore())?, origin.pinned_at)
+                }
+                _ => (plans.of(&previous)?, job.previous.pinned_at),
+            };
             let failed = job.attempt().0 - job.previous.attempt.0 - 1;
             let duties = Duties {
                 slice: job.open.slice,

@@ -136,7 +136,7 @@ impl Node {
     }
 
     /// Waits for an epoch whose catalog passes a test, for as long as epochs are not stuck.
-    async fn await_catalog(
+    pub(crate) async fn await_catalog(
         &self,
         mut need: Need,
         is_awaited: impl Fn(&Catalog) -> bool,

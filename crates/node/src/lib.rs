@@ -4,6 +4,7 @@
 //! store the machines of their Raft groups, and the dataflow the computation of an epoch.
 
 mod asking;
+pub mod backup;
 mod changes;
 mod compute;
 mod corrections;
@@ -31,7 +32,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, env, fs};
+use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
@@ -60,6 +61,7 @@ use crate::plans::Plans;
 use crate::replicas::Replicas;
 use crate::writes::Tokens;
 
+const IDENTITY: &str = "identity";
 /// A node that is told to stop waits this long for others to take its leaderships.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(3);
 /// A node that restarts opens its replicas for at most this long before it takes clients.
@@ -85,6 +87,16 @@ pub async fn found(address: &str, secret: &[u8], founding: Founding) -> Result<(
     Net::client(secret).call_address(address, founding).await
 }
 
+/// Fails if a node's folder is in a stored format that this release does not know. It changes
+/// nothing, whereas starting a node would take what it cannot read for damage, and set that aside.
+pub fn check_format(dir: &Path) -> Result<()> {
+    let identity = std::fs::read(dir.join(IDENTITY)).unwrap_or_default();
+    match codec::unseal(&identity) {
+        Err(error) if error.code == Code::NOT_SUPPORTED => Err(error),
+        _ => Ok(()),
+    }
+}
+
 pub struct Node {
     net: Net,
     exchange: Exchange,
@@ -95,6 +107,7 @@ pub struct Node {
     tokens: Tokens,
     moved_rows: AtomicU64,
     paces: Paces,
+    holds: backup::Holds,
     cluster: OnceLock<Arc<Cluster>>,
     phase: watch::Sender<Phase>,
 }
@@ -137,6 +150,7 @@ impl Node {
             tokens: Tokens::new(),
             moved_rows: AtomicU64::new(0),
             paces: Paces::default(),
+            holds: Default::default(),
             cluster: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
         });
@@ -145,15 +159,16 @@ impl Node {
         node.serve_rescans();
         node.serve_turns();
         node.serve_changes();
+        node.serve_backups();
         node.serve_exchange_stats();
-        let is_member = dir.join("identity").exists();
+        let is_member = dir.join(IDENTITY).exists();
         let mut joining = Box::pin(node.clone().join(tidemark_cluster::Config {
             net,
             zone,
             seeds: join,
             log,
             tenant: node.replicas.clone(),
-            identity: Shelf::File(dir.join("identity")),
+            identity: Shelf::File(dir.join(IDENTITY)),
             meta: Shelf::File(dir.join("meta")),
             scratch_dir: node.scratch_dir.join("checkpoints"),
             uploads: node.budgets.uploads.clone(),

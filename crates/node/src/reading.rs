@@ -12,6 +12,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::{ColumnType, Kind, Op, Relation};
 use tidemark_dataflow::Reader;
+use tidemark_dataflow::transplant::Transplant;
 use tidemark_epoch::{Job, Reading, compute_off_thread};
 use tidemark_meta::Intake;
 use tidemark_storage::{Part, Range, SavedWrite, all_at_home};
@@ -198,6 +199,10 @@ impl Feed {
             let at = WriteAt { region, position: write.position };
             self.noted.extend(read_note(&self.planned, region, write, self.max_threads)?);
             for part in &write.parts {
+                if let Some(state) = part.state() {
+                    let state: Transplant = codec::from_slice(state)?;
+                    self.noted.extend(state.parcels(&self.planned.step));
+                }
                 // Gateways write only to tables of committed epochs, so a missing one was dropped.
                 let Ok(table) = catalog.get(part.table) else { continue };
                 if write.guarded || !table.is_stream() {

@@ -64,6 +64,19 @@ impl Node {
         name: Option<String>,
         connection_producer: &str,
     ) -> Result<WriteAt> {
+        let retention = self.cluster()?.news().settings.get(Setting::WriteIdRetention);
+        self.save_for(region, write, name, connection_producer, retention).await
+    }
+
+    /// As [`Self::save_in`], keeping the name for this long.
+    pub(crate) async fn save_for(
+        &self,
+        region: RegionId,
+        write: Write,
+        name: Option<String>,
+        connection_producer: &str,
+        name_retention: Duration,
+    ) -> Result<WriteAt> {
         let cluster = self.cluster()?;
         let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
         let header = Header {
@@ -71,7 +84,7 @@ impl Node {
             token: self.tokens.next(region),
             // Names expire by the cluster's own clock, which no node's wall clock can move.
             logged_at: Timestamp(cluster.clock()?.as_micros() as i64),
-            name_retention: cluster.news().settings.get(Setting::WriteIdRetention),
+            name_retention,
         };
         let (entries, is_guarded) = (write.entries(&header), write.is_guarded());
         let awaits_epoch = is_guarded || write.touches_keyed();

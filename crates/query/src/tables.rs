@@ -72,6 +72,9 @@ impl Tables for Names<'_> {
             return Ok(Table::of(relation, Arc::new(Source::Relation(relation.clone()))));
         }
         let table = System::find(schema.unwrap_or("pg_catalog"), name)?;
+        if table.is_none() {
+            self.0.check_open()?;
+        }
         let table = table.ok_or_else(|| match schema {
             Some(schema) => undefined_table(&format!("{schema}.{name}")),
             None => undefined_table(name),

@@ -40,6 +40,10 @@ impl StateRead for MemoryState {
         sizes.sum::<usize>() as u64
     }
 
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        Ok(self.arrangements.keys().copied().collect())
+    }
+
     fn get_many(
         &self,
         arrangement: ArrangementId,

@@ -27,6 +27,9 @@ pub trait StateRead: Send + Sync {
 
     /// The size of some arrangements, with the entries that wait to be merged away.
     fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64;
+
+    /// The arrangements that may have entries. Fails if some of them can no longer be read.
+    fn arrangements(&self) -> Result<Vec<ArrangementId>>;
 }
 
 /// Takes the index of a range, a key and its value.

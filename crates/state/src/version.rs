@@ -89,6 +89,11 @@ impl StateRead for Version {
         self.stacks.range(arrangements).flat_map(|(_, stack)| stack.iter()).map(|it| it.bytes).sum()
     }
 
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        self.internal.iter().try_for_each(|id| self.readable(*id).map(drop))?;
+        Ok(self.stacks.keys().copied().collect())
+    }
+
     fn get_many(
         &self,
         arrangement: ArrangementId,

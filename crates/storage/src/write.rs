@@ -166,8 +166,17 @@ impl Write {
 
     /// The same write with a note for its epoch, which makes it guarded.
     pub fn with_note(&self, note: Bytes) -> Result<Self> {
+        self.with_guarded(&Part::of_note(note))
+    }
+
+    /// A write that only gives view state to its epoch.
+    pub fn of_state(state: Bytes) -> Result<Self> {
+        WriteBuilder::new().finish().with_guarded(&Part::of_state(state))
+    }
+
+    fn with_guarded(&self, part: &Part) -> Result<Self> {
         let mut parts = self.parts.to_vec();
-        Part::of_note(note).encode(&mut parts);
+        part.encode(&mut parts);
         check_size(parts.len(), self.summary.rows)?;
         Ok(Self { parts: parts.into(), summary: Summary { is_guarded: true, ..self.summary } })
     }

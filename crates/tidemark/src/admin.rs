@@ -24,7 +24,7 @@ const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Which cluster a command is for.
 #[derive(clap::Args)]
-struct Target {
+pub struct Target {
     /// The --listen address of a node, or several to try in turn
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', default_value = DEFAULT_ADDRESS)]
     connect: Vec<String>,
@@ -37,7 +37,7 @@ struct Target {
 
 impl Target {
     /// The addresses and the secret.
-    fn resolve(self) -> anyhow::Result<(Vec<String>, Vec<u8>)> {
+    pub fn resolve(self) -> anyhow::Result<(Vec<String>, Vec<u8>)> {
         let Some(dir) = self.dir else {
             let secret = read_secret(self.secret.secret_file.as_deref());
             return Ok((
@@ -133,7 +133,7 @@ pub async fn ask_status(addresses: &[String], secret: &[u8]) -> anyhow::Result<S
 }
 
 /// The first answer that any of the nodes gives.
-async fn first_answer<'a, T, F: Future<Output = tidemark_base::Result<T>>>(
+pub async fn first_answer<'a, T, F: Future<Output = tidemark_base::Result<T>>>(
     addresses: &'a [String],
     patience: Duration,
     ask: impl Fn(&'a str) -> F,

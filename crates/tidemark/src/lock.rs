@@ -18,8 +18,11 @@ pub struct FolderLock {
 }
 
 impl FolderLock {
-    /// Takes the folder. One that it creates is closed to the machine's other users.
+    /// Takes the folder, unless it is of an unknown format. One that it creates is closed to the
+    /// machine's other users.
     pub fn take(dir: &Path) -> anyhow::Result<Self> {
+        let unknown = || format!("{} is of another release, and is left as it is", dir.display());
+        tidemark_node::check_format(dir).with_context(unknown)?;
         let open = || {
             if !dir.exists() {
                 tidemark_base::fs::create_dir(dir)?;

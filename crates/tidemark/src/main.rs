@@ -2,6 +2,7 @@
 
 mod admin;
 mod allocator;
+mod backup;
 mod credentials;
 mod files;
 mod lock;
@@ -37,6 +38,10 @@ enum Command {
     Recover(admin::RecoverArgs),
     /// Prints the certificate with which clients check a cluster's nodes.
     Authority(credentials::SecretArgs),
+    /// Copies one epoch of a running cluster to a folder or an object store.
+    Backup(backup::take::Args),
+    /// Gives a new cluster, of any size, all that a backup holds. Safe to run again.
+    Restore(backup::restore::Args),
     /// Loads files of CSV, JSON Lines or Parquet into a table. Safe to run again.
     Load(files::load::Args),
     /// Writes the result of a query to a file of CSV or Parquet.
@@ -68,6 +73,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(args) => one_thread()?.block_on(files::export::run(args))?,
         Command::Node(args) => node::run(*args)?,
         Command::Authority(args) => tls::print_authority(args)?,
+        Command::Backup(args) => all_threads()?.block_on(backup::take::run(args))?,
+        Command::Restore(args) => all_threads()?.block_on(backup::restore::run(args))?,
         Command::Init(args) => one_thread()?.block_on(admin::init(args))?,
         Command::Recover(args) => one_thread()?.block_on(admin::recover(args))?,
         Command::Status(args) => one_thread()?.block_on(admin::status(args))?,

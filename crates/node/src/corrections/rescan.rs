@@ -151,6 +151,9 @@ impl Node {
             let source = Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at);
             let at_fill = filled_at.and_then(|at| Expiry::of(&source.stream, at));
             let source = Arc::new(Source { at_fill, ..source });
+            let backed_up = snapshot.catalog.backed_up_without_rows(scan.inquiry.cohort(), id);
+            let omitted = backed_up.and_then(|at| Expiry::of(&source.stream, at));
+            has_gaps |= omitted.is_some_and(|it| source.reaches_back_to(it.oldest_kept - 1));
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
                 let all = self.scan_region(&snapshot, region, &source.stream).await?.into_iter();

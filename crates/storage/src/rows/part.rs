@@ -133,6 +133,15 @@ impl Part {
         }
     }
 
+    /// A part that carries view state in the same way.
+    pub(crate) fn of_state(state: Bytes) -> Self {
+        Self { op: Op::State, plain_bytes: state.len() as u32, ..Self::of_note(state) }
+    }
+
+    pub fn state(&self) -> Option<&[u8]> {
+        (self.op == Op::State).then_some(&self.columns)
+    }
+
     pub fn note(&self) -> Option<&[u8]> {
         (self.op == Op::Note).then_some(&self.columns)
     }

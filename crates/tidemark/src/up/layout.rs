@@ -26,6 +26,7 @@ pub struct Layout {
     dir: PathBuf,
     nodes: Vec<Ports>,
     pub regions: Option<u32>,
+    pub partitions: Option<u32>,
     memory_bytes: Option<u64>,
     /// Once it is set, emptied folders are lost data and never a reason to found again.
     pub is_founded: bool,
@@ -91,8 +92,8 @@ impl Layout {
             check_free(port).context("choose another --port, or 0 for any")?;
             nodes[0].sql = port;
         }
-        let (dir, regions) = (dir.to_owned(), args.regions);
-        Ok(Self { dir, nodes, regions, memory_bytes: None, is_founded: false })
+        let (dir, regions, partitions) = (dir.to_owned(), args.regions, args.partitions);
+        Ok(Self { dir, nodes, regions, partitions, memory_bytes: None, is_founded: false })
     }
 
     fn reopen(mut self, args: &Args, claims: &mut Claims) -> anyhow::Result<Self> {
@@ -101,6 +102,11 @@ impl Layout {
         ensure!(is_same, "the cluster in {dir} has {count} nodes: leave out --nodes");
         let is_same = args.regions.is_none() || args.regions == self.regions;
         ensure!(is_same, "the regions of the cluster in {dir} are fixed: leave out --regions");
+        let is_same = args.partitions.is_none() || args.partitions == self.partitions;
+        ensure!(
+            is_same,
+            "the partitions of the cluster in {dir} are fixed: leave out --partitions"
+        );
         for id in 1..=count {
             if let Some(pid) = lock::holder(&self.node_dir(id)) {
                 anyhow::bail!(

@@ -42,6 +42,9 @@ pub struct Args {
     /// How many regions the cluster has, for good [default: four a node, and at least 12]
     #[arg(long, value_name = "N", value_parser = admin::parse_regions())]
     regions: Option<u32>,
+    /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 24]
+    #[arg(long, value_name = "N")]
+    partitions: Option<u32>,
     /// The first node's SQL port, or 0 for any free one [default: as before, or 5433]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
@@ -91,8 +94,11 @@ async fn start(layout: &mut Layout, fleet: &RefCell<Fleet>) -> anyhow::Result<()
     let (addresses, nodes) = (layout.addresses(), fleet.borrow().nodes.clone());
     let secret = credentials::read_secret(Some(&layout.secret_file()))?;
     if !layout.is_founded {
-        let founding =
-            Founding { regions: layout.regions, nodes: Some(nodes.len()), ..Founding::default() };
+        let founding = Founding {
+            regions: layout.regions,
+            partitions: layout.partitions,
+            nodes: Some(nodes.len()),
+        };
         match admin::found(&addresses[0], &secret, founding, FOUNDING_PATIENCE).await {
             // An earlier run was stopped between founding and noting it.
             Err(error) if error.code == Code::WRONG_STATE => {}

@@ -111,6 +111,7 @@ pub struct Node {
     pub pid: u32,
     pub dir: PathBuf,
     pub log: PathBuf,
+    pub address: String,
     /// With the password.
     pub sql: String,
     /// With the path of a file that holds it.

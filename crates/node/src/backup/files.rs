@@ -1,0 +1,234 @@
+//! Rows as plain Parquet files, and back again without loss.
+//!
+//! Parquet has no type for two of ours. An interval is a struct of months, days and nanoseconds, and
+//! a numeric whose scale is outside its digits is stored unscaled.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryBuilder, Int32Array, Int64Array, IntervalMonthDayNanoArray,
+    RecordBatch, StructArray, UInt64Builder,
+};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Field, Int32Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, Schema, UInt64Type,
+};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use parquet::basic::{Compression, Encoding};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::ColumnPath;
+use tidemark_base::{ArrangementId, Code, Error, Result};
+use tidemark_catalog::{ColumnType, Relation};
+
+use super::File;
+
+/// Rows are encoded in batches of at most this size, unless one row is larger.
+pub const BATCH_BYTES: usize = 1 << 20;
+/// A row group is closed once it decodes to this much. A restore saves one at a time, so it must
+/// fit the smallest node's memory for writes.
+const GROUP_BYTES: usize = 4 << 20;
+
+fn malformed(error: impl std::fmt::Display) -> Error {
+    Code::CORRUPTED.error(format!("the file is not as a backup writes it: {error}"))
+}
+
+/// Cuts rows into files, which it gives to `send`.
+pub struct Encoder<S> {
+    file_bytes: usize,
+    send: S,
+    writer: Option<ArrowWriter<Vec<u8>>>,
+    rows: u64,
+    group_bytes: usize,
+}
+
+impl<S: FnMut(File) -> Result<()>> Encoder<S> {
+    pub fn new(file_bytes: usize, send: S) -> Self {
+        Self { file_bytes, send, writer: None, rows: 0, group_bytes: 0 }
+    }
+
+    pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let (rows, bytes): (_, usize) =
+            (batch.num_rows(), batch.columns().iter().map(plain_bytes).sum());
+        if rows == 0 {
+            return Ok(());
+        }
+        if rows > 1 && bytes > BATCH_BYTES {
+            self.push(&batch.slice(0, rows / 2))?;
+            return self.push(&batch.slice(rows / 2, rows - rows / 2));
+        }
+        let stored = to_stored(batch).map_err(Error::internal)?;
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            none => none.insert(start_file(&stored)?),
+        };
+        writer.write(&stored).map_err(Error::internal)?;
+        (self.rows, self.group_bytes) = (self.rows + rows as u64, self.group_bytes + bytes);
+        if self.group_bytes >= GROUP_BYTES {
+            self.group_bytes = 0;
+            writer.flush().map_err(Error::internal)?;
+            if writer.bytes_written() >= self.file_bytes {
+                self.finish()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the open file, if there is one.
+    pub fn finish(&mut self) -> Result<()> {
+        let Some(writer) = self.writer.take() else { return Ok(()) };
+        let parquet = writer.into_inner().map_err(Error::internal)?.into();
+        (self.send)(File { rows: std::mem::take(&mut self.rows), parquet })
+    }
+}
+
+fn plain_bytes(column: &ArrayRef) -> usize {
+    column.to_data().get_slice_memory_size().unwrap_or_default()
+}
+
+fn start_file(rows: &RecordBatch) -> Result<ArrowWriter<Vec<u8>>> {
+    let mut properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_statistics_enabled(EnabledStatistics::Chunk);
+    for field in rows.schema_ref().fields() {
+        let path = || ColumnPath::from(field.name().as_str());
+        properties = match field.data_type() {
+            DataType::Binary => properties.set_column_dictionary_enabled(path(), false),
+            kind if kind.is_integer() || matches!(kind, DataType::Timestamp(..)) => properties
+                .set_column_dictionary_enabled(path(), false)
+                .set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED),
+            _ => properties,
+        };
+    }
+    ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties.build()))
+        .map_err(Error::internal)
+}
+
+fn to_stored(batch: &RecordBatch) -> arrow::error::Result<RecordBatch> {
+    let columns = batch.columns().iter().map(stored_column).collect::<Vec<_>>();
+    let fields = batch.schema_ref().fields().iter().zip(&columns);
+    let fields = fields.map(|(it, column)| Field::new(it.name(), column.data_type().clone(), true));
+    RecordBatch::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), columns)
+}
+
+fn stored_column(column: &ArrayRef) -> ArrayRef {
+    match *column.data_type() {
+        DataType::Decimal128(precision, scale) if !(0..=precision as i8).contains(&scale) => {
+            let unscaled = DataType::Decimal128(precision, 0);
+            Arc::new(column.as_primitive::<Decimal128Type>().clone().with_data_type(unscaled))
+        }
+        DataType::Interval(_) => {
+            let values = column.as_primitive::<IntervalMonthDayNanoType>().values();
+            let months = Int32Array::from_iter_values(values.iter().map(|it| it.months));
+            let days = Int32Array::from_iter_values(values.iter().map(|it| it.days));
+            let nanoseconds = Int64Array::from_iter_values(values.iter().map(|it| it.nanoseconds));
+            let parts: Vec<ArrayRef> =
+                vec![Arc::new(months), Arc::new(days), Arc::new(nanoseconds)];
+            let names = ["months", "days", "nanoseconds"].into_iter().zip(&parts);
+            let fields =
+                names.map(|(name, part)| Field::new(name, part.data_type().clone(), false));
+            Arc::new(StructArray::new(fields.collect(), parts, column.nulls().cloned()))
+        }
+        _ => column.clone(),
+    }
+}
+
+/// Undoes [`stored_column`]. A column that is not as expected is left for the caller to refuse.
+fn restored_column(column: &ArrayRef, wanted: ColumnType) -> Option<ArrayRef> {
+    Some(match wanted {
+        ColumnType::Numeric { .. } => {
+            let values = column.as_primitive_opt::<Decimal128Type>()?;
+            Arc::new(values.clone().with_data_type(wanted.arrow()))
+        }
+        ColumnType::Interval => {
+            let [months, days, nanoseconds] = column.as_struct_opt()?.columns() else {
+                return None;
+            };
+            let months = months.as_primitive_opt::<Int32Type>()?.values().iter();
+            let days = days.as_primitive_opt::<Int32Type>()?.values().iter();
+            let nanoseconds = nanoseconds.as_primitive_opt::<Int64Type>()?.values().iter();
+            let values = itertools::izip!(months, days, nanoseconds)
+                .map(|(months, days, nanos)| IntervalMonthDayNano::new(*months, *days, *nanos));
+            Arc::new(IntervalMonthDayNanoArray::new(values.collect(), column.nulls().cloned()))
+        }
+        _ => column.clone(),
+    })
+}
+
+/// A file, read a row group at a time.
+#[derive(Clone)]
+pub struct Decoder {
+    parquet: Bytes,
+    metadata: ArrowReaderMetadata,
+}
+
+impl Decoder {
+    pub fn new(parquet: Bytes) -> Result<Self> {
+        let metadata = ArrowReaderMetadata::load(&parquet, Default::default());
+        Ok(Self { metadata: metadata.map_err(malformed)?, parquet })
+    }
+
+    pub fn groups(&self) -> usize {
+        self.metadata.metadata().num_row_groups()
+    }
+
+    fn group(&self, group: usize) -> Result<RecordBatch> {
+        let (parquet, metadata) = (self.parquet.clone(), self.metadata.clone());
+        let rows = metadata.metadata().row_group(group).num_rows() as usize;
+        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(parquet, metadata);
+        let reader = reader.with_row_groups(vec![group]).with_batch_size(rows).build();
+        let batch = reader.map_err(malformed)?.next();
+        batch.ok_or_else(|| malformed("a row group is empty"))?.map_err(malformed)
+    }
+
+    pub fn rows(&self, group: usize, table: &Relation) -> Result<RecordBatch> {
+        let stored = self.group(group)?;
+        let columns = stored.columns().iter().zip(&table.columns);
+        let columns = columns.map(|(stored, column)| restored_column(stored, column.data_type));
+        let columns = columns.collect::<Option<_>>().ok_or_else(|| malformed("a wrong type"))?;
+        RecordBatch::try_new(table.schema(), columns).map_err(malformed)
+    }
+
+    pub fn state(&self, group: usize) -> Result<Vec<(ArrangementId, Bytes, Bytes)>> {
+        let stored = self.group(group)?;
+        let entries = || {
+            let [arrangements, keys, values] = stored.columns() else { return None };
+            let arrangements = arrangements.as_primitive_opt::<UInt64Type>()?.values();
+            let (keys, values) = (keys.as_binary_opt::<i32>()?, values.as_binary_opt::<i32>()?);
+            let entry = |row: usize| {
+                let [key, value] = [keys, values].map(|it| Bytes::copy_from_slice(it.value(row)));
+                (ArrangementId(arrangements[row]), key, value)
+            };
+            Some((0..stored.num_rows()).map(entry).collect())
+        };
+        entries().ok_or_else(|| malformed("it does not hold view state"))
+    }
+}
+
+/// View state, as rows of `arrangement, key, value`.
+#[derive(Default)]
+pub struct StateRows {
+    arrangements: UInt64Builder,
+    keys: BinaryBuilder,
+    values: BinaryBuilder,
+}
+
+impl StateRows {
+    /// Returns how many bytes have been gathered.
+    pub fn push(&mut self, arrangement: ArrangementId, key: &[u8], value: &[u8]) -> usize {
+        self.arrangements.append_value(arrangement.0);
+        self.keys.append_value(key);
+        self.values.append_value(value);
+        self.keys.values_slice().len() + self.values.values_slice().len()
+    }
+
+    pub fn take(&mut self) -> Result<RecordBatch> {
+        RecordBatch::try_from_iter([
+            ("arrangement", Arc::new(self.arrangements.finish()) as ArrayRef),
+            ("key", Arc::new(self.keys.finish())),
+            ("value", Arc::new(self.values.finish())),
+        ])
+        .map_err(Error::internal)
+    }
+}

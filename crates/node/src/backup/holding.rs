@@ -1,0 +1,206 @@
+//! Keeping one epoch readable for as long as a backup takes.
+//!
+//! An open read holds the whole history after its epoch, so it is cut off after ten minutes. A
+//! backup instead has every replica keep just the segments, rows and layers that the epoch is made
+//! of. That costs no more than the epoch's own size, however long it lasts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    ArrangementId, BackupId, Code, Epoch, GroupId, NodeId, RelationId, Result, Timestamp, env,
+};
+use tidemark_catalog::{Catalog, Kind};
+use tidemark_dataflow::{Plan, transplant};
+use tidemark_epoch::compute_off_thread;
+use tidemark_meta::{RelationStats, Setting};
+use tidemark_state::StateRead;
+use tidemark_storage::Piece;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::dumping::Dump;
+use super::{Begun, Outline, Release, Share};
+use crate::{Node, Snapshot};
+
+/// A node lets go of a backup that it has not heard of for this long.
+pub const LEASE: Duration = Duration::from_secs(120);
+/// How long a backup looks for an epoch of which every group has a readable replica.
+const BEGIN_WITHIN: Duration = Duration::from_secs(60);
+const BEGIN_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hold {
+    backup: BackupId,
+    epoch: Epoch,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Holding {
+    groups: Vec<GroupId>,
+    shares: Vec<Share>,
+}
+
+#[derive(Clone)]
+pub(super) enum Source {
+    Stream(RelationId, Vec<Piece>),
+    Keyed(RelationId, Arc<dyn StateRead>),
+    State(Arc<dyn StateRead>, Vec<ArrangementId>),
+}
+
+/// This node's replicas at a backup's epoch.
+pub(super) struct Held {
+    pub catalog: Catalog,
+    pub plan: Arc<Plan>,
+    pub pinned_at: Timestamp,
+    pub sources: BTreeMap<Share, Source>,
+    /// The shares that are being read, between two calls.
+    pub dumps: Mutex<BTreeMap<Share, Dump>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Holds(Mutex<BTreeMap<BackupId, (Arc<Held>, Instant)>>);
+
+impl Holds {
+    pub(super) fn renew(&self, backup: BackupId) -> Result<Arc<Held>> {
+        let mut holds = self.0.lock();
+        let lost = || Code::EPOCH_TOO_OLD.error("the node no longer holds the backup's epoch");
+        let (held, until) = holds.get_mut(&backup).ok_or_else(lost)?;
+        *until = Instant::now() + LEASE;
+        Ok(held.clone())
+    }
+
+    pub(super) fn release(&self, backup: BackupId) {
+        let released = self.0.lock().remove(&backup);
+        drop(released);
+    }
+
+    async fn expire(&self, backup: BackupId) {
+        let lease_end = || self.0.lock().get(&backup).map(|(_, until)| *until);
+        while let Some(until) = lease_end().filter(|until| *until > Instant::now()) {
+            sleep_until(until).await;
+        }
+        self.release(backup);
+    }
+}
+
+impl Node {
+    pub(super) async fn begin_backup(self: Arc<Self>) -> Result<Begun> {
+        let (flushed, started) = (self.flush().await?.epoch, Instant::now());
+        loop {
+            match self.hold_everywhere(flushed).await {
+                Err(error) if error.code == Code::RETRY && started.elapsed() < BEGIN_WITHIN => {
+                    sleep(BEGIN_PAUSE).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn hold_everywhere(&self, at_least: Epoch) -> Result<Begun> {
+        let (epoch, stats) = self.cluster()?.census().await?;
+        if epoch < at_least {
+            return Err(Code::RETRY.error("the meta group's leader is changing"));
+        }
+        // It keeps the epoch readable until the other nodes have opened it.
+        let snapshot = self.snapshot_held(epoch).await?;
+        let outline = self.outline(&snapshot, &stats).await?;
+        let (backup, topology, nodes) = (outline.id, self.cluster()?.topology(), self.live_nodes());
+        let holdings = join_all(nodes.iter().map(|id| self.net.call(*id, Hold { backup, epoch })));
+        let mut begun = Begun { outline, shares: BTreeMap::new(), nodes: Vec::new() };
+        let mut missing: BTreeSet<_> = topology.placement.keys().copied().collect();
+        missing.remove(&GroupId::Meta);
+        for (id, holding) in nodes.iter().zip(holdings.await) {
+            let (Ok(holding), Ok(node)) = (holding, topology.node(*id)) else { continue };
+            holding.groups.iter().for_each(|group| _ = missing.remove(group));
+            for share in holding.shares {
+                begun.shares.entry(share).or_default().push(node.address.clone());
+            }
+            begun.nodes.push(node.address.clone());
+        }
+        let Some(group) = missing.first() else {
+            tracing::info!(%epoch, "a backup has begun");
+            return Ok(begun);
+        };
+        let release = |id: &NodeId| self.net.call(*id, Release(backup));
+        join_all(nodes.iter().map(release)).await;
+        Err(Code::RETRY.error(format!("no replica of {group} can be read at epoch {epoch}")))
+    }
+
+    async fn outline(
+        &self,
+        snapshot: &Snapshot,
+        stats: &BTreeMap<RelationId, RelationStats>,
+    ) -> Result<Outline> {
+        let (catalog, settings) = (snapshot.catalog.for_backup()?, self.cluster()?.settings());
+        let settings = settings.await?;
+        let stats = || stats.iter().filter(|(id, _)| catalog.get(**id).is_ok());
+        let views = stats().filter(|(id, _)| catalog.home(**id).is_some());
+        Ok(Outline {
+            id: BackupId(env::random()),
+            epoch: snapshot.epoch,
+            pinned_at: snapshot.pinned_at,
+            partitions: self.partitions(),
+            settings: Setting::ALL.map(|it| (it.name().to_owned(), settings.get(it))).into(),
+            view_rows: views.map(|(id, it)| (*id, it.view_rows)).collect(),
+            oldest: stats().filter_map(|(id, it)| Some((*id, it.intake.oldest?))).collect(),
+            catalog,
+        })
+    }
+
+    /// Holds the local replicas that can be read at the epoch. The others are left to their peers.
+    pub(super) async fn hold(self: Arc<Self>, Hold { backup, epoch }: Hold) -> Result<Holding> {
+        let snapshot = self.snapshot_held(epoch).await?;
+        let (node, planned) = (self.clone(), snapshot.clone());
+        let plan = compute_off_thread(move || node.plan(&planned)).await?;
+        let (catalog, own) = (snapshot.catalog.for_backup()?, self.replicas.all());
+        let opened = join_all(own.iter().map(|(group, _)| self.open(&snapshot, &catalog, *group)));
+        let (mut groups, mut sources) = (Vec::new(), BTreeMap::new());
+        for ((group, _), opened) in own.iter().zip(opened.await) {
+            match opened {
+                Ok(more) => (groups.push(*group), sources.extend(more)).0,
+                Err(error) => tracing::info!(%group, %error, "a backup cannot read this replica"),
+            }
+        }
+        let (shares, pinned_at) = (sources.keys().copied().collect(), snapshot.pinned_at);
+        let held = Held { catalog, plan, pinned_at, sources, dumps: Mutex::default() };
+        self.holds.0.lock().insert(backup, (Arc::new(held), Instant::now() + LEASE));
+        tokio::spawn(async move { self.holds.expire(backup).await });
+        Ok(Holding { groups, shares })
+    }
+
+    async fn open(
+        &self,
+        snapshot: &Snapshot,
+        kept: &Catalog,
+        group: GroupId,
+    ) -> Result<Vec<(Share, Source)>> {
+        let mut sources = Vec::new();
+        match group {
+            GroupId::Region(region) => {
+                // The epoch's own catalog knows where each stream was truncated.
+                for stream in snapshot.catalog.live().filter(|it| it.is_stream()) {
+                    let pieces = self.scan_region(snapshot, region, stream).await?;
+                    if !pieces.is_empty() {
+                        let id = stream.id;
+                        sources.push((Share::Stream(id, region), Source::Stream(id, pieces)));
+                    }
+                }
+            }
+            GroupId::State(partition) => {
+                let state = self.read_partition(snapshot, partition).await?;
+                for table in kept.live().filter(|it| matches!(it.kind, Kind::Keyed { .. })) {
+                    let source = Source::Keyed(table.id, state.clone());
+                    sources.push((Share::Keyed(table.id, partition), source));
+                }
+                let arrangements = transplant::arrangements(kept, &*state)?;
+                sources.push((Share::State(partition), Source::State(state, arrangements)));
+            }
+            GroupId::Meta => {}
+        }
+        Ok(sources)
+    }
+}

@@ -1,0 +1,180 @@
+//! The nodes' part in backups and restores: the calls that the two commands make.
+//!
+//! Nodes encode and decode the files, side by side, but only the command touches the place where a
+//! backup is kept. It calls as a peer does, with the cluster's secret, so SQL has no way to it.
+//!
+//! | module | job |
+//! |---|---|
+//! | `holding` | keeping one epoch readable for as long as a backup takes |
+//! | `dumping` | turning what is held into files |
+//! | `files` | rows as Parquet, and back |
+//! | `restoring` | saving each file's rows exactly once, then opening the cluster |
+
+mod dumping;
+mod files;
+mod holding;
+mod restoring;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{BackupId, Epoch, GroupId, PartitionId, RegionId, RelationId, Timestamp};
+use tidemark_catalog::Catalog;
+use tidemark_cluster::requests;
+
+pub(crate) use holding::Holds;
+pub use holding::LEASE;
+
+use crate::Node;
+
+/// All of a backup but its files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub id: BackupId,
+    pub epoch: Epoch,
+    pub pinned_at: Timestamp,
+    /// How many shares the views' state is in.
+    pub partitions: u32,
+    pub settings: BTreeMap<String, Duration>,
+    pub view_rows: BTreeMap<RelationId, i64>,
+    /// The least time ever written to each stream that has a retention.
+    pub oldest: BTreeMap<RelationId, Timestamp>,
+    pub catalog: Catalog,
+}
+
+/// What one replica can turn into files. Any other of its group gives the same rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Share {
+    Stream(RelationId, RegionId),
+    Keyed(RelationId, PartitionId),
+    State(PartitionId),
+}
+
+impl Share {
+    pub fn group(self) -> GroupId {
+        match self {
+            Self::Stream(_, region) => GroupId::Region(region),
+            Self::Keyed(_, partition) | Self::State(partition) => GroupId::State(partition),
+        }
+    }
+
+    pub fn contents(self) -> Contents {
+        match self {
+            Self::Stream(table, _) | Self::Keyed(table, _) => Contents::Table(table),
+            Self::State(partition) => Contents::State(partition),
+        }
+    }
+}
+
+/// What a file has some of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Contents {
+    Table(RelationId),
+    State(PartitionId),
+}
+
+/// Has the nodes hold an epoch that covers every write saved so far.
+#[derive(Serialize, Deserialize)]
+pub struct BeginBackup;
+
+#[derive(Serialize, Deserialize)]
+pub struct Begun {
+    pub outline: Outline,
+    /// The shares that may have rows, each with the addresses of the nodes that hold it.
+    pub shares: BTreeMap<Share, Vec<String>>,
+    /// Every node that holds something.
+    pub nodes: Vec<String>,
+}
+
+/// Asks for a share's files in turn. Number 0 starts it afresh.
+#[derive(Serialize, Deserialize)]
+pub struct NextFile {
+    pub backup: BackupId,
+    pub share: Share,
+    pub number: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct File {
+    pub rows: u64,
+    pub parquet: Bytes,
+}
+
+/// Keeps a node's hold for another [`LEASE`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Renew(pub BackupId);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Release(pub BackupId);
+
+#[derive(Serialize, Deserialize)]
+pub struct BeginRestore {
+    pub outline: Outline,
+    /// Whether views may lose what expired rows gave them, if their state cannot be carried over.
+    pub may_forget: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Restoring {
+    /// The addresses of the nodes that are up.
+    pub nodes: Vec<String>,
+    pub carries_state: bool,
+    /// An earlier run has loaded every file.
+    pub is_loaded: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LoadFile {
+    pub backup: BackupId,
+    /// Its place in the backup's list, which names its writes.
+    pub number: u32,
+    pub contents: Contents,
+    pub parquet: Bytes,
+}
+
+/// Opens the cluster if each table has these many rows, and waits until its views can be read.
+#[derive(Serialize, Deserialize)]
+pub struct FinishRestore {
+    pub backup: BackupId,
+    pub rows: BTreeMap<RelationId, u64>,
+    pub settings: BTreeMap<String, Duration>,
+}
+
+requests! {
+    BeginBackup => Begun, 560, Bulk;
+    NextFile => Option<File>, 561, Bulk;
+    Renew => (), 562, Control;
+    Release => (), 563, Control;
+    holding::Hold => holding::Holding, 564, Bulk;
+    BeginRestore => Restoring, 565, Bulk;
+    LoadFile => (), 566, Bulk;
+    FinishRestore => (), 567, Control;
+}
+
+impl Node {
+    pub(crate) fn serve_backups(self: &Arc<Self>) {
+        self.serve(|node, BeginBackup| node.begin_backup());
+        self.serve(Self::hold);
+        self.serve(Self::next_file);
+        self.serve(|node, Renew(backup)| async move { node.holds.renew(backup).map(drop) });
+        self.serve(|node, Release(backup)| async move {
+            node.holds.release(backup);
+            Ok(())
+        });
+        self.serve(Self::begin_restore);
+        self.serve(Self::load_file);
+        self.serve(Self::finish_restore);
+    }
+
+    fn serve<R: tidemark_net::Request, F>(self: &Arc<Self>, answer: fn(Arc<Self>, R) -> F)
+    where
+        F: Future<Output = tidemark_base::Result<R::Reply>> + Send + 'static,
+    {
+        let node = self.clone();
+        self.net.serve(move |_, request| answer(node.clone(), request));
+    }
+}

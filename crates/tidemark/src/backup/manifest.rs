@@ -1,0 +1,121 @@
+//! `manifest.json`, which is written last: a backup without one is not finished.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tidemark_base::{RelationId, env};
+use tidemark_node::backup::{Contents, Outline};
+
+use super::place::Place;
+
+const NAME: &str = "manifest.json";
+const FORMAT: u32 = 1;
+
+#[derive(Deserialize)]
+struct Versioned {
+    format: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sealed {
+    format: u32,
+    /// Of the text of `backup`.
+    sha256: String,
+    backup: Box<RawValue>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub outline: Outline,
+    pub files: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub path: String,
+    pub contents: Contents,
+    pub rows: u64,
+    pub bytes: u64,
+    pub sha256: String,
+}
+
+pub async fn sha256(contents: Bytes) -> String {
+    env::blocking(move || hex::encode(ring::digest::digest(&ring::digest::SHA256, &contents))).await
+}
+
+impl Manifest {
+    pub async fn write(&self, place: &Place) -> anyhow::Result<()> {
+        let text = serde_json::to_string_pretty(self)?;
+        let sha256 = sha256(text.clone().into()).await;
+        let sealed = Sealed { format: FORMAT, sha256, backup: RawValue::from_string(text)? };
+        place.put(NAME, serde_json::to_vec_pretty(&sealed)?.into()).await
+    }
+
+    /// Reads a manifest, and checks that its files are all there.
+    pub async fn read(place: &Place) -> anyhow::Result<Self> {
+        let absent = || format!("{place} has no {NAME}: it is no backup, or an unfinished one");
+        let text = place.get(NAME).await?.with_context(absent)?;
+        let damaged = || format!("{NAME} in {place} is damaged");
+        let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
+        ensure!(
+            format == FORMAT,
+            "the backup has format version {format}, and this release reads version {FORMAT}"
+        );
+        let sealed: Sealed = serde_json::from_slice(&text).with_context(damaged)?;
+        let text = sealed.backup.get();
+        let is_whole = sha256(text.to_owned().into()).await == sealed.sha256;
+        ensure!(is_whole, "{}: it does not match its checksum", damaged());
+        let manifest: Self = serde_json::from_str(text).with_context(damaged)?;
+        let sizes = place.sizes().await?;
+        for Entry { path, bytes, .. } in &manifest.files {
+            let size =
+                sizes.get(path).with_context(|| format!("{path} is missing from {place}"))?;
+            ensure!(size == bytes, "{path} in {place} is damaged: it has {size} of {bytes} bytes");
+        }
+        Ok(manifest)
+    }
+
+    /// How many rows each table has, unless it has none.
+    pub fn table_rows(&self) -> BTreeMap<RelationId, u64> {
+        let mut rows = BTreeMap::new();
+        for file in &self.files {
+            if let Contents::Table(table) = file.contents {
+                *rows.entry(table).or_default() += file.rows;
+            }
+        }
+        rows
+    }
+}
+
+impl fmt::Display for Manifest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Outline { epoch, pinned_at, catalog, .. } = &self.outline;
+        let at = chrono::DateTime::from_timestamp_micros(pinned_at.0).unwrap_or_default();
+        let views = catalog.live().filter(|relation| relation.is_view()).count();
+        write!(
+            f,
+            "epoch {epoch} of {}: {} tables with {} rows, and {views} views, in {}",
+            at.format("%F %T UTC"),
+            catalog.live().count() - views,
+            self.table_rows().values().sum::<u64>(),
+            ByteSize(self.files.iter().map(|file| file.bytes).sum()),
+        )
+    }
+}
+
+impl Entry {
+    /// The file's contents, if they are whole.
+    pub async fn read(&self, place: &Place) -> anyhow::Result<Bytes> {
+        let path = &self.path;
+        let contents = place.get(path).await?;
+        let contents = contents.with_context(|| format!("{path} is missing from {place}"))?;
+        let is_whole = sha256(contents.clone()).await == self.sha256;
+        ensure!(is_whole, "{path} in {place} is damaged: it does not match its checksum");
+        Ok(contents)
+    }
+}

@@ -1,0 +1,124 @@
+//! `tidemark restore`: any node can load any file, any number of times.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_base::Code;
+use tidemark_net::{Net, Request};
+use tidemark_node::backup::{BeginRestore, Contents, FinishRestore, LoadFile, Restoring};
+use tokio::time::sleep;
+
+use super::manifest::{Entry, Manifest};
+use super::place::Place;
+use super::{Jobs, Progress, is_passing};
+use crate::admin::Target;
+use crate::process::say;
+
+/// A call is given up once it has failed for this long on a cluster that has answered before.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder on this machine, or s3://BUCKET/PREFIX
+    place: String,
+    /// Only reads the whole backup and checks it. Needs no cluster
+    #[arg(long)]
+    check: bool,
+    /// If the views' state cannot be carried over, fills them from the rows that have not expired
+    #[arg(long)]
+    forget_expired: bool,
+    #[command(flatten)]
+    jobs: Jobs,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let place = Place::open(&args.place)?;
+    let manifest = Manifest::read(&place).await?;
+    if args.check {
+        let files = stream::iter(&manifest.files).map(|file| file.read(&place));
+        files.buffer_unordered(args.jobs.in_all(1)).try_for_each(async |_| Ok(())).await?;
+        say(format_args!("the backup is whole: {manifest}"));
+        return Ok(());
+    }
+    let (addresses, secret) = args.target.resolve()?;
+    let (outline, may_forget) = (&manifest.outline, args.forget_expired);
+    let mut nodes = Nodes { net: Net::client(&secret), addresses, turn: 0.into() };
+    let begin = || BeginRestore { outline: outline.clone(), may_forget };
+    let restoring = nodes.call(Duration::ZERO, begin).await.context("cannot restore")?;
+    let Restoring { carries_state, is_loaded, .. } = restoring;
+    nodes.addresses = restoring.nodes;
+    if is_loaded {
+        say("the cluster was restored from this backup before; nothing is loaded again");
+    } else {
+        say(format_args!("restoring epoch {} from {place}", outline.epoch));
+        let jobs = args.jobs.in_all(nodes.addresses.len());
+        let loaded = load(&nodes, &place, &manifest, carries_state, jobs).await;
+        loaded.context("the restore is unfinished; run it again to go on")?;
+    }
+    if !carries_state && !outline.catalog.cohorts.is_empty() {
+        say("the views are filled from the restored rows");
+    }
+    let (backup, rows, settings) = (outline.id, manifest.table_rows(), &outline.settings);
+    let finish = || FinishRestore { backup, rows: rows.clone(), settings: settings.clone() };
+    nodes.call(PATIENCE, finish).await.context("cannot finish the restore")?;
+    say(format_args!("restored {manifest}"));
+    Ok(())
+}
+
+async fn load(
+    nodes: &Nodes,
+    place: &Place,
+    manifest: &Manifest,
+    with_state: bool,
+    jobs: usize,
+) -> anyhow::Result<()> {
+    let (backup, progress) = (manifest.outline.id, Progress::start());
+    let is_wanted = |file: &Entry| with_state || matches!(file.contents, Contents::Table(_));
+    let load_file = async |(number, file): (u32, &Entry)| {
+        let (contents, parquet) = (file.contents, file.read(place).await?);
+        let request = || LoadFile { backup, number, contents, parquet: parquet.clone() };
+        let loaded = nodes.call(PATIENCE, request).await;
+        loaded.with_context(|| format!("cannot load {}", file.path)).map(|()| progress.add(file))
+    };
+    // A region's files have much the same homes, so each share's first goes before any second.
+    let mut files: Vec<_> = (0..).zip(&manifest.files).filter(|(_, it)| is_wanted(it)).collect();
+    files.sort_by_key(|(_, file)| file.path.rsplit('-').next());
+    stream::iter(files).map(Ok).try_for_each_concurrent(jobs, load_file).await
+}
+
+struct Nodes {
+    net: Net,
+    addresses: Vec<String>,
+    turn: Cell<usize>,
+}
+
+impl Nodes {
+    /// Tries the nodes in turn, each at least once, while their failures may pass.
+    async fn call<R: Request>(
+        &self,
+        patience: Duration,
+        request: impl Fn() -> R,
+    ) -> tidemark_base::Result<R::Reply> {
+        let (mut failing_since, count) = (None, self.addresses.len());
+        let (first, mut tries) = (self.turn.replace(self.turn.get() + 1), 0);
+        loop {
+            let node = &self.addresses[(first + tries) % count];
+            let error = match self.net.call_address(node, request()).await {
+                Err(error) if is_passing(&error) || error.code == Code::OUT_OF_MEMORY => error,
+                outcome => return outcome,
+            };
+            tries += 1;
+            if tries >= count {
+                if failing_since.get_or_insert_with(Instant::now).elapsed() >= patience {
+                    return Err(error);
+                }
+                sleep(PAUSE).await;
+            }
+        }
+    }
+}

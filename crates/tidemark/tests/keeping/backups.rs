@@ -1,0 +1,233 @@
+//! `backup` and `restore`, run as an administrator would.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{Child, Output};
+
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::harness::ledger::Ledger;
+use crate::harness::load::files;
+use crate::harness::{Cluster, eventually, rows, tidemark};
+use crate::sampler::{self, run};
+
+pub fn succeeds(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+pub fn fails_with(output: Output, message: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(message), "{said}");
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+async fn refusal(client: &Client, sql: &str) -> Option<String> {
+    Some(rows(client, sql).await.err()?.code()?.code().to_owned())
+}
+
+async fn sample(arguments: &[&str]) -> (Cluster, Client) {
+    let cluster = Cluster::start(arguments).await;
+    let client = cluster.connect(0).await;
+    sampler::create(&client).await;
+    sampler::write(&client, 0).await;
+    (cluster, client)
+}
+
+/// A backup that has its epoch, and has read nothing: it is stuck printing its first line.
+struct Paused {
+    command: Child,
+    output: UnixStream,
+    epoch: u64,
+}
+
+impl Paused {
+    async fn start(cluster: &Cluster, place: &Path) -> Self {
+        let (output, mut full) = UnixStream::pair().unwrap();
+        full.set_nonblocking(true).unwrap();
+        while full.write(&[b' '; 1024]).is_ok() {}
+        full.set_nonblocking(false).unwrap();
+        let mut command = tidemark();
+        command.args(["backup", text(place), "--dir", text(cluster.dir.path())]);
+        let command = command.stdout(OwnedFd::from(full)).spawn().unwrap();
+        let epoch = eventually("the backup has begun", async || {
+            let log = fs::read_to_string(&cluster.nodes[0].log).unwrap();
+            log.split_once("a backup has begun epoch=")?.1.split_once('\n')?.0.parse().ok()
+        });
+        Self { epoch: epoch.await, command, output }
+    }
+
+    async fn finish(mut self) {
+        let finish = move || {
+            self.output.read_to_end(&mut Vec::new()).unwrap();
+            assert!(self.command.wait().unwrap().success());
+        };
+        tokio::task::spawn_blocking(finish).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_under_load_outlasts_the_history_and_a_node_and_fits_other_clusters() {
+    let (mut source, client) = sample(&["--nodes", "3"]).await;
+    let mut load = Ledger::start(&source).await;
+    run(&client, ["ALTER SYSTEM SET epoch_history = '10min'"]).await;
+    load.advance(&source, "before the backup").await;
+    let place = TempDir::new().unwrap();
+    let backup = Paused::start(&source, place.path()).await;
+    let past = source.connect(0).await;
+    run(&past, [format!("SET read_epoch = {}", backup.epoch)]).await;
+    let expected = sampler::contents(&past).await;
+    assert!(expected["ledger"].len() >= 12 && expected["events"].len() > 100);
+
+    sampler::write(&client, 1).await;
+    let after = ["DROP TABLE latest CASCADE", "ALTER SYSTEM SET epoch_history = '1s'"];
+    run(&client, after).await;
+    let is_gone =
+        async || refusal(&past, "SELECT * FROM places").await.filter(|code| code == "72000");
+    eventually("the epoch has left the history", is_gone).await;
+    load.advance(&source, "during the backup").await;
+    source.kill(&[1]).await;
+    backup.finish().await;
+    source.restart(1);
+    load.finish(&source).await;
+    drop(source);
+
+    let sizes: [&[&str]; 2] = [
+        &["--nodes", "1", "--regions", "5"],
+        &["--nodes", "5", "--regions", "17", "--partitions", "12"],
+    ];
+    for size in sizes {
+        let target = Cluster::start(size).await;
+        succeeds(target.command(&["restore", text(place.path())]));
+        let client = target.connect(target.nodes.len() - 1).await;
+        sampler::assert_same(&sampler::contents(&client).await, &expected);
+        sampler::check_life(&client, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_partial_or_damaged_backup_is_refused_and_a_restore_can_be_taken_up_again() {
+    let (source, client) = sample(&["--nodes", "1"]).await;
+    let (place, expected) = (TempDir::new().unwrap(), sampler::contents(&client).await);
+    let (folder, manifest) = (text(place.path()), place.path().join("manifest.json"));
+    let stranger = ["backup", folder, "--connect", &source.nodes[0].address];
+    let stranger = tidemark().args(stranger).env("TIDEMARK_SECRET", "not the cluster's").output();
+    fails_with(stranger.unwrap(), "different cluster secrets");
+    succeeds(source.command(&["backup", folder]));
+    fails_with(source.command(&["backup", folder]), "is not empty");
+    fails_with(source.command(&["restore", folder]), "the cluster is not empty");
+    sampler::assert_same(&sampler::contents(&client).await, &expected);
+
+    let mut target = Cluster::start(&["--nodes", "3"]).await;
+    let check = || tidemark().args(["restore", "--check", folder]).output().unwrap();
+    let file = files(&place.path().join("views"), "parquet").into_iter().max().unwrap();
+    let (listed, rows) = (fs::read_to_string(&manifest).unwrap(), fs::read(&file).unwrap());
+    let mut flipped = rows.clone();
+    flipped[rows.len() / 2] ^= 1;
+    let damages: [(_, Option<Vec<u8>>, _); 7] = [
+        (&manifest, None, "an unfinished one"),
+        (&manifest, Some(listed[..listed.len() / 2].into()), "is damaged"),
+        (&manifest, Some(listed.replace("events", "evens").into()), "its checksum"),
+        (&manifest, Some(listed.replace("\"format\": 1", "\"format\": 2").into()), "version 2"),
+        (&file, None, "is missing"),
+        (&file, Some(rows[1..].into()), "is damaged"),
+        (&file, Some(flipped), "its checksum"),
+    ];
+    for (path, contents, message) in damages {
+        let whole = fs::read(path).unwrap();
+        contents.map_or_else(|| fs::remove_file(path), |it| fs::write(path, it)).unwrap();
+        fails_with(check(), message);
+        fails_with(target.command(&["restore", folder, "--jobs", "1"]), message);
+        fs::write(path, whole).unwrap();
+    }
+    succeeds(check());
+
+    // The last damage was found when most files had been loaded.
+    let client = target.connect(0).await;
+    for sql in ["SELECT * FROM events", "INSERT INTO places VALUES (9)", "CREATE TABLE t (a int)"] {
+        assert_eq!(refusal(&client, sql).await.as_deref(), Some("57P03"), "{sql}");
+    }
+    fails_with(target.command(&["backup", &format!("{folder}/more")]), "is being restored");
+    target.kill(&[0, 1, 2]).await;
+    (0..3).for_each(|node| target.restart(node));
+    target.await_ready().await;
+    succeeds(target.command(&["restore", folder]));
+    assert!(succeeds(target.command(&["restore", folder])).contains("nothing is loaded again"));
+    let client = target.connect(0).await;
+    sampler::assert_same(&sampler::contents(&client).await, &expected);
+    sampler::check_life(&client, 1).await;
+}
+
+#[tokio::test]
+async fn views_forget_expired_rows_only_on_request() {
+    let (source, client) = sample(&["--nodes", "1", "--partitions", "2"]).await;
+    let (place, mut expected) = (TempDir::new().unwrap(), sampler::contents(&client).await);
+    let folder = text(place.path());
+    succeeds(source.command(&["backup", folder]));
+    let target = Cluster::start(&["--nodes", "1", "--partitions", "3"]).await;
+    fails_with(target.command(&["restore", folder]), "such as lifetime keep");
+    succeeds(target.command(&["restore", folder, "--forget-expired"]));
+    let live = "SELECT site, count(*), min(n) FROM ticks GROUP BY site ORDER BY site";
+    let live = rows(&client, live).await.unwrap();
+    assert_ne!(expected.insert("lifetime".into(), live.clone()), Some(live));
+    sampler::assert_same(&sampler::contents(&target.connect(0).await).await, &expected);
+}
+
+#[tokio::test]
+async fn restored_views_know_what_time_has_passed_and_which_rows_are_gone() {
+    let source = Cluster::start(&["--nodes", "1"]).await;
+    let setup = [
+        "CREATE TABLE t (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW low AS SELECT min(n) FROM t",
+        "CREATE MATERIALIZED VIEW due AS SELECT count(*) FROM t WHERE ts < now()",
+        "INSERT INTO t VALUES (now(), 1), ('2020-01-01', 2), (now() + interval '2 s', 3)",
+    ];
+    let client = source.connect(0).await;
+    run(&client, setup).await;
+    let place = TempDir::new().unwrap();
+    succeeds(source.command(&["backup", text(place.path())]));
+    let are_due =
+        async || (rows(&client, "SELECT * FROM due").await.unwrap() == ["3"]).then_some(());
+    eventually("the last row's time has come", are_due).await;
+
+    let target = Cluster::start(&["--nodes", "1"]).await;
+    succeeds(target.command(&["restore", text(place.path())]));
+    let client = target.connect(0).await;
+    // The next minimum is the expired row, which the backup does not have.
+    assert_eq!(refusal(&client, "DELETE FROM t WHERE n = 1").await.as_deref(), Some("55000"));
+    // A small cohort is filled again when a view joins it, unless that would lose something.
+    run(&client, ["CREATE MATERIALIZED VIEW live AS SELECT count(*) FROM t"]).await;
+    assert_eq!(rows(&client, "SELECT * FROM due, low, live").await.unwrap(), ["3 1 2"]);
+}
+
+#[cfg(feature = "s3")]
+#[tokio::test]
+#[ignore = "it needs the server of scripts/with-s3"]
+async fn a_backup_is_kept_in_an_object_store() {
+    let endpoint = std::env::var("TIDEMARK_S3").expect("scripts/with-s3 sets it");
+    let command = |cluster: &Cluster, name: &str, place: &str| {
+        let mut command = tidemark();
+        command.args([name, place, "--dir", text(cluster.dir.path())]).env_clear();
+        command.envs([("AWS_ENDPOINT", &endpoint[..]), ("AWS_ALLOW_HTTP", "true")]);
+        command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+        command.output().unwrap()
+    };
+    let (source, client) = sample(&["--nodes", "1"]).await;
+    succeeds(command(&source, "backup", "s3://backups/daily/12"));
+    succeeds(command(&source, "backup", "s3://backups/daily/1/"));
+    fails_with(command(&source, "backup", "s3://backups/daily"), "is not empty");
+    fails_with(command(&source, "backup", "s3://absent/daily"), "cannot list");
+    let target = Cluster::start(&["--nodes", "3"]).await;
+    fails_with(command(&target, "restore", "s3://backups/weekly"), "has no manifest.json");
+    succeeds(command(&target, "restore", "s3://backups/daily/1"));
+    let restored = sampler::contents(&target.connect(0).await).await;
+    sampler::assert_same(&restored, &sampler::contents(&client).await);
+}
