@@ -136,5 +136,6 @@ the write has been sent. With the ADBC driver, an ingest whose source raised an 
 saved those three, and so did one that was cancelled. Both now save none.
 
 A client that *closes* its stream when its source fails has said that it is done, and no server can tell.
+The Rust client in `arrow-flight` 59 does that.
 
 Nanoseconds are cut to microseconds toward 1970, where `COPY` would round them.
