@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
+use crate::access::{AccessChange, RoleId};
 use crate::{Catalog, Column, Kind, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED};
 
 const SKIPPED_IDS: u32 = 1000;
@@ -31,6 +32,8 @@ pub enum Change {
     Resume(RelationId),
     /// Gives up the fills that no one waits for, because they hold up a correction.
     StopMerges,
+    /// Changes roles or grants, if this role may.
+    Access(RoleId, AccessChange),
 }
 
 impl Catalog {
@@ -45,6 +48,7 @@ impl Catalog {
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
             Change::StopMerges => next.stop_merges(),
+            Change::Access(author, change) => next.access = self.access_after(author, change)?,
             Change::Truncate(streams) => next.truncate(&streams)?,
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {
@@ -85,6 +89,7 @@ impl Catalog {
         next.last_relation.0 += SKIPPED_IDS;
         next.last_cohort.0 += SKIPPED_IDS;
         next.spoil_restore();
+        Arc::make_mut(&mut next.access).skip_ids(SKIPPED_IDS);
         for view in self.live().filter(|view| self.home(view.id).is_some()) {
             next.suspended.insert(view.id, error.clone());
             next.unfilled.insert(view.id, Purpose::Resume);
@@ -94,6 +99,7 @@ impl Catalog {
     }
 
     fn create(&mut self, relation: Relation) -> Result<()> {
+        self.admit(&relation)?;
         if self.defined().any(|other| other.name == relation.name) {
             let message = format!("relation \"{}\" already exists", relation.name);
             return Err(Code::DUPLICATE_TABLE.error(message));
@@ -144,6 +150,8 @@ impl Catalog {
             let message = format!("\"{}\" is not a materialized view", old.name);
             return Err(Code::WRONG_OBJECT_TYPE.error(message));
         }
+        self.rights(view.creator)?.check_owner(&old)?;
+        self.admit(&view)?;
         let affected = self.with_dependents([old.id].into());
         self.check_replaceable(&old, &view, &affected)?;
         let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
@@ -285,6 +293,7 @@ impl Catalog {
         let needed: BTreeSet<_> =
             members.flat_map(|id| relations[id].sources().into_iter().chain([*id])).collect();
         self.relations.retain(|id, relation| !relation.dropped || needed.contains(id));
+        self.forget_grants_of_dropped();
     }
 }
 

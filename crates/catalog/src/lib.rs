@@ -1,6 +1,7 @@
 //! Definitions of tables and views. A [`Catalog`] is a plain value: the meta group changes it, and
 //! each epoch names the version that it was computed under.
 
+pub mod access;
 mod change;
 mod cohort;
 mod filling;
@@ -20,6 +21,7 @@ use tidemark_base::{
     CatalogVersion, Code, CohortId, Epoch, Error, Position, RegionId, RelationId, Result, Timestamp,
 };
 
+use access::{Access, RoleId};
 pub use change::Change;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
@@ -43,6 +45,7 @@ pub struct Catalog {
     /// The streams whose `TRUNCATE` has yet to take effect.
     pub truncating: BTreeSet<RelationId>,
     pub origin: Option<Arc<Origin>>,
+    pub access: Arc<Access>,
     /// Why the last few views that were given up could not be created.
     failures: VecDeque<(RelationId, Error)>,
     last_relation: RelationId,
@@ -56,6 +59,8 @@ pub struct Relation {
     pub name: String,
     pub columns: Vec<Column>,
     pub kind: Kind,
+    /// Who asked for it. Its owner is in [`Access::grants`].
+    pub creator: RoleId,
     pub time_column: Option<usize>,
     pub retention: Option<Duration>,
     /// A view is suspended once its state is larger than this.
@@ -161,6 +166,7 @@ impl Relation {
             name: name.into(),
             columns,
             kind,
+            creator: RoleId::TIDEMARK,
             time_column: None,
             retention: None,
             state_limit_bytes: None,

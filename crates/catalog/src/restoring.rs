@@ -68,12 +68,13 @@ impl Catalog {
     }
 
     /// The next version, which takes a backup's rows. Ids are never reused, and the backup's are
-    /// kept, so no relation may ever have been created.
+    /// kept, so no relation or role may ever have been created.
     pub fn begin_restore(&self, backup: &Self, origin: Origin) -> Result<Self> {
-        if self.last_relation != RelationId(0) || self.origin.is_some() {
+        let has_had_roles = self.access != Arc::default();
+        if self.last_relation != RelationId(0) || has_had_roles || self.origin.is_some() {
             let why = match self.is_restoring() {
                 true => "the cluster is being restored from another backup",
-                false => "the cluster is not empty: it has tables, or has had some",
+                false => "the cluster is not empty: it has tables or roles, or has had some",
             };
             return Err(Code::WRONG_STATE.error(format!("{why}; restore into a new cluster")));
         }

@@ -1,6 +1,7 @@
 //! Connecting to a node. What its SQL address says of TLS also holds for its other ports.
 
 use anyhow::{Context, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use tidemark_tls::{Connected, Connector, Protocol};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -85,8 +86,19 @@ impl Server {
 
     /// The body of a `GET` that succeeds.
     pub async fn get(&self, url: &str, path: &str) -> anyhow::Result<String> {
+        self.get_with(url, path, "").await
+    }
+
+    /// The same, for a page that needs a login. This sends the password itself.
+    pub async fn get_as_user(&self, url: &str, path: &str) -> anyhow::Result<String> {
+        let login = [self.user().as_bytes(), self.password().unwrap_or_default()].join(&b':');
+        let header = format!("Authorization: Basic {}\r\n", BASE64_STANDARD.encode(login));
+        self.get_with(url, path, &header).await
+    }
+
+    async fn get_with(&self, url: &str, path: &str, headers: &str) -> anyhow::Result<String> {
         let (mut stream, mut response) = (self.open(url).await?, String::new());
-        let request = format!("GET {path} HTTP/1.0\r\nHost: {}\r\n\r\n", split_url(url).1);
+        let request = format!("GET {path} HTTP/1.0\r\nHost: {}\r\n{headers}\r\n", split_url(url).1);
         stream.write_all(request.as_bytes()).await?;
         stream.flush().await?;
         stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;

@@ -166,7 +166,6 @@ impl Socket {
         self.needs_tls && !matches!(self.stream, Stream::Tls(_))
     }
 
-    #[expect(dead_code, reason = "SCRAM does not offer binding yet")]
     pub fn channel_binding(&self) -> Option<&[u8]> {
         self.identity.as_ref().filter(|_| matches!(self.stream, Stream::Tls(_)))?.channel_binding()
     }

@@ -9,8 +9,9 @@ mod copy;
 mod flight;
 mod freshness;
 mod http;
+mod lease;
+mod login;
 mod metrics;
-mod password;
 mod pg_catalog;
 mod postgres;
 mod statement;
@@ -40,7 +41,7 @@ pub struct Config {
     pub http: String,
     pub flight: String,
     pub tls: Option<Tls>,
-    /// What SQL clients must know, whatever their user name.
+    /// The password of the administrator, `tidemark`.
     pub password: Option<String>,
 }
 
@@ -57,7 +58,8 @@ struct Shared {
     node: Arc<Node>,
     engine: Arc<Engine>,
     tls: Option<Tls>,
-    password: Option<password::Verifier>,
+    logins: login::Logins,
+    lease: Arc<lease::Lease>,
     clients: postgres::Registry,
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
@@ -73,13 +75,14 @@ impl Gateway {
         let sql = bind(&config.sql, "SQL").await?;
         let http = bind(&config.http, "HTTP").await?;
         let flight = bind(&config.flight, "Flight SQL").await?;
-        connection::hear_of_drops(&node);
+        lease::hear_of_changes(&node);
         let closed = CancellationToken::new();
         let shared = Arc::new(Shared {
             node,
             engine,
             tls: config.tls,
-            password: config.password.as_deref().map(password::Verifier::new),
+            logins: login::Logins::new(config.password.as_deref())?,
+            lease: lease::Lease::new(),
             clients: Default::default(),
             metrics: Default::default(),
             feeds: Default::default(),

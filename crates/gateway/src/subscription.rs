@@ -13,11 +13,13 @@ use arrow::datatypes::{Field, Schema};
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, Reservation, Result};
+use tidemark_catalog::access::{Privilege, Rights, User};
 use tidemark_catalog::{Column, ColumnType, Relation};
 use tidemark_node::{Changes, Node, Snapshot};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use crate::Shared;
 use crate::connection::offload;
 use crate::copy::{Encoder, Options};
 use crate::postgres::{COPY_DATA, put_message};
@@ -40,8 +42,8 @@ type Slot = Arc<OnceCell<Arc<Delta>>>;
 
 /// What one epoch changed.
 struct Delta {
-    /// The view's columns before and after it.
-    columns: [Vec<Column>; 2],
+    /// The view before and after it.
+    views: [Arc<Relation>; 2],
     /// The losses, the gains, and the row that closes the epoch.
     rows: Vec<RecordBatch>,
     /// The rows as messages, in each form that a subscriber has asked for.
@@ -53,7 +55,8 @@ struct Delta {
 /// One subscriber's place in a feed. It follows the name, so it outlasts `CREATE OR REPLACE`.
 #[derive(Clone)]
 pub struct Subscription {
-    node: Arc<Node>,
+    shared: Arc<Shared>,
+    user: User,
     feed: Arc<Feed>,
     view: Arc<Relation>,
     last: Epoch,
@@ -63,13 +66,21 @@ pub struct Subscription {
 
 impl Subscription {
     /// Its first epoch is the one after `snapshot`.
-    pub fn new(node: &Arc<Node>, feeds: &Feeds, snapshot: &Snapshot, name: &str) -> Result<Self> {
+    pub async fn new(
+        shared: Arc<Shared>,
+        user: User,
+        snapshot: &Snapshot,
+        name: &str,
+    ) -> Result<Self> {
+        let view = snapshot.catalog.find(name)?;
+        shared.authorize(&user, |rights| rights.check(view, Privilege::Select)).await?;
         let view = readable(snapshot, name)?;
-        let mut feeds = feeds.0.lock();
+        let mut feeds = shared.feeds.0.lock();
         feeds.retain(|_, feed| feed.strong_count() > 0);
         let feed = feeds.get(name).and_then(Weak::upgrade).unwrap_or_default();
         feeds.insert(name.into(), Arc::downgrade(&feed));
-        Ok(Self { node: node.clone(), feed, view, last: snapshot.epoch, least_time: i64::MIN })
+        drop(feeds);
+        Ok(Self { shared, user, feed, view, last: snapshot.epoch, least_time: i64::MIN })
     }
 
     pub fn columns(&self) -> Vec<Column> {
@@ -100,7 +111,7 @@ impl Subscription {
 
     async fn advance(&mut self) -> Result<Arc<Delta>> {
         let epoch = self.last.next();
-        self.node.hear_of(epoch).await?;
+        self.shared.node.hear_of(epoch).await?;
         let cell = {
             let (mut recent, now) = (self.feed.0.lock(), Instant::now());
             let bytes = |slot: &Slot| slot.get().map_or(0, |delta| delta.memory.lock().bytes());
@@ -114,11 +125,18 @@ impl Subscription {
             recent.entry(epoch).or_insert_with(|| (now, Arc::default())).1.clone()
         };
         let delta = cell
-            .get_or_try_init(|| gather(&self.node, &self.view.name, epoch, self.least_time))
-            .await?;
-        check_columns(&self.view, &delta.columns[0])?;
-        check_columns(&self.view, &delta.columns[1])?;
+            .get_or_try_init(|| gather(&self.shared.node, &self.view.name, epoch, self.least_time))
+            .await;
+        // An error can quote values too, so it is not told before the right to read is checked.
+        let check = |rights: &Rights| {
+            let mut views = delta.iter().flat_map(|delta| &delta.views).chain([&self.view]);
+            views.try_for_each(|view| rights.check(view, Privilege::Select))
+        };
+        self.shared.authorize(&self.user, check).await?;
+        let delta = delta?;
+        delta.views.iter().try_for_each(|view| check_columns(&self.view, &view.columns))?;
         (self.last, self.least_time) = (epoch, delta.least_time);
+        self.view = delta.views[1].clone();
         Ok(delta.clone())
     }
 }
@@ -156,9 +174,8 @@ async fn gather(node: &Node, name: &str, epoch: Epoch, least_time: i64) -> Resul
     }
     rows.push(closing(epoch, &new.columns)?);
     memory.resize(rows.iter().map(RecordBatch::get_array_memory_size).sum());
-    let columns = [old.columns.clone(), new.columns.clone()];
     Ok(Arc::new(Delta {
-        columns,
+        views: [old, new],
         rows,
         messages: Default::default(),
         memory: memory.into(),

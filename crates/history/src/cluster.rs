@@ -179,6 +179,6 @@ impl Node {
     /// The body of a `GET` that succeeds.
     pub async fn get(&self, path: &str) -> anyhow::Result<String> {
         let server = tidemark_client::parse(&self.sql)?;
-        timeout(HTTP_TIMEOUT, server.get(&self.http, path)).await?
+        timeout(HTTP_TIMEOUT, server.get_as_user(&self.http, path)).await?
     }
 }

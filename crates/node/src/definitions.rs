@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, env};
+use tidemark_catalog::access::{AccessChange, RoleId};
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Relation};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
@@ -28,6 +29,7 @@ pub struct ViewOptions {
     pub state_limit_bytes: Option<u64>,
     /// It takes the place of the view with its name, if there is one.
     pub replaces: bool,
+    pub creator: RoleId,
 }
 
 /// A view that has been defined, and may not be filled yet.
@@ -39,6 +41,7 @@ pub struct NewView {
 
 impl ViewOptions {
     fn apply(self, view: &mut Relation) -> Result<()> {
+        view.creator = self.creator;
         (view.retention, view.state_limit_bytes) = (self.retention, self.state_limit_bytes);
         let Some(name) = self.time_column else { return Ok(()) };
         view.time_column = view.columns.iter().position(|column| column.name == name);
@@ -112,6 +115,11 @@ impl Node {
 
     pub async fn add_column(&self, table: RelationId, column: Column) -> Result<()> {
         let version = self.alter(Change::AddColumn(table, column)).await?;
+        self.take_effect(version).await.map_err(in_doubt)
+    }
+
+    pub async fn change_access(&self, author: RoleId, change: AccessChange) -> Result<()> {
+        let version = self.alter(Change::Access(author, change)).await?;
         self.take_effect(version).await.map_err(in_doubt)
     }
 

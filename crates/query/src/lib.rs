@@ -33,6 +33,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
 use futures::stream::BoxStream;
 use tidemark_base::{Budget, CatalogVersion, Code, NodeId, Result, env};
+use tidemark_catalog::access::User;
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_net::Request;
 use tidemark_node::{Node, Snapshot};
@@ -71,6 +72,7 @@ pub struct Prepared {
     zone: Zone,
     /// The start of its text, for `system.queries`.
     sql: Arc<str>,
+    user: User,
 }
 
 /// One node's part in queries: it runs its clients' statements, and other nodes' fragments.
@@ -112,17 +114,18 @@ impl Engine {
         });
     }
 
-    /// Binds a SELECT, VALUES, EXPLAIN, INSERT, UPDATE or DELETE.
+    /// Binds a SELECT, VALUES, EXPLAIN, INSERT, UPDATE or DELETE. The caller checks the user's rights.
     pub fn prepare(
         &self,
         catalog: &Catalog,
         statement: Statement,
         parameter_hints: &[Option<ColumnType>],
         settings: &Settings,
+        user: User,
     ) -> Result<Arc<Prepared>> {
         let (sql, zone) = (registry::excerpt(&statement), settings.zone()?);
         let (explain, statement) = Explain::split(statement)?;
-        let mut names = Names(catalog);
+        let mut names = Names(catalog, &user);
         let mut bound = tidemark_sql::bind(&statement, &mut names, parameter_hints, zone)?;
         if let Some(explain) = explain {
             explain.adapt(&mut bound)?;
@@ -147,6 +150,7 @@ impl Engine {
             explain,
             zone,
             sql,
+            user,
         }))
     }
 

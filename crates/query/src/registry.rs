@@ -7,9 +7,11 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{NodeId, Timestamp, env};
+use tidemark_catalog::access::User;
 use tidemark_net::{Lane, Net, Request, Service};
 use tidemark_node::Node;
 
+use crate::Prepared;
 use crate::run::Context;
 use crate::task::Tally;
 
@@ -20,6 +22,7 @@ const MAX_SQL_BYTES: usize = 1024;
 pub(crate) struct Query {
     pub(crate) id: u64,
     pub(crate) sql: Arc<str>,
+    pub(crate) user: User,
     pub(crate) is_queued: bool,
     pub(crate) started_at: Timestamp,
     /// These two are filled in from `context` when the query is listed.
@@ -69,11 +72,16 @@ impl Registry {
         self.0.lock().contains_key(&id)
     }
 
-    pub(crate) fn enter(self: &Arc<Self>, sql: Arc<str>) -> Entry {
+    pub(crate) fn user_of(&self, id: u64) -> Option<User> {
+        self.0.lock().get(&id).map(|query| query.user.clone())
+    }
+
+    pub(crate) fn enter(self: &Arc<Self>, prepared: &Prepared) -> Entry {
+        let (sql, user) = (prepared.sql.clone(), prepared.user.clone());
         // Ids are shown as `bigint`.
         let id = env::random() >> 1;
         let ((stages, tally, context), started_at) = (Default::default(), Timestamp::now());
-        let query = Query { id, sql, is_queued: true, started_at, stages, tally, context };
+        let query = Query { id, sql, user, is_queued: true, started_at, stages, tally, context };
         self.0.lock().insert(id, query);
         Entry { registry: self.clone(), id }
     }

@@ -138,8 +138,7 @@ pub(crate) fn start(
         Arguments { parameters, epoch, now, zone: prepared.zone }.apply(prepared.plan.clone())?;
     let is_direct = prepared.explain.is_none() && direct::applies(&plan);
     let is_cheap = is_direct || prepared.explain == Some(Explain::Plan);
-    let (entry, class) =
-        (engine.registry.enter(prepared.sql.clone()), Class::of(&plan, snapshot.as_deref()));
+    let (entry, class) = (engine.registry.enter(&prepared), Class::of(&plan, snapshot.as_deref()));
     let class = if is_direct { Class::Cheap } else { class };
     let context = Context::new(engine, entry.id, class, snapshot, prepared.explain);
     let (sender, mut receiver) = mpsc::channel(RESULT_BATCHES);

@@ -1,12 +1,14 @@
 //! The tables that describe the cluster, which are live, and the catalog, which is the epoch's.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch, StringArray};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType::{self, BigInt, Int, Text, TimestampTz};
+use tidemark_catalog::access::{Privilege, Rights};
 use tidemark_catalog::{Catalog, Column, Kind, Relation, UTC};
 use tidemark_node::SystemTable;
 use tidemark_sql::error;
@@ -14,6 +16,9 @@ use tidemark_storage::{Test, Value};
 
 use crate::run::Context;
 use crate::tables::schema_of;
+
+/// Stands for a text that the reader may not see, as in PostgreSQL's `pg_stat_activity`.
+const HIDDEN: &str = "<insufficient privilege>";
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum System {
@@ -79,6 +84,7 @@ impl System {
                 ("finished_tasks", BigInt),
                 ("exchanged_rows", BigInt),
                 ("exchanged_bytes", BigInt),
+                ("user_name", Text),
             ],
             Self::Tables => [&TABLE[..], &[("table_type", Text)]].concat(),
             Self::Columns => {
@@ -113,9 +119,17 @@ impl System {
         context: &Context,
         epochs: RangeInclusive<u64>,
     ) -> Result<RecordBatch> {
+        let (node, registry) = (&context.engine.node, &context.engine.registry);
+        let user = registry.user_of(context.id);
+        let user = user.ok_or_else(|| Error::internal("a system table has no reader"))?;
+        let catalog = node.known_catalog();
+        let rights = catalog.rights(user.role)?;
         let rows = match self {
-            Self::Node(table) => return context.engine.node.system_table(table, epochs).await,
-            Self::Queries => queries(context).await,
+            Self::Node(table @ SystemTable::Views) if !rights.is_administrator() => {
+                return hide_errors(node.system_table(table, epochs).await?, &catalog, &rights);
+            }
+            Self::Node(table) => return node.system_table(table, epochs).await,
+            Self::Queries => queries(context, &rights).await,
             _ => self.describe(&context.snapshot()?.catalog),
         };
         let schema = schema_of(&self.columns());
@@ -195,7 +209,23 @@ pub(crate) fn wanted_epochs(conjuncts: &[Expr]) -> RangeInclusive<u64> {
         ..=highs.into_iter().flatten().fold(u64::MAX, u64::min)
 }
 
-async fn queries(context: &Context) -> Vec<Row> {
+/// A view's error can quote its sources' values, so it is for those who may read the view.
+fn hide_errors(views: RecordBatch, catalog: &Catalog, rights: &Rights) -> Result<RecordBatch> {
+    let (schema, mut columns, _) = views.into_parts();
+    let index_of = |name| schema.index_of(name).map_err(Error::internal);
+    let (name, error) = (index_of("name")?, index_of("error")?);
+    let may_read = |name: &str| {
+        catalog.find_even_pending(name).and_then(|it| rights.check(it, Privilege::Select)).is_ok()
+    };
+    let [names, errors] = [name, error].map(|index| columns[index].as_string::<i32>());
+    let shown = names.iter().zip(errors).map(|(name, error)| {
+        error.map(|error| if name.is_some_and(may_read) { error } else { HIDDEN })
+    });
+    columns[error] = Arc::new(shown.collect::<StringArray>());
+    RecordBatch::try_new(schema, columns).map_err(Error::internal)
+}
+
+async fn queries(context: &Context, rights: &Rights<'_>) -> Vec<Row> {
     let queries = crate::registry::list_everywhere(&context.engine.node).await.into_iter();
     let row = |(node, query): (tidemark_base::NodeId, crate::registry::Query)| {
         let state = if query.is_queued { "queued" } else { "running" };
@@ -204,13 +234,14 @@ async fn queries(context: &Context) -> Vec<Row> {
         vec![
             (query.id as i64).into(),
             (node.0 as i32).into(),
-            (*query.sql).into(),
+            if rights.includes(query.user.role) { &query.sql } else { HIDDEN }.into(),
             state.into(),
             started_at,
             (query.stages as i32).into(),
             (query.tally.tasks as i64).into(),
             (query.tally.fetched_rows as i64).into(),
             (query.tally.fetched_bytes as i64).into(),
+            (*query.user.name).into(),
         ]
     };
     queries.map(row).collect()

@@ -8,6 +8,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource,
 };
 use tidemark_base::Result;
+use tidemark_catalog::access::User;
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
 
@@ -64,7 +65,7 @@ pub(crate) fn scan_schema(relation: &Relation) -> SchemaRef {
     ))
 }
 
-pub(crate) struct Names<'a>(pub(crate) &'a Catalog);
+pub(crate) struct Names<'a>(pub(crate) &'a Catalog, pub(crate) &'a User);
 
 impl Tables for Names<'_> {
     fn table(&mut self, schema: Option<&str>, name: &str) -> Result<Table> {
@@ -84,6 +85,10 @@ impl Tables for Names<'_> {
             columns: table.columns(),
             relation: None,
         })
+    }
+
+    fn user(&self) -> Option<&str> {
+        Some(&self.1.name)
     }
 
     fn ordinals(&mut self) -> Result<Arc<dyn TableSource>> {

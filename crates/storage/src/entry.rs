@@ -54,8 +54,14 @@ pub struct Token {
     pub sequence: u64,
 }
 
+/// A write's name that equals none from another scope, but has the same producer.
+pub fn scoped_name(scope: &str, name: &str) -> String {
+    format!("{scope}\0{name}")
+}
+
 /// The producer of a named write: the text before the last `:`, or the whole name.
 pub fn producer_of(name: &str) -> &str {
+    let name = name.split_once('\0').map_or(name, |(_scope, name)| name);
     name.rsplit_once(':').map_or(name, |(producer, _)| producer)
 }
 

@@ -40,7 +40,7 @@ pub use dedup::TOKEN_RETENTION;
 pub use departure::Departure;
 pub use entry::{
     Header, MAX_NAME_BYTES, Outcome, Token, decide_entry, drop_tables_entry, intend_entry,
-    producer_of, settle_entry,
+    producer_of, scoped_name, settle_entry,
 };
 pub use filter::{Condition, Filter, Test, Value};
 pub use guests::{IDENTITY_COLUMNS, guests_of, identities};

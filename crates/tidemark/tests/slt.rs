@@ -3,19 +3,20 @@
 //! The first connection goes to the first node, and each further `connection NAME` to the next.
 //! Values are in PostgreSQL's text form, with `NULL` and `(empty)`. An error reads `SQLSTATE:
 //! message`, so `statement error 42P01` and `statement error (42P01)` both match.
+//! The statement `\connect USER PASSWORD` logs a connection in anew, on the same node.
 
 mod harness;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use harness::{Cluster, PATIENCE};
+use harness::{Cluster, Node, PATIENCE};
 use libtest_mimic::{Arguments, Failed, Trial};
 use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
 use tidemark_base::{Code, Error};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-struct Connection(Client);
+struct Connection(Client, Node);
 
 fn coded(error: tokio_postgres::Error) -> Error {
     let Some(error) = error.as_db_error() else {
@@ -31,6 +32,12 @@ impl AsyncDB for Connection {
     type ColumnType = DefaultColumnType;
 
     async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Error> {
+        if let Some((user, password)) =
+            sql.strip_prefix("\\connect ").and_then(|it| it.split_once(' '))
+        {
+            self.0 = harness::connect(&self.1.url_for(user, password)).await.map_err(coded)?;
+            return Ok(DBOutput::StatementComplete(0));
+        }
         let messages = tokio::time::timeout(PATIENCE, self.0.simple_query(sql)).await;
         let messages = messages.unwrap_or_else(|_| panic!("no answer to {sql}")).map_err(coded)?;
         let (mut types, mut rows, mut count) = (None, Vec::new(), 0);
@@ -67,10 +74,10 @@ impl AsyncDB for Connection {
 #[tokio::main(flavor = "current_thread")]
 async fn run(script: PathBuf) -> Result<(), Failed> {
     let cluster = Cluster::start(&[]).await;
-    let mut urls = cluster.nodes.iter().map(|node| &node.sql).cycle();
+    let mut nodes = cluster.nodes.iter().cycle();
     let mut runner = Runner::new(|| {
-        let url = urls.next().expect("a cycle has no end");
-        async move { harness::connect(url).await.map(Connection).map_err(coded) }
+        let node = nodes.next().expect("a cycle has no end").clone();
+        async move { Ok(Connection(harness::connect(&node.sql).await.map_err(coded)?, node)) }
     });
     let outcome = runner.run_file_async(script).await;
     Ok(outcome.inspect_err(|_| cluster.print_logs()).map_err(|e| e.display(false).to_string())?)

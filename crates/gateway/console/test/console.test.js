@@ -61,6 +61,16 @@ async function run(page, sql) {
   await page.getByRole("status").getByText("Took").waitFor();
 }
 
+/**
+ * Sends SQL past the page, and gives the answer.
+ * @param {Page} page
+ * @param {string} sql
+ */
+async function post(page, sql) {
+  const headers = { authorization: `Basic ${btoa(`tidemark:${password}`)}` };
+  return (await page.request.post(`${url}/sql`, { data: { sql }, headers })).json();
+}
+
 test("the editor runs statements, and shows rows, NULLs and errors as text", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   await run(page, "CREATE TABLE events (at timestamptz, note text, n int)");
@@ -102,10 +112,7 @@ test("a view has its cost, its lineage and a chart that moves", async (context) 
   const live = card(page, "Live, by minute");
   await live.getByText("4", { exact: true }).waitFor();
   const sql = "INSERT INTO events VALUES (now(), NULL, 7000)";
-  assert.equal(
-    (await (await page.request.post(`${url}/sql`, { data: { sql } })).json()).error,
-    null,
-  );
+  assert.equal((await post(page, sql)).error, null);
   await live.getByText("8K").waitFor();
   await follow(page, "total");
   await card(page, "Some rows").getByText("7007").waitFor();
@@ -204,11 +211,7 @@ test("a page on another site can neither send SQL nor frame the console", async 
   }, url);
   assert.deepEqual(outcomes, ["rejected", "fulfilled"]);
   assert.ok(page.frames().every((frame) => !frame.url().startsWith(url)));
-  const answer = await page.request.post(`${url}/sql`, {
-    data: { sql: "SELECT * FROM planted" },
-    headers: { authorization: `Basic ${btoa(`tidemark:${password}`)}` },
-  });
-  assert.equal((await answer.json()).error.code, "42P01");
+  assert.equal((await post(page, "SELECT * FROM planted")).error.code, "42P01");
 });
 
 test("a dead node shows as down, and a console without its node says so", async (context) => {

@@ -1,44 +1,17 @@
 //! The commands that act on the cluster: definitions and FLUSH.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
-use tidemark_net::{Lane, Request, Service};
-use tidemark_node::Node;
 
 use super::{Block, Connection, NOTICE};
+use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 
+/// Writes trust their node's catalog, to keep the meta group off their path. A node that misses a
+/// drop would bind a reused name to the old table, whose regions refuse the write with `40001`.
 const ANNOUNCE_PATIENCE: Duration = Duration::from_millis(500);
-
-/// Asks a node to learn the current catalog.
-#[derive(Serialize, Deserialize)]
-struct Dropped;
-
-impl Request for Dropped {
-    const SERVICE: Service = Service(701);
-    const LANE: Lane = Lane::Control;
-    type Reply = ();
-}
-
-pub fn hear_of_drops(node: &Arc<Node>) {
-    let weak = Arc::downgrade(node);
-    node.net().serve(move |_, Dropped| {
-        let node = weak.upgrade();
-        async move { node.ok_or_else(crate::shutting_down)?.catalog().await.map(|_| ()) }
-    });
-}
-
-/// Writes trust their node's catalog, to keep the meta group off their path. A node that misses
-/// this would bind a reused name to the old table, whose regions refuse the write with `40001`.
-async fn announce_drop(node: &Node) {
-    let calls = node.live_nodes().into_iter().map(|id| node.net().call(id, Dropped));
-    let _ = tokio::time::timeout(ANNOUNCE_PATIENCE, join_all(calls)).await;
-}
 
 impl Connection {
     pub(super) async fn define(&mut self, definition: &Definition) -> Result<()> {
@@ -56,7 +29,9 @@ impl Connection {
         let node = &self.shared.node.clone();
         self.awaits_outcome = true;
         let outcome = match definition {
-            CreateTable { table, .. } => node.create_table(table.clone()).await,
+            CreateTable { table, .. } => {
+                node.create_table(Relation { creator: self.user.role, ..table.clone() }).await
+            }
             CreateView { name, query, options, .. } => {
                 self.create_view(name, query, options.clone()).await
             }
@@ -69,9 +44,10 @@ impl Connection {
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
+            Access(command) => self.change_access(command).await,
         };
         if outcome.is_ok() && matches!(definition, Drop { .. } | AddColumn { .. }) {
-            announce_drop(node).await;
+            announce(node, ANNOUNCE_PATIENCE).await;
         }
         self.awaits_outcome = false;
         let may_exist = match definition {
@@ -93,28 +69,36 @@ impl Connection {
         self.notices.push(NOTICE.error(format!("{reason}, skipping")));
     }
 
-    /// The relations that a definition changes or drops.
+    /// The relations that a definition changes or drops, if the user may make it.
     async fn find_targets(&mut self, definition: &Definition) -> Result<Vec<RelationId>> {
-        let mut ids = Vec::new();
+        let (mut ids, mut owned) = (Vec::new(), Vec::new());
         match definition {
             Drop { names, are_views, if_exists, .. } => {
                 let catalog = self.shared.node.catalog().await?;
                 for name in names {
                     match catalog.find_even_pending(name) {
                         Err(error) if *if_exists => self.skip(error),
-                        found => ids.push(check_kind(found?, *are_views)?.id),
+                        found => owned.push(check_kind(found?, *are_views)?.clone()),
                     }
                 }
             }
             SuspendView(name) | ResumeView(name) => {
-                ids.push(check_kind(self.shared.node.catalog().await?.find(name)?, true)?.id);
+                owned
+                    .push(check_kind(self.shared.node.catalog().await?.find(name)?, true)?.clone());
             }
             AddColumn { table, .. } => {
-                ids.push(check_kind(self.shared.node.catalog().await?.find(table)?, false)?.id);
+                owned.push(
+                    check_kind(self.shared.node.catalog().await?.find(table)?, false)?.clone(),
+                );
             }
             Truncate(streams) => ids.extend(streams),
-            _ => {}
+            SetSystem(..) | DrainNode(_) | RemoveNode(_) => {
+                self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
+            }
+            CreateTable { .. } | CreateView { .. } | Access(_) => {}
         }
+        self.authorize(|rights| owned.iter().try_for_each(|it| rights.check_owner(it))).await?;
+        ids.extend(owned.iter().map(|relation| relation.id));
         let unsaved = self.transaction.unsaved.as_ref();
         if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {
             return Err(Error::unsupported(

@@ -12,6 +12,7 @@
 mod contention;
 mod define;
 mod plan;
+mod rights;
 mod settings;
 mod show;
 mod subscribe;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use tidemark_base::{Code, Epoch, Error, Position, RegionId, Result, WriteAt};
 use tidemark_catalog::Column;
+use tidemark_catalog::access::User;
 use tidemark_query::Rows;
 use tokio::time::timeout;
 
@@ -35,7 +37,6 @@ use crate::copy::{Decoder, Options};
 use crate::statement::{self, Statement};
 use crate::subscription::Subscription;
 use contention::Contention;
-pub use define::hear_of_drops;
 pub use plan::Prepared;
 pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
 pub use transaction::Block;
@@ -51,6 +52,7 @@ pub const MAX_PREPARED: usize = 10_000;
 
 pub struct Connection {
     shared: Arc<Shared>,
+    user: User,
     /// The producer of its unnamed writes.
     producer: String,
     settings: Settings,
@@ -97,13 +99,17 @@ pub const NOTICE: Code = Code(*b"00000");
 const WARNING: Code = Code(*b"01000");
 
 impl Connection {
-    pub fn new(shared: Arc<Shared>, settings: Settings) -> Self {
+    pub fn new(shared: Arc<Shared>, user: User, mut settings: Settings) -> Self {
+        let catalog = shared.node.known_catalog();
+        let is_administrator = catalog.rights(user.role).is_ok_and(|it| it.is_administrator());
+        settings.describe_user(&user.name, is_administrator);
         Self {
             producer: format!("connection {:x}", tidemark_base::env::random()),
             transaction: Transaction::new(&settings),
             initial_settings: Settings { write_id: None, ..settings.clone() },
             settings,
             shared,
+            user,
             contention: Contention::default(),
             unread_writes: BTreeMap::new(),
             last_write: None,
@@ -169,6 +175,10 @@ impl Connection {
         self.shared.metrics.statements.add(1);
         self.note_write(statement.is_write());
         self.check_not_failed(statement)?;
+        // A statement with a plan is checked once that is bound.
+        if !matches!(statement, Statement::Planned(..) | Statement::Rollback) {
+            self.authorize(|_| Ok(())).await?;
+        }
         let done = |tag| move |()| Reply::Done(tag);
         match statement {
             Statement::Empty => Ok(Reply::Empty),

@@ -24,10 +24,16 @@ pub struct Prepared {
     pub parameters: Vec<ColumnType>,
     /// The columns of its result, if it has one.
     pub columns: Option<Vec<Column>>,
+    /// It is the DELETE that stands for a TRUNCATE.
+    pub(super) is_truncation: bool,
     bound: Mutex<Option<Bound>>,
 }
 
 impl Prepared {
+    pub(super) fn plan(&self) -> Result<Arc<Plan>> {
+        self.bound.lock().as_ref().map(|bound| bound.plan.clone()).ok_or_else(has_no_plan)
+    }
+
     /// The table of an UPDATE or DELETE.
     pub(super) fn table_to_correct(&self) -> Option<RelationId> {
         match &self.bound.lock().as_ref()?.plan.action {
@@ -71,7 +77,13 @@ impl Connection {
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,
         };
-        Ok(Prepared { statement, parameters, columns, bound: Mutex::new(bound) })
+        Ok(Prepared {
+            statement,
+            parameters,
+            columns,
+            is_truncation: false,
+            bound: Mutex::new(bound),
+        })
     }
 
     async fn bind_first(&self, statement: &Arc<Statement>, hints: &Hints) -> Result<Option<Bound>> {
@@ -111,13 +123,14 @@ impl Connection {
     ) -> Result<Bound> {
         let (engine, zone) = (self.shared.engine.clone(), self.settings.zone);
         let (statement, hints, catalog) = (statement.clone(), hints.to_vec(), catalog.clone());
+        let user = self.user.clone();
         offload(move || {
             let mut query = statement.query().ok_or_else(has_no_plan)?.clone();
             crate::pg_catalog::expand(&mut query, &catalog)
                 .map_err(|_| Error::unsupported("this use of pg_catalog"))?;
             let time_zone = (zone != Zone::UTC).then(|| zone.arrow_name());
             let settings = tidemark_query::Settings { time_zone };
-            Ok(Bound { plan: engine.prepare(&catalog, query, &hints, &settings)?, zone })
+            Ok(Bound { plan: engine.prepare(&catalog, query, &hints, &settings, user)?, zone })
         })
         .await
     }
@@ -163,6 +176,7 @@ impl Connection {
             }
         }
         let plan = bound.plan;
+        self.authorize_plan(prepared, &plan).await?;
         self.check_sees_no_unsaved_rows(&plan, &catalog)?;
         self.transaction.has_begun = true;
         let rows = self.shared.engine.run(&plan, parameters, snapshot.clone());

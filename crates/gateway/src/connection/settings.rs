@@ -29,7 +29,7 @@ enum Rule {
 }
 
 /// Each setting's name, default and rule. Clients are told of changes to the first [`REPORTED`].
-const KNOWN: [(&str, &str, Rule); 28] = [
+const KNOWN: [(&str, &str, Rule); 31] = [
     ("application_name", "", Rule::Any),
     ("client_encoding", "UTF8", Rule::Keeps(is_utf8)),
     ("DateStyle", "ISO, MDY", Rule::Keeps(is_iso)),
@@ -37,8 +37,10 @@ const KNOWN: [(&str, &str, Rule); 28] = [
     ("in_hot_standby", "off", Rule::ReadOnly),
     ("integer_datetimes", "on", Rule::ReadOnly),
     ("IntervalStyle", "postgres", Rule::Keeps(|style| style.eq_ignore_ascii_case("postgres"))),
+    ("is_superuser", "off", Rule::ReadOnly),
     ("server_encoding", "UTF8", Rule::ReadOnly),
     ("server_version", SERVER_VERSION, Rule::ReadOnly),
+    ("session_authorization", "", Rule::ReadOnly),
     ("standard_conforming_strings", "on", Rule::Keeps(|value| parse_boolean(value) == Some(true))),
     ("TimeZone", "UTC", Rule::Own),
     ("bytea_output", "hex", Rule::Any),
@@ -50,6 +52,7 @@ const KNOWN: [(&str, &str, Rule); 28] = [
     ("lc_collate", "C", Rule::ReadOnly),
     ("lock_timeout", "0", Rule::Any),
     ("max_identifier_length", "63", Rule::ReadOnly),
+    ("password_encryption", "scram-sha-256", Rule::Keeps(|method| method == "scram-sha-256")),
     ("read_epoch", "", Rule::Own),
     ("row_security", "on", Rule::Any),
     ("search_path", "public", Rule::Keeps(|path| path.split(',').any(|s| s.trim() == "public"))),
@@ -59,7 +62,7 @@ const KNOWN: [(&str, &str, Rule); 28] = [
     ("work_mem", "4MB", Rule::Any),
     ("write_id", "", Rule::Own),
 ];
-const REPORTED: usize = 11;
+const REPORTED: usize = 13;
 
 /// Cheap to clone: every transaction keeps a copy to roll back to.
 #[derive(Clone)]
@@ -120,6 +123,12 @@ impl Settings {
         };
         Arc::make_mut(&mut self.texts).insert(name, text);
         Ok(())
+    }
+
+    pub(super) fn describe_user(&mut self, name: &str, is_administrator: bool) {
+        let texts = Arc::make_mut(&mut self.texts);
+        texts.insert("session_authorization", name.into());
+        texts.insert("is_superuser", on_or_off(is_administrator).into());
     }
 
     /// Sets a field, and returns the text that SHOW gives for it.

@@ -16,12 +16,12 @@ impl Connection {
         view: &str,
         after: Option<Epoch>,
     ) -> Result<(Output, Subscription)> {
-        let shared = self.shared.clone();
+        let (shared, user) = (self.shared.clone(), self.user.clone());
         let Some(after) = after else {
             let Running { plan, snapshot, rows } = self.start(prepared, Vec::new()).await?;
             let snapshot =
                 snapshot.ok_or_else(|| Error::internal("a view was read at no epoch"))?;
-            let later = Subscription::new(&shared.node, &shared.feeds, &snapshot, view)?;
+            let later = Subscription::new(shared, user, &snapshot, view).await?;
             let epoch = snapshot.epoch;
             let rows = rows.map(move |rows| {
                 rows.and_then(|it| labelled(epoch, vec![1; it.num_rows()], it.columns()))
@@ -30,7 +30,7 @@ impl Connection {
             return Ok((Output { columns: later.columns(), rows, tag: None }, later));
         };
         let snapshot = shared.node.snapshot_at(after).await?;
-        let mut later = Subscription::new(&shared.node, &shared.feeds, &snapshot, view)?;
+        let mut later = Subscription::new(shared, user, &snapshot, view).await?;
         let rows = stream::once(later.first_rows())
             .map_ok(|rows| stream::iter(rows).map(Ok))
             .try_flatten();

@@ -33,6 +33,7 @@ impl Connection {
             ));
         }
         let query = self.prepare_text(&command.query).await?;
+        self.authorize_plan(&query, &*query.plan()?).await?;
         let not_a_query =
             || Code::SYNTAX_ERROR.error("CREATE TABLE AS needs a query without parameters");
         let columns =

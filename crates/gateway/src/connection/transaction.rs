@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::Relation;
+use tidemark_catalog::access::Privilege;
 use tidemark_node::Snapshot;
 
 use super::write::Unsaved;
@@ -31,6 +33,8 @@ pub struct Transaction {
     /// Whether it has tried to write. If so, it uses up `write_id` however it ends.
     pub is_writing: bool,
     pub unsaved: Option<Unsaved>,
+    /// What its writes have needed.
+    pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
     pub has_defined: bool,
@@ -49,6 +53,7 @@ impl Transaction {
             held: None,
             is_writing: false,
             unsaved: None,
+            used_privileges: Vec::new(),
             must_flush: false,
             has_defined: false,
             settings_at_start: settings.clone(),

@@ -6,6 +6,7 @@ use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Column, ColumnType};
 use tidemark_node::ViewOptions;
 
@@ -24,6 +25,7 @@ impl Connection {
         query: &str,
         options: ViewOptions,
     ) -> Result<()> {
+        let options = ViewOptions { creator: self.user.role, ..options };
         let view = self.shared.node.start_view(name, query, self.settings.zone, options).await?;
         self.unfilled_view = Some(view.id);
         let outcome = self.shared.node.await_view(view).await;
@@ -44,6 +46,7 @@ impl Connection {
         let (catalog, mut streams) = (self.shared.node.catalog().await?, Vec::new());
         for name in names {
             let table = check_kind(catalog.find(name)?, false)?;
+            self.authorize(|rights| rights.check(table, Privilege::Truncate)).await?;
             streams.extend(table.is_stream().then_some(table.id));
         }
         if streams.len() == names.len() {
@@ -51,7 +54,8 @@ impl Connection {
         } else if streams.is_empty() {
             for name in names {
                 let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);
-                let delete = self.prepare(delete, &[]).await?;
+                let mut delete = self.prepare(delete, &[]).await?;
+                delete.is_truncation = true;
                 self.write(&delete, Vec::new(), is_last && names.len() == 1).await?;
             }
         } else {
@@ -63,6 +67,8 @@ impl Connection {
     }
 
     pub(super) async fn explain_view(&self, name: &str) -> Result<Output> {
+        let view = self.shared.node.catalog().await?.find_even_pending(name)?.clone();
+        self.authorize(|rights| rights.check(&view, Privilege::Select)).await?;
         let (text, column) = (self.shared.node.explain_view(name).await?, plan_column());
         let lines = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
         let rows = RecordBatch::try_new(Arc::new(Schema::new(vec![column.field()])), vec![lines]);

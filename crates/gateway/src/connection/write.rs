@@ -8,6 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
+use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation};
 use tidemark_node::{Deletions, Snapshot};
 use tidemark_query::Action;
@@ -61,13 +62,14 @@ impl Connection {
         self.note_write(true);
         self.begin_write()?;
         let table = match self.shared.node.known_catalog().find(name) {
-            Ok(table) if !table.is_view() => return Ok(table.clone()),
+            Ok(table) if !table.is_view() => table.clone(),
             _ => self.shared.node.catalog().await?.find(name)?.clone(),
         };
         if table.is_view() {
             return Err(Code::WRONG_OBJECT_TYPE
                 .error(format!("cannot copy to materialized view \"{name}\"")));
         }
+        self.authorize_write(&table, Privilege::Insert).await?;
         Ok(table)
     }
 
@@ -200,7 +202,8 @@ impl Connection {
         else {
             return Ok(());
         };
-        let (rows, name) = (builder.rows(), self.settings.write_id.clone());
+        self.authorize_commit().await?;
+        let (rows, name) = (builder.rows(), self.write_name());
         if rows == 0 && name.is_none() {
             self.contention.conclude(false);
             return Ok(());

@@ -5,6 +5,7 @@
 //! only a caller that sends one may keep a transaction block open between calls.
 
 mod batches;
+mod guard;
 mod ingest;
 mod receipt;
 mod session;
@@ -29,11 +30,11 @@ use prost::Message;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Column;
 use tokio::net::TcpListener;
-use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::Shared;
 use crate::connection::Output;
+use guard::Guarded;
 use receipt::WithReceipts;
 use session::{Call, Outcome};
 use socket::Peer;
@@ -52,14 +53,13 @@ struct Service;
 /// Serves calls until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let service = FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let service = InterceptedService::new(service, |call| Peer::admit(call).map_err(status));
     let closing = shared.closing.clone().cancelled_owned();
     let mut server = tonic::transport::Server::builder()
         .max_concurrent_streams(MAX_CALLS_PER_SOCKET)
         .max_frame_size(MAX_FRAME_BYTES);
     let sockets = socket::accept(listener, shared);
     if let Err(error) = server
-        .add_service(WithReceipts(service))
+        .add_service(Guarded(WithReceipts(service)))
         .serve_with_incoming_shutdown(sockets, closing)
         .await
     {
@@ -237,6 +237,7 @@ fn status(error: Error) -> Status {
         (Code::CANCELED, _) => Grpc::Cancelled,
         (Code::UNDEFINED_TABLE, _) => Grpc::NotFound,
         (Code::DUPLICATE_TABLE, _) => Grpc::AlreadyExists,
+        (Code::INSUFFICIENT_PRIVILEGE, _) => Grpc::PermissionDenied,
         (_, b"28") => Grpc::Unauthenticated,
         (_, b"53") => Grpc::ResourceExhausted,
         (_, b"57") => Grpc::Unavailable,

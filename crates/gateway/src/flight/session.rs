@@ -9,6 +9,7 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::access::User;
 use tidemark_catalog::{Column, ColumnType};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
@@ -60,8 +61,8 @@ pub struct Call {
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        let connection = Connection::new(shared, Settings::default());
+    pub fn new(shared: Arc<Shared>, user: User) -> Self {
+        let connection = Connection::new(shared, user, Settings::default());
         let (statements, results) = Default::default();
         Self { connection, statements, results, last_handle: 0, parameter_bytes: 0 }
     }
@@ -166,7 +167,7 @@ impl Call {
         if outcome.is_ok() && !self.has_token && self.connection().block() != Block::None {
             outcome = Err(Code::NOT_SUPPORTED.error(
                 "a transaction block that spans calls needs a handshake; \
-                 connect with a user name and any password",
+                 connect with a user name and a password",
             ));
         }
         self.has_ended = true;

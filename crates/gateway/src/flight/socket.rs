@@ -1,26 +1,36 @@
 //! Ties a session to each socket, and checks who calls on it.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::{Stream, stream};
 use pgwire::api::auth::sasl::scram::random_nonce;
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::access::User;
 use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::Request;
+use tonic::codegen::http::request::Parts;
 use tonic::transport::server::Connected;
 
 use super::session::Session;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket, tls_required};
-use crate::password::check_basic;
 
 /// The most Flight connections to one node.
 const MAX_SOCKETS: usize = 5000;
 
-/// The client at the other end of a socket.
+/// The client at the other end of a socket, which may not have logged in.
+#[derive(Clone)]
+pub struct Caller {
+    shared: Arc<Shared>,
+    lacks_tls: bool,
+    /// The first user to log in has the socket for good.
+    login: Arc<OnceLock<(User, Peer)>>,
+}
+
+/// A client that has logged in.
 #[derive(Clone)]
 pub struct Peer {
     shared: Arc<Shared>,
@@ -28,55 +38,59 @@ pub struct Peer {
     token: Arc<str>,
     /// Whether the current call came with the token.
     pub has_token: bool,
-    lacks_tls: bool,
 }
 
 pub fn accept(
     listener: TcpListener,
     shared: Arc<Shared>,
-) -> impl Stream<Item = io::Result<Socket<Peer>>> {
+) -> impl Stream<Item = io::Result<Socket<Caller>>> {
     let acceptor = Acceptor::new(listener, MAX_SOCKETS, Protocol::Grpc, shared.tls.clone());
     stream::unfold((acceptor, shared), async |(mut acceptor, shared)| {
         let socket = acceptor.next().await;
-        let session = Arc::new(Mutex::new(Session::new(shared.clone())));
-        let peer = Peer {
-            shared: shared.clone(),
-            session,
-            token: random_nonce().into(),
-            has_token: false,
-            lacks_tls: socket.lacks_tls(),
-        };
-        Some((Ok(socket.with(peer)), (acceptor, shared)))
+        let lacks_tls = socket.lacks_tls();
+        let caller = Caller { shared: shared.clone(), lacks_tls, login: Arc::default() };
+        Some((Ok(socket.with(caller)), (acceptor, shared)))
     })
 }
 
+impl Caller {
+    /// Lets a call in if it has its socket's token, or a login.
+    pub async fn admit(call: &Parts) -> Result<Peer> {
+        let caller = call.extensions.get::<Self>();
+        let Self { shared, lacks_tls, login } =
+            caller.ok_or_else(|| Error::internal("a call has no socket"))?;
+        if *lacks_tls {
+            return Err(tls_required("connect to grpc+tls://"));
+        }
+        if shared.closed.is_cancelled() {
+            return Err(crate::shutting_down());
+        }
+        let refuse = |message| Err(Code(*b"28000").error(message));
+        let header = call.headers.get("authorization").and_then(|value| value.to_str().ok());
+        if let Some(token) = header.and_then(|header| header.strip_prefix("Bearer ")) {
+            let Some((user, peer)) = login.get().filter(|(_, peer)| token == &*peer.token) else {
+                return refuse("the token belongs to another connection; connect again");
+            };
+            shared.authorize(user, |_| Ok(())).await?;
+            return Ok(Peer { has_token: true, ..peer.clone() });
+        }
+        let user = shared.log_in(header).await?;
+        match login.get_or_init(|| (user.clone(), Peer::new(shared, user.clone()))) {
+            (first, peer) if *first == user => Ok(peer.clone()),
+            _ => refuse("another user has logged in on this connection; connect again"),
+        }
+    }
+}
+
 impl Peer {
+    fn new(shared: &Arc<Shared>, user: User) -> Self {
+        let session = Arc::new(Mutex::new(Session::new(shared.clone(), user)));
+        Self { shared: shared.clone(), session, token: random_nonce().into(), has_token: false }
+    }
+
     pub fn of<T>(request: &Request<T>) -> Result<Self> {
         let peer = request.extensions().get::<Self>().cloned();
         peer.ok_or_else(|| Error::internal("a call has no socket"))
-    }
-
-    /// Lets a call in, before its body is read, if it has this socket's token or the password, or
-    /// no password is set.
-    pub fn admit(mut request: Request<()>) -> Result<Request<()>> {
-        let mut peer = Self::of(&request)?;
-        if peer.lacks_tls {
-            return Err(tls_required("connect to grpc+tls://"));
-        }
-        if peer.shared.closed.is_cancelled() {
-            return Err(crate::shutting_down());
-        }
-        let header = request.metadata().get("authorization").and_then(|value| value.to_str().ok());
-        match header.and_then(|header| header.strip_prefix("Bearer ")) {
-            Some(token) if token == &*peer.token => peer.has_token = true,
-            Some(_) => {
-                let message = "the token belongs to another connection; connect again";
-                return Err(Code(*b"28000").error(message));
-            }
-            None => check_basic(peer.shared.password.as_ref(), header)?,
-        }
-        request.extensions_mut().insert(peer);
-        Ok(request)
     }
 
     pub fn token(&self) -> String {
@@ -92,10 +106,10 @@ impl Peer {
     }
 }
 
-impl Connected for Socket<Peer> {
-    type ConnectInfo = Peer;
+impl Connected for Socket<Caller> {
+    type ConnectInfo = Caller;
 
-    fn connect_info(&self) -> Peer {
+    fn connect_info(&self) -> Caller {
         self.peer.clone()
     }
 }

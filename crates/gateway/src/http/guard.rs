@@ -1,4 +1,4 @@
-//! Who may send SQL over HTTP.
+//! Who may send SQL over HTTP, or ask for the status.
 //!
 //! Each request carries the password itself. There is no cookie, and the browser is never asked to
 //! remember a login, so a page on another site has nothing to ride on. A node without a password
@@ -16,15 +16,16 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use tidemark_base::{Code, Error};
+use tidemark_catalog::access::User;
 
 use crate::Shared;
-use crate::password::check_basic;
 
-const NOT_ALLOWED: Code = Code(*b"42501");
+pub type Refusal = (StatusCode, Error);
 
-pub fn admit(shared: &Shared, headers: &HeaderMap) -> Result<(), (StatusCode, Error)> {
+pub async fn admit(shared: &Shared, headers: &HeaderMap) -> Result<User, Refusal> {
     let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-    let forbidden = |why: &str| Err((StatusCode::FORBIDDEN, NOT_ALLOWED.error(why)));
+    let forbidden =
+        |why: &str| Err((StatusCode::FORBIDDEN, Code::INSUFFICIENT_PRIVILEGE.error(why)));
     let host = text(HOST.as_str()).unwrap_or_default();
     let is_own = |origin: &str| origin.split_once("://").is_some_and(|(_, from)| from == host);
     // A proxy may rewrite the host, so the browser's own verdict comes first.
@@ -35,16 +36,22 @@ pub fn admit(shared: &Shared, headers: &HeaderMap) -> Result<(), (StatusCode, Er
     if !is_same_site {
         return forbidden("a page on another site cannot send SQL");
     }
-    if shared.password.is_none() && !is_loopback(host) {
+    if !shared.logins.has_password() && !is_loopback(host) {
         return forbidden("a node without a password takes SQL only at a loopback address");
     }
-    let kind = text(CONTENT_TYPE.as_str()).and_then(|kind| kind.split(';').next());
+    shared.log_in(text(AUTHORIZATION.as_str())).await.map_err(|error| match error.code {
+        Code::INVALID_PASSWORD => (StatusCode::UNAUTHORIZED, error),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, error),
+    })
+}
+
+pub fn check_json(headers: &HeaderMap) -> Result<(), Refusal> {
+    let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()?.split(';').next());
     if !kind.is_some_and(|kind| kind.trim().eq_ignore_ascii_case("application/json")) {
         let error = Code::PROTOCOL_VIOLATION.error("the content type must be application/json");
         return Err((StatusCode::UNSUPPORTED_MEDIA_TYPE, error));
     }
-    check_basic(shared.password.as_ref(), text(AUTHORIZATION.as_str()))
-        .map_err(|error| (StatusCode::UNAUTHORIZED, error))
+    Ok(())
 }
 
 fn is_loopback(host: &str) -> bool {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::connect_info::Connected;
 use axum::extract::{ConnectInfo, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -91,10 +91,14 @@ async fn ready(State(shared): State<Arc<Shared>>) -> (StatusCode, &'static str) 
     }
 }
 
-async fn status(State(shared): State<Arc<Shared>>) -> Response {
-    match shared.node.status().await {
+async fn status(State(shared): State<Arc<Shared>>, headers: HeaderMap) -> Response {
+    let status = async {
+        guard::admit(&shared, &headers).await?;
+        shared.node.status().await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))
+    };
+    match status.await {
         Ok(status) => Json(status).into_response(),
-        Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error),
+        Err((status, error)) => refusal(status, error),
     }
 }
 

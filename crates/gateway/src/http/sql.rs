@@ -13,9 +13,10 @@ use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result, Timestamp};
+use tidemark_catalog::access::User;
 use tokio::time::timeout;
 
-use super::guard;
+use super::guard::{self, Refusal};
 use crate::Shared;
 use crate::connection::{Block, Connection, Output, Reply, Settings, timed_out};
 use crate::statement::Statement;
@@ -77,7 +78,7 @@ pub async fn post(
     request: Request,
 ) -> (StatusCode, Json<Answer>) {
     let (status, mut answer) = match question(&shared, request).await {
-        Ok(question) => (StatusCode::OK, answer(shared, question).await),
+        Ok((user, question)) => (StatusCode::OK, answer(shared, user, question).await),
         Err((status, error)) => (status, Answer { error: Some(error.into()), ..Answer::default() }),
     };
     answer.unix_s = Timestamp::now().0 as f64 / 1e6;
@@ -85,21 +86,23 @@ pub async fn post(
 }
 
 /// The body is read only once the sender is known.
-async fn question(shared: &Shared, request: Request) -> Result<Question, (StatusCode, Error)> {
-    guard::admit(shared, request.headers())?;
-    let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(request.into_body(), MAX_REQUEST_BYTES)).await
-    else {
+async fn question(shared: &Shared, request: Request) -> Result<(User, Question), Refusal> {
+    let (head, body) = request.into_parts();
+    let user = guard::admit(shared, &head.headers).await?;
+    guard::check_json(&head.headers)?;
+    let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(body, MAX_REQUEST_BYTES)).await else {
         let message =
             format!("a request must come whole, and in at most {MAX_REQUEST_BYTES} bytes");
         return Err((StatusCode::PAYLOAD_TOO_LARGE, Code::LIMIT_EXCEEDED.error(message)));
     };
     let malformed = |error| Code::PROTOCOL_VIOLATION.error(format!("malformed request: {error}"));
-    serde_json::from_slice(&body).map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))
+    let question = serde_json::from_slice(&body);
+    Ok((user, question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?))
 }
 
-async fn answer(shared: Arc<Shared>, question: Question) -> Answer {
+async fn answer(shared: Arc<Shared>, user: User, question: Question) -> Answer {
     let mut run = Run {
-        connection: Connection::new(shared.clone(), Settings::default()),
+        connection: Connection::new(shared.clone(), user, Settings::default()),
         max_rows: question.max_rows.unwrap_or(DEFAULT_MAX_ROWS),
         bytes_left: MAX_ANSWER_BYTES,
     };

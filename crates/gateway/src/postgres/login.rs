@@ -1,15 +1,16 @@
 //! The start of a connection: its parameters, and proof of the password by SCRAM-SHA-256.
 
-use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
-use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::access::{User, Verifier};
 
 use super::cancel::Key;
 use super::wire::{Body, Wire, violation};
+use crate::Shared;
 use crate::accept::tls_required;
 use crate::connection::Settings;
-use crate::password::{Verifier, wrong_password};
+use crate::login::scram::{BOUND_MECHANISM, Exchange, MECHANISM};
+use crate::login::{Challenge, wrong_password};
 
 const PROTOCOL_3_0: i32 = 3 << 16;
 const CANCEL_REQUEST: i32 = 80_877_102;
@@ -18,11 +19,11 @@ const GSS_REQUEST: i32 = 80_877_104;
 
 pub enum Request {
     Cancel(Key),
-    Connect(Settings),
+    Connect(User, Settings),
 }
 
-/// Learns what a client wants. One that wants to connect has proved the password, if there is one.
-pub async fn greet(wire: &mut Wire, verifier: Option<&Verifier>) -> Result<Request> {
+/// Learns what a client wants. One that wants to connect has proved who it is.
+pub async fn greet(wire: &mut Wire, shared: &Shared) -> Result<Request> {
     let (version, mut body) = loop {
         let mut body = wire.next_untagged().await?;
         match body.int()? {
@@ -52,26 +53,29 @@ pub async fn greet(wire: &mut Wire, verifier: Option<&Verifier>) -> Result<Reque
     if version != PROTOCOL_3_0 || !extensions.is_empty() {
         wire.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions));
     }
-    if let Some(verifier) = verifier {
-        scram(wire, verifier).await?;
-    }
+    let name = parameters.iter().find(|(parameter, _)| parameter == "user");
+    let (_, name) = name.ok_or_else(|| Code(*b"28000").error("no user name was given"))?;
+    let user = match shared.challenge(name).await? {
+        Challenge::None(user) => user,
+        Challenge::Password(verifier, user) => {
+            scram(wire, verifier).await?;
+            user.ok_or_else(wrong_password)?
+        }
+    };
     wire.send(Authentication::Ok);
-    settings(&parameters).map(Request::Connect)
+    Ok(Request::Connect(user, settings(&parameters)?))
 }
 
-async fn scram(wire: &mut Wire, verifier: &Verifier) -> Result<()> {
-    wire.send(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.into()]));
+async fn scram(wire: &mut Wire, verifier: Verifier) -> Result<()> {
+    let channel = wire.socket.channel_binding().map(<[u8]>::to_vec);
+    let offered = channel.iter().map(|_| BOUND_MECHANISM).chain([MECHANISM]);
+    wire.send(Authentication::SASL(offered.map(String::from).collect()));
     let mut first = password_message(wire).await?;
-    if first.string()? != SCRAM_SHA_256_METHOD {
-        return Err(violation("the only SASL mechanism is SCRAM-SHA-256"));
-    }
-    let (challenge, exchange) = ScramServerAuth::new()
-        .on_client_first_message(&first.value()?.unwrap_or_default(), verifier.salted.clone())
-        .map_err(|_| violation("malformed SCRAM message"))?;
-    wire.send(Authentication::SASLContinue(challenge.into()));
+    let (mechanism, first) = (first.string()?, first.value()?.unwrap_or_default());
+    let exchange = Exchange::start(verifier, &mechanism, &first, channel.as_deref())?;
+    wire.send(Authentication::SASLContinue(exchange.challenge.clone().into()));
     let Body(proof) = password_message(wire).await?;
-    let signature = exchange.on_client_final_message(&proof).map_err(|_| wrong_password())?;
-    wire.send(Authentication::SASLFinal(signature.into()));
+    wire.send(Authentication::SASLFinal(exchange.finish(&proof)?.into()));
     Ok(())
 }
 

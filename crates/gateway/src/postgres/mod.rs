@@ -77,18 +77,19 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 
 async fn serve(socket: Socket, shared: Arc<Shared>) {
     let mut wire = Wire::new(socket);
-    let greeting = timeout(LOGIN_TIMEOUT, login::greet(&mut wire, shared.password.as_ref()));
+    let greeting = timeout(LOGIN_TIMEOUT, login::greet(&mut wire, &shared));
     let admitted = match shared.closing.run_until_cancelled(greeting).await {
-        Some(Ok(Ok(Request::Connect(settings)))) => {
-            shared.clients.admit().map(|entry| (settings, entry))
+        Some(Ok(Ok(Request::Connect(user, settings)))) => {
+            shared.clients.admit().map(|entry| (user, settings, entry))
         }
         Some(Ok(Ok(Request::Cancel(key)))) => return shared.clients.cancel(key),
         Some(Ok(Err(error))) => Err(error),
         Some(Err(_)) | None => return,
     };
     let error = match admitted {
-        Ok((settings, interrupt)) => {
-            let mut client = Client::new(wire, shared, settings, interrupt);
+        Ok((user, settings, interrupt)) => {
+            let connection = Connection::new(shared.clone(), user, settings);
+            let mut client = Client::new(wire, shared, connection, interrupt);
             let outcome = client.run().await;
             wire = client.wire;
             outcome.err()
@@ -102,10 +103,14 @@ async fn serve(socket: Socket, shared: Arc<Shared>) {
 }
 
 impl Client {
-    fn new(mut wire: Wire, shared: Arc<Shared>, settings: Settings, interrupt: Interrupt) -> Self {
+    fn new(
+        mut wire: Wire,
+        shared: Arc<Shared>,
+        connection: Connection,
+        interrupt: Interrupt,
+    ) -> Self {
         wire.max_message_bytes = wire::MAX_MESSAGE_BYTES;
         wire.send(BackendKeyData::new(interrupt.key.id, SecretKey::I32(interrupt.key.secret)));
-        let connection = Connection::new(shared.clone(), settings);
         let (statements, portals, state) = (HashMap::new(), HashMap::new(), State::Ready);
         Self { wire, connection, interrupt, shared, statements, portals, told: None, state }
     }

@@ -206,7 +206,8 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     }
     lexer.expect_words("as")?;
     let query = defining_query(lexer, &columns)?;
-    let options = ViewOptions { time_column, retention, state_limit_bytes, replaces };
+    let options =
+        ViewOptions { time_column, retention, state_limit_bytes, replaces, ..Default::default() };
     Ok(Definition::CreateView { name, query, options, if_not_exists })
 }
 
@@ -354,7 +355,7 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
     Ok(Definition::SetSystem(setting, value))
 }
 
-fn check_name(name: String) -> Result<String> {
+pub fn check_name(name: String) -> Result<String> {
     if name.len() > MAX_NAME_BYTES {
         let message = format!("the name {} is longer than {MAX_NAME_BYTES} bytes", excerpt(&name));
         return Err(Code(*b"42622").error(message));

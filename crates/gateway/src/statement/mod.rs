@@ -3,6 +3,7 @@
 //! Queries, and the columns of a table, go to the full parser. The other commands have small
 //! grammars, several of them ours alone, and are read here, so that ingest never builds a tree.
 
+mod access;
 mod define;
 mod lexer;
 mod session;
@@ -17,6 +18,7 @@ use tidemark_sql::MAX_SQL_BYTES;
 use tidemark_sql::sqlparser::ast;
 
 use crate::copy::{Columns, Options};
+pub use access::AccessCommand;
 pub use define::TableAs;
 pub use lexer::unescape;
 use lexer::{Lexer, Token};
@@ -30,8 +32,8 @@ const PLANNING_BYTES_PER_TOKEN: usize = 512;
 
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter analyze call checkpoint close cluster comment create declare \
-    discard do drop execute fetch grant import listen load lock merge move notify prepare reassign \
-    reindex release revoke savepoint security subscribe unlisten vacuum";
+    discard do drop execute fetch import listen load lock merge move notify prepare \
+    reindex release savepoint security subscribe unlisten vacuum";
 
 #[derive(Debug)]
 pub enum Statement {
@@ -103,6 +105,7 @@ pub enum Definition {
     SetSystem(Setting, Duration),
     DrainNode(NodeId),
     RemoveNode(NodeId),
+    Access(AccessCommand),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -140,6 +143,7 @@ impl Definition {
             Self::AddColumn { .. } => "ALTER TABLE",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",
+            Self::Access(command) => command.tag,
         }
     }
 }
@@ -199,6 +203,9 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     }
     if let Some(statement) = session::parse(lexer)? {
         return Ok(statement);
+    }
+    if let Some(command) = access::parse(lexer)? {
+        return Ok(Statement::Define(Definition::Access(command)));
     }
     if let Some(table) = define::create_table_as(lexer)? {
         return Ok(Statement::CreateTableAs(table));

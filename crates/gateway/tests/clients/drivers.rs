@@ -168,7 +168,10 @@ async fn http_reports_health_and_counts() {
     let get = async |path: &str| {
         let (mut socket, mut page) =
             (tokio::net::TcpStream::connect(server.gateway.http).await.unwrap(), String::new());
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        socket
+            .write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
         socket.read_to_string(&mut page).await.unwrap();
         page
     };

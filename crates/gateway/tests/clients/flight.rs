@@ -18,7 +18,7 @@ use super::*;
 
 type Flight = FlightSqlServiceClient<Channel>;
 
-async fn connect(server: &Server) -> Flight {
+pub async fn connect(server: &Server) -> Flight {
     let endpoint = Endpoint::from_shared(format!("http://{}", server.gateway.flight)).unwrap();
     Flight::new(endpoint.connect().await.unwrap())
 }
@@ -34,7 +34,7 @@ async fn fetch(client: &mut Flight, mut info: FlightInfo) -> Vec<String> {
 }
 
 /// A statement's values, or its error.
-async fn run(client: &mut Flight, sql: &str) -> String {
+pub async fn run(client: &mut Flight, sql: &str) -> String {
     match client.execute(sql.into(), None).await {
         Ok(info) => fetch(client, info).await.join("|"),
         Err(error) => error.to_string(),
@@ -106,8 +106,8 @@ async fn a_token_is_good_on_its_own_connection_only() {
     let server = Server::start(Some("tide")).await;
     let (mut client, mut other) = (connect(&server).await, connect(&server).await);
     assert!(run(&mut client, "SELECT 1").await.contains("28P01"));
-    assert!(client.handshake("anyone", "ebb").await.is_err());
-    client.handshake("anyone", "tide").await.unwrap();
+    assert!(client.handshake("tidemark", "ebb").await.is_err());
+    client.handshake("tidemark", "tide").await.unwrap();
     for sql in ["CREATE TABLE t (a int)", "BEGIN", "INSERT INTO t VALUES (1)", "ROLLBACK"] {
         assert_eq!(run(&mut client, sql).await, "");
     }
@@ -199,5 +199,35 @@ async fn an_ingest_brings_in_no_value_that_a_copy_could_not() {
     assert_eq!(ingest(&mut client, "p:1", vec![batch(1)]).await, Ok(2));
     let above_zero = "FLUSH; SELECT kw, count(*) FROM t WHERE kw > 0 GROUP BY kw";
     assert_eq!(ask(&sql, above_zero).await, "NaN|2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_role_has_the_rights_that_it_has_in_sql_and_keeps_its_connection_to_itself() {
+    let server = Server::start(Some("tide")).await;
+    let admin = server.connect("password=tide").await.unwrap();
+    let setup = "CREATE TABLE t (a int); CREATE USER ann PASSWORD 'own'";
+    assert_eq!(ask(&admin, setup).await, "");
+    let mut client = connect(&server).await;
+    for (user, password) in [("ann", "tide"), ("nobody", "tide"), ("tidemark", "own")] {
+        let refusal = client.handshake(user, password).await.unwrap_err().to_string();
+        assert!(refusal.contains("28P01"), "{refusal}");
+    }
+    client.handshake("ann", "own").await.unwrap();
+    assert_eq!(run(&mut client, "SELECT current_user").await, "ann");
+    let row = || vec![vec![("a", Arc::new(Int64Array::from(vec![7])) as ArrayRef)]];
+    assert!(run(&mut client, "SELECT * FROM t").await.contains("42501"));
+    assert!(ingest(&mut client, "p:1", row()).await.unwrap_err().contains("42501"));
+
+    assert_eq!(ask(&admin, "GRANT SELECT, INSERT ON t TO ann").await, "");
+    assert_eq!(ingest(&mut client, "p:1", row()).await, Ok(1));
+    assert_eq!(run(&mut client, "SELECT * FROM t").await, "7");
+    client.clear_token();
+    let refusal = client.handshake("tidemark", "tide").await.unwrap_err().to_string();
+    assert!(refusal.contains("28000"), "{refusal}");
+
+    client.handshake("ann", "own").await.unwrap();
+    assert_eq!(ask(&admin, "ALTER ROLE ann NOLOGIN").await, "");
+    assert!(run(&mut client, "SELECT 1").await.contains("42501"));
     server.stop().await;
 }

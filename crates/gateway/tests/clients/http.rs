@@ -23,7 +23,7 @@ impl Server {
         (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
     }
 
-    async fn sql(&self, sql: &str) -> Value {
+    pub async fn sql(&self, sql: &str) -> Value {
         self.post(OWN, json!({"sql": sql})).await.1
     }
 }
@@ -73,8 +73,9 @@ async fn a_dropped_request_ends_its_query() {
 async fn other_sites_and_wrong_passwords_are_refused() {
     let (open, locked) = (Server::start(None).await, Server::start(Some("secret")).await);
     let with = |header: &str| format!("{OWN}\r\n{header}");
-    // These are `me:secret` and `me:wrong`.
-    let (right, wrong) = ("Authorization: Basic bWU6c2VjcmV0", "Authorization: Basic bWU6d3Jvbmc=");
+    // These are `tidemark:secret` and `tidemark:wrong`.
+    let right = "Authorization: Basic dGlkZW1hcms6c2VjcmV0";
+    let wrong = "Authorization: Basic dGlkZW1hcms6d3Jvbmc=";
     for (server, headers, status) in [
         (&open, with("Origin: http://localhost:1"), 200),
         (&open, with("Origin: http://localhost:2"), 403),

@@ -3,6 +3,7 @@
 mod drivers;
 mod flight;
 mod http;
+mod limits;
 mod messages;
 mod subscribe;
 
@@ -58,7 +59,7 @@ impl Server {
 
     async fn connect(&self, options: &str) -> Result<Client, tokio_postgres::Error> {
         let config =
-            format!("host=127.0.0.1 port={} user=anyone {options}", self.gateway.sql.port());
+            format!("host=127.0.0.1 port={} user=tidemark {options}", self.gateway.sql.port());
         let (client, connection) = tokio_postgres::connect(&config, NoTls).await?;
         tokio::spawn(connection);
         Ok(client)

@@ -49,6 +49,10 @@ const MAX_COPIED_NODES: usize = 100_000;
 pub trait Tables {
     /// The table of that name. `schema` is `None` for `public`.
     fn table(&mut self, schema: Option<&str>, name: &str) -> Result<Table>;
+    /// Who runs the statement. Nobody runs a view.
+    fn user(&self) -> Option<&str> {
+        None
+    }
     /// An endless table whose one `bigint` column counts from zero.
     fn ordinals(&mut self) -> Result<Arc<dyn TableSource>>;
 }

@@ -131,7 +131,10 @@ impl Binder<'_> {
             }
             ("current_schema", []) => text("public"),
             ("current_database" | "current_catalog", []) => text("tidemark"),
-            ("current_user" | "session_user" | "current_role" | "user", []) => text("tidemark"),
+            ("current_user" | "session_user" | "current_role" | "user", []) => {
+                let in_view = || Error::unsupported(format!("{name} in a view"));
+                text(self.tables.user().ok_or_else(in_view)?)
+            }
             ("pg_typeof", [value]) => text(&value.type_name()),
             _ => return Ok(None),
         }))

@@ -141,11 +141,16 @@ impl Node {
         self.response_to(path).await?.split(' ').nth(1)?.parse().ok()
     }
 
-    async fn response_to(&self, path: &str) -> Option<String> {
+    pub async fn response_to(&self, path: &str) -> Option<String> {
+        self.request(&format!("GET {path}"), "", "").await
+    }
+
+    /// The whole response. Each of the further headers ends with a line break.
+    pub async fn request(&self, what: &str, headers: &str, body: &str) -> Option<String> {
         let address = self.http.strip_prefix("http://")?;
         let mut stream = tokio::net::TcpStream::connect(address).await.ok()?;
-        let request =
-            format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
+        let headers = format!("{headers}Connection: close\r\nContent-Length: {}", body.len());
+        let request = format!("{what} HTTP/1.1\r\nHost: {address}\r\n{headers}\r\n\r\n{body}");
         stream.write_all(request.as_bytes()).await.ok()?;
         let mut response = String::new();
         stream.read_to_string(&mut response).await.ok()?;

@@ -1,0 +1,311 @@
+//! What CREATE, ALTER and DROP ROLE, GRANT and REVOKE do.
+//!
+//! Names are resolved, and the right to make a change is checked, in the step that makes it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Error, Result};
+
+use super::{Access, BUILT_IN, Privilege, Rights, Role, RoleId, Verifier};
+use crate::Catalog;
+
+/// Every node holds them all, in each recent version of the catalog.
+const MAX_ROLES: usize = 1000;
+const INVALID_GRANT: Code = Code(*b"0LP01");
+const DUPLICATE_OBJECT: Code = Code(*b"42710");
+const RESERVED_NAME: Code = Code(*b"42939");
+const OBJECT_IN_USE: Code = Code(*b"55006");
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessChange {
+    CreateRole {
+        name: String,
+        options: RoleOptions,
+        groups: Vec<RoleName>,
+        decoy_key: [u8; 32],
+    },
+    AlterRole(RoleName, RoleOptions),
+    DropRoles {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    Grant(Grantable, Vec<RoleName>),
+    Revoke(Grantable, Vec<RoleName>),
+    SetOwner {
+        relation: String,
+        owner: RoleName,
+    },
+    ReassignOwned {
+        from: Vec<RoleName>,
+        to: RoleName,
+    },
+    /// Revokes all that roles which own nothing were granted on relations and the schema.
+    DropOwned(Vec<RoleName>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Grantable {
+    /// On these relations, or on all that there are.
+    Privileges(BTreeSet<Privilege>, Option<Vec<String>>),
+    /// The right to create tables and views.
+    Create,
+    /// The use of the one schema and the one database, which every role has.
+    Usage,
+    Membership(Vec<RoleName>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RoleName {
+    Named(String),
+    CurrentUser,
+}
+
+/// What is `None` stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoleOptions {
+    pub can_login: Option<bool>,
+    pub is_superuser: Option<bool>,
+    pub verifier: Option<Option<Verifier>>,
+}
+
+impl AccessChange {
+    /// Whether it can leave someone unable to do what they could before.
+    pub fn can_restrict(&self) -> bool {
+        !matches!(self, Self::CreateRole { .. } | Self::Grant(..))
+    }
+}
+
+impl RoleOptions {
+    fn apply(self, role: &mut Role) {
+        role.can_login = self.can_login.unwrap_or(role.can_login);
+        role.is_superuser = self.is_superuser.unwrap_or(role.is_superuser);
+        role.verifier = self.verifier.unwrap_or(role.verifier.take());
+    }
+}
+
+/// A change in the making.
+struct Edit<'a> {
+    catalog: &'a Catalog,
+    author: RoleId,
+    rights: Rights<'a>,
+    access: Access,
+}
+
+impl Catalog {
+    pub(crate) fn access_after(&self, author: RoleId, change: AccessChange) -> Result<Arc<Access>> {
+        let (rights, access) = (self.rights(author)?, Access::clone(&self.access));
+        let mut edit = Edit { catalog: self, author, rights, access };
+        match change {
+            AccessChange::CreateRole { name, options, groups, decoy_key } => {
+                let role = edit.create_role(name, options)?;
+                edit.access.decoy_key.get_or_insert(decoy_key);
+                edit.set_membership(&groups, role, true)?;
+            }
+            AccessChange::AlterRole(name, options) => edit.alter_role(&name, options)?,
+            AccessChange::DropRoles { names, if_exists } => edit.drop_roles(names, if_exists)?,
+            AccessChange::Grant(what, roles) => edit.set_granted(&what, &roles, true)?,
+            AccessChange::Revoke(what, roles) => edit.set_granted(&what, &roles, false)?,
+            AccessChange::SetOwner { relation, owner } => edit.set_owner(&relation, &owner)?,
+            AccessChange::ReassignOwned { from, to } => edit.reassign_owned(&from, &to)?,
+            AccessChange::DropOwned(roles) => edit.drop_owned(&roles)?,
+        }
+        Ok(Arc::new(edit.access))
+    }
+}
+
+impl Edit<'_> {
+    /// A role, or `PUBLIC`.
+    fn grantee(&self, name: &RoleName) -> Result<RoleId> {
+        match name {
+            RoleName::Named(name) => Ok(self.access.find(name)?.0),
+            RoleName::CurrentUser => Ok(self.author),
+        }
+    }
+
+    fn role(&self, name: &RoleName) -> Result<RoleId> {
+        self.grantee(name).and_then(check_not_public)
+    }
+
+    /// Built-in roles cannot be changed.
+    fn changeable(&mut self, id: RoleId) -> Result<&mut Role> {
+        let role = self.access.roles.get_mut(&id).ok_or_else(|| Error::internal("no such role"))?;
+        if BUILT_IN.contains(&&*role.name) {
+            let hint =
+                if role.can_login { "; its password is the one given to each node" } else { "" };
+            return Err(RESERVED_NAME.error(format!("role \"{}\" is built in{hint}", role.name)));
+        }
+        Ok(role)
+    }
+
+    fn create_role(&mut self, name: String, options: RoleOptions) -> Result<RoleId> {
+        self.rights.check_administrator("create a role")?;
+        if name.starts_with("pg_") || ["public", "none"].contains(&&*name) {
+            return Err(RESERVED_NAME.error(format!("role name \"{name}\" is reserved")));
+        }
+        if self.access.find(&name).is_ok() {
+            return Err(DUPLICATE_OBJECT.error(format!("role \"{name}\" already exists")));
+        }
+        if self.access.roles.len() >= BUILT_IN.len() + MAX_ROLES {
+            let message = format!("a cluster has at most {MAX_ROLES} roles");
+            return Err(Code::LIMIT_EXCEEDED.error(message));
+        }
+        let mut role = Role { name, ..Role::default() };
+        options.apply(&mut role);
+        self.access.last_role.0 += 1;
+        self.access.roles.insert(self.access.last_role, role);
+        Ok(self.access.last_role)
+    }
+
+    fn alter_role(&mut self, name: &RoleName, options: RoleOptions) -> Result<()> {
+        let id = self.role(name)?;
+        if id != self.author || options.can_login.is_some() || options.is_superuser.is_some() {
+            self.rights.check_administrator("alter a role, but for one's own password")?;
+        }
+        options.apply(self.changeable(id)?);
+        Ok(())
+    }
+
+    fn drop_roles(&mut self, names: Vec<String>, if_exists: bool) -> Result<()> {
+        self.rights.check_administrator("drop a role")?;
+        for name in names {
+            let id = match self.access.find(&name) {
+                Err(_) if if_exists => continue,
+                found => found?.0,
+            };
+            if id == self.author {
+                return Err(OBJECT_IN_USE.error("current user cannot be dropped"));
+            }
+            self.changeable(id)?;
+            if let Some(reason) = self.dependence_on(id) {
+                let message = format!("role \"{name}\" cannot be dropped because it {reason}");
+                return Err(Code::DEPENDENT_OBJECTS.error(message));
+            }
+            self.access.roles.remove(&id);
+            self.access.roles.values_mut().for_each(|role| _ = role.member_of.remove(&id));
+        }
+        Ok(())
+    }
+
+    fn owned_by(&self, role: RoleId) -> Option<&String> {
+        self.access.grants.iter().find(|(_, grants)| grants.owner == role).map(|(name, _)| name)
+    }
+
+    fn dependence_on(&self, role: RoleId) -> Option<String> {
+        if let Some(name) = self.owned_by(role) {
+            return Some(format!("owns {name}; drop that, or use REASSIGN OWNED"));
+        }
+        let granted = self.access.grants.iter().find(|(_, it)| it.privileges.contains_key(&role));
+        let schema = self.access.creators.contains(&role).then_some("schema public");
+        let object = granted.map(|(name, _)| &**name).or(schema)?;
+        Some(format!("has privileges on {object}; use REVOKE or DROP OWNED"))
+    }
+
+    fn set_granted(&mut self, what: &Grantable, roles: &[RoleName], is_held: bool) -> Result<()> {
+        for name in roles {
+            let role = self.grantee(name)?;
+            match what {
+                Grantable::Privileges(privileges, relations) => {
+                    self.set_privileges(privileges, relations.as_deref(), role, is_held)?
+                }
+                Grantable::Create => {
+                    self.rights.check_administrator("say who may create")?;
+                    include(&mut self.access.creators, role, is_held);
+                }
+                Grantable::Usage if is_held => {}
+                Grantable::Usage => return Err(Error::unsupported("revoking USAGE or CONNECT")),
+                Grantable::Membership(groups) => self.set_membership(groups, role, is_held)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn set_privileges(
+        &mut self,
+        privileges: &BTreeSet<Privilege>,
+        names: Option<&[String]>,
+        role: RoleId,
+        is_held: bool,
+    ) -> Result<()> {
+        let catalog = self.catalog;
+        let relations: Vec<_> = match names {
+            Some(names) => {
+                names.iter().map(|name| catalog.find_even_pending(name)).collect::<Result<_>>()?
+            }
+            None => catalog.defined().collect(),
+        };
+        for relation in relations {
+            self.rights.check_owner(relation)?;
+            let Some(grants) = self.access.grants.get_mut(&relation.name) else { continue };
+            let held = grants.privileges.entry(role).or_default();
+            privileges.iter().for_each(|&privilege| include(held, privilege, is_held));
+            if held.is_empty() {
+                grants.privileges.remove(&role);
+            }
+        }
+        Ok(())
+    }
+
+    fn set_membership(&mut self, groups: &[RoleName], member: RoleId, is_held: bool) -> Result<()> {
+        self.rights.check_administrator("grant or revoke a role")?;
+        for group in groups {
+            let (group, member) = (self.role(group)?, check_not_public(member)?);
+            if is_held && self.access.with_groups(group).contains(&member) {
+                let [group, member] = [group, member].map(|id| &self.access.roles[&id].name);
+                let message = format!("role \"{group}\" is a member of role \"{member}\"");
+                return Err(INVALID_GRANT.error(message));
+            }
+            include(&mut self.changeable(member)?.member_of, group, is_held);
+        }
+        Ok(())
+    }
+
+    fn set_owner(&mut self, name: &str, owner: &RoleName) -> Result<()> {
+        self.rights.check_owner(self.catalog.find_even_pending(name)?)?;
+        let owner = self.role(owner)?;
+        // A view reads its sources with its owner's rights.
+        if !self.rights.includes(owner) {
+            self.rights.check_administrator("give a relation to a role that one is not in")?;
+        }
+        self.access.grants.entry(name.into()).and_modify(|grants| grants.owner = owner);
+        Ok(())
+    }
+
+    fn reassign_owned(&mut self, from: &[RoleName], to: &RoleName) -> Result<()> {
+        self.rights.check_administrator("use REASSIGN OWNED")?;
+        let to = self.role(to)?;
+        for name in from {
+            let from = self.role(name)?;
+            let owned = self.access.grants.values_mut().filter(|grants| grants.owner == from);
+            owned.for_each(|grants| grants.owner = to);
+        }
+        Ok(())
+    }
+
+    fn drop_owned(&mut self, roles: &[RoleName]) -> Result<()> {
+        self.rights.check_administrator("use DROP OWNED")?;
+        for name in roles {
+            let role = self.role(name)?;
+            if let Some(name) = self.owned_by(role) {
+                return Err(Code::NOT_SUPPORTED.error(format!(
+                    "DROP OWNED does not drop tables or views; drop {name}, or use REASSIGN OWNED"
+                )));
+            }
+            self.access.creators.remove(&role);
+            self.access.grants.values_mut().for_each(|grants| _ = grants.privileges.remove(&role));
+        }
+        Ok(())
+    }
+}
+
+fn check_not_public(role: RoleId) -> Result<RoleId> {
+    match role {
+        RoleId::PUBLIC => Err(Code::UNDEFINED_OBJECT.error("role \"public\" does not exist")),
+        role => Ok(role),
+    }
+}
+
+fn include<T: Ord>(set: &mut BTreeSet<T>, item: T, is_included: bool) {
+    _ = if is_included { set.insert(item) } else { set.remove(&item) };
+}

@@ -1,0 +1,167 @@
+//! Roles, and what each may do. `docs/security.md` describes the model.
+//!
+//! Rights are always those of the newest catalog, even for a read of an older epoch.
+
+mod change;
+mod rights;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, RelationId, Result};
+
+pub use change::{AccessChange, Grantable, RoleName, RoleOptions};
+pub use rights::Rights;
+
+/// Never reused, so a connection does not outlive its role under a new role's name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RoleId(pub u32);
+
+impl RoleId {
+    /// The built-in administrator. Its password is the node's, and nothing can restrict it.
+    pub const TIDEMARK: Self = Self(0);
+    /// Every role is a member.
+    pub const PUBLIC: Self = Self(1);
+    const READ_ALL: Self = Self(2);
+    const WRITE_ALL: Self = Self(3);
+}
+
+/// By id.
+const BUILT_IN: [&str; 4] = ["tidemark", "public", "pg_read_all_data", "pg_write_all_data"];
+
+/// A role that has logged in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct User {
+    pub role: RoleId,
+    pub name: Arc<str>,
+}
+
+impl User {
+    pub const TIDEMARK_NAME: &str = BUILT_IN[0];
+
+    pub fn tidemark() -> Self {
+        Self { role: RoleId::TIDEMARK, name: Self::TIDEMARK_NAME.into() }
+    }
+
+    pub fn is_tidemark(&self) -> bool {
+        self.role == RoleId::TIDEMARK
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub roles: BTreeMap<RoleId, Role>,
+    /// By name, so that they pass to a view's replacement.
+    pub grants: BTreeMap<String, Grants>,
+    /// Who may create tables and views.
+    pub creators: BTreeSet<RoleId>,
+    /// Makes up the salts of roles that do not exist. It comes with the first one that does.
+    pub decoy_key: Option<[u8; 32]>,
+    last_role: RoleId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub name: String,
+    pub can_login: bool,
+    pub is_superuser: bool,
+    pub verifier: Option<Verifier>,
+    pub member_of: BTreeSet<RoleId>,
+}
+
+/// What SCRAM-SHA-256 keeps of a password. It can check a login, but not make one.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Verifier {
+    pub iterations: u32,
+    pub salt: Vec<u8>,
+    pub stored_key: [u8; 32],
+    pub server_key: [u8; 32],
+}
+
+impl fmt::Debug for Verifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Verifier")
+    }
+}
+
+/// Who may use a table or view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grants {
+    pub owner: RoleId,
+    pub privileges: BTreeMap<RoleId, BTreeSet<Privilege>>,
+    /// An older relation of the name, which the history may still show, is not covered.
+    since: RelationId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Privilege {
+    Insert,
+    Select,
+    Update,
+    Delete,
+    Truncate,
+}
+
+impl Privilege {
+    pub const ALL: [Self; 5] =
+        [Self::Insert, Self::Select, Self::Update, Self::Delete, Self::Truncate];
+
+    /// Its keyword, and its letter in PostgreSQL's access lists.
+    pub fn names(self) -> (&'static str, char) {
+        match self {
+            Self::Insert => ("insert", 'a'),
+            Self::Select => ("select", 'r'),
+            Self::Update => ("update", 'w'),
+            Self::Delete => ("delete", 'd'),
+            Self::Truncate => ("truncate", 'D'),
+        }
+    }
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        let role = |(id, name): (u32, &str)| {
+            let is_tidemark = RoleId(id) == RoleId::TIDEMARK;
+            let (can_login, is_superuser) = (is_tidemark, is_tidemark);
+            (RoleId(id), Role { name: name.into(), can_login, is_superuser, ..Role::default() })
+        };
+        Self {
+            roles: (0..).zip(BUILT_IN).map(role).collect(),
+            grants: BTreeMap::new(),
+            creators: BTreeSet::new(),
+            decoy_key: None,
+            last_role: RoleId::WRITE_ALL,
+        }
+    }
+}
+
+impl Access {
+    /// The role of that name, or `42704`.
+    pub fn find(&self, name: &str) -> Result<(RoleId, &Role)> {
+        let found = self.roles.iter().find(|(_, role)| role.name == name);
+        let missing = || Code::UNDEFINED_OBJECT.error(format!("role \"{name}\" does not exist"));
+        found.map(|(id, role)| (*id, role)).ok_or_else(missing)
+    }
+
+    /// Whether any role exists but the built-in ones.
+    pub fn has_own_roles(&self) -> bool {
+        self.roles.len() > BUILT_IN.len()
+    }
+
+    /// A role, `PUBLIC`, and every role that it is a member of, directly or not.
+    fn with_groups(&self, role: RoleId) -> BTreeSet<RoleId> {
+        let (mut found, mut unvisited) = (BTreeSet::from([RoleId::PUBLIC]), vec![role]);
+        while let Some(next) = unvisited.pop() {
+            if found.insert(next) {
+                unvisited.extend(self.roles.get(&next).iter().flat_map(|it| &it.member_of));
+            }
+        }
+        found
+    }
+
+    pub(crate) fn skip_ids(&mut self, count: u32) {
+        self.last_role.0 += count;
+    }
+}

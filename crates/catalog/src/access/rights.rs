@@ -1,0 +1,146 @@
+//! Whether a role may do something. Every refusal is `42501`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_base::{Code, Error, RelationId, Result};
+
+use super::{Grants, Privilege, RoleId};
+use crate::{Catalog, Kind, Relation};
+
+/// What one role may do under one catalog.
+pub struct Rights<'a> {
+    catalog: &'a Catalog,
+    /// The role and its groups.
+    roles: BTreeSet<RoleId>,
+    is_administrator: bool,
+}
+
+impl Catalog {
+    /// The rights of a role that has logged in, unless it could no longer do so.
+    pub fn rights(&self, role: RoleId) -> Result<Rights<'_>> {
+        match self.access.roles.get(&role) {
+            Some(found) if found.can_login => Ok(Rights::of(self, role)),
+            _ => Err(denied(": this connection's role was dropped, or may no longer log in")),
+        }
+    }
+
+    /// Checks that a relation's creator may create it, and makes it the owner of a new name.
+    pub(crate) fn admit(&mut self, new: &Relation) -> Result<()> {
+        let rights = self.rights(new.creator)?;
+        if !rights.is_administrator && rights.roles.is_disjoint(&self.access.creators) {
+            return Err(denied(" for schema public"));
+        }
+        for source in new.sources() {
+            rights.check(self.get(source)?, Privilege::Select)?;
+        }
+        if self.defined().all(|other| other.name != new.name) {
+            let since = self.last_relation.next();
+            let grants = Grants { owner: new.creator, privileges: Default::default(), since };
+            Arc::make_mut(&mut self.access).grants.insert(new.name.clone(), grants);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn forget_grants_of_dropped(&mut self) {
+        let names: BTreeSet<_> = self.defined().map(|relation| relation.name.clone()).collect();
+        if self.access.grants.keys().any(|name| !names.contains(name)) {
+            Arc::make_mut(&mut self.access).grants.retain(|name, _| names.contains(name));
+        }
+    }
+
+    fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
+        let grants = self.access.grants.get(name).filter(|grants| grants.since <= id);
+        grants
+            .ok_or_else(|| Code::UNDEFINED_TABLE.error(format!("relation \"{name}\" was dropped")))
+    }
+}
+
+impl<'a> Rights<'a> {
+    fn of(catalog: &'a Catalog, role: RoleId) -> Self {
+        let roles = catalog.access.with_groups(role);
+        let is_superuser = |id| catalog.access.roles.get(id).is_some_and(|it| it.is_superuser);
+        Self { catalog, is_administrator: roles.iter().any(is_superuser), roles }
+    }
+
+    pub fn is_administrator(&self) -> bool {
+        self.is_administrator
+    }
+
+    /// Whether it has all the rights of another role.
+    pub fn includes(&self, role: RoleId) -> bool {
+        self.is_administrator || self.roles.contains(&role)
+    }
+
+    pub fn check_administrator(&self, action: &str) -> Result<()> {
+        match self.is_administrator {
+            true => Ok(()),
+            false => Err(denied(&format!(": only an administrator may {action}"))),
+        }
+    }
+
+    pub fn check_owner(&self, relation: &Relation) -> Result<()> {
+        if self.is_administrator
+            || self.includes(self.catalog.grants_on(&relation.name, relation.id)?.owner)
+        {
+            return Ok(());
+        }
+        Err(Code::INSUFFICIENT_PRIVILEGE.error(format!("must be owner of {}", title(relation))))
+    }
+
+    /// The relation may be that of an older catalog.
+    pub fn check(&self, relation: &Relation, privilege: Privilege) -> Result<()> {
+        if self.is_administrator {
+            return Ok(());
+        }
+        if !self.holds(self.catalog.grants_on(&relation.name, relation.id)?, privilege) {
+            return Err(denied(&format!(" for {}", title(relation))));
+        }
+        self.check_view_owners(relation)
+    }
+
+    fn holds(&self, grants: &Grants, privilege: Privilege) -> bool {
+        let is_granted = |role: &RoleId| match (*role, privilege) {
+            (RoleId::READ_ALL, Privilege::Select) => true,
+            (RoleId::WRITE_ALL, Privilege::Insert | Privilege::Update | Privilege::Delete) => true,
+            _ => grants.privileges.get(role).is_some_and(|held| held.contains(&privilege)),
+        };
+        self.includes(grants.owner) || self.roles.iter().any(is_granted)
+    }
+
+    /// A view goes on following its sources, so it is readable only while its owner can read them.
+    /// Otherwise whoever once made a view of a table would be beyond the reach of `REVOKE`.
+    fn check_view_owners(&self, relation: &Relation) -> Result<()> {
+        let (catalog, mut seen) = (self.catalog, BTreeSet::new());
+        let (mut unchecked, mut next) = (Vec::new(), Some(relation));
+        while let Some(view) = next {
+            if let Kind::View { sources, .. } = &view.kind
+                && let owner = catalog.grants_on(&view.name, view.id)?.owner
+                && owner != RoleId::TIDEMARK
+                && let owner = Self::of(catalog, owner)
+                && !owner.is_administrator
+            {
+                for (name, &id) in sources {
+                    // A source that has been replaced since lives on under its name.
+                    let source = catalog.get(id).or_else(|_| catalog.find(name))?;
+                    if !owner.holds(catalog.grants_on(&source.name, id)?, Privilege::Select) {
+                        let (source, view) = (title(source), title(view));
+                        return Err(denied(&format!(" for {source}, to the owner of {view}")));
+                    }
+                    unchecked.extend(seen.insert(id).then_some(&**source));
+                }
+            }
+            next = unchecked.pop();
+        }
+        Ok(())
+    }
+}
+
+fn title(relation: &Relation) -> String {
+    let kind = if relation.is_view() { "materialized view" } else { "table" };
+    format!("{kind} {}", relation.name)
+}
+
+fn denied(ending: &str) -> Error {
+    Code::INSUFFICIENT_PRIVILEGE.error(format!("permission denied{ending}"))
+}

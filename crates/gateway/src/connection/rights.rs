@@ -1,0 +1,136 @@
+//! What a connection's user may do. Every protocol's statements pass through here.
+//!
+//! Rights are looked up anew each time that they are used, so nothing that a connection keeps,
+//! such as a prepared statement or a held epoch, outlasts a `REVOKE`. Who may create a relation
+//! or change a role is checked by the catalog, as it makes the change.
+
+use std::sync::Arc;
+
+use tidemark_base::Result;
+use tidemark_catalog::Relation;
+use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
+use tidemark_query::{Action, Prepared as Plan};
+use tidemark_sql::sqlparser::ast;
+
+use super::{Connection, Prepared, offload};
+use crate::login::{random_key, scram};
+use crate::statement::AccessCommand;
+use crate::{Shared, lease};
+
+impl Shared {
+    /// Fails if the user's role is gone, or if `check` does.
+    pub async fn authorize(
+        &self,
+        user: &User,
+        check: impl FnOnce(&Rights) -> Result<()>,
+    ) -> Result<()> {
+        if user.is_tidemark() {
+            return Ok(());
+        }
+        check(&self.lease.catalog(&self.node).await?.rights(user.role)?)
+    }
+}
+
+impl Connection {
+    pub(super) async fn authorize(&self, check: impl FnOnce(&Rights) -> Result<()>) -> Result<()> {
+        self.shared.authorize(&self.user, check).await
+    }
+
+    /// Checks the right to write a table, which is checked again when the transaction commits.
+    pub(super) async fn authorize_write(
+        &mut self,
+        table: &Arc<Relation>,
+        privilege: Privilege,
+    ) -> Result<()> {
+        self.authorize(|rights| rights.check(table, privilege)).await?;
+        let used = &mut self.transaction.used_privileges;
+        if !self.user.is_tidemark()
+            && !used.iter().any(|it| (it.0.id, it.1) == (table.id, privilege))
+        {
+            used.push((table.clone(), privilege));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn authorize_commit(&self) -> Result<()> {
+        let mut used = self.transaction.used_privileges.iter();
+        self.authorize(|rights| used.try_for_each(|(table, used)| rights.check(table, *used))).await
+    }
+
+    pub(super) async fn authorize_plan(&mut self, prepared: &Prepared, plan: &Plan) -> Result<()> {
+        let written = match &plan.action {
+            Action::Read => None,
+            Action::Insert(table) => Some((table, Privilege::Insert)),
+            Action::Update(table) => Some((table, Privilege::Update)),
+            Action::Delete(table) if prepared.is_truncation => Some((table, Privilege::Truncate)),
+            Action::Delete(table) => Some((table, Privilege::Delete)),
+        };
+        if let Some((table, privilege)) = written {
+            self.authorize_write(table, privilege).await?;
+        }
+        if prepared.statement.query().is_some_and(is_blind) {
+            return Ok(());
+        }
+        let mut reads = plan.reads.iter();
+        self.authorize(|rights| reads.try_for_each(|read| rights.check(read, Privilege::Select)))
+            .await
+    }
+
+    /// Each role has names of its own, so that none can suppress another's write by using its name.
+    pub(super) fn write_name(&self) -> Option<String> {
+        let name = self.settings.write_id.as_ref()?;
+        Some(match self.user.is_tidemark() {
+            true => name.clone(),
+            false => tidemark_storage::scoped_name(&self.user.name, name),
+        })
+    }
+
+    /// The change that a command asks for, with its password hashed.
+    async fn access_change(&mut self, command: &AccessCommand) -> Result<AccessChange> {
+        let mut change = command.change.clone();
+        if let AccessChange::CreateRole { decoy_key, .. } = &mut change {
+            *decoy_key = random_key()?;
+        }
+        match &mut change {
+            AccessChange::CreateRole { options, .. } | AccessChange::AlterRole(_, options) => {
+                if let Some(password) = command.password.clone() {
+                    let verifier = offload(move || scram::verifier_for(&password.0)).await?;
+                    options.verifier = Some(Some(verifier));
+                }
+            }
+            AccessChange::DropRoles { names, if_exists: true } => {
+                let catalog = self.shared.node.catalog().await?;
+                let missing = names.iter().filter_map(|name| catalog.access.find(name).err());
+                missing.for_each(|error| self.skip(error));
+            }
+            _ => {}
+        }
+        Ok(change)
+    }
+
+    /// Returns once the change holds on every node.
+    pub(super) async fn change_access(&mut self, command: &AccessCommand) -> Result<()> {
+        let change = self.access_change(command).await?;
+        let (node, can_restrict) = (&self.shared.node, change.can_restrict());
+        node.change_access(self.user.role, change).await?;
+        match can_restrict {
+            true => lease::outlast(node).await,
+            false => _ = lease::announce(node, lease::TERM).await,
+        }
+        Ok(())
+    }
+}
+
+/// Whether it is an UPDATE or DELETE that looks at no value, and so needs no right to read.
+fn is_blind(statement: &ast::Statement) -> bool {
+    match statement {
+        ast::Statement::Delete(delete) => delete.selection.is_none() && delete.using.is_none(),
+        ast::Statement::Update(update) => {
+            let is_constant = |it: &ast::Assignment| matches!(it.value, ast::Expr::Value(_));
+            update.selection.is_none()
+                && update.from.is_none()
+                && update.assignments.iter().all(is_constant)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,100 @@
+//! How a change to the catalog reaches the gateways, which check writes and logins against the
+//! catalog that they already know.
+//!
+//! A gateway trusts that catalog's roles only for [`TERM`] after it last asked the meta group for
+//! the current one. Whoever takes a right away waits until every node has heard of it, or else for
+//! that long. So once `REVOKE` has returned no node honours the right, not even one that is cut off.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidemark_base::Result;
+use tidemark_catalog::Catalog;
+use tidemark_net::{Lane, Request, Service};
+use tidemark_node::Node;
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// Longer than an election in the meta group, which therefore delays no write.
+pub const TERM: Duration = Duration::from_secs(5);
+/// A lease that is in use is renewed this often, in the background.
+const RENEW_AFTER: Duration = Duration::from_secs(1);
+/// Allows for clocks that run at different rates.
+const MARGIN: Duration = Duration::from_millis(100);
+
+/// Its times count in milliseconds from `origin`.
+pub struct Lease {
+    origin: Instant,
+    ends_ms: AtomicU64,
+    renews_ms: AtomicU64,
+}
+
+impl Lease {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { origin: Instant::now(), ends_ms: 0.into(), renews_ms: 0.into() })
+    }
+
+    fn ms_after(&self, wait: Duration) -> u64 {
+        (self.origin.elapsed() + wait).as_millis() as u64
+    }
+
+    /// A catalog that has every restriction whose statement has returned.
+    pub async fn catalog(self: &Arc<Self>, node: &Arc<Node>) -> Result<Arc<Catalog>> {
+        let (now_ms, renews_ms) = (self.ms_after(Duration::ZERO), self.renews_ms.load(SeqCst));
+        if now_ms >= self.ends_ms.load(SeqCst) {
+            return self.renew(node).await;
+        }
+        if now_ms >= renews_ms && self.postpone_renewal() == renews_ms {
+            let (lease, node) = (self.clone(), node.clone());
+            tokio::spawn(async move { lease.renew(&node).await });
+        }
+        Ok(node.known_catalog())
+    }
+
+    /// Returns when it was due.
+    fn postpone_renewal(&self) -> u64 {
+        self.renews_ms.swap(self.ms_after(RENEW_AFTER), SeqCst)
+    }
+
+    async fn renew(&self, node: &Node) -> Result<Arc<Catalog>> {
+        let ends_ms = self.ms_after(TERM);
+        let catalog = node.catalog().await?;
+        self.ends_ms.fetch_max(ends_ms, SeqCst);
+        Ok(catalog)
+    }
+}
+
+/// Asks a node to learn the current catalog.
+#[derive(Serialize, Deserialize)]
+struct Changed;
+
+impl Request for Changed {
+    const SERVICE: Service = Service(701);
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+pub fn hear_of_changes(node: &Arc<Node>) {
+    let weak = Arc::downgrade(node);
+    node.net().serve(move |_, Changed| {
+        let node = weak.upgrade();
+        async move { node.ok_or_else(crate::shutting_down)?.catalog().await.map(|_| ()) }
+    });
+}
+
+/// Tells the nodes that are up, and says whether every node of the cluster has heard.
+pub async fn announce(node: &Node, patience: Duration) -> bool {
+    let calls = node.live_nodes().into_iter().map(|id| node.net().call(id, Changed));
+    let answers = timeout(patience, join_all(calls)).await.unwrap_or_default();
+    node.placement().is_ok_and(|all| answers.iter().flatten().count() == all.nodes())
+}
+
+/// Returns once no node can trust a catalog that is older than the current one.
+pub async fn outlast(node: &Node) {
+    let last_end = Instant::now() + TERM + MARGIN;
+    if !announce(node, TERM).await {
+        sleep_until(last_end).await;
+    }
+}

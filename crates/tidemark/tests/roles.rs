@@ -1,0 +1,223 @@
+//! Roles across nodes, restarts and protocols. What each statement needs is in `slt/roles*.slt`.
+
+mod harness;
+
+use std::fs;
+use std::path::Path;
+use std::pin::pin;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::{Bytes, BytesMut};
+use futures::{SinkExt, StreamExt, TryStreamExt};
+use harness::{Cluster, Node, PATIENCE, connect, eventually, rows};
+use nix::sys::signal::Signal;
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_postgres::{Client, NoTls};
+
+const PASSWORD: &str = "swordfish-4711";
+
+/// A cluster in which `ann` may read and add to the table `t`, and an administrator's connection.
+async fn with_ann(nodes: &str) -> (Cluster, Client) {
+    let cluster = Cluster::start(&["--nodes", nodes]).await;
+    let admin = cluster.connect(0).await;
+    let setup = format!(
+        "CREATE USER ann PASSWORD '{PASSWORD}'; CREATE TABLE t (a int);
+         CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM t;
+         GRANT SELECT, INSERT ON t, total TO ann"
+    );
+    admin.batch_execute(&setup).await.unwrap();
+    (cluster, admin)
+}
+
+async fn ann(node: &Node) -> Client {
+    connect(&node.url_for("ann", PASSWORD)).await.unwrap()
+}
+
+#[track_caller]
+fn assert_denied<T>(outcome: Result<T, tokio_postgres::Error>) {
+    let error = outcome.err().expect("it was allowed");
+    assert_eq!(error.code().map(|code| code.code()), Some("42501"), "{error:?}");
+}
+
+#[tokio::test]
+async fn a_revoke_reaches_what_is_prepared_or_running_on_other_nodes() {
+    let (cluster, admin) = with_ann("3").await;
+    let (reader, writer) = (ann(&cluster.nodes[1]).await, ann(&cluster.nodes[2]).await);
+    let read = reader.prepare("SELECT n FROM total").await.unwrap();
+    let write = reader.prepare("INSERT INTO t VALUES (1)").await.unwrap();
+    reader.execute(&write, &[]).await.unwrap();
+    assert_eq!(reader.query_one(&read, &[]).await.unwrap().get::<_, i64>(0), 1);
+    let epoch = rows(&reader, "SELECT current_epoch()").await.unwrap().remove(0);
+    let mut copy = pin!(writer.copy_in("COPY t FROM STDIN").await.unwrap());
+    copy.send(Bytes::from("2\n")).await.unwrap();
+    let subscriber = ann(&cluster.nodes[2]).await;
+    let mut changes = pin!(subscriber.copy_out("COPY (SUBSCRIBE total) TO STDOUT").await.unwrap());
+    changes.next().await.unwrap().unwrap();
+
+    admin.batch_execute("REVOKE ALL ON t, total FROM ann").await.unwrap();
+    admin
+        .batch_execute("INSERT INTO t SELECT generate_series FROM generate_series(1, 98); FLUSH")
+        .await
+        .unwrap();
+    assert_denied(reader.execute(&write, &[]).await);
+    assert_denied(reader.query(&read, &[]).await);
+    assert_denied(copy.as_mut().finish().await);
+    let rest = changes.try_for_each(async |row| {
+        assert!(!row.ends_with(b"\t99\n"), "a later change was sent");
+        Ok(())
+    });
+    assert_denied(timeout(PATIENCE, rest).await.unwrap());
+    let resume = format!("COPY (SUBSCRIBE total AFTER EPOCH {epoch}) TO STDOUT");
+    assert_denied(reader.copy_out(&resume).await);
+    assert_denied(rows(&reader, &format!("SET read_epoch = {epoch}; SELECT * FROM total")).await);
+    assert_eq!(rows(&admin, "SELECT n FROM total").await.unwrap(), ["99"]);
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_revoke_does_not_honour_the_right() {
+    let (cluster, _) = with_ann("3").await;
+    let coordinator = cluster.coordinator().await;
+    let (admin, away) = (cluster.connect(coordinator).await, &cluster.nodes[(coordinator + 1) % 3]);
+    let writer = ann(away).await;
+    writer.batch_execute("INSERT INTO t VALUES (1)").await.unwrap();
+    away.signal(Signal::SIGSTOP);
+    admin.batch_execute("REVOKE INSERT ON t FROM ann").await.unwrap();
+    // The write is in the node's socket when it wakes, before any news of the cluster is read.
+    let wake = async {
+        tokio::task::yield_now().await;
+        away.signal(Signal::SIGCONT);
+    };
+    let (late, ()) = tokio::join!(writer.batch_execute("INSERT INTO t VALUES (2)"), wake);
+    assert!(late.is_err());
+    assert_eq!(rows(&admin, "FLUSH; SELECT a FROM t").await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
+async fn taking_a_dropped_tables_name_does_not_open_its_history() {
+    let (cluster, admin) = with_ann("1").await;
+    let setup = "GRANT CREATE ON SCHEMA public TO ann; CREATE TABLE pay (a int)";
+    admin.batch_execute(setup).await.unwrap();
+    let epoch = rows(&admin, "SELECT current_epoch()").await.unwrap().remove(0);
+    admin.batch_execute("DROP TABLE pay").await.unwrap();
+    let ann = ann(&cluster.nodes[0]).await;
+    ann.batch_execute("CREATE TABLE pay (a int)").await.unwrap();
+    let old = format!("SET read_epoch = {epoch}; SELECT count(*) FROM pay");
+    assert_eq!(rows(&admin, &old).await.unwrap(), ["0"]);
+    assert_eq!(rows(&ann, &old).await.unwrap_err().code().unwrap().code(), "42P01");
+}
+
+#[tokio::test]
+async fn only_its_own_role_and_administrators_see_a_querys_text() {
+    let (cluster, admin) = with_ann("3").await;
+    let (busy, ann) = (cluster.connect(1).await, ann(&cluster.nodes[2]).await);
+    let cancel = busy.cancel_token();
+    // Nothing reads these rows, so the query runs until it is cancelled.
+    let endless = "COPY (SELECT 'private' FROM generate_series(1, 1000000000000)) TO STDOUT";
+    let _rows = busy.copy_out(endless).await.unwrap();
+    let listed = "SELECT sql LIKE '%priv_te%', sql = '<insufficient privilege>' FROM system.queries
+        WHERE user_name = 'tidemark' AND node_id = 2";
+    assert_eq!(rows(&admin, listed).await.unwrap(), ["t f"]);
+    assert_eq!(rows(&ann, listed).await.unwrap(), ["f t"]);
+    let own = "SELECT sql LIKE 'SELECT sql%' FROM system.queries WHERE user_name = current_user";
+    assert_eq!(rows(&ann, own).await.unwrap(), ["t"]);
+    cancel.cancel_query(NoTls).await.unwrap();
+}
+
+fn assert_nowhere_in(path: &Path, text: &str) {
+    match path.read_dir() {
+        Ok(entries) => entries.for_each(|entry| assert_nowhere_in(&entry.unwrap().path(), text)),
+        Err(_) => {
+            let bytes = fs::read(path).unwrap();
+            assert!(!String::from_utf8_lossy(&bytes).contains(text), "{}", path.display());
+        }
+    }
+}
+
+#[tokio::test]
+async fn roles_survive_a_restart_and_their_passwords_are_kept_nowhere() {
+    let (mut cluster, admin) = with_ann("3").await;
+    for mistake in ["PASSWORD \"{}\"", "PASSWORD '{}", "'{}'", "PASSWORD 'a' '{}'", "PASSWORD='{}'"]
+    {
+        for verb in ["CREATE", "ALTER"] {
+            let sql = format!("{verb} ROLE ann {}", mistake.replace("{}", PASSWORD));
+            let error = format!("{:?}", admin.batch_execute(&sql).await.unwrap_err());
+            assert!(error.contains("42601") && !error.contains(PASSWORD), "{error}");
+        }
+    }
+    assert!(cluster.stop(Signal::SIGTERM).success());
+    assert_nowhere_in(cluster.dir.path(), PASSWORD);
+
+    cluster.reopen().await;
+    let ann = ann(&cluster.nodes[1]).await;
+    assert_eq!(rows(&ann, "SELECT n FROM total").await.unwrap(), ["0"]);
+    assert_denied(ann.batch_execute("DELETE FROM t").await);
+}
+
+/// The salt and the iterations that a node asks a user to hash its password with.
+async fn salting(node: &Node, user: &str) -> String {
+    let address = node.sql.rsplit('@').next().unwrap().split('/').next().unwrap();
+    let (mut socket, mut messages) = (TcpStream::connect(address).await.unwrap(), BytesMut::new());
+    frontend::startup_message([("user", user)], &mut messages).unwrap();
+    frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=abc", &mut messages).unwrap();
+    socket.write_all(&messages).await.unwrap();
+    let mut body = Vec::new();
+    for _offer_then_challenge in 0..2 {
+        assert_eq!(socket.read_u8().await.unwrap(), b'R');
+        body.resize(socket.read_u32().await.unwrap() as usize - 4, 0);
+        socket.read_exact(&mut body).await.unwrap();
+    }
+    String::from_utf8(body).unwrap().split_once(",s=").unwrap().1.into()
+}
+
+#[tokio::test]
+async fn an_unknown_user_is_asked_for_a_password_as_a_known_one_is() {
+    let (cluster, _) = with_ann("3").await;
+    let mut saltings = Vec::new();
+    for user in ["ann", "nobody", "stranger"] {
+        let first = salting(&cluster.nodes[0], user).await;
+        assert_eq!(first, salting(&cluster.nodes[1], user).await);
+        assert!(first.ends_with("==,i=4096") && !saltings.contains(&first), "{first}");
+        saltings.push(first);
+    }
+    assert!(saltings.iter().all(|salting| salting.len() == saltings[0].len()));
+}
+
+#[tokio::test]
+async fn http_takes_the_same_logins_and_shows_strangers_no_data() {
+    let (cluster, admin) = with_ann("1").await;
+    let node = &cluster.nodes[0];
+    let send = async |what: &str, login: &str, sql: &str| {
+        let login = BASE64_STANDARD.encode(login);
+        let headers = format!("Authorization: Basic {login}\r\nContent-Type: application/json\r\n");
+        let body = serde_json::json!({"sql": sql}).to_string();
+        node.request(what, &headers, if sql.is_empty() { "" } else { &body }).await.unwrap()
+    };
+    let own = &format!("ann:{PASSWORD}");
+    assert!(send("POST /sql", own, "SELECT current_user FROM total").await.contains("[[\"ann\"]]"));
+    assert!(send("POST /sql", own, "DELETE FROM t").await.contains("42501"));
+    assert!(send("GET /status", own, "").await.contains("\"tables\":1"));
+    admin.batch_execute("ALTER ROLE ann PASSWORD 'next'").await.unwrap();
+    for login in [own, "ann:", "nobody:next", &format!("ann:{}", cluster.password()), ""] {
+        let response = send("POST /sql", login, "SELECT 1").await;
+        assert!(response.starts_with("HTTP/1.1 401"), "{response}");
+        assert!(response.contains("\"password authentication failed\""), "{response}");
+    }
+
+    let failing = "CREATE TABLE hush (hush text); INSERT INTO hush VALUES ('1'); FLUSH";
+    admin.batch_execute(failing).await.unwrap();
+    admin
+        .batch_execute("CREATE MATERIALIZED VIEW hush2 AS SELECT hush::int FROM hush")
+        .await
+        .unwrap();
+    admin.batch_execute("INSERT INTO hush VALUES ('hush'); FLUSH").await.unwrap();
+    let is_counted = async || (cluster.metric("tidemark_failed_views").await == 1.0).then_some(());
+    eventually("the view fails", is_counted).await;
+    assert_eq!(node.get("/status").await, Some(401));
+    for path in ["/", "/healthz", "/readyz", "/metrics"] {
+        let page = node.response_to(path).await.unwrap();
+        assert!(!page.starts_with("HTTP/1.1 40") && !page.contains("hush"), "{page}");
+    }
+}
