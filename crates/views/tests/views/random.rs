@@ -65,6 +65,10 @@ fn generated_views_match_their_queries() {
         }
         (1..EPOCHS).for_each(|_| epoch(&mut world, &generator.tables));
         empty += world.always_empty().len();
+        for _ in 0..3 {
+            world.drop_some_views(3);
+            epoch(&mut world, &generator.tables);
+        }
     }
     assert!(empty * 3 < created * 2, "{empty} of {created} views never had a row");
 }

@@ -92,6 +92,18 @@ fn run(seed: u64, groups: usize) -> World {
 }
 
 #[test]
+fn views_stay_right_as_those_that_share_their_state_are_dropped() {
+    for seed in crate::seeds(1) {
+        let mut world = with_views(seed);
+        for _ in 0..4 {
+            (0..2).for_each(|_| epoch(&mut world));
+            world.drop_some_views(3);
+        }
+        epoch(&mut world);
+    }
+}
+
+#[test]
 fn views_of_many_shapes_match_their_queries() {
     let worlds = crate::seeds(2).map(|seed| run(seed, if seed % 2 == 0 { 1 } else { 4 }));
     let empty =

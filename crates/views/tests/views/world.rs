@@ -11,7 +11,7 @@ use datafusion::logical_expr::TableSource;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use itertools::Itertools;
 use tidemark_base::{Error, Result, Timestamp};
-use tidemark_catalog::{ColumnType, Kind, Op, Relation};
+use tidemark_catalog::{Change, ColumnType, Kind, Op, Relation};
 use tidemark_dataflow::Expiry;
 use tidemark_sql::{Arguments, Table, Tables, Zone};
 
@@ -84,6 +84,14 @@ impl World {
 
     pub fn create_view(&mut self, name: &str, query: &str) {
         self.engine.create_view(name, query).unwrap_or_else(|error| panic!("{query}: {error}"));
+    }
+
+    /// Drops about one view in `one_in`, and those that read them. The others keep their state.
+    pub fn drop_some_views(&mut self, one_in: u8) {
+        let views = self.engine.catalog.live().filter(|it| it.is_view()).map(|it| it.id);
+        let ids = views.filter(|_| self.random.u8(..one_in) == 0).collect();
+        let change = Change::Drop { ids, cascade: true };
+        self.engine.catalog = self.engine.catalog.altered(change).unwrap();
     }
 
     fn relation(&self, name: &str) -> Arc<Relation> {
