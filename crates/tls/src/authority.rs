@@ -95,3 +95,20 @@ impl rcgen::SigningKey for Key {
         Ok(signature.as_bytes().to_vec())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use x509_certificate::X509Certificate;
+
+    use super::*;
+
+    /// The name holds a hash of the key. The expected one comes from Python and OpenSSL.
+    #[test]
+    fn a_secret_gives_the_same_authority_in_every_version() {
+        let [first, second] = [(); 2].map(|()| Authority::of(b"a secret that is long enough"));
+        let pem = first.unwrap().pem();
+        assert_eq!(pem, second.unwrap().pem());
+        let name = X509Certificate::from_pem(pem).unwrap().subject_common_name();
+        assert_eq!(name.unwrap(), "Tidemark cluster 65b587e8");
+    }
+}
