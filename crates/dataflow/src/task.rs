@@ -29,6 +29,8 @@ pub(crate) const FAILURES: usize = 1;
 
 /// Where a reader sends its charges from. Partition 0 gets them, a letter for each reader.
 pub(crate) const BILLS: Address = Address { task: 0, port: 1 << 21 };
+/// Where view state from a backup comes from.
+pub(crate) const TRANSPLANTS: Address = Address { task: 0, port: BILLS.port + 1 };
 
 #[derive(Debug)]
 pub(crate) struct Task {

@@ -13,11 +13,9 @@ use tidemark_state::{Run, RunBuilder, StateRead};
 
 use crate::Step;
 use crate::codec::malformed;
-use crate::mail::{Address, Inbox, Outbox};
+use crate::mail::{Inbox, Outbox};
 use crate::plan::{TABLE_BIT, cohort_of};
-
-/// The letters are sent in the name of the first task, from a port of their own.
-const ADDRESS: Address = Address { task: 0, port: 1 << 21 };
+use crate::task::TRANSPLANTS;
 
 /// The arrangements that hold a catalog's cohorts. Fails if this version has given some up.
 pub fn arrangements(catalog: &Catalog, state: &dyn StateRead) -> Result<Vec<ArrangementId>> {
@@ -38,7 +36,7 @@ impl Transplant {
         let mut outbox = Outbox::new(step.partitions);
         for (arrangement, key, value) in &self.entries {
             let key = [&arrangement.0.to_be_bytes(), &key[..]].concat();
-            outbox.post(ADDRESS, self.partition, &key, |bytes| bytes.extend_from_slice(value));
+            outbox.post(TRANSPLANTS, self.partition, &key, |bytes| bytes.extend_from_slice(value));
         }
         outbox.take_all()
     }
@@ -46,7 +44,7 @@ impl Transplant {
 
 /// The state that has been sent to a partition in this epoch.
 pub(crate) fn receive(inbox: &mut Inbox) -> Result<BTreeMap<ArrangementId, Run>> {
-    let letters = inbox.take(ADDRESS);
+    let letters = inbox.take(TRANSPLANTS);
     let mut letters = letters.open()?;
     letters.sort_unstable();
     letters.dedup_by_key(|(key, _)| *key);
