@@ -20,6 +20,7 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 
+use super::cache::PageCache;
 use super::reserve::Reserve;
 use super::{Limits, Log, Space, Stored, Write, tail};
 
@@ -51,6 +52,7 @@ struct Inner {
     /// The engine panics if a file goes while an entry in it is read. Readers share this lock, and
     /// a purge holds it alone. Inside is the number of files left by the last rewrite of rewrites.
     purging: RwLock<u64>,
+    cache: PageCache,
 }
 
 /// A group's entries in one file.
@@ -88,7 +90,8 @@ impl DiskLog {
         };
         let (dir, batches, extents, purging) =
             (dir.into(), <_>::default(), <_>::default(), 0.into());
-        let inner = Arc::new(Inner { engine, dir, batches, extents, purging });
+        let inner =
+            Arc::new(Inner { engine, dir, batches, extents, purging, cache: <_>::default() });
         let log = Self { inner, limits: Limits::default(), working: Arc::default() };
         // Where the entries found here lie is not known, so all count as in the oldest file.
         let (stored, engine) = (log.stored(), &log.inner.engine);
@@ -334,6 +337,7 @@ impl Inner {
             Err(error) => tracing::warn!(%error, "old log files could not be purged"),
             Ok(()) => {}
         }
+        self.cache.trim(&self.dir, self.engine.file_span(LogQueue::Append));
         let (free_bytes, disk_bytes) = self.room();
         let slack = SLACK_BYTES.min(disk_bytes / 10);
         if (slack * 2..slack * 4).contains(&free_bytes) {

@@ -3,6 +3,7 @@
 //! For each group there is a run of entries and one small record that describes it. They are
 //! written together, and every write is synced.
 
+mod cache;
 mod disk;
 mod memory;
 mod reserve;
