@@ -23,6 +23,8 @@ use crate::replicas::Replicas;
 
 /// Each thread combines on its own, so another is started only for this many more rows.
 const ROWS_PER_THREAD: u64 = 50_000;
+/// A region's rows are cut up for several threads only into pieces of at least this many.
+const PIECE_ROWS: u64 = 75_000;
 /// Small writes to a stream are decoded together, into batches of about this many rows.
 const BATCH_ROWS: u32 = 8192;
 /// Wide rows make a batch at this size instead.
@@ -46,8 +48,35 @@ struct Share {
 
 impl Share {
     fn rows(&self) -> u64 {
-        self.writes.iter().flat_map(|write| &write.parts).map(|part| u64::from(part.rows)).sum()
+        self.writes.iter().map(rows_of).sum()
     }
+
+    /// Orders the writes by producer, which keeps their groups in cache, and cuts a large share
+    /// between producers. Those tend to have keys of their own, so the pieces combine as well apart.
+    fn into_pieces(mut self, max_pieces: usize) -> Vec<Self> {
+        self.writes.sort_by_key(|write| write.producer);
+        let (region, all_rows) = (self.region, self.rows());
+        let count = (all_rows / PIECE_ROWS).min(max_pieces as u64).max(1);
+        let (mut pieces, mut rows) = (Vec::<Self>::new(), 0);
+        for write in self.writes {
+            // Every piece must have rows, or no thread would take it.
+            let (own_rows, is_full) =
+                (rows_of(&write), rows * count >= all_rows * pieces.len() as u64);
+            let last = pieces.last().and_then(|open| open.writes.last());
+            let is_cut =
+                is_full && own_rows > 0 && last.is_some_and(|it| it.producer != write.producer);
+            rows += own_rows;
+            match pieces.last_mut().filter(|_| !is_cut) {
+                Some(open) => open.writes.push(write),
+                None => pieces.push(Self { region, writes: vec![write] }),
+            }
+        }
+        pieces
+    }
+}
+
+fn rows_of(write: &SavedWrite) -> u64 {
+    write.parts.iter().map(|part| u64::from(part.rows)).sum()
 }
 
 impl Dataflow {
@@ -107,7 +136,9 @@ impl Dataflow {
     ) -> Result<(Reading, Vec<Parcel>)> {
         let (planned, regions) = (self.plan(job).await?, self.cluster.topology().regions);
         let max_threads = self.budgets.threads;
-        let threads = divide(shares, Share::rows, self.budgets.threads).into_iter().map(|shares| {
+        let max_pieces = max_threads / shares.len().max(1);
+        let shares = shares.into_iter().flat_map(|share| share.into_pieces(max_pieces)).collect();
+        let threads = divide(shares, Share::rows, max_threads).into_iter().map(|shares| {
             let (replicas, planned) = (self.replicas.clone(), planned.clone());
             compute_off_thread(move || {
                 Feed::new(planned, regions, max_threads).run(&replicas, shares)
@@ -192,9 +223,6 @@ impl Feed {
     fn writes(&mut self, region: RegionId, writes: &[SavedWrite]) -> Result<()> {
         let catalog = self.planned.catalog.clone();
         let mut waiting = BTreeMap::new();
-        // Taking each producer's writes together keeps their groups in cache.
-        let mut writes: Vec<_> = writes.iter().collect();
-        writes.sort_by_key(|write| write.producer);
         for write in writes {
             let at = WriteAt { region, position: write.position };
             self.noted.extend(read_note(&self.planned, region, write, self.max_threads)?);
