@@ -18,8 +18,8 @@ use crate::replicas::Replicas;
 
 /// Views are suspended for a bug only once this many attempts in a row have failed.
 const BUGS_ISOLATED_AFTER: u64 = 8;
-/// A partition's stage gets a thread for each so many bytes of letters, which is milliseconds of work.
-const STAGE_THREAD_BYTES: usize = 128 << 10;
+/// A partition's stage gets a thread for each so many bytes of letters, which is about a millisecond of work.
+const STAGE_THREAD_BYTES: usize = 32 << 10;
 /// More would only wait for the stage's longest chain of tasks.
 const MAX_STAGE_THREADS: usize = 4;
 

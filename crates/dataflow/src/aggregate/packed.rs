@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable as select;
 
+use multiversion::multiversion;
 use tidemark_base::{Result, codec as stored};
 
 use super::exact::FRACTION_BITS;
@@ -168,65 +169,78 @@ impl States {
     }
 
     /// Appends a group's first parts, which are those of `layout`.
+    #[inline]
     pub fn encode_as(&self, layout: &Layout, group: usize, out: &mut Vec<u8>) {
-        let ((codes_bytes, room_bytes), start) = (extent(layout), out.len());
-        out.resize(start + room_bytes, 0);
-        let (codes, numbers) = out[start..].split_at_mut(codes_bytes);
-        let (word_codes, sum_codes) = codes.split_at_mut(codes_bytes - layout.sums);
-        let mut at = 0;
-        let words = self.words_of(group).iter().zip(&layout.is_count);
-        for (index, (&word, &is_count)) in words.enumerate() {
-            let (code, raw) = if is_count { (pack_count(word), word) } else { pack_extreme(word) };
-            word_codes[index / 4] |= (code << (index % 4 * 2)) as u8;
-            numbers[at..at + 8].copy_from_slice(&raw.to_le_bytes());
-            at += if is_count { COUNT_BYTES[code] } else { EXTREME_BYTES[code] };
-        }
-        for (&sum, code) in self.sums_of(group).iter().zip(sum_codes) {
-            let bytes;
-            (*code, bytes) = put_sum(sum, &mut numbers[at..]);
-            at += bytes;
-        }
-        let rare = self.rare_of(group);
-        word_codes[layout.is_count.len() / 4] |= if rare.is_some() { HAS_RARE } else { 0 };
-        out.truncate(start + codes_bytes + at);
-        if let Some(rare) = rare {
-            let slots = layout.parts.iter().filter_map(|(_, slot)| rare.get_key_value(slot));
-            out.extend(stored::to_vec(&slots.collect::<BTreeMap<_, _>>()));
-        }
+        encode(self, layout, group, out);
     }
 
     /// Adds the group that [`Self::encode`] wrote at the front of `bytes`.
+    #[inline]
     pub fn add_encoded(&mut self, group: usize, bytes: &mut &[u8]) -> Result<()> {
-        // Windows reach past both ends of the numbers, so they are laid over a copy.
-        let ((codes_bytes, room_bytes), all) = (extent(self.layout()), *bytes);
-        let codes = all.get(..codes_bytes).ok_or_else(malformed)?;
-        let (word_codes, sum_codes) = codes.split_at(codes_bytes - self.sums_each);
-        let (mut scratch, copied) = (std::mem::take(&mut self.scratch), all.len().min(room_bytes));
-        scratch.resize(WINDOW_BYTES + room_bytes, 0);
-        scratch[WINDOW_BYTES..][..copied].copy_from_slice(&all[..copied]);
-        let (padded, mut at) = (&scratch[..], WINDOW_BYTES + codes_bytes);
-        let (words, is_count) = self.words_mut(group);
-        for (index, (word, &is_count)) in words.iter_mut().zip(is_count).enumerate() {
-            let code = usize::from(word_codes[index / 4] >> (index % 4 * 2) & 3);
-            let raw = u64::from_le_bytes(window(padded, at));
-            if is_count {
-                *word = word.wrapping_add(raw & [0, 0xff, 0xff_ffff, u64::MAX][code]);
-                at += COUNT_BYTES[code];
-            } else {
-                *word = unpack_extreme(code, raw).max(*word);
-                at += EXTREME_BYTES[code];
-            }
-        }
-        self.add_sums(group, sum_codes.iter().map(|&code| take_sum(code, padded, &mut at)));
-        self.scratch = scratch;
-        *bytes = all.get(at - WINDOW_BYTES..).ok_or_else(malformed)?;
-        if word_codes[self.words_each / 4] & HAS_RARE != 0 {
-            let rare: BTreeMap<Slot, Rare>;
-            (rare, *bytes) = stored::split(bytes)?;
-            rare.iter().for_each(|(&slot, rare)| self.add_rare(group, slot, rare, 1));
-        }
-        Ok(())
+        add_encoded(self, group, bytes)
     }
+}
+
+// Counting a number's zeros and shifting by a variable are slow without these instructions.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt"))]
+fn encode(states: &States, layout: &Layout, group: usize, out: &mut Vec<u8>) {
+    let ((codes_bytes, room_bytes), start) = (extent(layout), out.len());
+    out.resize(start + room_bytes, 0);
+    let (codes, numbers) = out[start..].split_at_mut(codes_bytes);
+    let (word_codes, sum_codes) = codes.split_at_mut(codes_bytes - layout.sums);
+    let mut at = 0;
+    let words = states.words_of(group).iter().zip(&layout.is_count);
+    for (index, (&word, &is_count)) in words.enumerate() {
+        let (code, raw) = if is_count { (pack_count(word), word) } else { pack_extreme(word) };
+        word_codes[index / 4] |= (code << (index % 4 * 2)) as u8;
+        numbers[at..at + 8].copy_from_slice(&raw.to_le_bytes());
+        at += if is_count { COUNT_BYTES[code] } else { EXTREME_BYTES[code] };
+    }
+    for (&sum, code) in states.sums_of(group).iter().zip(sum_codes) {
+        let bytes;
+        (*code, bytes) = put_sum(sum, &mut numbers[at..]);
+        at += bytes;
+    }
+    let rare = states.rare_of(group);
+    word_codes[layout.is_count.len() / 4] |= if rare.is_some() { HAS_RARE } else { 0 };
+    out.truncate(start + codes_bytes + at);
+    if let Some(rare) = rare {
+        let slots = layout.parts.iter().filter_map(|(_, slot)| rare.get_key_value(slot));
+        out.extend(stored::to_vec(&slots.collect::<BTreeMap<_, _>>()));
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt"))]
+fn add_encoded(states: &mut States, group: usize, bytes: &mut &[u8]) -> Result<()> {
+    // Windows reach past both ends of the numbers, so they are laid over a copy.
+    let ((codes_bytes, room_bytes), all) = (extent(states.layout()), *bytes);
+    let codes = all.get(..codes_bytes).ok_or_else(malformed)?;
+    let (word_codes, sum_codes) = codes.split_at(codes_bytes - states.sums_each);
+    let (mut scratch, copied) = (std::mem::take(&mut states.scratch), all.len().min(room_bytes));
+    scratch.resize(WINDOW_BYTES + room_bytes, 0);
+    scratch[WINDOW_BYTES..][..copied].copy_from_slice(&all[..copied]);
+    let (padded, mut at) = (&scratch[..], WINDOW_BYTES + codes_bytes);
+    let (words, is_count) = states.words_mut(group);
+    for (index, (word, &is_count)) in words.iter_mut().zip(is_count).enumerate() {
+        let code = usize::from(word_codes[index / 4] >> (index % 4 * 2) & 3);
+        let raw = u64::from_le_bytes(window(padded, at));
+        if is_count {
+            *word = word.wrapping_add(raw & [0, 0xff, 0xff_ffff, u64::MAX][code]);
+            at += COUNT_BYTES[code];
+        } else {
+            *word = unpack_extreme(code, raw).max(*word);
+            at += EXTREME_BYTES[code];
+        }
+    }
+    states.add_sums(group, sum_codes.iter().map(|&code| take_sum(code, padded, &mut at)));
+    states.scratch = scratch;
+    *bytes = all.get(at - WINDOW_BYTES..).ok_or_else(malformed)?;
+    if word_codes[states.words_each / 4] & HAS_RARE != 0 {
+        let rare: BTreeMap<Slot, Rare>;
+        (rare, *bytes) = stored::split(bytes)?;
+        rare.iter().for_each(|(&slot, rare)| states.add_rare(group, slot, rare, 1));
+    }
+    Ok(())
 }
 
 #[cfg(test)]
