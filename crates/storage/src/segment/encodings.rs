@@ -4,6 +4,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::ArrowNativeTypeOp;
 use multiversion::multiversion;
 
+use super::squeeze::Body;
 use crate::bits::{self, GROUP};
 
 /// A block shares one least delta, and each of its groups has its own width.
@@ -81,6 +82,19 @@ pub fn put_indexes<P: Integer>(values: &[P], least: P, greatest: P, out: &mut Ve
         let end = out.len() + packed_bytes;
         bits::pack_all(values, least, |value| value.above(least), width, out);
         out.resize(end, 0);
+    }
+}
+
+/// `BYTE_STREAM_SPLIT`: the first byte of every value, then the second, and so on.
+#[multiversion(targets("x86_64+avx2+bmi2"))]
+pub fn put_split<P: Integer>(values: &[P], body: &mut Body) {
+    for byte in 0..size_of::<P>() {
+        let start = body.bytes.len();
+        body.cuts.push(start);
+        body.bytes.resize(start + values.len(), 0);
+        for (out, &value) in body.bytes[start..].iter_mut().zip(values) {
+            *out = (value.into() >> (8 * byte)) as u8;
+        }
     }
 }
 

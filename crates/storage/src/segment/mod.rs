@@ -22,6 +22,7 @@ mod pages;
 mod read;
 mod sort;
 mod source;
+mod squeeze;
 mod workspace;
 mod write;
 

@@ -6,6 +6,9 @@
 //! A column is stored as deltas, or as indexes into a dictionary that lists every integer from its
 //! least to its greatest. Such a dictionary needs no hashing, and is Parquet's only way to plain
 //! bit packing and to run lengths. Whichever is smaller for a zone in the middle is used for all.
+//!
+//! Packing gives every value the bits of the widest. Where that wastes much, the pages are
+//! compressed too, or hold the values' bytes apart so that the upper ones compress well.
 
 use std::ops::Range;
 
@@ -13,7 +16,7 @@ use arrow::array::{Array, BooleanBufferBuilder, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::ArrowPrimitiveType;
 use bytes::Bytes;
-use parquet::basic::{Encoding, Type};
+use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{CompressedPage, Page, PageWriteSpec, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::{ParquetError, Result};
@@ -22,10 +25,16 @@ use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, Trac
 use parquet::schema::types::ColumnDescPtr;
 
 use super::ZONE_ROWS;
-use super::encodings::{Integer, put_deltas, put_indexes, put_levels};
+use super::encodings::{Integer, put_deltas, put_indexes, put_levels, put_split};
 use super::layout::MAX_DICTIONARY_BYTES;
+use super::squeeze::{Body, Squeezer};
 use crate::bits;
 use crate::filter::{Bounds, OnIntegers, with_integers};
+
+/// Every read has to undo compression, so it must save one byte in this many.
+const MIN_SAVING: usize = 12;
+/// In a smaller segment, trying it would take as long as writing the column.
+const MIN_SQUEEZED_ZONES: usize = 8;
 
 pub type RowGroup<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
 
@@ -75,6 +84,15 @@ struct Zone<P> {
     bounds: Option<(P, P)>,
 }
 
+/// How a page holds its values.
+#[derive(Clone, Copy)]
+enum Form<P> {
+    Deltas,
+    /// Into a dictionary with this least and this greatest entry.
+    Indexes(P, P),
+    Split,
+}
+
 impl<P: Integer> Placed<P> {
     /// Scatters and does not gather: a write's rows go to few places, which stay in the cache.
     fn new<T: ArrowPrimitiveType<Native: Into<i64>>>(
@@ -97,13 +115,17 @@ impl<P: Integer> Placed<P> {
         Self { values, zones }
     }
 
+    fn sample(&self) -> &Zone<P> {
+        &self.zones[(self.zones.len() - 1) / 2]
+    }
+
     /// The least and the greatest entry of a dictionary, if one is better than deltas.
     fn dictionary(&self) -> Option<(P, P)> {
         let bounds = self.zones.iter().filter_map(|zone| zone.bounds);
         let (least, greatest) = bounds.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
         let distance = greatest.into().abs_diff(least.into());
         (distance < (MAX_DICTIONARY_BYTES / size_of::<P>()) as u64).then_some(())?;
-        let sample = &self.values[self.zones[(self.zones.len() - 1) / 2].present.clone()];
+        let sample = &self.values[self.sample().present.clone()];
         let (mut deltas, mut indexes) = (Vec::new(), Vec::new());
         put_deltas(sample, &mut deltas);
         put_indexes(sample, least, greatest, &mut indexes);
@@ -112,39 +134,68 @@ impl<P: Integer> Placed<P> {
         (saved_bytes > 2 * (distance as usize + 1) * size_of::<P>()).then_some((least, greatest))
     }
 
+    /// The best form, and a squeezer if its pages are to be compressed.
+    fn choose(&self, column: &ColumnDescPtr) -> Result<(Form<P>, Option<Squeezer>)> {
+        let packed = self.dictionary().map_or(Form::Deltas, |it| Form::Indexes(it.0, it.1));
+        if self.zones.len() < MIN_SQUEEZED_ZONES {
+            return Ok((packed, None));
+        }
+        let (body, mut squeezer) = (self.body(self.sample(), packed, column), Squeezer::default());
+        let squeezed_bytes = squeezer.squeeze(&body)?.len();
+        let split_bytes = squeezer.squeeze(&self.body(self.sample(), Form::Split, column))?.len();
+        let pays = |bytes: usize, over: usize| bytes < over - over / MIN_SAVING;
+        Ok(if pays(split_bytes, squeezed_bytes.min(body.bytes.len())) {
+            (Form::Split, Some(squeezer))
+        } else {
+            (packed, pays(squeezed_bytes, body.bytes.len()).then_some(squeezer))
+        })
+    }
+
+    fn body(&self, zone: &Zone<P>, form: Form<P>, column: &ColumnDescPtr) -> Body {
+        let Zone { rows, validity, present, bounds } = zone;
+        let values = &self.values[present.clone()];
+        let mut body = Body { bytes: Vec::with_capacity(5 * rows), ..Body::default() };
+        if column.max_def_level() > 0 {
+            put_levels(validity.as_ref().filter(|_| values.len() < *rows), *rows, &mut body.bytes);
+        }
+        match form {
+            Form::Deltas => put_deltas(values, &mut body.bytes),
+            Form::Indexes(least, _) => {
+                put_indexes(values, least, bounds.map_or(least, |it| it.1), &mut body.bytes)
+            }
+            Form::Split => put_split(values, &mut body),
+        }
+        body
+    }
+
     fn write(self, column: &ColumnDescPtr, group: &mut RowGroup) -> Result<Vec<Bounds>> {
-        let (mut chunk, mut offsets) = (TrackedWrite::new(Vec::new()), OffsetIndexBuilder::new());
-        let dictionary = self.dictionary();
-        if let Some((least, greatest)) = dictionary {
-            put_page(dictionary_page(least, greatest), &mut chunk)?;
-        }
-        let data_offset = chunk.bytes_written() as i64;
-        let encoding =
-            dictionary.map_or(Encoding::DELTA_BINARY_PACKED, |_| Encoding::RLE_DICTIONARY);
-        for Zone { rows, validity, present, bounds } in &self.zones {
-            let (values, mut body) = (&self.values[present.clone()], Vec::with_capacity(4 * rows));
-            if column.max_def_level() > 0 {
-                put_levels(validity.as_ref().filter(|_| values.len() < *rows), *rows, &mut body);
+        let ((form, squeezer), mut offsets) = (self.choose(column)?, OffsetIndexBuilder::new());
+        let mut chunk = Chunk { bytes: TrackedWrite::new(Vec::new()), plain_bytes: 0, squeezer };
+        let (encoding, dictionary) = match form {
+            Form::Deltas => (Encoding::DELTA_BINARY_PACKED, None),
+            Form::Split => (Encoding::BYTE_STREAM_SPLIT, None),
+            Form::Indexes(least, greatest) => {
+                (Encoding::RLE_DICTIONARY, Some(chunk.put_dictionary(least, greatest)?))
             }
-            match dictionary {
-                Some((least, _)) => {
-                    put_indexes(values, least, bounds.map_or(least, |it| it.1), &mut body)
-                }
-                None => put_deltas(values, &mut body),
-            }
-            let written = put_page(data_page(body, *rows, encoding), &mut chunk)?;
+        };
+        let data_offset = chunk.bytes.bytes_written() as i64;
+        for zone in &self.zones {
+            let page = |buf| data_page(buf, zone.rows, encoding);
+            let written = chunk.put(self.body(zone, form, column), page)?;
             offsets.append_offset_and_size(written.offset as i64, written.compressed_size as i32);
-            offsets.append_row_count(*rows as i64);
+            offsets.append_row_count(zone.rows as i64);
         }
-        let chunk = Bytes::from(chunk.into_inner()?);
-        let encodings =
-            dictionary.map(|_| Encoding::PLAIN).into_iter().chain([Encoding::RLE, encoding]);
+        let Chunk { bytes, plain_bytes, squeezer } = chunk;
+        let chunk = Bytes::from(bytes.into_inner()?);
+        let plain = dictionary.as_ref().map(|_| Encoding::PLAIN);
+        let compression = squeezer.map(|_| Compression::ZSTD(<_>::default()));
         let metadata = ColumnChunkMetaData::builder(column.clone())
-            .set_encodings(encodings.collect())
+            .set_encodings(plain.into_iter().chain([Encoding::RLE, encoding]).collect())
+            .set_compression(compression.unwrap_or(Compression::UNCOMPRESSED))
             .set_num_values(self.values.len() as i64)
             .set_total_compressed_size(chunk.len() as i64)
-            .set_total_uncompressed_size(chunk.len() as i64)
-            .set_dictionary_page_offset(dictionary.map(|_| 0))
+            .set_total_uncompressed_size(plain_bytes as i64)
+            .set_dictionary_page_offset(dictionary.map(|page| page.offset as i64))
             .set_data_page_offset(data_offset)
             .build()?;
         let close = ColumnCloseResult {
@@ -178,26 +229,42 @@ fn compact<P: Copy>(values: &mut [P], validity: &BooleanBuffer) -> usize {
     count
 }
 
-fn dictionary_page<P: Integer>(least: P, greatest: P) -> Page {
-    let entries = least.into()..=greatest.into();
-    let plain = |entry: i64| entry.to_le_bytes().into_iter().take(size_of::<P>());
-    let buf: Bytes = entries.flat_map(plain).collect();
-    let num_values = (buf.len() / size_of::<P>()) as u32;
-    Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false }
+/// One column's pages.
+struct Chunk {
+    bytes: TrackedWrite<Vec<u8>>,
+    plain_bytes: usize,
+    squeezer: Option<Squeezer>,
 }
 
-fn data_page(body: Vec<u8>, rows: usize, encoding: Encoding) -> Page {
+impl Chunk {
+    fn put(&mut self, body: Body, page: impl FnOnce(Bytes) -> Page) -> Result<PageWriteSpec> {
+        let body_bytes = body.bytes.len();
+        let stored = match &mut self.squeezer {
+            Some(squeezer) => squeezer.squeeze(&body)?,
+            None => body.bytes,
+        };
+        let page = CompressedPage::new(page(stored.into()), body_bytes);
+        let written = SerializedPageWriter::new(&mut self.bytes).write_page(page)?;
+        self.plain_bytes += written.uncompressed_size;
+        Ok(written)
+    }
+
+    fn put_dictionary<P: Integer>(&mut self, least: P, greatest: P) -> Result<PageWriteSpec> {
+        let plain = |entry: i64| entry.to_le_bytes().into_iter().take(size_of::<P>());
+        let bytes: Vec<u8> = (least.into()..=greatest.into()).flat_map(plain).collect();
+        let (num_values, encoding) = ((bytes.len() / size_of::<P>()) as u32, Encoding::PLAIN);
+        let page = |buf| Page::DictionaryPage { buf, num_values, encoding, is_sorted: false };
+        self.put(Body { bytes, ..Body::default() }, page)
+    }
+}
+
+fn data_page(buf: Bytes, rows: usize, encoding: Encoding) -> Page {
     Page::DataPage {
-        buf: body.into(),
+        buf,
         num_values: rows as u32,
         encoding,
         def_level_encoding: Encoding::RLE,
         rep_level_encoding: Encoding::RLE,
         statistics: None,
     }
-}
-
-fn put_page(page: Page, chunk: &mut TrackedWrite<Vec<u8>>) -> Result<PageWriteSpec> {
-    let bytes = page.buffer().len();
-    SerializedPageWriter::new(chunk).write_page(CompressedPage::new(page, bytes))
 }

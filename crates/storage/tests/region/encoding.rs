@@ -197,9 +197,16 @@ fn a_row_may_span_entries_up_to_its_limit() {
 }
 
 #[test]
-fn columns_of_few_values_or_long_runs_are_small_and_exact() {
+fn columns_of_few_values_long_runs_or_a_bell_shape_are_small_and_exact() {
     type Shape = fn(i64) -> Option<i64>;
-    let shapes: [(Shape, f64); 4] = [
+    fn bell(id: i64) -> i64 {
+        let mut random = Rng::with_seed(tidemark_base::stable_hash(&id.to_le_bytes()));
+        (0..12).map(|_| random.i64(0..400)).sum()
+    }
+    let shapes: [(Shape, f64); 6] = [
+        // Packed, these would take over 1.5 and 1.25 bytes.
+        (|id| Some(bell(id) - 40_000), 1.45),
+        (|id| (id % 10 > 0 && !(4000..9000).contains(&id)).then(|| bell(id)), 1.2),
         (|id| Some(i64::MAX - (id * id + id / 7) % 4), 0.3),
         (|id| Some(i64::MIN + i64::from(id % 100 == 0) * 3), 0.1),
         (|id| (id % 3 > 0 && !(4000..9000).contains(&id)).then_some(id * id % 251 - 100), 0.9),
