@@ -54,7 +54,7 @@ fn make_certificate(dir: &TempDir, name: &str) -> String {
 async fn off_loopback_a_node_has_a_certificate_and_refuses_plain_text() {
     let node = Lone::with(&["--sql", "0.0.0.0:0"]).await;
     let verified = node.verifying("verify-full", "ca.pem");
-    for parameters in ["", "sslmode=require", &verified] {
+    for parameters in ["", "sslmode=require", "channel_binding=require", &verified] {
         let output = node.psql(parameters);
         assert_eq!(output.stdout, b"1\n", "{parameters}: {output:?}");
         assert_eq!(node.ask(parameters, "SELECT 1").await.unwrap(), ["1"]);
@@ -128,7 +128,7 @@ async fn a_given_certificate_is_checked_by_name_and_renewed_in_place() {
     node.ask(&by_issuer, "SELECT 1").await.unwrap();
 
     make_certificate(&node.dir, "127.0.0.1");
-    let renewed = node.verifying("verify-full", "cert.pem");
+    let renewed = node.verifying("verify-full", "cert.pem") + "&channel_binding=require";
     eventually("it is renewed", async || node.ask(&renewed, "SELECT 1").await.ok()).await;
     assert_eq!(rows(&client, "SELECT 1").await.unwrap(), ["1"]);
 }
