@@ -44,6 +44,9 @@ impl Identity {
             Err(Error::InconsistentKeys(_)) => {
                 bail!("the key is not that of the first certificate")
             }
+            Err(error @ Error::InvalidCertificate(_)) => {
+                bail!("the certificate must be of X.509 version 3, with a subjectAltName ({error})")
+            }
             config => config?,
         };
         config.send_tls13_tickets = 0;
