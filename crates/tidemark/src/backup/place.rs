@@ -96,15 +96,9 @@ fn create_folder(path: &std::path::Path) -> std::io::Result<()> {
 }
 
 /// Credentials, the region and the endpoint come from the usual `AWS_` variables.
-#[cfg(feature = "s3")]
 fn bucket(address: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
     ensure!(!bucket.is_empty(), "s3:// needs a bucket, as in s3://BUCKET/PREFIX");
     let builder = object_store::aws::AmazonS3Builder::from_env().with_bucket_name(bucket);
     Ok(Arc::new(object_store::prefix::PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
-}
-
-#[cfg(not(feature = "s3"))]
-fn bucket(_: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    bail!("this build has no S3 client")
 }
