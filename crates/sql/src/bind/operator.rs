@@ -248,10 +248,11 @@ impl Binder<'_> {
         ignore_case: bool,
     ) -> Result<Typed> {
         if let Some(escape) = escape.filter(|escape| escape != "\\") {
-            let written = pattern.constant_text();
-            let written =
-                written.ok_or_else(|| Error::unsupported("ESCAPE with a pattern that varies"))?;
-            pattern = Typed::untyped(Some(with_backslash_escapes(written, &escape)?));
+            if escape.chars().count() > 1 {
+                return Err(Code(*b"22025").error("invalid escape string"));
+            }
+            let kernel = Kernel::Escape(escape.chars().next());
+            pattern = Typed::call(kernel, vec![self.convert(pattern, Text)?], Text);
         }
         let (mut text, mut pattern) = self.texts(text, Operator::LikeMatch, pattern)?;
         if ignore_case {
@@ -362,23 +363,6 @@ fn regular_expression(pattern: &str) -> String {
         }
     }
     rewritten
-}
-
-fn with_backslash_escapes(pattern: &str, escape: &str) -> Result<String> {
-    if escape.chars().count() > 1 {
-        return Err(Code(*b"22025").error("invalid escape string"));
-    }
-    let (mut rewritten, mut escaped) = (String::new(), false);
-    for c in pattern.chars() {
-        let is_escape = !escaped && escape.contains(c);
-        match c {
-            _ if is_escape => rewritten.push('\\'),
-            '\\' if !escaped => rewritten.push_str("\\\\"),
-            _ => rewritten.push(c),
-        }
-        escaped = is_escape;
-    }
-    Ok(rewritten)
 }
 
 fn no_operator(left: &Typed, op: impl std::fmt::Display, right: &Typed) -> Error {

@@ -83,6 +83,8 @@ pub(crate) enum Kernel {
     Lower,
     Upper,
     Repeat,
+    /// Rewrites a pattern of LIKE that has this escape character, or none, to use a backslash.
+    Escape(Option<char>),
     Pad {
         left: bool,
     },
@@ -159,6 +161,7 @@ impl Function {
                 Ok(strings::change_case(&args.array(0)?, <[u8]>::make_ascii_uppercase))
             }
             Kernel::Repeat => strings::repeat(args),
+            Kernel::Escape(escape) => Ok(strings::with_backslash_escapes(&args.array(0)?, escape)),
             Kernel::Opaque if args.values.is_empty() => {
                 Ok(Arc::new(BooleanArray::from(vec![true; args.rows])))
             }
@@ -213,6 +216,7 @@ impl ScalarUDFImpl for Function {
             Kernel::Lower => "lower",
             Kernel::Upper => "upper",
             Kernel::Repeat => "repeat",
+            Kernel::Escape(_) => "like_escape",
             Kernel::Pad { left: true } => "lpad",
             Kernel::Pad { left: false } => "rpad",
             Kernel::DateTrunc(_) => "date_trunc",

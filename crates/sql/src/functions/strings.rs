@@ -19,6 +19,23 @@ pub(super) fn change_case(array: &ArrayRef, change: fn(&mut [u8])) -> ArrayRef {
     Arc::new(StringArray::new(offsets, bytes.into(), nulls))
 }
 
+pub(super) fn with_backslash_escapes(patterns: &ArrayRef, escape: Option<char>) -> ArrayRef {
+    let rewrite = |pattern: &str| {
+        let (mut rewritten, mut escaped) = (String::new(), false);
+        for c in pattern.chars() {
+            let is_escape = !escaped && escape == Some(c);
+            match c {
+                _ if is_escape => rewritten.push('\\'),
+                '\\' if !escaped => rewritten.push_str("\\\\"),
+                _ => rewritten.push(c),
+            }
+            escaped = is_escape;
+        }
+        rewritten
+    };
+    Arc::new(patterns.as_string::<i32>().iter().map(|it| it.map(rewrite)).collect::<StringArray>())
+}
+
 fn spend(left_bytes: &mut usize, bytes: usize) -> Result<()> {
     let rest = left_bytes.checked_sub(bytes);
     *left_bytes = rest.ok_or_else(|| Code::LIMIT_EXCEEDED.error("requested length too large"))?;
