@@ -65,6 +65,8 @@ pub struct Prepared {
     pub reads: Vec<Arc<Relation>>,
     /// Whether it depends on an epoch: it reads a relation, `now()` or `current_epoch()`.
     pub needs_snapshot: bool,
+    /// Whether it reads its epoch's list of tables, views or columns.
+    pub lists_catalog: bool,
     pub catalog_version: CatalogVersion,
     plan: LogicalPlan,
     schema: SchemaRef,
@@ -137,9 +139,10 @@ impl Engine {
             }
             _ => bound.columns.iter().map(|it| it.field().with_nullable(true)).collect(),
         };
-        let (reads, reads_catalog) = tables::read_by(&bound.plan);
+        let (reads, lists_catalog) = tables::read_by(&bound.plan);
         Ok(Arc::new(Prepared {
-            needs_snapshot: bound.uses_epoch || reads_catalog || !reads.is_empty(),
+            needs_snapshot: bound.uses_epoch || lists_catalog || !reads.is_empty(),
+            lists_catalog,
             action: bound.action,
             parameters: bound.parameters,
             columns: bound.columns,

@@ -52,4 +52,4 @@ pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, slice_start};
 pub use tail::{Range, SavedWrite};
-pub use write::{MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder};
+pub use write::{MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};

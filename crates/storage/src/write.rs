@@ -25,6 +25,10 @@ pub struct WriteBuilder {
     summary: Summary,
 }
 
+/// A builder's state, to go back to.
+#[derive(Clone, Copy)]
+pub struct WriteMark(usize, Summary);
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Summary {
     rows: u64,
@@ -42,7 +46,7 @@ impl WriteBuilder {
     /// Encodes rows that have exactly the table's columns and Arrow types. A NULL in a column that
     /// forbids it gives `23502`. After an error the builder is as it was before the call.
     pub fn push(&mut self, table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
-        check(table, rows)?;
+        Self::check(table, rows)?;
         if rows.num_rows() == 0 {
             return Ok(());
         }
@@ -59,6 +63,28 @@ impl WriteBuilder {
         self.summary.is_guarded |= !op.adds_rows();
         self.summary.touches_keyed |= !table.is_stream();
         Ok(())
+    }
+
+    /// Refuses whatever a flush could not store, because by then the write is acknowledged.
+    pub fn check(table: &Relation, rows: &RecordBatch) -> Result<()> {
+        if table.is_view() {
+            let message = format!("cannot change materialized view \"{}\"", table.name);
+            return Err(Code::WRONG_OBJECT_TYPE.error(message));
+        }
+        if rows.num_columns() != table.columns.len() {
+            return Err(Error::internal(format_args!("the rows do not fit \"{}\"", table.name)));
+        }
+        let mut columns = table.columns.iter().zip(rows.columns());
+        columns.try_for_each(|(column, array)| check_column(table, column, array))
+    }
+
+    pub fn mark(&self) -> WriteMark {
+        WriteMark(self.parts.len(), self.summary)
+    }
+
+    pub fn rewind(&mut self, WriteMark(bytes, summary): WriteMark) {
+        self.parts.truncate(bytes);
+        self.summary = summary;
     }
 
     pub fn rows(&self) -> u64 {
@@ -100,19 +126,6 @@ fn check_keyed_size(bytes: usize) -> Result<()> {
          split it into several statements or transactions",
         MAX_KEYED_BYTES >> 20
     )))
-}
-
-/// Refuses whatever a flush could not store, because by then the write is acknowledged.
-fn check(table: &Relation, rows: &RecordBatch) -> Result<()> {
-    if table.is_view() {
-        let message = format!("cannot change materialized view \"{}\"", table.name);
-        return Err(Code::WRONG_OBJECT_TYPE.error(message));
-    }
-    if rows.num_columns() != table.columns.len() {
-        return Err(Error::internal(format_args!("the rows do not fit \"{}\"", table.name)));
-    }
-    let mut columns = table.columns.iter().zip(rows.columns());
-    columns.try_for_each(|(column, array)| check_column(table, column, array))
 }
 
 fn check_column(table: &Relation, column: &Column, array: &dyn Array) -> Result<()> {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
 
-use super::{Block, Connection, NOTICE};
+use super::draft::is_provisional;
+use super::{Connection, NOTICE};
+use crate::copy::find_columns;
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 
@@ -16,15 +18,17 @@ const ANNOUNCE_PATIENCE: Duration = Duration::from_millis(500);
 impl Connection {
     pub(super) async fn define(&mut self, definition: &Definition) -> Result<()> {
         let tag = definition.tag();
-        if self.block() == Block::Open {
-            return Err(Code::NOT_SUPPORTED.error(format!(
-                "{tag} inside a transaction block is not supported; run it with autocommit on"
-            )));
-        }
         if self.transaction.read_only {
             let message = format!("cannot execute {tag} in a read-only transaction");
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
+        if self.transaction.is_drafting {
+            return self.draft(definition).await;
+        }
+        self.carry_out(definition).await
+    }
+
+    pub(super) async fn carry_out(&mut self, definition: &Definition) -> Result<()> {
         let targets = self.find_targets(definition).await?;
         let node = &self.shared.node.clone();
         self.awaits_outcome = true;
@@ -50,6 +54,23 @@ impl Connection {
             announce(node, ANNOUNCE_PATIENCE).await;
         }
         self.awaits_outcome = false;
+        if self.unless_skipped(definition, outcome)?.is_some() {
+            self.transaction.has_defined = true;
+        } else if let CreateTable { table, .. } = definition
+            && node.catalog().await?.find(&table.name).is_err()
+        {
+            // Another connection has created it, but no epoch has it yet.
+            node.flush().await?;
+        }
+        Ok(())
+    }
+
+    /// A definition's outcome, or `None` where its IF NOT EXISTS applies.
+    pub(super) fn unless_skipped<T>(
+        &mut self,
+        definition: &Definition,
+        outcome: Result<T>,
+    ) -> Result<Option<T>> {
         let may_exist = match definition {
             CreateTable { if_not_exists: true, .. } | CreateView { if_not_exists: true, .. } => {
                 Some(Code::DUPLICATE_TABLE)
@@ -58,10 +79,18 @@ impl Connection {
             _ => None,
         };
         match outcome {
-            Ok(()) => self.transaction.has_defined = true,
-            Err(error) if may_exist == Some(error.code) => self.skip(error),
-            Err(error) => return Err(error),
+            Err(error) if may_exist == Some(error.code) => {
+                self.skip(error);
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
         }
+    }
+
+    /// An index that is not unique changes no answer, and tools create them unasked.
+    pub(super) async fn skip_index(&mut self, table: &str, columns: &[String]) -> Result<()> {
+        find_columns(self.catalog().await?.find(table)?, columns)?;
+        self.skip(NOTICE.error("Tidemark has no indexes"));
         Ok(())
     }
 
@@ -70,11 +99,14 @@ impl Connection {
     }
 
     /// The relations that a definition changes or drops, if the user may make it.
-    async fn find_targets(&mut self, definition: &Definition) -> Result<Vec<RelationId>> {
+    pub(super) async fn find_targets(
+        &mut self,
+        definition: &Definition,
+    ) -> Result<Vec<RelationId>> {
         let (mut ids, mut owned) = (Vec::new(), Vec::new());
         match definition {
             Drop { names, are_views, if_exists, .. } => {
-                let catalog = self.shared.node.catalog().await?;
+                let catalog = self.catalog().await?;
                 for name in names {
                     match catalog.find_even_pending(name) {
                         Err(error) if *if_exists => self.skip(error),
@@ -83,13 +115,10 @@ impl Connection {
                 }
             }
             SuspendView(name) | ResumeView(name) => {
-                owned
-                    .push(check_kind(self.shared.node.catalog().await?.find(name)?, true)?.clone());
+                owned.push(check_kind(self.catalog().await?.find(name)?, true)?.clone());
             }
             AddColumn { table, .. } => {
-                owned.push(
-                    check_kind(self.shared.node.catalog().await?.find(table)?, false)?.clone(),
-                );
+                owned.push(check_kind(self.catalog().await?.find(table)?, false)?.clone());
             }
             Truncate(streams) => ids.extend(streams),
             SetSystem(..) | DrainNode(_) | RemoveNode(_) => {
@@ -97,7 +126,8 @@ impl Connection {
             }
             CreateTable { .. } | CreateView { .. } | Access(_) => {}
         }
-        self.authorize(|rights| owned.iter().try_for_each(|it| rights.check_owner(it))).await?;
+        let mut real = owned.iter().filter(|it| !is_provisional(it.id));
+        self.authorize(|rights| real.try_for_each(|it| rights.check_owner(it))).await?;
         ids.extend(owned.iter().map(|relation| relation.id));
         let unsaved = self.transaction.unsaved.as_ref();
         if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {

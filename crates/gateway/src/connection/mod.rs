@@ -6,18 +6,24 @@
 //!
 //! - A transaction's rows stay in this process until it commits, and then are one write.
 //! - A statement that would have to see those rows is refused.
+//! - The definitions in a block wait for its commit too.
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
 mod contention;
 mod define;
+mod draft;
+mod lists;
+mod own_rows;
 mod plan;
 mod rights;
+mod savepoint;
 mod settings;
 mod show;
 mod subscribe;
 mod table_as;
 mod transaction;
+mod unsaved;
 mod views;
 mod write;
 
@@ -37,11 +43,12 @@ use crate::copy::{Decoder, Options};
 use crate::statement::{self, Statement};
 use crate::subscription::Subscription;
 use contention::Contention;
+pub use lists::{find as list_parameters, list};
 pub use plan::Prepared;
 pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
 pub use transaction::Block;
 use transaction::Transaction;
-pub use write::size_bytes;
+pub use unsaved::size_bytes;
 
 /// Longer SQL is parsed off the threads that serve sockets.
 const MAX_INLINE_SQL_BYTES: usize = 4096;
@@ -201,6 +208,9 @@ impl Connection {
             Statement::SetTransaction(modes) => self.transaction.set_modes(*modes).map(done("SET")),
             Statement::Commit => self.end_block(true).await.map(Reply::Done),
             Statement::Rollback => self.end_block(false).await.map(Reply::Done),
+            Statement::Savepoint(name) => self.savepoint(name).map(done("SAVEPOINT")),
+            Statement::Release(name) => self.release(name).map(done("RELEASE")),
+            Statement::RollbackTo(name) => self.roll_back_to(name).map(done("ROLLBACK")),
             Statement::Set { values, is_local } => values
                 .iter()
                 .try_for_each(|(name, value)| self.set(name, value.as_deref(), *is_local))
@@ -217,6 +227,9 @@ impl Connection {
             Statement::Truncate(names) => self.truncate(names, is_last).await,
             Statement::ExplainView(name) => self.explain_view(name).await.map(Reply::Rows),
             Statement::CreateTableAs(table) => self.create_table_as(table).await,
+            Statement::CreateIndex { table, columns } => {
+                self.skip_index(table, columns).await.map(done("CREATE INDEX"))
+            }
             Statement::Define(definition) => {
                 self.define(definition).await.map(done(definition.tag()))
             }

@@ -14,7 +14,8 @@ use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan, Rows};
 
-use super::{Connection, Output, offload, show};
+use super::{Connection, Output, Settings, lists, offload, show};
+use crate::pg_catalog::{self, Description};
 use crate::statement::Statement;
 use crate::value::Zone;
 
@@ -26,6 +27,10 @@ pub struct Prepared {
     pub columns: Option<Vec<Column>>,
     /// It is the DELETE that stands for a TRUNCATE.
     pub(super) is_truncation: bool,
+    /// Which of the columns hold the texts of arrays.
+    pub array_columns: Vec<usize>,
+    /// Which of the parameters are lists of values of their types.
+    pub list_parameters: Vec<usize>,
     bound: Mutex<Option<Bound>>,
 }
 
@@ -43,10 +48,24 @@ impl Prepared {
     }
 }
 
+/// A plan, and what it was bound for besides its catalog.
 #[derive(Clone)]
 struct Bound {
     plan: Arc<Plan>,
     zone: Zone,
+    draft: u64,
+    lists: Vec<(usize, usize)>,
+    /// The settings that it holds as constants, if it describes the server.
+    description: Option<(Settings, Description)>,
+}
+
+impl Bound {
+    fn suits(&self, connection: &Connection) -> bool {
+        let settings = &connection.settings;
+        self.zone == settings.zone
+            && self.draft == connection.transaction.draft.version()
+            && self.description.as_ref().is_none_or(|(own, _)| own.shows_same_as(settings))
+    }
 }
 
 /// A statement that the engine has started.
@@ -56,14 +75,25 @@ pub struct Running {
     pub rows: Rows,
 }
 
-/// The types that a client declares for a statement's parameters.
-type Hints = [Option<ColumnType>];
+/// What is known of a statement's parameters.
+#[derive(Clone)]
+struct Shape {
+    hints: Vec<Option<ColumnType>>,
+    /// Each list's parameter, and its length.
+    lists: Vec<(usize, usize)>,
+}
 
 impl Connection {
     /// Finds a statement's parameters and columns.
-    pub async fn prepare(&mut self, statement: Statement, hints: &Hints) -> Result<Prepared> {
+    pub async fn prepare(
+        &mut self,
+        statement: Statement,
+        hints: &[Option<ColumnType>],
+    ) -> Result<Prepared> {
         let statement = Arc::new(statement);
-        let bound = self.bind_first(&statement, hints).await;
+        let list_parameters = statement.query().map(lists::find).unwrap_or_default();
+        let lists = list_parameters.iter().map(|&index| (index, 1)).collect();
+        let bound = self.bind_first(&statement, &Shape { hints: hints.to_vec(), lists }).await;
         let bound = bound.inspect_err(|_| self.note_write(statement.is_write()))?;
         let parameters = match &bound {
             Some(bound) => bound.plan.parameters.clone(),
@@ -77,16 +107,21 @@ impl Connection {
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,
         };
+        let description = bound.as_ref().and_then(|bound| bound.description.as_ref());
+        let array_columns = description.map(|(_, it)| it.array_columns.clone()).unwrap_or_default();
+        let bound = Mutex::new(bound);
         Ok(Prepared {
             statement,
             parameters,
             columns,
+            array_columns,
+            list_parameters,
             is_truncation: false,
-            bound: Mutex::new(bound),
+            bound,
         })
     }
 
-    async fn bind_first(&self, statement: &Arc<Statement>, hints: &Hints) -> Result<Option<Bound>> {
+    async fn bind_first(&self, statement: &Arc<Statement>, shape: &Shape) -> Result<Option<Bound>> {
         self.check_not_failed(statement)?;
         if statement.query().is_none() {
             return Ok(None);
@@ -94,23 +129,23 @@ impl Connection {
         if !statement.is_write()
             && let Some(snapshot) = self.fixed_snapshot().await?
         {
-            return self.bind(statement, hints, &snapshot.catalog).await.map(Some);
+            return self.bind(statement, shape, &snapshot.catalog).await.map(Some);
         }
-        self.bind_or_refresh(statement, hints, &self.shared.node.known_catalog()).await.map(Some)
+        self.bind_or_refresh(statement, shape, &self.shared.node.known_catalog()).await.map(Some)
     }
 
     /// Binds against a catalog that may be old, and so confirms it before reporting an error.
     async fn bind_or_refresh(
         &self,
         statement: &Arc<Statement>,
-        hints: &Hints,
+        shape: &Shape,
         known: &Arc<Catalog>,
     ) -> Result<Bound> {
-        match self.bind(statement, hints, known).await {
+        match self.bind(statement, shape, known).await {
             Ok(bound) => Ok(bound),
             Err(error) => match self.shared.node.catalog().await? {
                 current if current.version == known.version => Err(error),
-                current => self.bind(statement, hints, &current).await,
+                current => self.bind(statement, shape, &current).await,
             },
         }
     }
@@ -118,19 +153,23 @@ impl Connection {
     async fn bind(
         &self,
         statement: &Arc<Statement>,
-        hints: &Hints,
+        shape: &Shape,
         catalog: &Arc<Catalog>,
     ) -> Result<Bound> {
-        let (engine, zone) = (self.shared.engine.clone(), self.settings.zone);
-        let (statement, hints, catalog) = (statement.clone(), hints.to_vec(), catalog.clone());
-        let user = self.user.clone();
+        let (engine, settings) = (self.shared.engine.clone(), self.settings.clone());
+        let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
+        let (draft, user) = (&self.transaction.draft, self.user.clone());
+        let (catalog, draft) = (draft.over(catalog.clone()), draft.version());
         offload(move || {
             let mut query = statement.query().ok_or_else(has_no_plan)?.clone();
-            crate::pg_catalog::expand(&mut query, &catalog)
-                .map_err(|_| Error::unsupported("this use of pg_catalog"))?;
+            lists::write_out(&mut query, &lists, hints.len());
+            let description = pg_catalog::expand(&mut query, &catalog, &settings)?;
+            let zone = settings.zone;
             let time_zone = (zone != Zone::UTC).then(|| zone.arrow_name());
-            let settings = tidemark_query::Settings { time_zone };
-            Ok(Bound { plan: engine.prepare(&catalog, query, &hints, &settings, user)?, zone })
+            let meaning = tidemark_query::Settings { time_zone };
+            let plan = engine.prepare(&catalog, query, &hints, &meaning, user)?;
+            let description = description.map(|description| (settings, description));
+            Ok(Bound { plan, zone, draft, lists, description })
         })
         .await
     }
@@ -154,21 +193,27 @@ impl Connection {
         mut parameters: Vec<ScalarValue>,
     ) -> Result<Running> {
         let mut bound = prepared.bound.lock().clone().ok_or_else(has_no_plan)?;
+        let (mut planned, lists) = (bound.plan.parameters.clone(), lists::spread(&mut parameters)?);
+        if lists != bound.lists {
+            planned = lists::spread_types(&prepared.parameters, &lists);
+        }
         let needs_epoch = bound.plan.needs_snapshot || is_guarded(&bound.plan);
         let snapshot = if needs_epoch { Some(self.snapshot_for(&bound.plan).await?) } else { None };
         let catalog = match (&snapshot, self.shared.node.known_catalog()) {
             (Some(snapshot), _) => snapshot.catalog.clone(),
+            // Another connection's definition may not have reached this node yet.
+            _ if bound.description.is_some() => self.shared.node.catalog().await?,
             (None, known) if known.version >= bound.plan.catalog_version => known,
             (None, _) => self.shared.node.catalog().await?,
         };
-        let types = parameter_types(&bound.plan.parameters, &mut parameters);
-        let needed = (catalog.version, self.settings.zone, &types);
-        if (bound.plan.catalog_version, bound.zone, &bound.plan.parameters) != needed {
-            let hints: Vec<_> = types.into_iter().map(Some).collect();
+        let types = parameter_types(&planned, &mut parameters);
+        let own = (bound.plan.catalog_version, &bound.lists, &bound.plan.parameters);
+        if own != (catalog.version, &lists, &types) || !bound.suits(self) {
+            let shape = Shape { hints: types.into_iter().map(Some).collect(), lists };
             let was_flushed = needs_flush(&bound.plan);
             bound = match snapshot {
-                Some(_) => self.bind(&prepared.statement, &hints, &catalog).await?,
-                None => self.bind_or_refresh(&prepared.statement, &hints, &catalog).await?,
+                Some(_) => self.bind(&prepared.statement, &shape, &catalog).await?,
+                None => self.bind_or_refresh(&prepared.statement, &shape, &catalog).await?,
             };
             *prepared.bound.lock() = Some(bound.clone());
             if needs_flush(&bound.plan) && !was_flushed {
@@ -176,8 +221,8 @@ impl Connection {
             }
         }
         let plan = bound.plan;
+        self.check_needs_no_own_rows(&prepared.statement, &plan, catalog)?;
         self.authorize_plan(prepared, &plan).await?;
-        self.check_sees_no_unsaved_rows(&plan, &catalog)?;
         self.transaction.has_begun = true;
         let rows = self.shared.engine.run(&plan, parameters, snapshot.clone());
         let rows = AssertUnwindSafe(rows).catch_unwind();
@@ -217,36 +262,13 @@ impl Connection {
         }
         Ok(snapshot)
     }
-
-    fn check_sees_no_unsaved_rows(&self, plan: &Plan, catalog: &Catalog) -> Result<()> {
-        let Some(unsaved) = &self.transaction.unsaved else { return Ok(()) };
-        let mut reached: Vec<RelationId> = plan.reads.iter().map(|relation| relation.id).collect();
-        if let Action::Update(table) | Action::Delete(table) = &plan.action {
-            reached.push(table.id);
-        }
-        // A view is younger than its sources, so one pass from the youngest reaches them all.
-        for relation in catalog.relations.values().rev() {
-            if !reached.contains(&relation.id) {
-                continue;
-            }
-            if unsaved.has_rows_of(relation.id) {
-                return Err(Code::NOT_SUPPORTED.error(format!(
-                    "reading \"{}\" after writing it in the same transaction is not \
-                     supported; COMMIT first",
-                    relation.name
-                )));
-            }
-            reached.extend(relation.sources());
-        }
-        Ok(())
-    }
 }
 
 fn has_no_plan() -> Error {
     Error::internal("a command has no plan")
 }
 
-fn is_guarded(plan: &Plan) -> bool {
+pub(super) fn is_guarded(plan: &Plan) -> bool {
     matches!(plan.action, Action::Update(_) | Action::Delete(_))
 }
 

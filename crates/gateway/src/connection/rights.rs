@@ -12,6 +12,7 @@ use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
 use tidemark_query::{Action, Prepared as Plan};
 use tidemark_sql::sqlparser::ast;
 
+use super::draft::is_provisional;
 use super::{Connection, Prepared, offload};
 use crate::login::{random_key, scram};
 use crate::statement::AccessCommand;
@@ -42,6 +43,10 @@ impl Connection {
         table: &Arc<Relation>,
         privilege: Privilege,
     ) -> Result<()> {
+        // The commit comes back here with the real table.
+        if is_provisional(table.id) {
+            return Ok(());
+        }
         self.authorize(|rights| rights.check(table, privilege)).await?;
         let used = &mut self.transaction.used_privileges;
         if !self.user.is_tidemark()

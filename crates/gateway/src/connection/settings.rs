@@ -29,7 +29,7 @@ enum Rule {
 }
 
 /// Each setting's name, default and rule. Clients are told of changes to the first [`REPORTED`].
-const KNOWN: [(&str, &str, Rule); 31] = [
+const KNOWN: [(&str, &str, Rule); 33] = [
     ("application_name", "", Rule::Any),
     ("client_encoding", "UTF8", Rule::Keeps(is_utf8)),
     ("DateStyle", "ISO, MDY", Rule::Keeps(is_iso)),
@@ -45,6 +45,7 @@ const KNOWN: [(&str, &str, Rule); 31] = [
     ("TimeZone", "UTC", Rule::Own),
     ("bytea_output", "hex", Rule::Any),
     ("client_min_messages", "notice", Rule::Any),
+    ("default_table_access_method", "heap", Rule::ReadOnly),
     ("default_transaction_isolation", ISOLATION_LEVELS[0], Rule::Own),
     ("extra_float_digits", "1", Rule::Keeps(|digits| matches!(digits, "1" | "2" | "3"))),
     ("idle_in_transaction_session_timeout", "0", Rule::Keeps(|value| value == "0")),
@@ -52,6 +53,7 @@ const KNOWN: [(&str, &str, Rule); 31] = [
     ("lc_collate", "C", Rule::ReadOnly),
     ("lock_timeout", "0", Rule::Any),
     ("max_identifier_length", "63", Rule::ReadOnly),
+    ("max_index_keys", "1600", Rule::ReadOnly),
     ("password_encryption", "scram-sha-256", Rule::Keeps(|method| method == "scram-sha-256")),
     ("read_epoch", "", Rule::Own),
     ("row_security", "on", Rule::Any),
@@ -156,6 +158,11 @@ impl Settings {
             }
         }
         Some(value.into())
+    }
+
+    /// Whether SHOW certainly gives the same for both.
+    pub(super) fn shows_same_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.texts, &other.texts) && self.write_id == other.write_id
     }
 
     /// The settings that drivers track, if they differ from what the client was told before.

@@ -1,5 +1,6 @@
 //! CREATE TABLE AS: a CREATE TABLE and an INSERT, which is one write. If that fails or is
-//! cancelled, the table is dropped again. A gateway that dies in between leaves it empty.
+//! cancelled, the table is dropped again. A gateway that dies in between leaves it empty. In a
+//! block, both wait for the commit.
 
 use std::sync::Arc;
 
@@ -27,7 +28,8 @@ impl Drop for Unfilled {
 
 impl Connection {
     pub(super) async fn create_table_as(&mut self, command: &TableAs) -> Result<Reply> {
-        if self.settings.write_id.is_some() || self.transaction.unsaved.is_some() {
+        let follows_write = self.has_unsaved_writes() && !self.transaction.is_drafting;
+        if self.settings.write_id.is_some() || follows_write {
             return Err(Error::unsupported(
                 "CREATE TABLE AS with a write_id, or after another write",
             ));
@@ -46,6 +48,9 @@ impl Connection {
                 return Ok(Reply::Done("CREATE TABLE AS"));
             }
             outcome => outcome?,
+        }
+        if self.transaction.is_drafting {
+            return self.fill(&name, &command.query).await;
         }
         let node = self.shared.node.clone();
         let mut unfilled = Unfilled(node.clone(), Some(node.catalog().await?.find(&name)?.id));
@@ -66,7 +71,9 @@ impl Connection {
         let insert = format!("INSERT INTO {} SELECT * FROM ({query}\n) AS source", quote(table));
         let insert = self.prepare_text(&insert).await?;
         let reply = self.write(&insert, Vec::new(), false).await?;
-        self.save().await?;
+        if !self.transaction.is_drafting {
+            self.save().await?;
+        }
         Ok(if let Reply::Wrote(_, rows) = reply { Reply::Wrote("SELECT", rows) } else { reply })
     }
 }

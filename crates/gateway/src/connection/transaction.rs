@@ -7,11 +7,13 @@ use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
 use tidemark_node::Snapshot;
 
-use super::write::Unsaved;
+use super::draft::Draft;
+use super::savepoint::Savepoint;
+use super::unsaved::Unsaved;
 use super::{Connection, Settings, WARNING};
 use crate::statement::{Modes, Statement};
 
-const NO_ACTIVE_TRANSACTION: Code = Code(*b"25P01");
+pub const NO_ACTIVE_TRANSACTION: Code = Code(*b"25P01");
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Block {
@@ -35,6 +37,10 @@ pub struct Transaction {
     pub unsaved: Option<Unsaved>,
     /// What its writes have needed.
     pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
+    pub draft: Draft,
+    /// Whether its definitions wait for the commit.
+    pub is_drafting: bool,
+    pub savepoints: Vec<Savepoint>,
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
     pub has_defined: bool,
@@ -54,6 +60,9 @@ impl Transaction {
             is_writing: false,
             unsaved: None,
             used_privileges: Vec::new(),
+            draft: Draft::default(),
+            is_drafting: false,
+            savepoints: Vec::new(),
             must_flush: false,
             has_defined: false,
             settings_at_start: settings.clone(),
@@ -105,8 +114,10 @@ impl Connection {
     }
 
     pub fn check_not_failed(&self, statement: &Statement) -> Result<()> {
-        let is_exempt =
-            matches!(statement, Statement::Commit | Statement::Rollback | Statement::Empty);
+        let is_exempt = matches!(
+            statement,
+            Statement::Commit | Statement::Rollback | Statement::RollbackTo(_) | Statement::Empty
+        );
         if self.block() == Block::Failed && !is_exempt {
             let message =
                 "current transaction is aborted, commands ignored until end of transaction block";
@@ -120,7 +131,10 @@ impl Connection {
         if self.block() != Block::None {
             return Ok(());
         }
-        self.save().await?;
+        match self.transaction.draft.is_empty() {
+            true => self.save().await?,
+            false => Box::pin(self.commit_draft()).await?,
+        }
         if self.transaction.must_flush {
             // The write is saved, so no error from here on may say that it is not.
             self.awaits_outcome = true;
@@ -140,6 +154,7 @@ impl Connection {
                 .push(Code::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
         }
         self.transaction.block = Block::Open;
+        self.draft_definitions();
         self.transaction.set_modes(modes)
     }
 
@@ -172,7 +187,10 @@ impl Connection {
         if transaction.block == Block::None {
             return self.start_next();
         }
-        (transaction.block, transaction.unsaved, transaction.held) = (Block::Failed, None, None);
+        transaction.block = Block::Failed;
+        if transaction.savepoints.is_empty() {
+            (transaction.unsaved, transaction.held) = (None, None);
+        }
     }
 
     fn start_next(&mut self) {

@@ -43,7 +43,7 @@ impl Connection {
 
     /// A table with a primary key is emptied by a DELETE, which is part of the transaction.
     pub(super) async fn truncate(&mut self, names: &[String], is_last: bool) -> Result<Reply> {
-        let (catalog, mut streams) = (self.shared.node.catalog().await?, Vec::new());
+        let (catalog, mut streams) = (self.catalog().await?, Vec::new());
         for name in names {
             let table = check_kind(catalog.find(name)?, false)?;
             self.authorize(|rights| rights.check(table, Privilege::Truncate)).await?;

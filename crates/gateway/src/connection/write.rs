@@ -1,21 +1,22 @@
 //! Gathering a transaction's rows, and saving them as one write.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
+use tidemark_base::{Code, Error, Result, WriteAt, env};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation};
-use tidemark_node::{Deletions, Snapshot};
+use tidemark_node::Snapshot;
 use tidemark_query::Action;
-use tidemark_storage::{IDENTITY_COLUMNS, WriteBuilder};
+use tidemark_storage::IDENTITY_COLUMNS;
 use tokio::time::Instant;
 
+use super::own_rows::is_by_key;
 use super::plan::Running;
+use super::unsaved::{Target, Unsaved, size_bytes};
 use super::{Block, Connection, Prepared, Reply, WARNING, offload};
 use crate::copy::Decoder;
 
@@ -25,45 +26,15 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 const CONFLICT_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
-/// A transaction's rows, encoded.
-pub struct Unsaved {
-    builder: WriteBuilder,
-    /// Each table, and whether it is keyed.
-    tables: BTreeMap<RelationId, bool>,
-    deletions: Deletions,
-    memory: Reservation,
-}
-
-impl Unsaved {
-    pub fn has_rows_of(&self, table: RelationId) -> bool {
-        self.tables.contains_key(&table)
-    }
-
-    fn push(mut self, table: &Relation, op: Op, rows: &RecordBatch) -> Result<Self> {
-        self.builder.push(table, op, rows)?;
-        self.tables.insert(table.id, !table.is_stream());
-        self.memory.try_grow(self.builder.memory_bytes().saturating_sub(self.memory.bytes()))?;
-        Ok(self)
-    }
-}
-
-/// The size of a batch's own rows, whatever buffers they share with others.
-pub fn size_bytes(rows: &RecordBatch) -> usize {
-    let bytes = |array: &ArrayRef| match array.data_type().primitive_width() {
-        Some(width) => width * array.len(),
-        None => array.to_data().get_slice_memory_size().unwrap_or(0),
-    };
-    rows.columns().iter().map(bytes).sum()
-}
-
 impl Connection {
     /// Begins a statement that brings its own rows for a table.
     pub async fn table_to_write(&mut self, name: &str) -> Result<Arc<Relation>> {
         self.note_write(true);
         self.begin_write()?;
-        let table = match self.shared.node.known_catalog().find(name) {
+        let draft = &self.transaction.draft;
+        let table = match draft.over(self.shared.node.known_catalog()).find(name) {
             Ok(table) if !table.is_view() => table.clone(),
-            _ => self.shared.node.catalog().await?.find(name)?.clone(),
+            _ => draft.over(self.shared.node.catalog().await?).find(name)?.clone(),
         };
         if table.is_view() {
             return Err(Code::WRONG_OBJECT_TYPE
@@ -89,14 +60,24 @@ impl Connection {
 
     /// Adds rows that have exactly the table's columns to the transaction, and counts them.
     pub async fn push(&mut self, table: &Arc<Relation>, op: Op, rows: RecordBatch) -> Result<u64> {
+        self.push_to(self.target(table, op), rows).await
+    }
+
+    fn target(&self, table: &Arc<Relation>, op: Op) -> Target {
+        let is_drafted = self.transaction.draft.touches(table.id);
+        Target { table: table.clone(), op, is_drafted, is_by_key: false }
+    }
+
+    async fn push_to(&mut self, target: Target, rows: RecordBatch) -> Result<u64> {
         let count = rows.num_rows() as u64;
-        if count > 0 {
-            let is_small = size_bytes(&rows) <= MAX_INLINE_BYTES;
-            let (unsaved, table) = (self.take_unsaved(), table.clone());
-            let push = move || unsaved.push(&table, op, &rows);
-            self.transaction.unsaved = Some(if is_small { push() } else { offload(push).await }?);
+        if count == 0 {
+            return Ok(0);
         }
-        Ok(count)
+        let (is_small, mut unsaved) = (size_bytes(&rows) <= MAX_INLINE_BYTES, self.take_unsaved());
+        let push = move || Ok((unsaved.push(target, rows), unsaved));
+        let (pushed, unsaved) = if is_small { push() } else { offload(push).await }?;
+        self.transaction.unsaved = Some(unsaved);
+        pushed.map(|()| count)
     }
 
     /// Runs an INSERT, UPDATE or DELETE. If it is its whole transaction, it is saved here, where it
@@ -108,11 +89,11 @@ impl Connection {
         is_last: bool,
     ) -> Result<Reply> {
         if !is_last || self.block() != Block::None || self.transaction.has_begun {
-            return self.gather(prepared, parameters).await.map(|(reply, _)| reply);
+            return self.gather(prepared, parameters, true).await.map(|(reply, _)| reply);
         }
         let (mut deadline, mut pause) = (None, Duration::from_millis(2));
         loop {
-            let (reply, is_guarded) = self.gather(prepared, parameters.clone()).await?;
+            let (reply, is_guarded) = self.gather(prepared, parameters.clone(), false).await?;
             if self.contention.has_turn() {
                 deadline.get_or_insert(Instant::now() + CONFLICT_PATIENCE);
             }
@@ -134,6 +115,7 @@ impl Connection {
         &mut self,
         prepared: &Prepared,
         parameters: Vec<ScalarValue>,
+        may_be_followed: bool,
     ) -> Result<(Reply, bool)> {
         self.begin_write()?;
         let _turn = match prepared.table_to_correct() {
@@ -147,11 +129,12 @@ impl Connection {
             (Action::Delete(table), Some(read_at)) => ("DELETE", table, Op::Delete { read_at }),
             _ => return Err(Error::internal("a write was planned as a read")),
         };
+        let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
         let mut count = 0;
         while let Some(batch) = rows.try_next().await? {
             count += match snapshot.as_ref().filter(|_| op != Op::Insert && table.is_stream()) {
                 Some(snapshot) => self.correct(table, snapshot, batch).await?,
-                None => self.push(table, op, batch).await?,
+                None => self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?,
             };
         }
         Ok((Reply::Wrote(tag, count), op != Op::Insert))
@@ -170,8 +153,9 @@ impl Connection {
             rows.project(&range.collect::<Vec<_>>()).map_err(Error::internal)
         };
         let mut unsaved = self.take_unsaved();
-        unsaved.deletions.add(snapshot, stream, rows.columns())?;
+        let added = unsaved.deletions.add(snapshot, stream, rows.columns());
         self.transaction.unsaved = Some(unsaved);
+        added?;
         if rows.num_columns() > width + IDENTITY_COLUMNS {
             self.push(stream, Op::Insert, columns(width + IDENTITY_COLUMNS..rows.num_columns())?)
                 .await?;
@@ -188,27 +172,20 @@ impl Connection {
     }
 
     fn take_unsaved(&mut self) -> Unsaved {
-        self.transaction.unsaved.take().unwrap_or_else(|| Unsaved {
-            builder: WriteBuilder::new(),
-            tables: BTreeMap::new(),
-            deletions: Deletions::default(),
-            memory: self.shared.node.write_budget().charge(0),
-        })
+        let new = || Unsaved::new(self.shared.node.write_budget().charge(0));
+        self.transaction.unsaved.take().unwrap_or_else(new)
     }
 
     pub(super) async fn save(&mut self) -> Result<()> {
-        let Some(Unsaved { builder, tables, deletions, mut memory }) =
-            self.transaction.unsaved.take()
-        else {
-            return Ok(());
-        };
+        let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };
         self.authorize_commit().await?;
-        let (rows, name) = (builder.rows(), self.write_name());
+        let (write, name) = (unsaved.finish()?, self.write_name());
+        let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
         if rows == 0 && name.is_none() {
             self.contention.conclude(false);
             return Ok(());
         }
-        let (write, node) = (builder.finish(), &self.shared.node);
+        let node = &self.shared.node;
         // A correction is kept while a copy of it is sent, because it may have to be sent again.
         memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
         let (is_guarded, _turn) = (write.is_guarded(), self.contention.keep_turn());

@@ -61,7 +61,9 @@ async fn create_if_asked(
     let options = command.table_definition_options.unwrap_or_default();
     let guard = match (options.if_not_exist(), options.if_exists()) {
         (_, TableExistsOption::Replace) => {
-            return Err(Error::unsupported("replacing a table by ingest"));
+            call.connection().draft_definitions();
+            call.run_text(&format!("DROP TABLE IF EXISTS {}", quote(&command.table))).await?;
+            ""
         }
         (TableNotExistOption::Create, TableExistsOption::Fail) => "",
         (_, TableExistsOption::Fail) => {

@@ -7,6 +7,7 @@
 mod batches;
 mod guard;
 mod ingest;
+mod metadata;
 mod receipt;
 mod session;
 mod socket;
@@ -14,7 +15,8 @@ mod socket;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
@@ -28,12 +30,12 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::Column;
+use tidemark_catalog::{Catalog, Column};
+use tidemark_query::Rows;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::Shared;
-use crate::connection::Output;
 use guard::Guarded;
 use receipt::WithReceipts;
 use session::{Call, Outcome};
@@ -107,20 +109,58 @@ impl FlightSqlService for Service {
         flight_info(&mut call, outcome, request)
     }
 
+    async fn get_flight_info_sql_info(
+        &self,
+        command: CommandGetSqlInfo,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe(request, |_| metadata::server(command)).await
+    }
+
+    async fn get_flight_info_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe(request, |_| metadata::catalogs(command)).await
+    }
+
+    async fn get_flight_info_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe(request, |_| metadata::schemas(command)).await
+    }
+
+    async fn get_flight_info_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe(request, |_| metadata::table_types(command)).await
+    }
+
+    async fn get_flight_info_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        describe(request, |catalog| metadata::tables(command, catalog)).await
+    }
+
     async fn do_get_statement(
         &self,
         ticket: TicketStatementQuery,
         request: Request<Ticket>,
     ) -> Reply<<Self as FlightService>::DoGetStream> {
         let peer = Peer::of(&request).map_err(status)?;
-        let Output { columns, rows, .. } =
+        let (schema, rows) =
             peer.session().await.take_result(&ticket.statement_handle).map_err(status)?;
-        let schema = Arc::new(schema_of(&columns));
         let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
         let rows = rows.and_then(move |batch| {
             peer.shared().metrics.rows_returned.add(batch.num_rows() as u64);
-            let renamed =
-                arrow::array::RecordBatch::try_new(schema.clone(), batch.columns().into());
+            let renamed = RecordBatch::try_new(schema.clone(), batch.columns().into());
             std::future::ready(renamed.map_err(Error::internal))
         });
         let data = encoder.build(rows.map_err(|error| status(error).into()));
@@ -157,8 +197,8 @@ impl FlightSqlService for Service {
         let (handle, columns, parameters) = call.pause(outcome)?;
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: handle,
-            dataset_schema: encode_schema(&columns)?,
-            parameter_schema: encode_schema(&parameters)?,
+            dataset_schema: encode_schema(&schema_of(&columns))?,
+            parameter_schema: encode_schema(&schema_of(&parameters))?,
         })
     }
 
@@ -205,15 +245,34 @@ fn flight_info(
     outcome: Outcome,
     request: Request<FlightDescriptor>,
 ) -> Reply<FlightInfo> {
-    let mut info = FlightInfo::new().with_descriptor(request.into_inner());
-    let output = match outcome {
-        Outcome::Rows(output) => output,
-        Outcome::Count(_) => {
-            Output { columns: Vec::new(), rows: stream::empty().boxed(), tag: None }
-        }
+    let (columns, rows) = match outcome {
+        Outcome::Rows(output) => (output.columns, output.rows),
+        Outcome::Count(_) => (Vec::new(), stream::empty().boxed()),
     };
-    info.schema = encode_schema(&output.columns)?;
-    let ticket = TicketStatementQuery { statement_handle: call.keep_result(output) };
+    offer(call, schema_of(&columns).into(), rows, request)
+}
+
+/// Answers a question about the server or its tables.
+async fn describe(
+    request: Request<FlightDescriptor>,
+    answer: impl FnOnce(&Catalog) -> arrow_flight::error::Result<RecordBatch>,
+) -> Reply<FlightInfo> {
+    let mut call = Call::resume(&request).await?;
+    let catalog = call.connection().catalog().await;
+    let rows = call.pause(catalog.and_then(|catalog| answer(&catalog).map_err(Error::internal)))?;
+    offer(&mut call, rows.schema(), stream::iter([Ok(rows)]).boxed(), request)
+}
+
+/// Keeps rows until the client fetches them, and tells it how.
+fn offer(
+    call: &mut Call,
+    schema: SchemaRef,
+    rows: Rows,
+    request: Request<FlightDescriptor>,
+) -> Reply<FlightInfo> {
+    let mut info = FlightInfo::new().with_descriptor(request.into_inner());
+    info.schema = encode_schema(&schema)?;
+    let ticket = TicketStatementQuery { statement_handle: call.keep_result(schema, rows) };
     let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
     Ok(Response::new(info.with_endpoint(endpoint)))
 }
@@ -222,9 +281,8 @@ fn schema_of(columns: &[Column]) -> Schema {
     Schema::new(columns.iter().map(|column| column.field().with_nullable(true)).collect::<Vec<_>>())
 }
 
-fn encode_schema(columns: &[Column]) -> Result<Bytes, Status> {
-    let encoded =
-        IpcMessage::try_from(SchemaAsIpc::new(&schema_of(columns), &IpcWriteOptions::default()));
+fn encode_schema(schema: &Schema) -> Result<Bytes, Status> {
+    let encoded = IpcMessage::try_from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()));
     encoded.map(|message| message.0).map_err(|error| status(Error::internal(error)))
 }
 

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::User;
 use tidemark_catalog::{Column, ColumnType};
+use tidemark_query::Rows;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
@@ -34,7 +36,7 @@ pub struct Session {
     connection: Connection,
     statements: HashMap<Bytes, Stored>,
     /// Handles are big-endian counts, so the first is the oldest.
-    results: BTreeMap<Bytes, Output>,
+    results: BTreeMap<Bytes, (SchemaRef, Rows)>,
     last_handle: u64,
     parameter_bytes: usize,
 }
@@ -67,7 +69,7 @@ impl Session {
         Self { connection, statements, results, last_handle: 0, parameter_bytes: 0 }
     }
 
-    pub fn take_result(&mut self, handle: &Bytes) -> Result<Output> {
+    pub fn take_result(&mut self, handle: &Bytes) -> Result<(SchemaRef, Rows)> {
         let message = "the result has been fetched or dropped, or belongs to another connection";
         self.results.remove(handle).ok_or_else(|| Code(*b"34000").error(message))
     }
@@ -219,7 +221,7 @@ impl Call {
             Reply::Empty | Reply::Done(_) | Reply::Forget(..) => Ok(Outcome::Count(0)),
             Reply::Wrote(_, rows) => Ok(Outcome::Count(rows)),
             Reply::Rows(output) => {
-                let next = move |mut rows: tidemark_query::Rows| async move {
+                let next = move |mut rows: Rows| async move {
                     Ok(until(deadline, rows.try_next()).await?.map(|batch| (batch, rows)))
                 };
                 Ok(Outcome::Rows(Output {
@@ -323,12 +325,12 @@ impl Call {
     }
 
     /// Keeps a result until it is fetched, and returns its handle.
-    pub fn keep_result(&mut self, output: Output) -> Bytes {
+    pub fn keep_result(&mut self, schema: SchemaRef, rows: Rows) -> Bytes {
         if self.session.results.len() >= MAX_RESULTS {
             self.session.results.pop_first();
         }
         let handle = self.session.new_handle();
-        self.session.results.insert(handle.clone(), output);
+        self.session.results.insert(handle.clone(), (schema, rows));
         handle
     }
 }

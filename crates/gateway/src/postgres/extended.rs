@@ -8,13 +8,14 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use tidemark_base::{Code, Error, Result};
 
+use super::arrays::{array_of, element_of, read_list};
 use super::reply::{Completion, Cursor};
 use super::types::{self, Formats};
 use super::wire::{Body, violation};
 use super::{Client, wait};
-use crate::connection::{Block, MAX_PREPARED, Prepared, Reply};
+use crate::connection::{Block, MAX_PREPARED, Prepared, Reply, list_parameters};
 use crate::statement::Statement;
-use crate::value::{excerpt, read_parameter};
+use crate::value::{Format, excerpt, read_parameter};
 
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;
@@ -61,12 +62,17 @@ impl Client {
         if self.statements.len() >= MAX_PREPARED && !name.is_empty() {
             return Err(too_many(MAX_PREPARED, "prepared statements"));
         }
-        let hints =
-            oids.iter().map(|&oid| types::declared(oid as u32)).collect::<Result<Vec<_>>>()?;
+        let lists = statement.query().map(list_parameters).unwrap_or_default();
+        let hint = |(index, &oid): (usize, &i32)| match lists.contains(&index) {
+            true => types::declared(element_of(oid as u32)?),
+            false => types::declared(oid as u32),
+        };
+        let hints = oids.iter().enumerate().map(hint).collect::<Result<Vec<_>>>()?;
         let prepare = self.connection.prepare(statement, &hints);
         let prepared = wait(&mut self.wire, &self.interrupt, prepare).await?;
         let oid = |(index, &data_type)| match hints.get(index) {
             Some(&Some(_)) => oids[index] as u32,
+            _ if lists.contains(&index) => array_of(types::describe(data_type).0),
             _ => types::describe(data_type).0,
         };
         let parameter_oids = prepared.parameters.iter().enumerate().map(oid).collect();
@@ -100,6 +106,9 @@ impl Client {
             (_, None) => Formats::default(),
         };
         body.end()?;
+        if prepared.array_columns.iter().any(|&index| formats.of(index) == Format::Binary) {
+            return Err(Error::unsupported("an array in a binary result"));
+        }
         Ok(Portal { statement, formats, parameters: Some(parameters), cursor: None })
     }
 
@@ -117,7 +126,9 @@ impl Client {
         }
         let read = |index: usize| {
             let (data_type, zone) = (prepared.parameters[index], self.connection.settings().zone);
-            read_parameter(values[index].as_deref(), formats.of(index), data_type, zone)
+            let is_list = prepared.list_parameters.contains(&index);
+            let read = if is_list { read_list } else { read_parameter };
+            read(values[index].as_deref(), formats.of(index), data_type, zone)
                 .map_err(|error| error.code.error(format!("parameter ${}: {error}", index + 1)))
         };
         (0..required).map(read).collect()
@@ -137,7 +148,11 @@ impl Client {
             _ => return Err(violation("invalid DESCRIBE message subtype")),
         };
         match &statement.prepared.columns {
-            Some(columns) => self.wire.send(types::row_description(columns, &formats)),
+            Some(columns) => self.wire.send(types::row_description(
+                columns,
+                &statement.prepared.array_columns,
+                &formats,
+            )),
             None => self.wire.send(NoData::new()),
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! with a simple query's last statement, or at Sync. Its commit comes before the last
 //! `CommandComplete` whenever that is possible, since some drivers report success on seeing it.
 
+mod arrays;
 mod cancel;
 mod extended;
 mod login;
@@ -30,6 +31,7 @@ use crate::Shared;
 use crate::accept::{Acceptor, Socket};
 use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
 use crate::statement::Statement;
+pub use arrays::array_of;
 pub use cancel::Registry;
 use cancel::{Interrupt, MAX_CONNECTIONS};
 use extended::{Named, Portal};
@@ -210,7 +212,11 @@ impl Client {
         let completion = match wait(&mut self.wire, &self.interrupt, execute).await? {
             Reply::Rows(output) => {
                 let formats = Formats::default();
-                self.wire.send(types::row_description(&output.columns, &formats));
+                self.wire.send(types::row_description(
+                    &output.columns,
+                    &prepared.array_columns,
+                    &formats,
+                ));
                 self.send_rows(&mut Cursor::new(output), &formats, u64::MAX).await?
             }
             reply => self.follow(reply).await?,

@@ -5,6 +5,7 @@ use pgwire::messages::data::{FieldDescription, RowDescription};
 use tidemark_base::{Error, Result};
 use tidemark_catalog::{Column, ColumnType};
 
+use super::arrays::array_of;
 use super::wire::violation;
 use crate::value::Format;
 
@@ -62,7 +63,7 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
         Some(Type::UNKNOWN) => return Ok(None),
         Some(Type::BOOL) => ColumnType::Boolean,
         Some(Type::INT2) => ColumnType::SmallInt,
-        Some(Type::INT4) => ColumnType::Int,
+        Some(Type::INT4 | Type::OID) => ColumnType::Int,
         Some(Type::INT8) => ColumnType::BigInt,
         Some(Type::FLOAT4) => ColumnType::Real,
         Some(Type::FLOAT8) => ColumnType::Double,
@@ -80,9 +81,11 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
     }))
 }
 
-pub fn row_description(columns: &[Column], formats: &Formats) -> RowDescription {
+/// `arrays` are the columns whose texts are arrays.
+pub fn row_description(columns: &[Column], arrays: &[usize], formats: &Formats) -> RowDescription {
     let field = |(index, column): (usize, &Column)| {
         let ((oid, size, modifier), format) = (describe(column.data_type), formats.of(index));
+        let oid = if arrays.contains(&index) { array_of(oid) } else { oid };
         FieldDescription::new(column.name.clone(), 0, 0, oid, size, modifier, format as i16)
     };
     RowDescription::new(columns.iter().enumerate().map(field).collect())

@@ -27,7 +27,7 @@ const REFUSED: [&str; 11] = [
     "reset",
 ];
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct AccessCommand {
     pub tag: &'static str,
     pub change: AccessChange,

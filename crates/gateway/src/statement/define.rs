@@ -196,6 +196,27 @@ fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
     Ok((columns, keys.pop()))
 }
 
+/// Reads the rest of a CREATE INDEX on plain columns.
+pub fn create_index(lexer: &mut Lexer) -> Result<Statement> {
+    lexer.words("concurrently");
+    lexer.words("if not exists");
+    if !lexer.words("on") {
+        lexer.name()?;
+        lexer.expect_words("on")?;
+    }
+    let table = relation_name(lexer)?;
+    lexer.words("using btree");
+    let column = |lexer: &mut Lexer| {
+        let name = lexer.name()?;
+        let _ = lexer.words("asc") || lexer.words("desc");
+        Ok(name)
+    };
+    match lexer.group(column) {
+        Ok(columns) if lexer.is_at_end() => Ok(Statement::CreateIndex { table, columns }),
+        _ => Err(Error::unsupported("this form of CREATE INDEX")),
+    }
+}
+
 fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let if_not_exists = !replaces && lexer.words("if not exists");
     let name = check_name(relation_name(lexer)?)?;

@@ -32,8 +32,8 @@ const PLANNING_BYTES_PER_TOKEN: usize = 512;
 
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter analyze call checkpoint close cluster comment create declare \
-    discard do drop execute fetch import listen load lock merge move notify prepare \
-    reindex release savepoint security subscribe unlisten vacuum";
+    discard do drop execute fetch import listen load lock merge move notify prepare reindex \
+    security subscribe unlisten vacuum";
 
 #[derive(Debug)]
 pub enum Statement {
@@ -55,6 +55,9 @@ pub enum Statement {
     SetTransaction(Modes),
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     /// Settings and their new values, or `None` for their defaults.
     Set {
         values: Vec<(String, Option<String>)>,
@@ -71,11 +74,15 @@ pub enum Statement {
     Truncate(Vec<String>),
     ExplainView(String),
     CreateTableAs(TableAs),
+    CreateIndex {
+        table: String,
+        columns: Vec<String>,
+    },
     Define(Definition),
 }
 
-/// A change to the cluster, which takes effect at once rather than with its transaction.
-#[derive(Debug)]
+/// A change to the cluster. Outside a block it takes effect at once, rather than at the commit.
+#[derive(Clone, Debug)]
 pub enum Definition {
     CreateTable {
         table: Relation,
@@ -212,6 +219,9 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     }
     if let Some(definition) = define::parse(lexer)? {
         return Ok(Statement::Define(definition));
+    }
+    if lexer.words("create index") {
+        return define::create_index(lexer);
     }
     if lexer.words("truncate") {
         return define::truncate(lexer);

@@ -25,6 +25,11 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Statement>> {
         end(lexer, Statement::Commit)?
     } else if lexer.words("rollback") || lexer.words("abort") {
         end(lexer, Statement::Rollback)?
+    } else if lexer.words("savepoint") {
+        Statement::Savepoint(lexer.name()?)
+    } else if lexer.words("release") {
+        lexer.words("savepoint");
+        Statement::Release(lexer.name()?)
     } else if lexer.words("deallocate") {
         lexer.words("prepare");
         Statement::Deallocate(all_or(lexer, |lexer| lexer.name())?)
@@ -37,12 +42,12 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Statement>> {
 
 fn end(lexer: &mut Lexer, statement: Statement) -> Result<Statement> {
     let _ = lexer.words("work") || lexer.words("transaction");
+    if matches!(statement, Statement::Rollback) && lexer.words("to") {
+        lexer.words("savepoint");
+        return lexer.name().map(Statement::RollbackTo);
+    }
     lexer.words("and no chain");
-    let refused = [
-        ("to", "ROLLBACK TO SAVEPOINT"),
-        ("and chain", "AND CHAIN"),
-        ("prepared", "a prepared transaction"),
-    ];
+    let refused = [("and chain", "AND CHAIN"), ("prepared", "a prepared transaction")];
     match refused.into_iter().find(|(words, _)| lexer.words(words)) {
         Some((_, construct)) => Err(Error::unsupported(construct)),
         None => Ok(statement),

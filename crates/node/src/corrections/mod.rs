@@ -45,7 +45,7 @@ const FILL_PAUSE: Duration = Duration::from_millis(250);
 const FILL_PATIENCE: Duration = Duration::from_secs(300);
 
 /// The rows of streams that a transaction deletes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Deletions {
     /// The first epoch that was read. Holding it keeps the later ones readable too.
     read: Option<Arc<Snapshot>>,

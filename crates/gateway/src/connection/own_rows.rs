@@ -1,0 +1,87 @@
+//! Which statements would have to see what their own transaction has not committed yet.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use tidemark_base::{Code, RelationId, Result};
+use tidemark_catalog::{Catalog, Kind};
+use tidemark_query::{Action, Prepared as Plan};
+use tidemark_sql::identifier;
+use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
+
+use super::Connection;
+use crate::statement::Statement;
+
+impl Connection {
+    pub(super) fn check_needs_no_own_rows(
+        &self,
+        statement: &Statement,
+        plan: &Plan,
+        catalog: Arc<Catalog>,
+    ) -> Result<()> {
+        let (unsaved, draft) = (self.transaction.unsaved.as_ref(), &self.transaction.draft);
+        let refusal = |what: &str, how: &str| {
+            Err(Code::NOT_SUPPORTED.error(format!(
+                "reading {what} after {how} in the same transaction is not supported; COMMIT first"
+            )))
+        };
+        if plan.lists_catalog && !draft.is_empty() {
+            return refusal("this list of tables", "a definition");
+        }
+        let mut reached: Vec<RelationId> = plan.reads.iter().map(|relation| relation.id).collect();
+        if let Action::Update(table) | Action::Delete(table) = &plan.action {
+            reached.push(table.id);
+        }
+        if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
+            return Ok(());
+        }
+        // A view is younger than its sources, so one pass from the youngest reaches them all.
+        for relation in draft.over(catalog).relations.values().rev() {
+            if !reached.contains(&relation.id) {
+                continue;
+            }
+            let name = format!("\"{}\"", relation.name);
+            if draft.touches(relation.id) {
+                return refusal(&name, "creating, altering or truncating it");
+            }
+            if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))
+                && !(unsaved.lists_keys_of(relation.id) && is_by_key(statement, plan))
+            {
+                return refusal(&name, "writing it");
+            }
+            reached.extend(relation.sources());
+        }
+        Ok(())
+    }
+}
+
+/// Whether an UPDATE or DELETE reads nothing but its own rows, and chooses them by their keys alone.
+/// Keys never change, so earlier statements of that kind matter only if they chose the same rows.
+pub fn is_by_key(statement: &Statement, plan: &Plan) -> bool {
+    let (Action::Update(table) | Action::Delete(table)) = &plan.action else { return false };
+    let Kind::Keyed { primary_key } = &table.kind else { return false };
+    let (statement, condition) = match statement.query() {
+        Some(whole @ ast::Statement::Update(update)) if update.from.is_none() => {
+            (whole, &update.selection)
+        }
+        Some(whole @ ast::Statement::Delete(delete)) if delete.using.is_none() => {
+            (whole, &delete.selection)
+        }
+        _ => return false,
+    };
+    let mut relations = 0;
+    let _ = visit_relations(statement, |_| {
+        relations += 1;
+        ControlFlow::<()>::Continue(())
+    });
+    let other_column = visit_expressions(condition, |expr| {
+        let name = match expr {
+            Expr::Identifier(name) => name,
+            Expr::CompoundIdentifier(parts) => &parts[parts.len() - 1],
+            _ => return ControlFlow::Continue(()),
+        };
+        let is_key = primary_key.iter().any(|&index| table.columns[index].name == identifier(name));
+        if is_key { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    relations == 1 && other_column.is_continue()
+}

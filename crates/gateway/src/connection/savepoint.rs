@@ -1,0 +1,82 @@
+//! Savepoints. Nothing of a block has left this process, so going back is forgetting.
+
+use tidemark_base::{Code, Result};
+
+use super::draft::Draft;
+use super::transaction::NO_ACTIVE_TRANSACTION;
+use super::unsaved::{Mark, Unsaved};
+use super::{Block, Connection, Settings};
+use crate::value::excerpt;
+
+const MAX_SAVEPOINTS: usize = 1000;
+const MAX_NAME_BYTES: usize = 1024;
+
+#[derive(Clone)]
+pub struct Savepoint {
+    name: String,
+    rows: Option<Mark>,
+    draft: Draft,
+    settings: Settings,
+    lasting_settings: Option<Settings>,
+}
+
+impl Connection {
+    pub(super) fn savepoint(&mut self, name: &str) -> Result<()> {
+        self.check_in_block()?;
+        let transaction = &mut self.transaction;
+        if transaction.savepoints.len() == MAX_SAVEPOINTS || name.len() > MAX_NAME_BYTES {
+            return Err(Code::LIMIT_EXCEEDED.error(format!(
+                "a transaction can have {MAX_SAVEPOINTS} savepoints at once, \
+                 with names of up to {MAX_NAME_BYTES} bytes"
+            )));
+        }
+        transaction.savepoints.push(Savepoint {
+            name: name.into(),
+            rows: transaction.unsaved.as_mut().map(Unsaved::mark).transpose()?,
+            draft: transaction.draft.clone(),
+            settings: self.settings.clone(),
+            lasting_settings: transaction.lasting_settings.clone(),
+        });
+        Ok(())
+    }
+
+    pub(super) fn release(&mut self, name: &str) -> Result<()> {
+        let index = self.find_savepoint(name)?;
+        self.transaction.savepoints.truncate(index);
+        Ok(())
+    }
+
+    pub(super) fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let index = self.find_savepoint(name)?;
+        let transaction = &mut self.transaction;
+        let point = transaction.savepoints[index].clone();
+        match (point.rows, &mut transaction.unsaved) {
+            (Some(mark), Some(unsaved)) => unsaved.rewind(mark),
+            (None, unsaved) => *unsaved = None,
+            (Some(_), None) => {
+                let message = "the transaction's rows went with the statement that was cancelled";
+                return Err(Code::RETRY.error(message));
+            }
+        }
+        transaction.savepoints.truncate(index + 1);
+        (transaction.block, transaction.draft) = (Block::Open, point.draft);
+        (self.settings, transaction.lasting_settings) = (point.settings, point.lasting_settings);
+        Ok(())
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        self.check_in_block()?;
+        let index = self.transaction.savepoints.iter().rposition(|point| point.name == name);
+        index.ok_or_else(|| {
+            Code(*b"3B001").error(format!("savepoint {} does not exist", excerpt(name)))
+        })
+    }
+
+    fn check_in_block(&self) -> Result<()> {
+        if self.block() == Block::None {
+            let message = "savepoints can only be used in transaction blocks";
+            return Err(NO_ACTIVE_TRANSACTION.error(message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! A transaction's rows, until it commits.
+//!
+//! Most are encoded as they come. Two kinds wait: a run of small INSERTs, such as a driver's batch,
+//! which is encoded as one part, and the rows of tables that the transaction's draft defines, whose
+//! ids are not known yet.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::concat_batches;
+use arrow::row::{RowConverter, SortField};
+use tidemark_base::{Code, Error, RelationId, Reservation, Result};
+use tidemark_catalog::{Catalog, Kind, Op, Relation};
+use tidemark_node::Deletions;
+use tidemark_storage::{Write, WriteBuilder, WriteMark};
+
+/// A batch up to this size joins the run, and the run ends with this many of them.
+const MAX_SMALL_BYTES: usize = 4 << 10;
+const MAX_RUN_BATCHES: usize = 1024;
+/// What a remembered key takes besides its own bytes.
+const KEY_OVERHEAD_BYTES: usize = 48;
+
+pub struct Unsaved {
+    builder: WriteBuilder,
+    /// Each table, and whether it is keyed.
+    pub tables: BTreeMap<RelationId, bool>,
+    pub deletions: Deletions,
+    pub memory: Reservation,
+    run: Option<(Target, Vec<RecordBatch>)>,
+    drafted: Vec<(Arc<Relation>, RecordBatch)>,
+    /// The same rows under their provisional ids, so that too many fail before the commit.
+    rehearsal: WriteBuilder,
+    /// The rows that statements have chosen by their keys alone.
+    keys: HashSet<(RelationId, Box<[u8]>)>,
+    /// The tables that have rows other than those.
+    unlisted: BTreeSet<RelationId>,
+}
+
+/// Where rows go, and what they do there.
+#[derive(Clone)]
+pub struct Target {
+    pub table: Arc<Relation>,
+    pub op: Op,
+    pub is_drafted: bool,
+    /// Whether an UPDATE or DELETE chose them by their keys alone.
+    pub is_by_key: bool,
+}
+
+/// What a savepoint goes back to.
+#[derive(Clone)]
+pub struct Mark {
+    builder: WriteMark,
+    rehearsal: WriteMark,
+    tables: BTreeMap<RelationId, bool>,
+    deletions: Deletions,
+    drafted: usize,
+}
+
+/// The size of a batch's own rows, whatever buffers they share with others.
+pub fn size_bytes(rows: &RecordBatch) -> usize {
+    let bytes = |array: &ArrayRef| match array.data_type().primitive_width() {
+        Some(width) => width * array.len(),
+        None => array.to_data().get_slice_memory_size().unwrap_or(0),
+    };
+    rows.columns().iter().map(bytes).sum()
+}
+
+impl Unsaved {
+    pub fn new(memory: Reservation) -> Self {
+        let (builder, rehearsal, run, drafted) = Default::default();
+        let (tables, deletions, keys, unlisted) = Default::default();
+        Self { builder, tables, deletions, memory, run, drafted, rehearsal, keys, unlisted }
+    }
+
+    pub fn has_rows_of(&self, table: RelationId) -> bool {
+        self.tables.contains_key(&table)
+    }
+
+    /// Whether [`Self::push`] would notice a row of this table that is changed a second time.
+    pub fn lists_keys_of(&self, table: RelationId) -> bool {
+        !self.unlisted.contains(&table)
+    }
+
+    pub fn push(&mut self, target: Target, rows: RecordBatch) -> Result<()> {
+        let table = &target.table;
+        WriteBuilder::check(table, &rows)?;
+        if target.is_by_key {
+            self.list_keys(table, &rows)?;
+        } else {
+            self.unlisted.insert(table.id);
+        }
+        self.tables.insert(table.id, !table.is_stream());
+        let is_small = target.op == Op::Insert && size_bytes(&rows) <= MAX_SMALL_BYTES;
+        match &mut self.run {
+            Some((own, run))
+                if is_small && Arc::ptr_eq(&own.table, table) && run.len() < MAX_RUN_BATCHES =>
+            {
+                run.push(rows);
+                return Ok(());
+            }
+            _ => self.end_run()?,
+        }
+        if is_small {
+            self.run = Some((target, vec![rows]));
+            return Ok(());
+        }
+        self.encode(&target, rows)
+    }
+
+    fn list_keys(&mut self, table: &Relation, rows: &RecordBatch) -> Result<()> {
+        let Kind::Keyed { primary_key } = &table.kind else { return Ok(()) };
+        let key: Vec<_> = primary_key.iter().map(|&index| rows.column(index).clone()).collect();
+        let fields = key.iter().map(|array| SortField::new(array.data_type().clone())).collect();
+        let keys = RowConverter::new(fields).and_then(|converter| converter.convert_columns(&key));
+        for key in &keys.map_err(Error::internal)? {
+            self.memory.try_grow(key.data().len() + KEY_OVERHEAD_BYTES)?;
+            if !self.keys.insert((table.id, key.data().into())) {
+                return Err(Code::NOT_SUPPORTED.error(format!(
+                    "changing a row of \"{}\" twice in one transaction is not supported; \
+                     COMMIT first",
+                    table.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The run stays if this fails, because its statements have succeeded.
+    fn end_run(&mut self) -> Result<()> {
+        let Some((target, run)) = &self.run else { return Ok(()) };
+        let rows = concat_batches(run[0].schema_ref(), run).map_err(Error::internal)?;
+        self.encode(&target.clone(), rows)?;
+        self.run = None;
+        Ok(())
+    }
+
+    /// Adds all the rows or none.
+    fn encode(&mut self, target: &Target, rows: RecordBatch) -> Result<()> {
+        let (builder, drafted_bytes) = match target.is_drafted {
+            true => (&mut self.rehearsal, size_bytes(&rows)),
+            false => (&mut self.builder, 0),
+        };
+        let (before, old_bytes) = (builder.mark(), builder.memory_bytes());
+        builder.push(&target.table, target.op, &rows)?;
+        let reserved = self.memory.try_grow(builder.memory_bytes() - old_bytes + drafted_bytes);
+        reserved.inspect_err(|_| builder.rewind(before))?;
+        self.drafted.extend(target.is_drafted.then(|| (target.table.clone(), rows)));
+        Ok(())
+    }
+
+    pub fn mark(&mut self) -> Result<Mark> {
+        self.end_run()?;
+        Ok(Mark {
+            builder: self.builder.mark(),
+            rehearsal: self.rehearsal.mark(),
+            tables: self.tables.clone(),
+            deletions: self.deletions.clone(),
+            drafted: self.drafted.len(),
+        })
+    }
+
+    /// Listed keys stay, which can only refuse a statement that would have been right.
+    pub fn rewind(&mut self, mark: Mark) {
+        self.builder.rewind(mark.builder);
+        self.rehearsal.rewind(mark.rehearsal);
+        self.drafted.truncate(mark.drafted);
+        (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
+    }
+
+    /// Encodes the drafted tables' rows for the tables that `catalog` now has under their names,
+    /// and returns those.
+    pub fn place_drafted(&mut self, catalog: &Catalog) -> Result<Vec<Arc<Relation>>> {
+        let mut placed = BTreeMap::new();
+        self.end_run()?;
+        self.rehearsal = WriteBuilder::new();
+        for (drafted, rows) in std::mem::take(&mut self.drafted) {
+            let table = catalog.find(&drafted.name)?;
+            if table.columns != drafted.columns {
+                return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
+            }
+            self.builder.push(table, Op::Insert, &rows)?;
+            self.tables.remove(&drafted.id);
+            self.tables.insert(table.id, !table.is_stream());
+            placed.insert(table.id, table.clone());
+        }
+        Ok(placed.into_values().collect())
+    }
+
+    pub fn finish(&mut self) -> Result<Write> {
+        self.end_run()?;
+        Ok(std::mem::take(&mut self.builder).finish())
+    }
+}

@@ -1,0 +1,53 @@
+//! The answers to Flight SQL's questions about the server and its tables.
+
+use arrow::array::RecordBatch;
+use arrow_flight::error::Result;
+use arrow_flight::sql::metadata::SqlInfoDataBuilder;
+use arrow_flight::sql::*;
+use tidemark_catalog::Catalog;
+
+use super::schema_of;
+
+const CATALOG: &str = "tidemark";
+const SCHEMA: &str = "public";
+const TABLE: &str = "TABLE";
+const VIEW: &str = "VIEW";
+
+pub fn server(command: CommandGetSqlInfo) -> Result<RecordBatch> {
+    let mut facts = SqlInfoDataBuilder::new();
+    facts.append(SqlInfo::FlightSqlServerName, "Tidemark");
+    facts.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    facts.append(SqlInfo::FlightSqlServerReadOnly, false);
+    facts.append(SqlInfo::FlightSqlServerSql, true);
+    facts.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    facts.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    command.into_builder(&facts.build()?).build()
+}
+
+pub fn catalogs(command: CommandGetCatalogs) -> Result<RecordBatch> {
+    let mut rows = command.into_builder();
+    rows.append(CATALOG);
+    rows.build()
+}
+
+pub fn schemas(command: CommandGetDbSchemas) -> Result<RecordBatch> {
+    let mut rows = command.into_builder();
+    rows.append(CATALOG, SCHEMA);
+    rows.build()
+}
+
+pub fn table_types(command: CommandGetTableTypes) -> Result<RecordBatch> {
+    let mut rows = command.into_builder();
+    rows.append(TABLE);
+    rows.append(VIEW);
+    rows.build()
+}
+
+pub fn tables(command: CommandGetTables, catalog: &Catalog) -> Result<RecordBatch> {
+    let mut rows = command.into_builder();
+    for relation in catalog.live() {
+        let kind = if relation.is_view() { VIEW } else { TABLE };
+        rows.append(CATALOG, SCHEMA, &relation.name, kind, &schema_of(&relation.columns))?;
+    }
+    rows.build()
+}

@@ -1,0 +1,201 @@
+//! The catalog's functions, casts and operators, in plain SQL.
+
+use std::collections::BTreeMap;
+
+use tidemark_base::Result;
+use tidemark_catalog::{Kind, Relation};
+use tidemark_sql::sqlparser::ast::*;
+
+use super::tables::{TYPES, keyed, oid};
+use super::{Expander, Template, bare, call_of, literal, text_of};
+use crate::connection::Settings;
+use crate::postgres::describe;
+use crate::statement::quote;
+
+/// The words that PostgreSQL takes as a name only in quotes, at least in some places.
+const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between \
+    bigint binary bit boolean both case cast char character check coalesce collate collation \
+    column concurrently constraint create cross current_catalog current_date current_role \
+    current_schema current_time current_timestamp current_user dec decimal default deferrable desc \
+    distinct do else end except exists extract false fetch float for foreign freeze from full \
+    grant greatest group grouping having ilike in initially inner inout int integer intersect \
+    interval into is isnull join lateral leading least left like limit localtime localtimestamp \
+    national natural nchar none normalize not notnull null nullif numeric offset on only or order \
+    out outer overlaps overlay placing position precision primary real references returning right \
+    row select session_user setof similar smallint some substring symmetric table tablesample then \
+    time timestamp to trailing treat trim true union unique user using values varchar variadic \
+    verbose when where window with";
+
+/// The OIDs of the catalogs that descriptions refer to.
+const CATALOGS: [(&str, u64); 5] = [
+    ("pg_class", 1259),
+    ("pg_constraint", 2606),
+    ("pg_namespace", 2615),
+    ("pg_proc", 1255),
+    ("pg_type", 1247),
+];
+
+/// Whether an expression makes its query one of the catalog, even if it names none of its tables.
+pub fn needs_catalog(expr: &Expr) -> bool {
+    const OTHERS: &str =
+        "current_schemas current_setting format_type quote_ident to_regclass to_regtype";
+    match expr {
+        Expr::Function(_) => call_of(expr).is_some_and(|(name, _)| {
+            name.starts_with("pg_") && name != "pg_typeof" || OTHERS.split(' ').any(|it| it == name)
+        }),
+        Expr::Cast { data_type: DataType::Regclass, .. } => true,
+        _ => false,
+    }
+}
+
+impl Expander<'_> {
+    pub(super) fn of_functions(&self, expr: &Expr) -> Result<Option<Template>> {
+        Ok(match expr {
+            Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(parts), right } => {
+                parts.last().map(|op| Template::new(format!("$1 {op} $2"), [&**left, right]))
+            }
+            Expr::Cast { expr, data_type, .. } => {
+                self.cast(expr, data_type).map(|sql| Template::new(sql, [&**expr]))
+            }
+            Expr::Function(_) if let Some((name, arguments)) = call_of(expr) => {
+                self.call(&name, &arguments)?.map(|sql| Template::new(sql, arguments))
+            }
+            _ => None,
+        })
+    }
+
+    /// A name that is cast to `regclass` or `regtype` gives its OID, and an OID its name.
+    fn cast(&self, value: &Expr, to: &DataType) -> Option<String> {
+        let is_name =
+            matches!(bare(value), Expr::Value(it) if !matches!(it.value, Value::Number(..)));
+        Some(match to.to_string().to_lowercase().rsplit('.').next()? {
+            "oid" => "CAST($1 AS bigint)".into(),
+            "regclass" if is_name => "to_regclass($1)".into(),
+            "regtype" if is_name => "to_regtype($1)".into(),
+            "regtype" => "format_type($1, -1)".into(),
+            "regclass" => texts("$1", self.catalog.live().map(|it| (oid(it), shown(&it.name)))),
+            "name" | "regproc" | "\"char\"" => "CAST($1 AS text)".into(),
+            "text" if matches!(to, DataType::Custom(..)) => "CAST($1 AS text)".into(),
+            _ => return None,
+        })
+    }
+
+    fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
+        Ok(Some(match (name, arguments) {
+            ("pg_table_is_visible" | "pg_type_is_visible", [_]) => "true".into(),
+            ("pg_get_userbyid", [_]) => "current_user".into(),
+            ("pg_encoding_to_char", [_]) => "'UTF8'::text".into(),
+            ("pg_is_in_recovery", []) => "false".into(),
+            ("obj_description" | "col_description" | "shobj_description", [_, ..])
+            | ("pg_get_expr" | "pg_size_pretty", [_, ..]) => "NULL::text".into(),
+            ("pg_get_constraintdef", [_, ..]) => self.of_keys(|_| "PRIMARY KEY".into()),
+            ("pg_get_indexdef", [_, _, _]) => {
+                format!("coalesce({}, {})", self.key_column(), self.of_keys(index))
+            }
+            ("pg_get_indexdef", [_]) => self.of_keys(index),
+            ("pg_get_viewdef", [_, ..]) => {
+                let query = |view: &Relation| match &view.kind {
+                    Kind::View { query, .. } => Some((oid(view), query.clone())),
+                    _ => None,
+                };
+                texts("$1", self.catalog.live().filter_map(|view| query(view)))
+            }
+            ("format_type", [_, _]) => self.format_type(),
+            ("to_regclass", [_]) => self.to_regclass(),
+            ("to_regtype", [_]) => {
+                let names = TYPES.iter().flat_map(|(of, name, _)| {
+                    [of.name(), name].map(|name| (literal(name), of.oid()))
+                });
+                look_up("lower($1)", names, "int")
+            }
+            ("current_setting", [name]) if let Some(name) = text_of(name) => {
+                format!("{}::text", literal(self.settings.get(name)?))
+            }
+            ("current_setting", [_] | [_, _]) => {
+                let setting = |name: &str| {
+                    Some((literal(&name.to_lowercase()), self.settings.get(name).ok()?.into()))
+                };
+                texts("lower($1)", Settings::names().filter_map(setting))
+            }
+            ("quote_ident", [_]) => format!(
+                "CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND strpos(' {KEYWORDS} ', ' ' || $1 || ' ') = 0 \
+                 THEN $1 ELSE '\"' || replace($1, '\"', '\"\"') || '\"' END"
+            ),
+            _ => return Ok(None),
+        }))
+    }
+
+    fn of_keys(&self, start: fn(&str) -> String) -> String {
+        let definition = |(table, key): (&Relation, &[usize])| {
+            let names: Vec<_> =
+                key.iter().map(|&index| shown(&table.columns[index].name)).collect();
+            (oid(table) + 1, format!("{} ({})", start(&table.name), names.join(", ")))
+        };
+        texts("$1", keyed(self.catalog).map(definition))
+    }
+
+    /// The name of column `$2` of the key `$1`.
+    fn key_column(&self) -> String {
+        let columns = keyed(self.catalog).flat_map(|(table, key)| {
+            key.iter().zip(1..).map(move |(&index, number)| {
+                (format!("'{} {number}'", oid(table) + 1), shown(&table.columns[index].name))
+            })
+        });
+        texts("concat_ws(' ', $1, $2)", columns)
+    }
+
+    fn format_type(&self) -> String {
+        let columns = self.catalog.live().flat_map(|relation| &relation.columns);
+        let modified = columns.map(|column| (describe(column.data_type), column.data_type));
+        let modified = modified.map(|((of, _, modifier), name)| ((of, modifier), name.to_string()));
+        let plain = TYPES.iter().map(|(of, name, _)| ((of.oid(), -1), name.to_string()));
+        let names: BTreeMap<_, _> = modified.chain(plain).collect();
+        let names =
+            names.into_iter().map(|((of, modifier), name)| (format!("'{of} {modifier}'"), name));
+        texts("concat_ws(' ', $1, coalesce($2, -1))", names)
+    }
+
+    fn to_regclass(&self) -> String {
+        let own = self.catalog.live().flat_map(|relation| {
+            let plain = Some(relation.name.clone()).filter(|name| is_plain(name));
+            plain.into_iter().chain([quote(&relation.name)]).map(|name| (name, oid(relation)))
+        });
+        let all = own.chain(CATALOGS.map(|(name, oid)| (name.into(), oid)));
+        let key = "CASE WHEN strpos($1, '\"') = 0 THEN lower($1) ELSE $1 END";
+        let key = format!("replace(replace({key}, 'public.', ''), 'pg_catalog.', '')");
+        look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")
+    }
+}
+
+fn index(table: &str) -> String {
+    let name = shown(&format!("{table}_pkey"));
+    format!("CREATE UNIQUE INDEX {name} ON public.{} USING btree", shown(table))
+}
+
+fn texts<K: ToString>(key: &str, entries: impl IntoIterator<Item = (K, String)>) -> String {
+    look_up(key, entries.into_iter().map(|(key, text)| (key, literal(&text))), "text")
+}
+
+fn look_up<K: ToString, V: ToString>(
+    key: &str,
+    entries: impl IntoIterator<Item = (K, V)>,
+    of: &str,
+) -> String {
+    let arm =
+        |(key, value): (K, V)| format!(" WHEN {} THEN {}", key.to_string(), value.to_string());
+    match entries.into_iter().map(arm).collect::<String>() {
+        arms if arms.is_empty() => format!("NULL::{of}"),
+        arms => format!("CASE {key}{arms} END"),
+    }
+}
+
+fn is_plain(name: &str) -> bool {
+    name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !name.starts_with(|first: char| first.is_ascii_digit())
+}
+
+/// A name, quoted only if it needs to be.
+fn shown(name: &str) -> String {
+    let is_keyword = KEYWORDS.split(' ').any(|word| word == name);
+    if is_plain(name) && !is_keyword { name.into() } else { quote(name) }
+}

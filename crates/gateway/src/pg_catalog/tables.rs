@@ -1,0 +1,243 @@
+//! The rows of the catalog's tables, each as a query.
+//!
+//! Columns are listed as `name` for an integer, `name:text` or `name:bool`. One that is the same in
+//! every row is `name=value`.
+
+use pgwire::api::Type;
+use tidemark_catalog::{Catalog, Kind, Relation};
+
+use super::{Expander, literal};
+use crate::connection::Settings;
+use crate::postgres::{array_of, describe};
+
+/// PostgreSQL's first OID for users' objects.
+const FIRST_OID: u64 = 16_384;
+const PUBLIC_OID: u64 = 2200;
+const CATALOG_OID: u64 = 11;
+const OWNER_OID: u64 = 10;
+const BTREE_OID: u64 = 403;
+
+/// The types that `pg_type` lists, with their names in SQL and their sizes.
+pub const TYPES: [(Type, &str, i16); 15] = [
+    (Type::BOOL, "boolean", 1),
+    (Type::INT2, "smallint", 2),
+    (Type::INT4, "integer", 4),
+    (Type::INT8, "bigint", 8),
+    (Type::FLOAT4, "real", 4),
+    (Type::FLOAT8, "double precision", 8),
+    (Type::NUMERIC, "numeric", -1),
+    (Type::TEXT, "text", -1),
+    (Type::VARCHAR, "character varying", -1),
+    (Type::DATE, "date", 4),
+    (Type::TIMESTAMP, "timestamp without time zone", 8),
+    (Type::TIMESTAMPTZ, "timestamp with time zone", 8),
+    (Type::INTERVAL, "interval", 16),
+    (Type::OID, "oid", 4),
+    (Type::NAME, "name", 64),
+];
+
+/// The catalogs of features that Tidemark does not have, and the columns that tools join them by.
+const EMPTY: [(&str, &str); 17] = [
+    ("pg_attrdef", "oid adrelid adnum adbin:text"),
+    ("pg_collation", "oid collname:text collnamespace"),
+    ("pg_description", "objoid classoid objsubid description:text"),
+    ("pg_enum", "oid enumtypid enumsortorder enumlabel:text"),
+    ("pg_extension", "oid extname:text extversion:text"),
+    ("pg_inherits", "inhrelid inhparent inhseqno"),
+    ("pg_opclass", "oid opcname:text opcdefault:bool"),
+    ("pg_policy", "oid polrelid"),
+    ("pg_proc", "oid proname:text pronamespace prokind:text"),
+    ("pg_publication", "oid pubname:text"),
+    ("pg_range", "rngtypid rngsubtype"),
+    ("pg_rewrite", "oid ev_class"),
+    ("pg_sequence", "seqrelid"),
+    ("pg_statistic_ext", "oid stxrelid"),
+    ("pg_tablespace", "oid spcname:text"),
+    ("pg_trigger", "oid tgrelid"),
+    ("pg_views", "schemaname:text viewname:text definition:text"),
+];
+
+pub fn is_empty(table: &str) -> bool {
+    EMPTY.iter().any(|(name, _)| *name == table)
+}
+
+/// A relation takes two OIDs: its own, and the next for its key.
+pub fn oid(relation: &Relation) -> u64 {
+    // A draft's ids are the highest, and an OID has 32 bits.
+    FIRST_OID + 2 * u64::from(relation.id.0 % (1 << 29))
+}
+
+/// The tables that have a primary key, and its columns.
+pub fn keyed(catalog: &Catalog) -> impl Iterator<Item = (&Relation, &[usize])> {
+    catalog.live().filter_map(|table| match &table.kind {
+        Kind::Keyed { primary_key } => Some((&**table, &primary_key[..])),
+        _ => None,
+    })
+}
+
+fn key_name(table: &Relation) -> String {
+    literal(&format!("{}_pkey", table.name))
+}
+
+fn numbers(key: &[usize], separator: &str) -> String {
+    key.iter().map(|index| (index + 1).to_string()).collect::<Vec<_>>().join(separator)
+}
+
+impl Expander<'_> {
+    pub(super) fn rows_of(&self, table: &str) -> Option<String> {
+        let catalog = self.catalog;
+        let schemas =
+            [(PUBLIC_OID, "public"), (CATALOG_OID, "pg_catalog"), (12, "information_schema")];
+        Some(match table {
+            "pg_namespace" => values(
+                &format!("oid nspname:text nspowner={OWNER_OID} nspacl=NULL::text"),
+                schemas.map(|(oid, name)| format!("{oid}, '{name}'")),
+            ),
+            "schemata" => values(
+                "schema_name:text catalog_name=current_database()",
+                schemas.map(|(_, name)| literal(name)),
+            ),
+            "pg_database" => values(
+                &format!(
+                    "oid datname=current_database() datdba={OWNER_OID} encoding=6 datcollate='C' \
+                     datctype='C' datlocprovider='c' daticulocale=NULL::text datacl=NULL::text \
+                     daticurules=NULL::text datistemplate=false datallowconn=true"
+                ),
+                ["1".into()],
+            ),
+            "pg_am" => values("oid amname='btree'", [BTREE_OID.to_string()]),
+            "pg_settings" => values("name:text setting:text", self.setting_rows()),
+            "pg_type" => types(),
+            "pg_class" => classes(catalog),
+            "pg_attribute" => attributes(catalog),
+            "pg_index" => indexes(catalog),
+            "pg_constraint" => constraints(catalog),
+            "table_constraints" => values(
+                "constraint_name:text table_name:text constraint_schema='public' \
+                 table_schema='public' constraint_type:text",
+                keyed(catalog).map(|(table, _)| {
+                    format!("{}, {}, 'PRIMARY KEY'", key_name(table), literal(&table.name))
+                }),
+            ),
+            "key_column_usage" => key_columns(catalog),
+            _ => values(EMPTY.iter().find(|(name, _)| *name == table)?.1, []),
+        })
+    }
+
+    fn setting_rows(&self) -> impl Iterator<Item = String> {
+        Settings::names().filter_map(|name| {
+            Some(format!("'{name}', {}", literal(self.settings.get(name).ok()?)))
+        })
+    }
+}
+
+fn types() -> String {
+    let row = |(of, _, size): &(Type, _, _)| {
+        format!("{}, '{}', {size}, {}", of.oid(), of.name(), array_of(of.oid()))
+    };
+    let columns = format!(
+        "oid typname:text typlen typarray typnamespace={CATALOG_OID} typowner={OWNER_OID} \
+         typtype='b' typdelim=',' typinput='' typelem=0 typrelid=0 typbasetype=0 typtypmod=-1 \
+         typcollation=0 typnotnull=false typdefault=NULL::text"
+    );
+    values(&columns, TYPES.iter().map(row))
+}
+
+fn classes(catalog: &Catalog) -> String {
+    let relations = catalog.live().map(|relation| {
+        let kind = if relation.is_view() { 'm' } else { 'r' };
+        let is_keyed = matches!(relation.kind, Kind::Keyed { .. });
+        format!("{}, {}, '{kind}', {is_keyed}, 0", oid(relation), literal(&relation.name))
+    });
+    let keys = keyed(catalog).map(|(table, _)| {
+        format!("{}, {}, 'i', false, {BTREE_OID}", oid(table) + 1, key_name(table))
+    });
+    let columns = format!(
+        "oid relname:text relkind:text relhasindex:bool relam relnamespace={PUBLIC_OID} \
+         relowner={OWNER_OID} relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
+         reltuples=-1 relpages=0 relpersistence='p' relreplident='d' relhasrules=false \
+         relhastriggers=false relhassubclass=false relrowsecurity=false \
+         relforcerowsecurity=false relispartition=false reloptions=NULL::text relacl=NULL::text"
+    );
+    values(&columns, relations.chain(keys))
+}
+
+fn attributes(catalog: &Catalog) -> String {
+    let rows = catalog.live().flat_map(|relation| {
+        relation.columns.iter().zip(1..).map(|(column, number)| {
+            let ((of, size, modifier), name) = (describe(column.data_type), literal(&column.name));
+            format!(
+                "{}, {name}, {number}, {of}, {size}, {modifier}, {}",
+                oid(relation),
+                !column.nullable
+            )
+        })
+    });
+    let columns = "attrelid attname:text attnum atttypid attlen atttypmod attnotnull:bool \
+        attisdropped=false atthasdef=false attidentity='' attgenerated='' attstorage='p' \
+        attcompression='' attstattarget=-1 attcollation=0 attacl=NULL::text";
+    values(columns, rows)
+}
+
+fn indexes(catalog: &Catalog) -> String {
+    let rows = keyed(catalog).map(|(table, key)| {
+        let (zeros, oid) = (vec!["0"; key.len()].join(" "), oid(table));
+        format!(
+            "{}, {oid}, {2}, {2}, '{}', '{zeros}', '{zeros}'",
+            oid + 1,
+            numbers(key, " "),
+            key.len()
+        )
+    });
+    let columns = "indexrelid indrelid indnatts indnkeyatts indkey:text indoption:text \
+        indclass:text indisprimary=true indisunique=true indisvalid=true indisclustered=false \
+        indisreplident=false indnullsnotdistinct=false indpred=NULL::text indexprs=NULL::text";
+    values(columns, rows)
+}
+
+fn constraints(catalog: &Catalog) -> String {
+    let rows = keyed(catalog).map(|(table, key)| {
+        let (name, key) = (key_name(table), numbers(key, ","));
+        format!("{0}, {0}, {1}, {name}, '{{{key}}}'", oid(table) + 1, oid(table))
+    });
+    let columns = format!(
+        "oid conindid conrelid conname:text conkey:text connamespace={PUBLIC_OID} contype='p' \
+         condeferrable=false condeferred=false convalidated=true contypid=0 conparentid=0 \
+         confrelid=0 confupdtype='' confdeltype='' confkey=NULL::text"
+    );
+    values(&columns, rows)
+}
+
+fn key_columns(catalog: &Catalog) -> String {
+    let rows = keyed(catalog).flat_map(|(table, key)| {
+        key.iter().zip(1..).map(move |(&index, position)| {
+            let (name, column) = (literal(&table.name), literal(&table.columns[index].name));
+            format!("{}, {name}, {column}, {position}", key_name(table))
+        })
+    });
+    let columns = "constraint_name:text table_name:text column_name:text ordinal_position \
+        constraint_schema='public' table_schema='public'";
+    values(columns, rows)
+}
+
+/// A query of these rows, which have the columns that are not constant.
+pub fn values(columns: &str, rows: impl IntoIterator<Item = String>) -> String {
+    let rows: Vec<_> = rows.into_iter().map(|row| format!("({row})")).collect();
+    let (mut shown, mut listed) = (Vec::new(), Vec::new());
+    for column in columns.split_whitespace() {
+        let (name, of) = column.split_once(':').unwrap_or((column, "int"));
+        shown.push(match column.split_once('=') {
+            Some((name, value)) => format!("{value} AS {name}"),
+            None if rows.is_empty() => format!("NULL::{of} AS {name}"),
+            None => {
+                listed.push(name);
+                name.into()
+            }
+        });
+    }
+    let source = match rows.is_empty() {
+        true => "WHERE false".into(),
+        false => format!("FROM (VALUES {}) AS listed ({})", rows.join(", "), listed.join(", ")),
+    };
+    format!("SELECT {} {source}", shown.join(", "))
+}

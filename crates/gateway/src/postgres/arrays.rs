@@ -1,0 +1,133 @@
+//! The protocol's arrays of one dimension, which are only ever lists of parameters.
+
+use bytes::Buf;
+use datafusion::common::ScalarValue;
+use pgwire::api::Type;
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::ColumnType;
+
+use crate::connection::list;
+use crate::value::{Format, Zone, excerpt, read_parameter, utf8};
+
+/// Each type, and the type of its arrays.
+const ARRAYS: [(Type, Type); 14] = [
+    (Type::BOOL, Type::BOOL_ARRAY),
+    (Type::INT2, Type::INT2_ARRAY),
+    (Type::INT4, Type::INT4_ARRAY),
+    (Type::INT8, Type::INT8_ARRAY),
+    (Type::OID, Type::OID_ARRAY),
+    (Type::FLOAT4, Type::FLOAT4_ARRAY),
+    (Type::FLOAT8, Type::FLOAT8_ARRAY),
+    (Type::NUMERIC, Type::NUMERIC_ARRAY),
+    (Type::TEXT, Type::TEXT_ARRAY),
+    (Type::VARCHAR, Type::VARCHAR_ARRAY),
+    (Type::DATE, Type::DATE_ARRAY),
+    (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY),
+    (Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY),
+    (Type::INTERVAL, Type::INTERVAL_ARRAY),
+];
+
+type Elements = Vec<Option<Vec<u8>>>;
+
+pub fn array_of(element: u32) -> u32 {
+    ARRAYS.iter().find(|(of, _)| of.oid() == element).map_or(0, |(_, array)| array.oid())
+}
+
+/// The type of the elements of a declared array. That of an undeclared one is undeclared too.
+pub fn element_of(array: u32) -> Result<u32> {
+    match ARRAYS.iter().find(|(_, own)| own.oid() == array) {
+        Some((element, _)) => Ok(element.oid()),
+        None if array == 0 || array == Type::UNKNOWN.oid() => Ok(0),
+        None => Err(Code::WRONG_OBJECT_TYPE.error("ANY and ALL need an array on their right side")),
+    }
+}
+
+/// ANY and ALL give the same for a NULL array as for an array of one NULL.
+pub fn read_list(
+    bytes: Option<&[u8]>,
+    format: Format,
+    of: ColumnType,
+    zone: Zone,
+) -> Result<ScalarValue> {
+    let elements = match (bytes, format) {
+        (None, _) => vec![None],
+        (Some(bytes), Format::Text) => {
+            let text = utf8(bytes)?;
+            let malformed = format!("malformed array literal: {}", excerpt(text));
+            split_text(text).ok_or_else(|| Code(*b"22P02").error(malformed))?
+        }
+        (Some(bytes), Format::Binary) => split_binary(bytes).ok_or_else(|| {
+            Code::INVALID_BINARY.error("a binary array is malformed, or has several dimensions")
+        })?,
+    };
+    if elements.len() > usize::from(u16::MAX) {
+        return Err(Error::unsupported(format!("an array of {} values", elements.len())));
+    }
+    let values = elements.iter().map(|bytes| read_parameter(bytes.as_deref(), format, of, zone));
+    list(values.collect::<Result<_>>()?, of)
+}
+
+/// Splits `{1,"a \"b\"",NULL}`, as far as one element more than a list may have.
+fn split_text(text: &str) -> Option<Elements> {
+    let mut rest = text.trim_ascii().strip_prefix('{')?.strip_suffix('}')?.trim_ascii();
+    let mut elements = Vec::new();
+    while !rest.is_empty() && elements.len() <= usize::from(u16::MAX) {
+        let (element, after) = match rest.strip_prefix('"') {
+            Some(quoted) => unquote(quoted).map(|(element, after)| (Some(element), after))?,
+            None => {
+                let (word, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
+                let word = Some(word.trim_ascii())
+                    .filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
+                ((!word.eq_ignore_ascii_case("null")).then(|| word.into()), after)
+            }
+        };
+        elements.push(element);
+        rest = match after.trim_ascii() {
+            "" => "",
+            more => Some(more.strip_prefix(',')?.trim_ascii()).filter(|it| !it.is_empty())?,
+        };
+    }
+    Some(elements)
+}
+
+/// The text up to the closing quote, and what follows that.
+fn unquote(text: &str) -> Option<(Vec<u8>, &str)> {
+    let (mut element, mut bytes) = (Vec::new(), text.bytes().enumerate());
+    loop {
+        match bytes.next()? {
+            (at, b'"') => return Some((element, &text[at + 1..])),
+            (_, b'\\') => element.push(bytes.next()?.1),
+            (_, byte) => element.push(byte),
+        }
+    }
+}
+
+fn split_binary(mut bytes: &[u8]) -> Option<Elements> {
+    let mut int = || bytes.try_get_i32().ok();
+    let count = match (int()?, int()?, int()?) {
+        (0, _has_nulls, _type) => 0,
+        (1, ..) => int().filter(|_| int().is_some())?,
+        _ => return None,
+    };
+    let element = |_| match bytes.try_get_i32().ok()? {
+        -1 => Some(None),
+        length => Some(Some(bytes.split_off(..usize::try_from(length).ok()?)?.to_vec())),
+    };
+    (0..count.min(i32::from(u16::MAX) + 1)).map(element).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_are_split_as_postgres_splits_them() {
+        let some = |text: &str| Some(text.as_bytes().to_vec());
+        let split = split_text(r#" { a b ,"c,\"\\}", NULL,"null","" } "#);
+        assert_eq!(split, Some(vec![some("a b"), some("c,\"\\}"), None, some("null"), some("")]));
+        assert_eq!(split_text("{}"), Some(Vec::new()));
+        for wrong in ["", "1", "{1,}", "{,1}", "{{1}}", "{\"a}", "{\"a\"b}"] {
+            assert_eq!(split_text(wrong), None, "{wrong}");
+        }
+    }
+}
