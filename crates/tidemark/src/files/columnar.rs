@@ -18,7 +18,7 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
     let places =
         reader.schema().fields().iter().map(|field| table.place(field.name(), skips_extra));
     let places: Vec<_> = places.collect::<anyhow::Result<_>>()?;
-    table.check_places(&places)?;
+    source.take_header(&places)?;
     let rows = reader.metadata().file_metadata().num_rows() as u64;
     let (mut number, mut text) = (0, String::new());
     for batch in reader.build()? {

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder};
 
 use super::source::{Source, Text, utf8};
-use super::spelling::Spelling;
+use super::spelling::{Spelling, is_no_value};
 use super::table::{Kind, Table};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -16,8 +16,6 @@ const HEAD_BYTES: u64 = 256 << 10;
 const HEAD_ROWS: usize = 20;
 /// A last row that is put behind the file. A quote that is never closed swallows it.
 const END: &[u8] = b"\0end\0";
-/// These mean NULL in a column that does not hold text.
-const NO_VALUE: [&str; 6] = ["", "null", r"\N", "na", "n/a", "#n/a"];
 
 /// Records, each with the line on which it starts.
 struct Records<R> {
@@ -81,7 +79,7 @@ fn find_layout(head: &[u8], table: &Table, has_header: bool) -> anyhow::Result<(
 }
 
 /// For each field, the column that it fills. A field without a name must stay empty.
-fn read_header(header: &ByteRecord, source: &Source) -> anyhow::Result<Vec<Field>> {
+fn read_header(header: &ByteRecord, source: &mut Source) -> anyhow::Result<Vec<Field>> {
     let field = |name| {
         Ok(match utf8(name)?.trim() {
             "" if !source.options.skip_extra_columns => Field::Unnamed,
@@ -94,7 +92,7 @@ fn read_header(header: &ByteRecord, source: &Source) -> anyhow::Result<Vec<Field
     let fields: Vec<_> = header.iter().map(field).collect::<anyhow::Result<_>>()?;
     let place =
         |field: &Field| if let Field::Column(column) = field { Some(*column) } else { None };
-    source.table.check_places(&fields.iter().map(place).collect::<Vec<_>>())?;
+    source.take_header(&fields.iter().map(place).collect::<Vec<_>>())?;
     Ok(fields)
 }
 
@@ -122,7 +120,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
         let mut later_names = records.record.iter().skip(1);
         is_spaced = fields.len() > 1 && later_names.all(|name| name.starts_with(b" "));
         if titles > 0 {
-            source.note = Some(format!("left out what is above the header, line {}", records.line));
+            source.notes.push(format!("left out what is above the header, line {}", records.line));
         }
     }
     let mut spelling = Spelling::new(source.options.decimal, source.options.date_order);
@@ -182,7 +180,7 @@ fn read_row(
                 if column.is_required || !value.is_empty() {
                     source.set(place, value);
                 }
-            } else if !NO_VALUE.iter().any(|word| word.eq_ignore_ascii_case(value.trim())) {
+            } else if !is_no_value(value) {
                 source.set(place, &spelling.plain(column.kind, value.trim())?);
             }
             anyhow::Ok(())

@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow};
 use serde_json::value::RawValue;
 
 use super::source::{Source, Text, utf8};
-use super::spelling::Spelling;
+use super::spelling::{Spelling, is_no_value};
 use super::table::Kind;
 
 pub fn read(text: Text, source: &mut Source) -> anyhow::Result<()> {
@@ -29,7 +29,9 @@ fn read_object(line: &[u8], spelling: &mut Spelling, source: &mut Source) -> any
     let object: BTreeMap<String, &RawValue> =
         serde_json::from_str(utf8(line)?).map_err(|error| {
             let cause = error.to_string().replace("at line 1 column", "at character");
-            anyhow!("each line must hold one JSON object: {cause}")
+            let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
+            let near: String = String::from_utf8_lossy(rest).chars().take(20).collect();
+            anyhow!("each line must hold one JSON object: {cause}, near {near:?}")
         })?;
     let mut places = Vec::with_capacity(object.len());
     for (key, value) in object {
@@ -42,7 +44,9 @@ fn read_object(line: &[u8], spelling: &mut Spelling, source: &mut Source) -> any
             "null" => {}
             quoted if quoted.starts_with('"') => {
                 let text: String = serde_json::from_str(quoted).with_context(at)?;
-                source.set(place, &spelling.plain(column.kind, &text).with_context(at)?);
+                if column.kind == Kind::Text || !is_no_value(&text) {
+                    source.set(place, &spelling.plain(column.kind, &text).with_context(at)?);
+                }
             }
             number if column.kind == Kind::Integer => {
                 source.set(place, super::spelling::whole(number))

@@ -2,30 +2,26 @@
 //!
 //! A file is read twice. The first pass has the server check every chunk, in a transaction that is
 //! rolled back, so a wrong value saves nothing and the corrected file starts afresh. It also takes
-//! the digest of the rows, which with the table identifies the load. The second pass saves each
-//! chunk in one transaction with the load's row in `tidemark_loads`, so that row always says where
-//! to go on. Chunks are named writes too, as one may still be in flight from an interrupted run.
+//! the rows' fingerprint, which with the table identifies the load. The second pass saves each chunk
+//! in one transaction with the load's record in the ledger, which so always says where to go on.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::SinkExt;
 use tokio::runtime::Runtime;
 use tokio_postgres::Client;
-use tokio_postgres::types::{ToSql, Type};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::xxh3_128;
 
+use super::fingerprint::Fingerprint;
+use super::ledger::{Ledger, Opening, Record};
 use super::progress::Progress;
 use super::source::{self, Chunk, Format, Options};
 use super::table::Table;
 use super::{Server, explain};
 use crate::process::{say, warn};
-
-const CREATE_LOADS: &str = "CREATE TABLE IF NOT EXISTS tidemark_loads (id text PRIMARY KEY, \
-    producer text NOT NULL, table_name text NOT NULL, file text NOT NULL, \
-    rows_saved bigint NOT NULL, rows_in_file bigint NOT NULL)";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +32,7 @@ pub struct Args {
     files: Vec<PathBuf>,
     #[command(flatten)]
     server: Server,
-    /// Loads the rows even if they were loaded into this table before
+    /// Loads all the rows, even those that were loaded into this table before
     #[arg(long)]
     again: bool,
     /// The zone of times that name none, such as Europe/Oslo
@@ -51,16 +47,22 @@ struct Load<'a> {
     runtime: &'a Runtime,
     client: &'a Client,
     table: &'a Table,
+    ledger: &'a Ledger<'a>,
     path: &'a Path,
     options: &'a Options,
 }
 
-/// A row of `tidemark_loads`.
-struct Record {
-    id: String,
-    producer: String,
-    rows_saved: i64,
-    rows_in_file: i64,
+/// How a file stands to the earlier loads into its table.
+enum Start {
+    New,
+    /// These rows, of which so many are saved.
+    Known(i64),
+    /// The file has grown, and so many of its first rows are saved.
+    Grown(i64),
+    /// The file has none of the rows that it had, or the table keeps only one row for each key.
+    Changed,
+    /// The file has some of the rows that it had, of which so many are saved.
+    Edited(i64),
 }
 
 pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
@@ -68,9 +70,12 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     let table = runtime.block_on(Table::find(&client, &args.table))?;
     let zone = format!("SET TIME ZONE '{}'", args.time_zone.replace('\'', "''"));
     runtime.block_on(client.batch_execute(&zone)).map_err(explain)?;
+    let ledger = Ledger { client: &client, table: &table };
+    runtime.block_on(ledger.create())?;
     for path in &args.files {
         let name = path.display().to_string();
-        let load = Load { runtime, client: &client, table: &table, path, options: &args.options };
+        let (client, table, ledger, options) = (&client, &table, &ledger, &args.options);
+        let load = Load { runtime, client, table, ledger, path, options };
         let outcome = load.run(args.again).with_context(|| name.clone())?;
         say(format_args!("{name}: {outcome}"));
     }
@@ -79,117 +84,147 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 
 impl Load<'_> {
     fn run(self, again: bool) -> anyhow::Result<String> {
-        let digests = self.check()?;
-        let Some(&(rows, digest)) = digests.last() else { return Ok("no rows".into()) };
-        let id = format!("{}/{digest:032x}", self.table.id);
-        let record = self.runtime.block_on(self.begin(id, rows, again))?;
-        let (earlier, table) = (record.rows_saved, &self.table.name);
-        if earlier == rows {
-            return Ok(format!(
-                "these {rows} rows are in {table} already; --again adds them again"
-            ));
+        let file = self.path.canonicalize()?.display().to_string();
+        let earlier = self.runtime.block_on(self.ledger.find(&file, "")).map_err(explain)?;
+        let mut print = Fingerprint::comparing_with(&earlier);
+        let chunks = self.check(&mut print)?;
+        if print.rows == 0 {
+            return Ok("no rows".into());
         }
-        self.save(record, &digests).context("stopped; run it again, without --again, to go on")?;
-        Ok(match earlier {
-            0 => format!("{rows} rows loaded into {table}"),
-            _ => format!("{} rows loaded into {table}, after {earlier} earlier", rows - earlier),
+        let (digest, sample, rows_in_file) = (print.digest(), print.sample(), print.rows);
+        let new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
+        let decide = |earlier| match again {
+            true => (Some(Opening::default()), Start::New),
+            false => self.compare(&print, &new, earlier),
+        };
+        let (start, table) =
+            (self.runtime.block_on(self.ledger.start(&new, decide))?, &self.table.name);
+        let (before, remark) = match start {
+            Start::Edited(saved) => bail!(
+                "it has been edited since {saved} of its rows were loaded into {table}, and some \
+                 of them would be there twice. Nothing is loaded; delete them and say --again"
+            ),
+            Start::Known(saved) if saved == rows_in_file => {
+                return Ok(format!(
+                    "these {saved} rows are in {table} already; --again adds them again"
+                ));
+            }
+            Start::New => (0, ""),
+            Start::Changed => (0, "; the file has changed, and the rows that it had before stay"),
+            Start::Known(saved) => (saved, ""),
+            Start::Grown(saved) => (saved, "; the file has grown"),
+        };
+        let loaded = self.save(&new.digest, before, &chunks);
+        let loaded = loaded.context("stopped; run it again, without --again, to go on")?;
+        Ok(match rows_in_file - loaded {
+            0 => format!("{loaded} rows loaded into {table}{remark}"),
+            others => {
+                format!("{loaded} rows loaded into {table}, and {others} by another run{remark}")
+            }
         })
     }
 
-    /// Hands over each chunk, with the number and the digest of the rows up to its end.
+    /// How the load's record begins, if it needs a new one, and what kind of load it is.
+    fn compare(
+        &self,
+        print: &Fingerprint,
+        new: &Record,
+        earlier: Vec<Record>,
+    ) -> (Option<Opening>, Start) {
+        let is_keyed = self.table.is_keyed;
+        match earlier.iter().find(|record| record.digest == new.digest) {
+            // Other files may have replaced its rows since, and loading it again doubles nothing.
+            Some(same) if is_keyed && same.rows_saved == same.rows_in_file => {
+                return (Some(Opening::default()), Start::New);
+            }
+            Some(same) => return (None, Start::Known(same.rows_saved)),
+            None if earlier.is_empty() => return (Some(Opening::default()), Start::New),
+            None if is_keyed => return (Some(Opening::default()), Start::Changed),
+            None => {}
+        }
+        let (beginnings, others): (Vec<_>, Vec<_>) =
+            earlier.into_iter().partition(|record| print.begins_with(record));
+        let base = beginnings.into_iter().max_by_key(|record| record.rows_in_file);
+        let overlaps = |record: &&Record| {
+            // A shorter one that is no beginning was accepted before the base was.
+            let is_later = base.as_ref().is_none_or(|base| record.rows_in_file > base.rows_in_file);
+            record.rows_saved > 0 && is_later && print.shares_rows_with(record)
+        };
+        match (others.iter().filter(overlaps).map(|record| record.rows_saved).max(), base) {
+            (Some(saved), _) => (None, Start::Edited(saved)),
+            (None, None) => (Some(Opening::default()), Start::Changed),
+            // The new load takes over whatever the old one has left.
+            (None, Some(Record { digest, rows_saved, rows_in_file, .. })) => {
+                let replaces = (rows_saved < rows_in_file).then_some(digest);
+                (Some(Opening { rows_saved, replaces }), Start::Grown(rows_saved))
+            }
+        }
+    }
+
     fn read(
         &self,
         doing: &'static str,
-        mut take: impl AsyncFnMut(Chunk, (i64, u128)) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Option<String>> {
+        mut take: impl AsyncFnMut(Chunk) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Vec<String>> {
         let progress = Progress::new(format!("{doing} {}", self.path.display()));
-        let (mut rows, mut digest) = (0, Xxh3::new());
-        source::read(self.path, self.table, self.options, &progress, &mut |chunk| {
-            rows += chunk.lines.len() as i64;
-            digest.update(&chunk.data);
-            self.runtime.block_on(take(chunk, (rows, digest.digest128())))
-        })
+        let take = &mut |chunk| self.runtime.block_on(take(chunk));
+        source::read(self.path, self.table, self.options, &progress, take)
     }
 
-    fn check(&self) -> anyhow::Result<Vec<(i64, u128)>> {
-        let mut digests = Vec::new();
-        let note = self.read("checking", async |chunk, digest| {
-            digests.push(digest);
-            self.execute("BEGIN").await?;
-            self.copy(chunk).await?;
-            self.execute("ROLLBACK").await
+    /// Returns the length and the hash of each chunk.
+    fn check(&self, print: &mut Fingerprint) -> anyhow::Result<Vec<(usize, u128)>> {
+        let mut chunks = Vec::new();
+        let notes = self.read("checking", async |chunk| {
+            chunk.rows().for_each(|row| print.add(row));
+            chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
+            self.client.batch_execute("BEGIN").await.map_err(explain)?;
+            if let Err(error) = self.copy(chunk.data.into()).await.map_err(explain) {
+                return Err(self
+                    .locate(&error.to_string(), &chunk.lines)
+                    .map_or(error, anyhow::Error::msg));
+            }
+            self.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
-        if let Some(note) = note {
+        for note in notes {
             warn(format_args!("{}: {note}", self.path.display()));
         }
-        Ok(digests)
+        Ok(chunks)
     }
 
-    /// The load's record, which is saved before any of its rows.
-    async fn begin(&self, id: String, rows_in_file: i64, again: bool) -> anyhow::Result<Record> {
-        self.execute(CREATE_LOADS).await?;
-        let sql = "SELECT producer, rows_saved FROM tidemark_loads WHERE id = $1";
-        let found = self.client.query_typed(sql, &[(&id, Type::TEXT)]).await.map_err(explain)?;
-        if let Some(row) = found.first().filter(|_| !again) {
-            let (producer, rows_saved) = (row.try_get(0)?, row.try_get(1)?);
-            return Ok(Record { id, producer, rows_saved, rows_in_file });
-        }
-        let random = getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?;
-        let record =
-            Record { id, producer: format!("load-{random:x}"), rows_saved: 0, rows_in_file };
-        self.write_record(&record).await?;
-        Ok(record)
-    }
-
-    fn save(&self, mut record: Record, digests: &[(i64, u128)]) -> anyhow::Result<()> {
+    /// Saves the rows that were checked, from row `saved` on, and counts those that no other
+    /// command saves first. Rows that have been appended since are left for another time.
+    fn save(&self, digest: &str, mut saved: i64, checked: &[(usize, u128)]) -> anyhow::Result<i64> {
         const CHANGED: &str = "the file has changed since it was checked";
-        let mut checked = digests.iter().enumerate();
-        self.read("loading", async |chunk, digest @ (rows, _)| {
-            let (number, _) = checked.next().filter(|(_, own)| **own == digest).context(CHANGED)?;
-            if rows <= record.rows_saved {
-                return Ok(());
+        let (mut checked, mut start, mut loaded) = (checked.iter(), 0, 0);
+        self.read("loading", async |mut chunk| {
+            let Some(&(bytes, hash)) = checked.next() else { return Ok(()) };
+            chunk.data.truncate(bytes);
+            ensure!(xxh3_128(&chunk.data) == hash, CHANGED);
+            let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
+            let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
+            if saved < end {
+                let copy = async |from: i64| {
+                    let skipped: usize = lengths[..(from - start) as usize].iter().sum();
+                    self.copy(data.slice(skipped..)).await
+                };
+                saved = self.ledger.save(digest, (start, end), copy).await?;
+                loaded += (end - saved).max(0);
             }
-            record.rows_saved = rows;
-            self.execute(&format!("BEGIN; SET write_id = '{}:{number}'", record.producer)).await?;
-            self.copy(chunk).await?;
-            self.write_record(&record).await?;
-            self.execute("COMMIT").await
+            start = end;
+            Ok(())
         })?;
         ensure!(checked.next().is_none(), CHANGED);
-        Ok(())
+        Ok(loaded)
     }
 
-    async fn execute(&self, sql: &str) -> anyhow::Result<()> {
-        self.client.batch_execute(sql).await.map_err(explain)
-    }
-
-    async fn write_record(&self, record: &Record) -> anyhow::Result<()> {
-        let file = self.path.display().to_string();
-        let values: [(&(dyn ToSql + Sync), _); _] = [
-            (&record.id, Type::TEXT),
-            (&record.producer, Type::TEXT),
-            (&self.table.name, Type::TEXT),
-            (&file, Type::TEXT),
-            (&record.rows_saved, Type::INT8),
-            (&record.rows_in_file, Type::INT8),
-        ];
-        let sql = "INSERT INTO tidemark_loads VALUES ($1, $2, $3, $4, $5, $6)";
-        self.client.query_typed(sql, &values).await.map(drop).map_err(explain)
-    }
-
-    async fn copy(&self, Chunk { data, lines }: Chunk) -> anyhow::Result<()> {
+    async fn copy(&self, data: Bytes) -> Result<(), tokio_postgres::Error> {
         let sql = format!("COPY \"{}\" FROM STDIN", self.table.name.replace('"', "\"\""));
-        let copied = async {
-            let mut sink = pin!(self.client.copy_in(&sql).await?);
-            let data = Bytes::from(data);
-            // A message is limited in size, and a chunk may be twice its usual size.
-            for piece in data.chunks(1 << 20) {
-                sink.feed(data.slice_ref(piece)).await?;
-            }
-            sink.finish().await
-        };
-        let Err(error) = copied.await.map_err(explain) else { return Ok(()) };
-        Err(self.locate(&error.to_string(), &lines).map_or(error, anyhow::Error::msg))
+        let mut sink = pin!(self.client.copy_in(&sql).await?);
+        // A message is limited in size, and a chunk may be twice its usual size.
+        for piece in data.chunks(1 << 20) {
+            sink.feed(data.slice_ref(piece)).await?;
+        }
+        sink.finish().await.map(drop)
     }
 
     /// Turns a message about a chunk's line into one about the file's.

@@ -6,12 +6,15 @@
 //! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `load` | checking a file, then saving it exactly once |
+//! | `ledger`, `fingerprint` | what has been loaded, and whether a file has those rows |
 //! | `export` | a query's result as a file |
 
 mod columnar;
 mod delimited;
 pub mod export;
+mod fingerprint;
 mod json;
+mod ledger;
 pub mod load;
 mod progress;
 mod source;

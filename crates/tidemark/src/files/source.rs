@@ -1,5 +1,5 @@
 //! A file as chunks of rows in COPY's text format. The same file and options always give the same
-//! chunks, which is what lets a load be taken up again.
+//! rows, which is what lets a load be taken up again.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -73,27 +73,33 @@ pub struct Chunk {
     pub lines: Vec<u64>,
 }
 
+impl Chunk {
+    pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.data.split_inclusive(|&byte| byte == b'\n')
+    }
+}
+
 /// What a format's reader is given, and where it puts its rows.
 pub struct Source<'a> {
     pub table: &'a Table,
     pub options: &'a Options,
     pub progress: &'a Progress,
-    /// Something that the user should hear of.
-    pub note: Option<String>,
+    /// What the user should hear of.
+    pub notes: Vec<String>,
     /// The row that is being filled, with a cell for each of the table's columns.
     cells: Vec<(bool, String)>,
     chunk: Chunk,
     take: &'a mut dyn FnMut(Chunk) -> anyhow::Result<()>,
 }
 
-/// Hands each chunk to `take`, and returns any note for the user.
+/// Hands each chunk to `take`, and returns any notes for the user.
 pub fn read(
     path: &Path,
     table: &Table,
     options: &Options,
     progress: &Progress,
     take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
-) -> anyhow::Result<Option<String>> {
+) -> anyhow::Result<Vec<String>> {
     // Opening a pipe would wait for its writer.
     ensure!(path.metadata()?.is_file(), "this is not a regular file");
     let file = File::open(path)?;
@@ -106,8 +112,15 @@ pub fn read(
         take(chunk)
     };
     let cells = vec![Default::default(); table.columns.len()];
-    let mut source =
-        Source { table, options, progress, note: None, cells, chunk: Chunk::default(), take };
+    let mut source = Source {
+        table,
+        options,
+        progress,
+        notes: Vec::new(),
+        cells,
+        chunk: Chunk::default(),
+        take,
+    };
     let row_bytes = Cell::new(0);
     let text = |file| {
         let mut decoder = DecodeReaderBytesBuilder::new();
@@ -120,10 +133,22 @@ pub fn read(
         Format::Parquet => columnar::read(file, &mut source)?,
     }
     source.hand_over()?;
-    Ok(source.note)
+    Ok(source.notes)
 }
 
 impl Source<'_> {
+    /// Checks which columns a file's fields fill.
+    pub fn take_header(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
+        let columns = self.table.columns.iter().enumerate();
+        let absent = columns.filter(|(index, _)| !places.contains(&Some(*index)));
+        let absent: Vec<_> = absent.map(|(_, column)| column.name.as_str()).collect();
+        if !absent.is_empty() {
+            self.notes
+                .push(format!("these are not in the file, and so NULL: {}", absent.join(", ")));
+        }
+        self.table.check_places(places)
+    }
+
     /// A cell that is not set is NULL.
     pub fn set(&mut self, column: usize, value: &str) {
         let (is_set, cell) = &mut self.cells[column];

@@ -26,6 +26,11 @@ pub enum DateOrder {
 /// These separate thousands, whatever the decimal mark is.
 const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
+/// Whether a text means NULL in a column that does not hold text.
+pub fn is_no_value(text: &str) -> bool {
+    ["", "null", r"\N", "na", "n/a", "#n/a"].iter().any(|it| it.eq_ignore_ascii_case(text.trim()))
+}
+
 pub struct Spelling {
     decimal: Option<DecimalMark>,
     date_order: Option<DateOrder>,
@@ -58,9 +63,9 @@ impl Spelling {
     }
 
     fn number<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
-        let is_plain = |byte: u8| byte.is_ascii_digit() || byte == b'-';
-        let has_point = || value.bytes().all(|byte| is_plain(byte) || byte == b'.');
-        if value.bytes().all(is_plain)
+        let digits = || value.strip_prefix('-').unwrap_or(value).bytes();
+        let has_point = || digits().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        if digits().all(|byte| byte.is_ascii_digit())
             || self.decimal == Some(DecimalMark::Point)
                 && has_point()
                 && value.parse::<f64>().is_ok()
@@ -128,8 +133,11 @@ impl Spelling {
 /// The number as SQL spells it, if it is well formed with this decimal mark.
 fn read_number(value: &str, mark: DecimalMark) -> Option<String> {
     let (decimal, thousands) = if mark == DecimalMark::Point { ('.', ',') } else { (',', '.') };
-    let unsigned = value.strip_prefix(['-', '−', '+']).unwrap_or(value);
-    let sign = if value.starts_with(['-', '−']) { "-" } else { "" };
+    // Accountants write -2 as `(2)` or `2-`.
+    let bracketed = || value.strip_prefix('(')?.strip_suffix(')');
+    let negated = value.strip_prefix(['-', '−']).or_else(bracketed).or(value.strip_suffix('-'));
+    let sign = if negated.is_some() { "-" } else { "" };
+    let unsigned = negated.or(value.strip_prefix('+')).unwrap_or(value);
     let (digits, exponent) = unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
     let (integer, fraction) = digits.split_at(digits.find(decimal).unwrap_or(digits.len()));
     let groups: Vec<_> = integer.split(|c| c == thousands || SPACERS.contains(&c)).collect();

@@ -11,6 +11,7 @@ pub struct Table {
     /// Differs from that of any earlier table with this name.
     pub id: String,
     pub columns: Vec<Column>,
+    pub is_keyed: bool,
 }
 
 pub struct Column {
@@ -33,7 +34,8 @@ pub enum Kind {
 impl Table {
     /// `name` is taken as it is, or else in lower case as SQL would.
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
-        let sql = "SELECT c.oid::text, a.attname::text, a.atttypid::bigint, a.attnotnull \
+        let sql = "SELECT c.oid::text, a.attname::text, a.atttypid::bigint, a.attnotnull, \
+            c.relhasindex \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
         for name in [name.to_owned(), name.to_lowercase()] {
@@ -44,7 +46,8 @@ impl Table {
                 kind: Kind::of(Type::from_oid(row.get::<_, i64>(2) as u32)),
                 is_required: row.get(3),
             };
-            return Ok(Self { name, id: first.get(0), columns: rows.iter().map(column).collect() });
+            let (id, is_keyed) = (first.get(0), first.get(4));
+            return Ok(Self { name, id, columns: rows.iter().map(column).collect(), is_keyed });
         }
         bail!("there is no table \"{name}\"; create it first")
     }

@@ -69,7 +69,7 @@ async fn files_as_people_save_them_load_as_clean_ones_do() {
             "lines.jsonl",
             r#"{"price": 1234.50, "sold_on": "2027-01-31", "Shop Name": "Troms\u00f8"}
 
-               {"sold_on": "1 Feb 2027", "shop_name": "a,\"b"}"#
+               {"sold_on": "1 Feb 2027", "shop_name": "a,\"b", "price": "n/a"}"#
                 .into(),
         ),
     ];
@@ -109,6 +109,12 @@ async fn a_wrong_or_ambiguous_value_is_named_and_nothing_is_saved() {
     }
     assert_eq!(desk.rows("SELECT count(*) FROM sales").await, ["0"]);
 
+    desk.write("owed.csv", "sold_on;price\n2027-01-01;(1.234,5)\n2027-01-02;2-");
+    let said = desk.command(&["load", "sales", "owed.csv"]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("and so NULL: shop_name"));
+    assert_eq!(desk.rows("SELECT price FROM sales ORDER BY 1").await, ["-1234.50", "-2.00"]);
+    desk.client.batch_execute("TRUNCATE sales").await.unwrap();
+
     desk.write("told.csv", b"01/02/2027;Troms\xf8;1,234");
     let told = "--no-header --date-order dmy --decimal point --encoding windows-1252";
     let arguments: Vec<_> =
@@ -141,6 +147,54 @@ async fn an_interrupted_load_goes_on_where_it_stopped() {
     assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
     desk.run(&["load", "t", "t.csv", "--again"]).unwrap();
     assert_eq!(desk.rows(sizes).await, [format!("{} {ROWS}", 2 * ROWS)]);
+}
+
+#[tokio::test]
+async fn commands_that_load_one_file_at_once_save_each_row_once() {
+    let desk = Desk::start("CREATE TABLE t (id int, filler text)").await;
+    let mut total = 0;
+    for (name, rows) in [("a.csv", 1), ("b.csv", 2), ("c.csv", 3), ("long.csv", 20_000)] {
+        let mut csv = "id,filler\n".to_owned();
+        (total..total + rows).for_each(|id| writeln!(csv, "{id},{:1000}.", "").unwrap());
+        desk.write(name, csv);
+        std::thread::scope(|threads| {
+            for _ in 0..6 {
+                threads.spawn(|| desk.run(&["load", "t", name]).unwrap());
+            }
+        });
+        total += rows;
+        let sizes = desk.rows("SELECT count(*), count(DISTINCT id) FROM t").await;
+        assert_eq!(sizes, [format!("{total} {total}")]);
+    }
+}
+
+#[tokio::test]
+async fn a_changed_file_adds_no_row_twice() {
+    let desk = Desk::start("CREATE TABLE t (n int); CREATE TABLE k (n int PRIMARY KEY)").await;
+    let steps = [
+        ("t", "1 2", "2 rows loaded into t", "1 2"),
+        (
+            "t",
+            "1 2 2 3",
+            "2 rows loaded into t, and 2 by another run; the file has grown",
+            "1 2 2 3",
+        ),
+        ("t", "1 2", "these 2 rows are in t already", "1 2 2 3"),
+        ("t", "1 2 4 3", "it has been edited since 4 of its rows were loaded", "1 2 2 3"),
+        ("t", "2 3", "it has been edited", "1 2 2 3"),
+        ("t", "7", "1 rows loaded into t; the file has changed", "1 2 2 3 7"),
+        ("k", "1 2", "2 rows loaded into k", "1 2"),
+        ("k", "3 2", "2 rows loaded into k; the file has changed", "1 2 3"),
+        ("k", "1 2", "2 rows loaded into k", "1 2 3"),
+    ];
+    for (table, numbers, expected, after) in steps {
+        desk.write("n.csv", format!("n {numbers}").replace(' ', "\n"));
+        let outcome = desk.run(&["load", table, "n.csv"]);
+        assert_eq!(outcome.is_err(), expected.contains("edited"), "{outcome:?}");
+        let (Ok(message) | Err(message)) = outcome;
+        assert!(message.contains(expected), "{message} lacks {expected}");
+        assert_eq!(desk.rows(&format!("SELECT n FROM {table} ORDER BY n")).await.join(" "), after);
+    }
 }
 
 #[tokio::test]

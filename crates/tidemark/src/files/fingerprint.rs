@@ -1,0 +1,72 @@
+//! What tells a file's rows from those of earlier loads: the same, more of them, or some of them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::ledger::Record;
+
+/// How many rows stand for a file. A file that keeps a fifth of them is noticed 999 times in 1,000.
+const SAMPLE_ROWS: usize = 32;
+
+#[derive(Default)]
+pub struct Fingerprint {
+    pub rows: i64,
+    digest: Xxh3,
+    /// The smallest hashes of its rows, which are the same whatever the rows' order.
+    sample: BTreeSet<u64>,
+    /// For the length of each earlier load, the digest of as many of these rows.
+    beginnings: BTreeMap<i64, Option<String>>,
+    /// Whether each row in the earlier loads' samples is among these.
+    sampled: HashMap<u64, bool>,
+}
+
+impl Fingerprint {
+    pub fn comparing_with(earlier: &[Record]) -> Self {
+        let beginnings = earlier.iter().map(|record| (record.rows_in_file, None)).collect();
+        let sampled = earlier.iter().flat_map(sample_of).map(|hash| (hash, false)).collect();
+        Self { beginnings, sampled, ..Self::default() }
+    }
+
+    pub fn add(&mut self, row: &[u8]) {
+        self.rows += 1;
+        self.digest.update(row);
+        if self.beginnings.contains_key(&self.rows) {
+            self.beginnings.insert(self.rows, Some(self.digest()));
+        }
+        let hash = xxh3_64(row);
+        if let Some(is_here) = self.sampled.get_mut(&hash) {
+            *is_here = true;
+        }
+        if self.sample.len() < SAMPLE_ROWS || Some(&hash) < self.sample.last() {
+            self.sample.insert(hash);
+            if self.sample.len() > SAMPLE_ROWS {
+                self.sample.pop_last();
+            }
+        }
+    }
+
+    pub fn digest(&self) -> String {
+        format!("{:032x}", self.digest.digest128())
+    }
+
+    pub fn sample(&self) -> String {
+        self.sample.iter().map(|hash| format!("{hash:x}")).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn begins_with(&self, earlier: &Record) -> bool {
+        self.beginnings
+            .get(&earlier.rows_in_file)
+            .is_some_and(|it| *it == Some(earlier.digest.clone()))
+    }
+
+    /// Of a load that began after these rows were read, only the two samples can be compared.
+    pub fn shares_rows_with(&self, earlier: &Record) -> bool {
+        sample_of(earlier)
+            .any(|hash| self.sampled.get(&hash) == Some(&true) || self.sample.contains(&hash))
+    }
+}
+
+fn sample_of(record: &Record) -> impl Iterator<Item = u64> {
+    record.sample.split(' ').filter_map(|hash| u64::from_str_radix(hash, 16).ok())
+}

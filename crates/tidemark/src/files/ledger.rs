@@ -1,0 +1,159 @@
+//! The table `tidemark_loads`, which says how many of each file's rows are saved.
+//!
+//! Every change to it is in a transaction with an UPDATE or DELETE. Of two that race, the cluster
+//! rejects one whole, so any number of commands can work on one load, however long they stall.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Error, Row};
+
+use super::explain;
+use super::table::Table;
+
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS tidemark_loads (table_id text, digest text, \
+    table_name text, file text, rows_saved bigint, rows_in_file bigint, sample text, \
+    PRIMARY KEY (table_id, digest))";
+const DELETE: &str = "DELETE FROM tidemark_loads WHERE table_id = $1 AND digest = $2";
+const MAX_TRIES: u32 = 50;
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// One version of a file, on its way into one table.
+#[derive(Clone)]
+pub struct Record {
+    pub digest: String,
+    pub file: String,
+    pub rows_saved: i64,
+    pub rows_in_file: i64,
+    pub sample: String,
+}
+
+/// How a load's record begins.
+#[derive(Default)]
+pub struct Opening {
+    pub rows_saved: i64,
+    /// The digest of an unfinished load whose rows are this one's first.
+    pub replaces: Option<String>,
+}
+
+pub struct Ledger<'a> {
+    pub client: &'a Client,
+    pub table: &'a Table,
+}
+
+impl Ledger<'_> {
+    pub async fn create(&self) -> anyhow::Result<()> {
+        self.client.batch_execute(CREATE).await.map_err(explain)
+    }
+
+    /// The loads of a file with this path, and of these rows under any path.
+    pub async fn find(&self, file: &str, digest: &str) -> Result<Vec<Record>, Error> {
+        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
+            WHERE table_id = $1 AND (file = $2 OR digest = $3) AND digest <> ''";
+        let texts = [&self.table.id.as_str(), &file, &digest];
+        let values = texts.map(|text| (text as &(dyn ToSql + Sync), Type::TEXT));
+        let record = |row: &Row| {
+            Ok(Record {
+                digest: row.try_get(0)?,
+                file: row.try_get(1)?,
+                rows_saved: row.try_get(2)?,
+                rows_in_file: row.try_get(3)?,
+                sample: row.try_get(4)?,
+            })
+        };
+        self.client.query_typed(sql, &values).await?.iter().map(record).collect()
+    }
+
+    /// Shows `decide` the records that [`Self::find`] gives, and writes the new one if it says so.
+    /// No other load starts in between.
+    ///
+    /// A row that does not exist cannot be guarded, so each start puts a ticket there and deletes it.
+    pub async fn start<T>(
+        &self,
+        new: &Record,
+        decide: impl Fn(Vec<Record>) -> (Option<Opening>, T),
+    ) -> anyhow::Result<T> {
+        let ticket = "INSERT INTO tidemark_loads (table_id, digest) VALUES ($1, '')";
+        self.until_committed(async || {
+            self.client.execute(ticket, &[&self.table.id]).await?;
+            self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+            let (opening, outcome) = decide(self.find(&new.file, &new.digest).await?);
+            if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
+                return Ok(None);
+            }
+            // The DELETE also guards against a command that is saving rows of those loads.
+            for digest in opening.iter().flat_map(|it| it.replaces.iter().chain([&new.digest])) {
+                self.client.execute(DELETE, &[&self.table.id, digest]).await?;
+            }
+            if let Some(Opening { rows_saved, .. }) = opening {
+                self.insert(&Record { rows_saved, ..new.clone() }).await?;
+            }
+            Ok(Some(outcome))
+        })
+        .await
+    }
+
+    /// Has `copy` add the rows from those that are saved up to `end`, and commits them with their
+    /// count. Returns how many were saved before.
+    pub async fn save(
+        &self,
+        digest: &str,
+        (start, end): (i64, i64),
+        copy: impl AsyncFn(i64) -> Result<(), Error>,
+    ) -> anyhow::Result<i64> {
+        let saved = self.until_committed(async || {
+            self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+            let saved = self.find("", digest).await?.first().map(|record| record.rows_saved);
+            if let Some(saved) = saved.filter(|saved| (start..end).contains(saved)) {
+                copy(saved).await?;
+                self.advance(digest, end).await?;
+            }
+            Ok(Some(saved))
+        });
+        let saved = saved.await?.filter(|saved| *saved >= start);
+        saved.context("another command has started this load again")
+    }
+
+    async fn advance(&self, digest: &str, rows_saved: i64) -> Result<u64, Error> {
+        let sql = "UPDATE tidemark_loads SET rows_saved = $3 WHERE table_id = $1 AND digest = $2";
+        self.client.execute(sql, &[&self.table.id, &digest, &rows_saved]).await
+    }
+
+    async fn insert(&self, record: &Record) -> Result<u64, Error> {
+        let Record { digest, file, rows_saved, rows_in_file, sample } = record;
+        let Table { id, name, .. } = self.table;
+        let sql = "INSERT INTO tidemark_loads VALUES ($1, $2, $3, $4, $5, $6, $7)";
+        self.client.execute(sql, &[id, digest, name, file, rows_saved, rows_in_file, sample]).await
+    }
+
+    /// Runs a transaction that `attempt` begins, again if that gives `None` or meets a conflict.
+    async fn until_committed<T>(
+        &self,
+        attempt: impl AsyncFn() -> Result<Option<T>, Error>,
+    ) -> anyhow::Result<T> {
+        let mut cause = anyhow::anyhow!("other loads keep getting in the way");
+        for tries in 0..MAX_TRIES {
+            let committed = match attempt().await {
+                Ok(Some(outcome)) => {
+                    self.client.batch_execute("COMMIT").await.map(|()| Some(outcome))
+                }
+                other => other,
+            };
+            match committed {
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) => {}
+                Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
+                    cause = explain(error)
+                }
+                Err(error) => return Err(explain(error)),
+            }
+            self.client.batch_execute("ROLLBACK").await.map_err(explain)?;
+            // Commands that met once would meet again if they all came back together.
+            let share = f64::from(getrandom::u32().unwrap_or(u32::MAX)) / f64::from(u32::MAX);
+            tokio::time::sleep((PAUSE * tries).mul_f64(share)).await;
+        }
+        Err(cause)
+    }
+}
