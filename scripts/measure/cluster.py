@@ -15,6 +15,9 @@ class Cluster:
     def __init__(self, folder: Path) -> None:
         self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
 
+    def url(self, number: int) -> str:
+        return str(self.nodes[number % len(self.nodes)]["sql"])
+
     @contextmanager
     def cursor(self, number: int) -> Iterator[dbapi.Cursor]:
         """A connection of its own. Consecutive numbers go to different nodes."""

@@ -1,0 +1,1 @@
+"""Real drivers, used as PostgreSQL's users use them."""

@@ -1,0 +1,70 @@
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+from adbc_driver_flightsql import dbapi
+
+from measure.cluster import Cluster
+
+TABLE = pa.table(
+    {
+        "id": pa.array([1, 2], pa.int64()),
+        "word": ["Tromsø", None],
+        "price": pa.array([Decimal("1.50"), None], pa.decimal128(8, 2)),
+        "at": pa.array([datetime(2027, 1, 5, tzinfo=UTC), None], pa.timestamp("us", "+00:00")),
+    }
+)
+
+
+@pytest.fixture
+def cursor(nodes: Cluster, tidemark: str) -> Iterator[dbapi.Cursor]:
+    with nodes.cursor(0) as opened:
+        yield opened
+
+
+def rows(cursor: dbapi.Cursor, query: str) -> list[tuple[object, ...]]:
+    cursor.execute(query)
+    return cursor.fetchall()
+
+
+def test_ingest_and_queries(cursor: dbapi.Cursor) -> None:
+    assert cursor.adbc_ingest("t", TABLE) == 2
+    cursor.execute("SELECT * FROM t ORDER BY id")
+    assert cursor.fetch_arrow_table().to_pylist() == TABLE.to_pylist()
+    cursor.adbc_ingest("t", TABLE.select(["word", "id"]), mode="append")
+    cursor.executemany("INSERT INTO t (id, word) VALUES ($1, $2)", [(3, "a"), (3, "b")])
+    cursor.execute("SELECT count(*) FROM t WHERE id >= $1", (2,))
+    assert cursor.fetchall() == [(4,)]
+    with pytest.raises(dbapi.Error, match="42703"):
+        cursor.execute("SELECT missing FROM t")
+
+
+def test_ingest_replaces_a_table_only_if_it_succeeds(cursor: dbapi.Cursor) -> None:
+    cursor.adbc_ingest("t", TABLE, mode="replace")
+    with pytest.raises(dbapi.Error):
+        cursor.adbc_ingest("t", pa.table({"word": ["a\0"]}), mode="replace")
+    assert rows(cursor, "SELECT count(*) FROM t") == [(2,)]
+    cursor.adbc_ingest("t", pa.table({"n": [7]}), mode="replace")
+    assert rows(cursor, "SELECT * FROM t") == [(7,)]
+
+
+def test_metadata(cursor: dbapi.Cursor) -> None:
+    cursor.adbc_ingest("t", TABLE)
+    cursor.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t")
+    db = cursor.connection
+    assert db.adbc_get_info()["vendor_name"] == "Tidemark"
+    assert db.adbc_get_table_schema("t").names == TABLE.column_names
+    assert db.adbc_get_table_types() == ["TABLE", "VIEW"]
+    [catalog] = db.adbc_get_objects(table_name_filter="v").read_all().to_pylist()
+    [view] = catalog["catalog_db_schemas"][0]["db_schema_tables"]
+    assert (view["table_type"], view["table_columns"][0]["column_name"]) == ("VIEW", "n")
+
+
+def test_pandas(cursor: dbapi.Cursor) -> None:
+    frame = pd.DataFrame({"id": [1, 2], "word": ["a", "b"]})
+    for if_exists in ("fail", "replace", "append"):
+        frame.to_sql("t", cursor.connection, if_exists=if_exists, index=False)  # type: ignore[arg-type]
+    assert sorted(pd.read_sql("t", cursor.connection).word) == ["a", "a", "b", "b"]  # type: ignore[call-overload]
