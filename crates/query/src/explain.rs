@@ -99,12 +99,17 @@ struct Counts {
 impl Counts {
     fn describe(&self) -> Vec<String> {
         let Self { rows, bytes, last, tally } = self;
-        let Tally { tasks, repeated, queued, spilled_bytes, .. } = tally;
+        let Tally { tasks, repeated, queued, ran, longest, taken_lots, spilled_bytes, .. } = tally;
         let mut lines = vec![format!("  Gave {rows} rows, {bytes} bytes, the last at {last:.1?}")];
         if *tasks > 0 {
             lines.push(format!(
                 "  Ran {tasks} task(s), {repeated} in place of others; \
                  they queued for {queued:.1?} and spilled {spilled_bytes} bytes"
+            ));
+            lines.push(format!(
+                "  They took {:.1?} on average and {longest:.1?} at most, \
+                 and traded {taken_lots} lot(s)",
+                *ran / *tasks as u32
             ));
         }
         lines.extend(describe_fetches("  Fetched", tally));

@@ -4,10 +4,14 @@
 //! serves epochs and writes first. Cheap ones have threads to themselves and no queue. The others
 //! share threads of still lower priority, and are admitted in order of arrival, lookups apart from
 //! scans: first as queries on their gateway, and then as tasks on each node.
+//!
+//! A scan that is joined with other tables may turn out to read only a few keys. So if it would have
+//! to wait it first runs *on trial*, from a queue of its own, until it comes to a wide stage.
 
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -19,6 +23,7 @@ use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::Result;
+use tidemark_catalog::Kind;
 use tidemark_node::{Node, Snapshot};
 use tidemark_sql::error;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -93,6 +98,25 @@ impl Class {
     }
 }
 
+/// Whether the keys of its small tables could confine all of a scan's large ones.
+pub(crate) fn may_be_narrow(plan: &LogicalPlan, snapshot: &Snapshot) -> bool {
+    let (mut has_small, mut is_wide) = (false, false);
+    visit(plan, |node| match node {
+        LogicalPlan::TableScan(scan) => match Source::of(scan) {
+            Some(Source::Relation(it)) if snapshot.estimated_rows(it.id) <= CHEAP_ROWS => {
+                has_small = true
+            }
+            Some(Source::Relation(it)) => {
+                is_wide |= !matches!(it.kind, Kind::Stream { shard_by: Some(_) })
+            }
+            _ => is_wide = true,
+        },
+        LogicalPlan::Join(join) => is_wide |= !has_key(join),
+        _ => {}
+    });
+    has_small && !is_wide
+}
+
 fn has_key(join: &Join) -> bool {
     let is_equality = |it: &Expr| matches!(it, Expr::BinaryExpr(it) if it.op == Operator::Eq);
     !join.on.is_empty() || join.filter.iter().flat_map(split_conjunction).any(is_equality)
@@ -106,6 +130,7 @@ pub(crate) struct Lanes {
     cheap: Lane,
     lookups: Lane,
     scans: Lane,
+    trials: Arc<Semaphore>,
     runtimes: Vec<Runtime>,
 }
 
@@ -127,11 +152,14 @@ pub(crate) struct Lane {
 impl Lanes {
     pub(crate) fn start(node: &Node) -> Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let environment = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(Pool::new(node.query_budget())))
-            .with_temp_file_path(node.scratch_dir().join("spill"))
-            .build_arc()
-            .map_err(error)?;
+        let environment = |is_cheap| {
+            RuntimeEnvBuilder::new()
+                .with_memory_pool(Arc::new(Pool::new(node.query_budget(), is_cheap)))
+                .with_temp_file_path(node.scratch_dir().join("spill"))
+                .build_arc()
+                .map_err(error)
+        };
+        let (for_cheap, environment) = (environment(true)?, environment(false)?);
         let foreground = runtime("query-cheap", cores.clamp(2, 8), FOREGROUND_NICENESS)?;
 
         let affordable = node.query_budget().limit_bytes() / PARTITION_BYTES;
@@ -140,9 +168,10 @@ impl Lanes {
         // Each thread keeps some of what it frees, which a small node cannot afford many times.
         let background = runtime("query-scan", cores.min(affordable).max(2), BACKGROUND_NICENESS)?;
         Ok(Self {
-            cheap: Lane::new(&foreground, &environment, 1, Semaphore::MAX_PERMITS),
+            cheap: Lane::new(&foreground, &for_cheap, 1, Semaphore::MAX_PERMITS),
             lookups: Lane::new(&background, &environment, partitions.min(4), 2 * cores),
             scans: Lane::new(&background, &environment, partitions, scans),
+            trials: Arc::new(Semaphore::new(scans)),
             runtimes: vec![foreground, background],
         })
     }
@@ -153,6 +182,10 @@ impl Lanes {
             Class::Lookup => &self.lookups,
             Class::Scan => &self.scans,
         }
+    }
+
+    pub(crate) async fn admit_on_trial(&self) -> Option<OwnedSemaphorePermit> {
+        self.trials.clone().acquire_owned().await.ok()
     }
 }
 
@@ -173,7 +206,9 @@ impl Lane {
         let options = config.options_mut();
         // Cutting a plan makes some columns nullable that never are NULL.
         options.execution.skip_physical_aggregate_schema_check = true;
-        options.execution.sort_spill_reservation_bytes = 2 << 20;
+        // Every sort takes this at once, and any number of cheap queries may run.
+        options.execution.sort_spill_reservation_bytes =
+            if slots == Semaphore::MAX_PERMITS { 64 << 10 } else { 2 << 20 };
         options.optimizer.hash_join_single_partition_threshold = SHARED_BUILD_BYTES;
         // No scan of ours takes filters while it runs.
         options.optimizer.enable_join_dynamic_filter_pushdown = false;
@@ -254,6 +289,15 @@ impl Lane {
     /// Waits for a turn, which lasts until the permit is dropped.
     pub(crate) async fn admit(&self) -> Option<OwnedSemaphorePermit> {
         self.slots.clone().acquire_owned().await.ok()
+    }
+
+    /// A turn, if nobody is waiting for one.
+    pub(crate) fn admit_now(&self) -> Option<OwnedSemaphorePermit> {
+        self.slots.clone().try_acquire_owned().ok()
+    }
+
+    pub(crate) fn reservation(&self, purpose: &str) -> MemoryReservation {
+        MemoryConsumer::new(purpose).register(self.task.memory_pool())
     }
 
     pub(crate) fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -12,6 +12,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Statistics, TableReference};
 use datafusion::datasource::{DefaultTableSource, TableType, provider_as_source};
 use datafusion::error::Result as DataFusionResult;
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableSource};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
@@ -21,10 +22,11 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{Budget, Error, Reservation, Result};
+use tidemark_base::{Error, Result};
 use tidemark_sql::{error, external};
 
 use crate::Rows;
+use crate::lanes::Lane;
 
 /// Gives the rows of each partition. It is called anew whenever a plan starts over.
 pub(crate) type Open = Arc<dyn Fn(usize) -> Rows + Send + Sync>;
@@ -98,18 +100,14 @@ pub(crate) fn stand_in(
 /// Rows that are kept in memory, within the budget.
 pub(crate) struct Collected {
     pub(crate) batches: Vec<RecordBatch>,
-    _memory: Reservation,
+    _memory: MemoryReservation,
 }
 
 impl Collected {
-    pub(crate) fn empty(budget: &Budget) -> Arc<Self> {
-        Arc::new(Self { batches: Vec::new(), _memory: budget.charge(0) })
-    }
-
-    pub(crate) async fn of(budget: &Budget, mut rows: Rows) -> Result<Arc<Self>> {
-        let (mut batches, mut memory) = (Vec::new(), budget.charge(0));
+    pub(crate) async fn of(lane: &Lane, mut rows: Rows) -> Result<Arc<Self>> {
+        let (mut batches, memory) = (Vec::new(), lane.reservation("a small result"));
         while let Some(batch) = rows.try_next().await? {
-            memory.try_grow(crate::task::blocks::size_bytes(&batch))?;
+            memory.try_grow(crate::task::blocks::size_bytes(&batch)).map_err(error)?;
             batches.push(batch);
         }
         Ok(Arc::new(Self { batches, _memory: memory }))

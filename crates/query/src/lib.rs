@@ -46,6 +46,7 @@ use crate::lanes::Lanes;
 use crate::registry::Registry;
 use crate::tables::Names;
 use crate::task::holdings::Holdings;
+use crate::task::pile::Piles;
 use crate::task::placement::Suspects;
 
 /// The most that the stages of all queries keep on a node's disk.
@@ -83,6 +84,7 @@ pub struct Engine {
     lanes: Lanes,
     registry: Arc<Registry>,
     holdings: Holdings,
+    piles: Piles,
     suspects: Suspects,
     spill_budget: Budget,
 }
@@ -95,12 +97,14 @@ impl Engine {
             node,
             lanes,
             holdings: Holdings::default(),
+            piles: Piles::default(),
             suspects: Suspects::default(),
             spill_budget: Budget::new("spilled rows", MAX_SPILLED_BYTES),
         });
         task::worker::serve(&engine);
         task::dispatch::serve(&engine);
         task::holdings::serve(&engine);
+        task::pile::serve(&engine);
         engine
     }
 

@@ -1,4 +1,6 @@
 //! DataFusion's operators draw on the node's budget for queries.
+//!
+//! A part of it is kept for the small operators of cheap queries, so that no join can fail a dashboard.
 
 use std::fmt;
 
@@ -7,15 +9,21 @@ use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservat
 use parking_lot::Mutex;
 use tidemark_base::{Budget, Reservation};
 
+/// One part in this many of the budget is kept.
+const KEPT_DIVISOR: usize = 5;
+/// An operator is small if this many like it fit in what is kept.
+const SMALL_OPERATORS: usize = 4;
+
 #[derive(Debug)]
 pub(crate) struct Pool {
     budget: Budget,
+    is_cheap: bool,
     reserved: Mutex<Reservation>,
 }
 
 impl Pool {
-    pub(crate) fn new(budget: &Budget) -> Self {
-        Self { budget: budget.clone(), reserved: Mutex::new(budget.charge(0)) }
+    pub(crate) fn new(budget: &Budget, is_cheap: bool) -> Self {
+        Self { budget: budget.clone(), is_cheap, reserved: Mutex::new(budget.charge(0)) }
     }
 
     /// Whether an operator that can spill should. Past half the budget the large ones do, which
@@ -45,10 +53,18 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
-        let consumer = reservation.consumer();
+        let (consumer, mut reserved) = (reservation.consumer(), self.reserved.lock());
+        let (used, total) = (self.budget.used_bytes(), reserved.bytes() + bytes);
+        let kept = self.budget.limit_bytes() / KEPT_DIVISOR;
+        let is_small = self.is_cheap && reservation.size() + bytes <= kept / SMALL_OPERATORS;
+        // What others cannot be refused may take the budget past its limit, so that is not asked.
+        if is_small && total <= kept {
+            reserved.resize(total);
+            return Ok(());
+        }
+        let limit = self.budget.limit_bytes() - if is_small { 0 } else { kept };
         let spills = consumer.can_spill() && self.should_spill(reservation.size(), bytes);
-        if spills || self.reserved.lock().try_grow(bytes).is_err() {
-            let (used, limit) = (self.budget.used_bytes(), self.budget.limit_bytes());
+        if spills || used + bytes > limit || reserved.try_grow(bytes).is_err() {
             return Err(DataFusionError::ResourcesExhausted(format!(
                 "{} needs {bytes} more bytes, and queries use {used} of their {limit}",
                 consumer.name()
@@ -69,5 +85,32 @@ impl MemoryPool for Pool {
 impl fmt::Display for Pool {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use datafusion::execution::memory_pool::MemoryConsumer;
+
+    use super::*;
+
+    #[test]
+    fn a_small_cheap_operator_gets_memory_whatever_the_others_hold() {
+        let budget = Budget::new("tests", 1000);
+        let [heavy, cheap] =
+            [false, true].map(|it| Arc::new(Pool::new(&budget, it)) as Arc<dyn MemoryPool>);
+        let join = MemoryConsumer::new("a join").register(&heavy);
+        join.try_grow(800).unwrap();
+        join.try_grow(1).unwrap_err();
+        join.grow(300);
+        let sort = || MemoryConsumer::new("a sort").with_can_spill(true).register(&cheap);
+        sort().try_grow(51).unwrap_err();
+        let sorts = [(); 4].map(|()| sort());
+        sorts.iter().for_each(|sort| sort.try_grow(50).unwrap());
+        sort().try_grow(1).unwrap_err();
+        drop((join, sorts));
+        assert_eq!(budget.used_bytes(), 0);
     }
 }

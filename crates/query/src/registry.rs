@@ -93,6 +93,12 @@ impl Entry {
             (query.is_queued, query.context) = (false, Arc::downgrade(context));
         }
     }
+
+    pub(crate) fn requeue(&self) {
+        if let Some(query) = self.registry.0.lock().get_mut(&self.id) {
+            query.is_queued = true;
+        }
+    }
 }
 
 impl Drop for Entry {

@@ -18,7 +18,7 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::explain::{Explain, Stage};
-use crate::lanes::{Class, Lane};
+use crate::lanes::{Class, Lane, may_be_narrow};
 use crate::leaf::relabel;
 use crate::registry::Entry;
 use crate::task::Tally;
@@ -34,6 +34,9 @@ const RESULT_BATCHES: usize = 4;
 /// A query whose client reads nothing for this long gives its turn to another.
 const IDLE_TURN: Duration = Duration::from_millis(100);
 
+/// Ends a trial. No client sees it.
+const NEEDS_TURN: Code = Code(*b"53T00");
+
 /// What the parts of one query on one node share.
 pub(crate) struct Context {
     pub(crate) engine: Arc<Engine>,
@@ -47,6 +50,7 @@ pub(crate) struct Context {
     /// One of this node's replicas has failed it, so the next attempt reads through tasks.
     pub(crate) shuns_own_replicas: AtomicBool,
     is_frugal: AtomicBool,
+    is_on_trial: AtomicBool,
     snapshot: Option<Arc<Snapshot>>,
 }
 
@@ -58,7 +62,7 @@ impl Context {
         snapshot: Option<Arc<Snapshot>>,
         explain: Option<Explain>,
     ) -> Arc<Self> {
-        let (stages, tally, shuns_own_replicas, is_frugal) = Default::default();
+        let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
         Arc::new(Self {
             engine,
             id,
@@ -69,6 +73,7 @@ impl Context {
             tally,
             shuns_own_replicas,
             is_frugal,
+            is_on_trial,
             snapshot,
         })
     }
@@ -83,6 +88,14 @@ impl Context {
 
     pub(crate) fn is_frugal(&self) -> bool {
         self.is_frugal.load(Relaxed)
+    }
+
+    /// Fails if the query has yet to wait for a scan's turn.
+    pub(crate) fn check_may_scan(&self) -> Result<()> {
+        match self.is_on_trial.load(Relaxed) {
+            true => Err(NEEDS_TURN.error("the query reads more than a few keys")),
+            false => Ok(()),
+        }
     }
 
     /// What the plan may count on at each node, which is taken to be like this one.
@@ -166,12 +179,12 @@ struct Run {
 impl Run {
     async fn finish(mut self, needs_turn: bool) -> Result<()> {
         if needs_turn {
-            self.turn = self.context.lane().admit().await;
+            self.queue().await;
         }
         self.entry.admit(&self.context);
         for attempt in 1.. {
-            match self.attempt().await {
-                Err(error) if error.code == Code::OUT_OF_MEMORY && self.may_try_frugally() => {}
+            match self.attempt_in_turn().await {
+                Err(error) if error.code == Code::OUT_OF_MEMORY && self.may_try_again(attempt) => {}
                 Err(error) if !is_transient(&error) => return Err(error),
                 Err(error) if self.has_sent || attempt >= MAX_ATTEMPTS => {
                     return Err(given_up(error, self.has_sent));
@@ -187,8 +200,41 @@ impl Run {
         Ok(())
     }
 
-    fn may_try_frugally(&self) -> bool {
-        !self.has_sent && !self.is_direct && !self.context.is_frugal.swap(true, Relaxed)
+    async fn queue(&mut self) {
+        let Self { context, plan, turn, .. } = self;
+        *turn = context.lane().admit_now();
+        if turn.is_some() {
+            return;
+        }
+        let is_on_trial = context.class == Class::Scan
+            && context.snapshot().is_ok_and(|snapshot| may_be_narrow(plan, snapshot));
+        context.is_on_trial.store(is_on_trial, Relaxed);
+        *turn = match is_on_trial {
+            true => context.engine.lanes.admit_on_trial().await,
+            false => context.lane().admit().await,
+        };
+    }
+
+    /// A query that fails its trial keeps nothing while it waits, as hundreds may be waiting.
+    async fn attempt_in_turn(&mut self) -> Result<()> {
+        match self.attempt().await {
+            Err(error) if error.code == NEEDS_TURN => {}
+            outcome => return outcome,
+        }
+        self.context.stages.lock().clear();
+        self.context.is_on_trial.store(false, Relaxed);
+        self.entry.requeue();
+        self.turn = None;
+        self.turn = self.context.lane().admit().await;
+        self.entry.admit(&self.context);
+        self.attempt().await
+    }
+
+    /// After running out of memory. Cheap queries have no queue, so they wait for each other here.
+    fn may_try_again(&self, attempt: u32) -> bool {
+        let was_frugal = self.context.is_frugal.swap(true, Relaxed);
+        let may_wait = self.context.class == Class::Cheap && attempt < MAX_ATTEMPTS;
+        !self.has_sent && !self.is_direct && (!was_frugal || may_wait)
     }
 
     async fn attempt(&mut self) -> Result<()> {

@@ -2,7 +2,6 @@
 //!
 //! A *unit* is a region of a stream, or a partition of a view or keyed table.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +13,6 @@ use datafusion::datasource::TableType;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
@@ -25,6 +23,7 @@ use crate::leaf::{Leaf, yielding};
 use crate::run::{Context, is_transient};
 use crate::tables::scan_schema;
 use crate::task::Over;
+use crate::task::pile::Pile;
 use crate::{Rows, prune};
 
 /// How far a read of view state runs ahead of its consumer.
@@ -36,6 +35,8 @@ pub(crate) struct Scan {
     pub(crate) relation: Arc<Relation>,
     pub(crate) units: Vec<u32>,
     pub(crate) estimated_rows: u64,
+    /// Given if it trades with other replicas.
+    pub(crate) pile: Option<Arc<Pile>>,
 }
 
 impl fmt::Debug for Scan {
@@ -93,20 +94,6 @@ impl Scan {
     ) -> Result<Leaf> {
         let (context, relation) = (&self.context, &self.relation);
         let filter = prune::storage_filter(relation, filters);
-        let mut pieces = Vec::new();
-        for region in self.units.iter().copied().map(RegionId) {
-            let all = context.engine.node.scan_region(context.snapshot()?, region, relation).await;
-            let all =
-                all.map_err(|error| context.replica_failed(GroupId::Region(region), error))?;
-            pieces.extend(
-                all.into_iter()
-                    .filter(|piece| piece.may_match(relation, &filter))
-                    .map(|piece| (region, piece)),
-            );
-        }
-        // The largest go first, so that the partitions finish together.
-        pieces.sort_by_key(|(_, piece)| std::cmp::Reverse(piece.rows()));
-        let partitions = pieces.len().clamp(1, context.lane().partitions);
         let expiry = Expiry::of(relation, context.snapshot()?.pinned_at);
         let expiry = expiry.filter(|expiry| !rules_out_expired(&filter, *expiry));
         let scan = Arc::new(StreamScan {
@@ -115,31 +102,15 @@ impl Scan {
             projection,
             filter,
             expiry,
+            pile: self.pile.clone().unwrap_or_default(),
         });
-        let rounds = Mutex::new(Rounds { pieces, queues: Vec::new(), opened: vec![0; partitions] });
-        let open = move |partition| scan.clone().drain(rounds.lock().join(partition));
-        Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))
-    }
-}
-
-type Queue = Arc<Mutex<VecDeque<(RegionId, Piece)>>>;
-
-/// Partitions take pieces from one queue. An operator that reads its input again gets a full one.
-struct Rounds {
-    pieces: Vec<(RegionId, Piece)>,
-    queues: Vec<Queue>,
-    /// How often each partition has been opened.
-    opened: Vec<usize>,
-}
-
-impl Rounds {
-    fn join(&mut self, partition: usize) -> Queue {
-        let round = self.opened[partition];
-        self.opened[partition] += 1;
-        if round == self.queues.len() {
-            self.queues.push(Arc::new(Mutex::new(self.pieces.clone().into())));
+        let mut pieces = Vec::new();
+        for region in self.units.iter().copied().map(RegionId) {
+            pieces.extend(scan.pieces_of(region).await?.into_iter().map(|piece| (region, piece)));
         }
-        self.queues[round].clone()
+        let partitions = scan.pile.fill(&context.engine, pieces, context.lane().partitions)?;
+        let open = move |partition| scan.clone().drain(scan.pile.open(partition));
+        Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))
     }
 }
 
@@ -149,19 +120,42 @@ struct StreamScan {
     projection: Vec<usize>,
     filter: Filter,
     expiry: Option<Expiry>,
+    pile: Arc<Pile>,
 }
 
 impl StreamScan {
+    async fn pieces_of(&self, region: RegionId) -> Result<Vec<Piece>> {
+        let Self { context, relation, filter, .. } = self;
+        let all = context.engine.node.scan_region(context.snapshot()?, region, relation).await;
+        let mut all =
+            all.map_err(|error| context.replica_failed(GroupId::Region(region), error))?;
+        all.retain(|piece| piece.may_match(relation, filter));
+        Ok(all)
+    }
+
     /// Decodes on the lane's own threads, and lets other tasks in after each batch.
-    fn drain(self: Arc<Self>, queue: Queue) -> Rows {
-        let pieces = std::iter::from_fn(move || queue.lock().pop_front());
-        let batches = pieces.flat_map(move |(region, piece)| {
-            let context = self.context.clone();
-            self.read(&piece).map(move |batch| {
-                batch.map_err(|error| context.replica_failed(GroupId::Region(region), error))
-            })
+    fn drain(self: Arc<Self>, round: usize) -> Rows {
+        let each = stream::unfold(self, move |scan| async move {
+            let (region, piece) = scan.next_piece(round).await?;
+            let context = scan.context.clone();
+            let failed = move |error| context.replica_failed(GroupId::Region(region), error);
+            Some((yielding(scan.read(&piece).map(move |batch| batch.map_err(&failed))), scan))
         });
-        yielding(batches)
+        each.flatten().boxed()
+    }
+
+    /// A lot that cannot be read here is left out of the ledger, which the gateway then notices.
+    async fn next_piece(&self, round: usize) -> Option<(RegionId, Piece)> {
+        loop {
+            if let Some(next) = self.pile.next(round) {
+                return Some(next);
+            }
+            let (number, lot) = self.pile.ask(&self.context.engine).await?;
+            let all = self.pieces_of(lot.region).await.ok()?;
+            let parts = all.into_iter().filter_map(|piece| lot.part_of(piece)).collect();
+            self.pile.accept(number, lot.region, parts).then_some(())?;
+            self.context.tally.lock().taken_lots += 1;
+        }
     }
 
     fn read(&self, piece: &Piece) -> Batches {

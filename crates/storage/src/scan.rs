@@ -3,6 +3,7 @@
 //! A scan's pieces are taken under one lock and never change, so no flush or merge can make a row
 //! appear twice or not at all.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch};
@@ -85,6 +86,11 @@ impl Piece {
             }
         }
         (self.first <= self.last).then_some(self)
+    }
+
+    /// The positions between which all its rows lie.
+    pub fn positions(&self) -> RangeInclusive<Position> {
+        self.first..=self.last
     }
 
     /// How much [`Self::within`] leaves, if a segment's rows are spread evenly over its positions.

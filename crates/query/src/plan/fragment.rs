@@ -18,6 +18,7 @@ use crate::run::Context;
 use crate::scan::plan_read;
 use crate::task::dispatch::MAX_DIRECT_TASKS;
 use crate::task::hash::BUCKETS;
+use crate::task::pile::Trade;
 use crate::task::{Input, Job, Method, Over, Share, Sink, Stripe, blocks, codec};
 
 /// On more nodes than this, a scan of a span of time asks only one replica of each set of regions.
@@ -45,6 +46,8 @@ pub(crate) enum Ground {
         /// It reads few rows, or only some keys.
         is_narrow: bool,
         bounds_time: bool,
+        /// Nothing in the plan can rely on one task reading all of a region.
+        is_divisible: bool,
     },
     Buckets,
 }
@@ -96,8 +99,9 @@ impl Fragment {
                 read.partitions().into_iter().map(|partition| partition.0).collect()
             }
         };
-        let ground =
-            Ground::Tables { is_stream: relation.is_stream(), units, is_narrow, bounds_time };
+        let is_stream = relation.is_stream();
+        let is_divisible = is_stream && keys.0.is_empty() && units.len() > 1;
+        let ground = Ground::Tables { is_stream, units, is_narrow, bounds_time, is_divisible };
         let plan = LogicalPlan::TableScan(TableScan { fetch: None, ..scan });
         Ok(Self { plan, keys, ground, inputs: Vec::new(), method: Method::Together })
     }
@@ -156,12 +160,16 @@ impl Fragment {
     }
 
     pub(crate) fn launch(mut self, context: &Arc<Context>, sink: Sink) -> Result<Arc<Launch>> {
-        let (mut class, mut spreads) = (context.class, false);
+        let (mut class, mut spreads, mut trades) = (context.class, false, false);
         let (over, units) = match std::mem::replace(&mut self.ground, Ground::Buckets) {
-            Ground::Tables { is_stream, units, is_narrow, bounds_time } => {
+            Ground::Tables { is_stream, units, is_narrow, bounds_time, is_divisible } => {
                 let is_fleet = context.engine.node.placement()?.nodes() > MAX_SPREAD_NODES;
                 spreads = class == Class::Scan
                     && if is_fleet { !is_narrow && !bounds_time } else { is_stream || !is_narrow };
+                // The ledgers are checked when all tasks have replied, which must not delay any rows.
+                let ends_first = matches!(sink, Sink::Hold { .. })
+                    || matches!(self.plan, LogicalPlan::Aggregate(_) | LogicalPlan::Sort(_));
+                trades = is_divisible && spreads && !is_narrow && ends_first;
                 class = if is_narrow && class == Class::Scan { Class::Lookup } else { class };
                 (if is_stream { Over::Regions } else { Over::Partitions }, units)
             }
@@ -183,6 +191,8 @@ impl Fragment {
             sink,
             reply_bytes: 0,
             spreads,
+            trade: trades.then(|| Trade { id: env::random(), nodes: Vec::new() }),
+            compresses: false,
         };
         let inputs = self.inputs.into_iter().map(|(held, _)| held).collect();
         Launch::new(context, job, units, &self.plan, inputs)
@@ -192,7 +202,7 @@ impl Fragment {
         let input = |(held, usage): &(Arc<Held>, Use)| {
             let input = match (*usage, held.collected()) {
                 (Use::Broadcast { home_key }, Some(rows)) => Input::Inline {
-                    blocks: blocks::encode_all(&rows.batches)?,
+                    blocks: blocks::encode_all(&rows.batches, false)?,
                     home_key: home_key.filter(|_| routes),
                 },
                 (Use::Broadcast { .. }, None) => Input::Broadcast(held.holdings()),

@@ -20,7 +20,7 @@ use crate::task::dispatch::Finished;
 use crate::task::hash::BUCKETS;
 use crate::task::holdings::{Contents, Owner, Sift};
 use crate::task::sieve::Words;
-use crate::task::{Done, Holding, Lease, Share, Sink, Tally, blocks, worker};
+use crate::task::{Done, Holding, Lease, Share, Sink, blocks, worker};
 
 /// A result of at most this size is brought to the gateway, if memory is ample.
 const SMALL_BYTES: usize = 4 << 20;
@@ -76,7 +76,7 @@ impl Part {
         };
         held.stage = stage.number;
         if context.only_plans() {
-            held.pretend(context, self.size.rows as u64);
+            held.pretend(context, self.size.rows as u64).await?;
         } else {
             held.take(context, results, &stage).await?;
         }
@@ -115,10 +115,8 @@ impl Held {
     async fn keep_here(&self, context: &Context, rows: Rows, few_bytes: usize) -> Result<Finished> {
         let columns = self.columns.clone();
         let rows = rows.map(move |batch| crate::leaf::relabel(batch?, &columns)).boxed();
-        let (blocks, rest) =
-            worker::hold(context, vec![rows], self.keys.clone(), few_bytes).await?;
-        let (bucket_rows, tally) = (Vec::new(), Tally::default());
-        let mut done = Done { blocks, rest: None, bucket_rows, held_bytes: 0, tally };
+        let (few, rest) = worker::hold(context, vec![rows], self.keys.clone(), few_bytes).await?;
+        let mut done = Done { blocks: blocks::encode_all(&few, false)?, ..Done::default() };
         let runs = match rest {
             Some(Contents::Complete(runs)) if !runs.is_empty() => runs,
             _ => return Ok(Finished { done, lease: None }),
@@ -150,7 +148,7 @@ impl Held {
         let here = stream::iter(blocks::coalesce(here.into_iter().map(Ok))).boxed();
         if bytes <= context.small_bytes() as u64 && rows <= SMALL_ROWS {
             let all = here.chain(context.fetch_all(&self.holdings(), &Share::ALL)).boxed();
-            self.collected = Some(Collected::of(context.engine.node.query_budget(), all).await?);
+            self.collected = Some(Collected::of(context.lane(), all).await?);
             (self.leases, self.bucket_rows) = (Vec::new(), vec![0; BUCKETS]);
         } else {
             self.keep_all_here(context, here).await?;
@@ -173,13 +171,14 @@ impl Held {
     }
 
     /// Takes the estimate for the truth, in a plan that is only shown.
-    fn pretend(&mut self, context: &Context, rows: u64) {
+    async fn pretend(&mut self, context: &Context, rows: u64) -> Result<()> {
         self.rows = rows;
         self.bytes = rows.saturating_mul(self.columns.fields().len() as u64 * ASSUMED_VALUE_BYTES);
         self.bucket_rows.fill(rows / BUCKETS as u64);
         if self.bytes <= context.small_bytes() as u64 {
-            self.collected = Some(Collected::empty(context.engine.node.query_budget()));
+            self.collected = Some(Collected::of(context.lane(), stream::empty().boxed()).await?);
         }
+        Ok(())
     }
 
     /// All the rows, if they are few enough for the gateway to have.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::SchemaRef;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
@@ -16,17 +15,19 @@ use tidemark_sql::{compile, error};
 
 use super::fragment::Fragment;
 use super::held::Held;
-use crate::Rows;
 use crate::explain::Stage;
 use crate::leaf::{Leaf, adapted, keeping, positional};
 use crate::run::Context;
 use crate::task::dispatch::{self, Finished};
 use crate::task::holdings::FETCHES_AT_ONCE;
-use crate::task::{Job, Over, Share, Sink, blocks};
+use crate::task::{Job, Over, Share, Sink, blocks, pile};
+use crate::{Engine, Rows};
 
 /// What all the replies of a stage may hold, if memory is ample, and the bounds for one of them.
 const REPLIES_BYTES: usize = 16 << 20;
 const REPLY_BYTES: std::ops::Range<usize> = 16 << 10..1 << 20;
+/// The replies of more tasks than this are compressed.
+const MAX_PLAIN_REPLIES: usize = 8;
 
 pub(crate) struct Launch {
     context: Arc<Context>,
@@ -94,6 +95,27 @@ impl Fragment {
     }
 }
 
+/// The results of tasks that trade. If a lot is amiss, those that traded are replaced by `again`.
+async fn audited(
+    engine: Arc<Engine>,
+    again: Job,
+    results: BoxStream<'static, Result<Finished>>,
+) -> Result<Vec<Finished>> {
+    let mut all: Vec<_> = results.try_collect().await?;
+    if pile::balance(all.iter().map(|it| &it.done.ledger)) {
+        return Ok(all);
+    }
+    let traders = all.extract_if(.., |it| !it.done.ledger.lots.is_empty());
+    let units: Vec<_> = traders.flat_map(|it| it.done.ledger.units).collect();
+    let shares = engine.place(&again.over, &units, again.spreads, &[])?;
+    let mut replacements = dispatch::start(&engine, again, shares)?;
+    while let Some(mut finished) = replacements.try_next().await? {
+        finished.done.tally.repeated = 1;
+        all.push(finished);
+    }
+    Ok(all)
+}
+
 fn ordering(plan: &LogicalPlan) -> Result<LexOrdering> {
     let unsorted = || Error::internal("a merge of rows that are not sorted");
     let LogicalPlan::Sort(sort) = plan else { return Err(unsorted()) };
@@ -138,7 +160,12 @@ impl Launch {
         if let Sink::Gather { tasks } = &mut job.sink {
             *tasks = shares.len();
         }
-        dispatch::start(engine, job, shares)
+        job.compresses = shares.len() > MAX_PLAIN_REPLIES;
+        let Some(trade) = &mut job.trade else { return dispatch::start(engine, job, shares) };
+        trade.nodes = shares.keys().copied().collect();
+        let results = dispatch::start(engine, job.clone(), shares)?;
+        let audited = audited(engine.clone(), Job { trade: None, ..job }, results);
+        Ok(stream::once(audited).map_ok(|all| stream::iter(all).map(Ok)).try_flatten().boxed())
     }
 
     /// A task's rows: those of its reply, and then those that wait on its node.
@@ -162,15 +189,13 @@ impl Launch {
     /// Each task has a channel of its own, so the merge never waits for another's memory.
     async fn merged(self: Arc<Self>, order: LexOrdering, columns: SchemaRef) -> Result<Rows> {
         let each = self.start(&self.units)?.map_ok(|it| adapted(self.rows_of(it), columns.clone()));
-        let memory =
-            MemoryConsumer::new("a merge").register(self.context.lane().task.memory_pool());
         let merged = StreamingMergeBuilder::new()
             .with_streams(each.try_collect().await?)
             .with_schema(columns)
             .with_expressions(&order)
             .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
             .with_batch_size(blocks::BATCH_ROWS)
-            .with_reservation(memory)
+            .with_reservation(self.context.lane().reservation("a merge"))
             .build();
         Ok(merged.map_err(error)?.map_err(error).boxed())
     }

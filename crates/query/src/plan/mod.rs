@@ -34,7 +34,7 @@ use tidemark_catalog::ColumnType;
 use tidemark_sql::{error, opaque};
 
 use self::estimate::Estimate;
-use self::fragment::{Fragment, Use};
+use self::fragment::{Fragment, Ground, Use};
 use self::launch::Gather;
 use crate::Rows;
 use crate::explain::Stage;
@@ -386,10 +386,14 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
     let source = match source {
         Source::Relation(relation) => {
             let fragment = Fragment::scan(context, scan.clone(), &relation)?;
+            if matches!(fragment.ground, Ground::Tables { is_narrow: false, .. }) {
+                context.check_may_scan()?;
+            }
             let Some(units) = fragment.local_units(context)? else {
                 return Ok(Part { place: Place::Nodes(Box::new(fragment)), size });
             };
-            provider_as_source(Arc::new(Scan { context: reader, relation, units, estimated_rows }))
+            let scan = Scan { context: reader, relation, units, estimated_rows, pile: None };
+            provider_as_source(Arc::new(scan))
         }
         Source::System(table) => {
             let epochs = crate::system::wanted_epochs(&scan.filters);

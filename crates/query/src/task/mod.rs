@@ -15,6 +15,7 @@ pub(crate) mod codec;
 pub(crate) mod dispatch;
 pub(crate) mod hash;
 pub(crate) mod holdings;
+pub(crate) mod pile;
 pub(crate) mod placement;
 pub(crate) mod runs;
 pub(crate) mod sieve;
@@ -30,6 +31,7 @@ use tidemark_base::{Epoch, NodeId};
 
 use crate::lanes::Class;
 pub(crate) use holdings::Lease;
+use pile::{Ledger, Trade};
 
 /// What all the tasks of a stage have in common.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,6 +50,9 @@ pub(crate) struct Job {
     pub(crate) reply_bytes: usize,
     /// Whether the units go evenly to all their replicas, or to as few as hold them.
     pub(crate) spreads: bool,
+    pub(crate) trade: Option<Trade>,
+    /// Whether replies are compressed, as when so many come that the gateway's link is the limit.
+    pub(crate) compresses: bool,
 }
 
 /// What a job's units are.
@@ -117,7 +122,7 @@ pub(crate) enum Sink {
 }
 
 /// A task's result.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Done {
     pub(crate) blocks: Vec<Bytes>,
     /// The rows that follow, if there are any.
@@ -126,6 +131,7 @@ pub(crate) struct Done {
     pub(crate) bucket_rows: Vec<u64>,
     pub(crate) held_bytes: u64,
     pub(crate) tally: Tally,
+    pub(crate) ledger: Ledger,
 }
 
 /// What EXPLAIN ANALYZE says of some tasks. Times are summed.
@@ -135,6 +141,11 @@ pub(crate) struct Tally {
     /// Those that took the place of one that failed or was late.
     pub(crate) repeated: u64,
     pub(crate) queued: Duration,
+    /// From their turn to their reply.
+    pub(crate) ran: Duration,
+    pub(crate) longest: Duration,
+    /// Lots that they took off other tasks.
+    pub(crate) taken_lots: u64,
     pub(crate) fetched_rows: u64,
     pub(crate) fetched_bytes: u64,
     pub(crate) fetch_wait: Duration,
@@ -146,6 +157,9 @@ impl Tally {
         self.tasks += more.tasks;
         self.repeated += more.repeated;
         self.queued += more.queued;
+        self.ran += more.ran;
+        self.longest = self.longest.max(more.longest);
+        self.taken_lots += more.taken_lots;
         self.fetched_rows += more.fetched_rows;
         self.fetched_bytes += more.fetched_bytes;
         self.fetch_wait += more.fetch_wait;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
+use arrow::array::RecordBatch;
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::provider_as_source;
@@ -19,6 +20,7 @@ use tidemark_sql::{error, external};
 use super::codec::{self, StageSource};
 use super::hash::BUCKETS;
 use super::holdings::{Contents, Owner};
+use super::pile::{Ledger, Pile};
 use super::runs::{Run, Writer};
 use super::{Done, Holding, Input, Job, Method, Over, Share, Sink, Stripe, blocks};
 use crate::leaf::{Collected, Leaf};
@@ -72,18 +74,21 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         _ => Some(engine.node.snapshot_held(job.epoch).await?),
     };
     let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
-    let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
-    let streams = Task::load(context.clone(), job).await?.start(units).await?;
-    let (blocks, rest) = match sink {
+    let (sink, reply_bytes, compresses) = (job.sink.clone(), job.reply_bytes, job.compresses);
+    let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade, &units)).transpose()?;
+    let pile = pile.map(Arc::new);
+    let streams = Task::load(context.clone(), job, pile.clone()).await?.start(&units).await?;
+    let (first, rest) = match sink {
         Sink::Gather { tasks } => gather(context.lane().merge(streams), reply_bytes, tasks).await?,
         Sink::Hold { keys } => hold(&context, streams, keys, reply_bytes).await?,
     };
+    let ran = arrived.elapsed() - queued;
     let mut done = Done {
-        blocks,
+        blocks: blocks::encode_all(&first, compresses)?,
         rest: rest.is_some().then_some(Holding { node: engine.node.id(), id }),
-        bucket_rows: Vec::new(),
-        held_bytes: 0,
-        tally: super::Tally { tasks: 1, queued, ..*context.tally.lock() },
+        ledger: pile.map(|pile| Ledger { units, lots: pile.close() }).unwrap_or_default(),
+        tally: super::Tally { tasks: 1, queued, ran, longest: ran, ..*context.tally.lock() },
+        ..Done::default()
     };
     if let Some(Contents::Complete(runs)) = &rest {
         done.describe(runs);
@@ -102,7 +107,8 @@ impl Done {
     }
 }
 
-type Output = (Vec<bytes::Bytes>, Option<Contents>);
+/// The rows for the reply, and those that stay.
+type Output = (Vec<RecordBatch>, Option<Contents>);
 
 /// Takes rows until they end or fill the reply.
 async fn gather(mut rows: Rows, reply_bytes: usize, tasks: usize) -> Result<Output> {
@@ -111,11 +117,11 @@ async fn gather(mut rows: Rows, reply_bytes: usize, tasks: usize) -> Result<Outp
         bytes += blocks::size_bytes(&batch) + batch.num_rows().div_ceil(8);
         if bytes > reply_bytes {
             let rest = stream::iter([Ok(batch)]).chain(rows).boxed();
-            return Ok((blocks::encode_all(&taken)?, Some(Contents::Parked(Some(rest), tasks))));
+            return Ok((taken, Some(Contents::Parked(Some(rest), tasks))));
         }
         taken.push(batch);
     }
-    Ok((blocks::encode_all(&taken)?, None))
+    Ok((taken, None))
 }
 
 /// Takes all the rows. They go in the reply if they take less than it may hold.
@@ -138,8 +144,7 @@ pub(crate) async fn hold(
     if let Some(uncut) = writers.iter().map(Writer::uncut).collect::<Option<Vec<_>>>()
         && uncut.iter().map(|(_, bytes)| bytes).sum::<usize>() < reply_bytes
     {
-        let batches: Vec<_> = uncut.iter().flat_map(|(batches, _)| *batches).cloned().collect();
-        return Ok((blocks::encode_all(&batches)?, None));
+        return Ok((uncut.iter().flat_map(|(batches, _)| *batches).cloned().collect(), None));
     }
     let finish = |writer: Writer| context.lane().spawn(async move { writer.finish() });
     let runs = try_join_all(writers.into_iter().map(finish)).await?;
@@ -151,13 +156,14 @@ struct Task {
     plan: LogicalPlan,
     over: Over,
     method: Method,
+    pile: Option<Arc<Pile>>,
     /// By stage.
     broadcasts: BTreeMap<usize, Arc<Collected>>,
     partitioned: BTreeMap<usize, (Arc<[Holding]>, bool)>,
 }
 
 impl Task {
-    async fn load(context: Arc<Context>, job: Job) -> Result<Arc<Self>> {
+    async fn load(context: Arc<Context>, job: Job, pile: Option<Arc<Pile>>) -> Result<Arc<Self>> {
         let (mut broadcasts, mut partitioned) = (BTreeMap::new(), BTreeMap::new());
         for (stage, input) in job.inputs {
             let rows = match input {
@@ -170,8 +176,7 @@ impl Task {
                     continue;
                 }
             };
-            broadcasts
-                .insert(stage, Collected::of(context.engine.node.query_budget(), rows).await?);
+            broadcasts.insert(stage, Collected::of(context.lane(), rows).await?);
         }
         let plan = codec::decode(&job.plan, &context)?;
         Ok(Arc::new(Self {
@@ -179,23 +184,24 @@ impl Task {
             plan,
             over: job.over,
             method: job.method,
+            pile,
             broadcasts,
             partitioned,
         }))
     }
 
     /// The result's rows, as streams that can each have a thread.
-    async fn start(self: Arc<Self>, units: Vec<u32>) -> Result<Vec<Rows>> {
+    async fn start(self: Arc<Self>, units: &[u32]) -> Result<Vec<Rows>> {
         let (lane, count) = (self.context.lane(), units.len());
         let plans = match (self.method, &self.over) {
             (Method::Direct, _) => {
-                return Ok(vec![direct::execute_over(&self.context, &self.plan, units)?]);
+                return Ok(vec![direct::execute_over(&self.context, &self.plan, units.to_vec())?]);
             }
             (Method::Apart, Over::Buckets { .. }) => count,
             (Method::Apart, _) if count >= lane.partitions * PLANS_PER_THREAD => {
                 lane.partitions * PLANS_PER_THREAD
             }
-            _ => return lane.execute_parallel(&self.bind(&units)?).await,
+            _ => return lane.execute_parallel(&self.bind(units)?).await,
         };
         let every = |first| units.iter().copied().skip(first).step_by(plans).collect::<Vec<_>>();
         let queue = Arc::new(Mutex::new((0..plans).map(every).collect::<VecDeque<_>>()));
@@ -226,7 +232,8 @@ impl Task {
         let context = self.context.clone();
         if let Some(Source::Relation(relation)) = Source::of(scan) {
             let (relation, units) = (relation.clone(), units.to_vec());
-            return Ok(Arc::new(Scan { context, relation, units, estimated_rows: UNKNOWN_ROWS }));
+            let (estimated_rows, pile) = (UNKNOWN_ROWS, self.pile.clone());
+            return Ok(Arc::new(Scan { context, relation, units, estimated_rows, pile }));
         }
         let StageSource { stage, schema } = scan.source.downcast_ref().ok_or_else(missing)?;
         if let Some(rows) = self.broadcasts.get(stage) {
