@@ -31,7 +31,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
-use crate::plan::{percentile, simplify, variance};
+use crate::plan::{percentile, simplify, states, variance};
 use crate::run::{failure_of, task_failed};
 use crate::tables::{Source, visit};
 use crate::{Rows, prune};
@@ -223,6 +223,7 @@ impl Lane {
         aggregates.extend([tidemark_sql::percentile_cont(), Arc::new(percentile::of_counted())]);
         aggregates
             .extend(["percentile_disc", "mode"].into_iter().filter_map(tidemark_sql::ordered_set));
+        states::add_phases(&mut aggregates);
         let mut windows = SessionStateDefaults::default_window_functions();
         for window in &mut windows {
             *window = tidemark_sql::ranking(window.name()).unwrap_or(window.clone());
@@ -328,6 +329,7 @@ impl Lane {
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
         let plan = crate::packing::pack_group_keys(plan.clone()).map_err(error)?;
         let physical = state.query_planner().create_physical_plan(&plan, state).await;
+        let physical = physical.and_then(|plan| crate::metering::meter_windows(plan, &self.task));
         let streams = execute_stream_partitioned(physical.map_err(error)?, self.task.clone());
         Ok(streams.map_err(error)?.into_iter().map(|rows| rows.map_err(error).boxed()).collect())
     }

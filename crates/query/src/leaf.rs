@@ -60,6 +60,11 @@ impl Leaf {
         Self { properties: Arc::new(properties), estimated_rows, open, is_ordered: false }
     }
 
+    /// A leaf that takes an operator's place, once a plan has been optimized.
+    pub(crate) fn like(properties: Arc<PlanProperties>, open: Open) -> Self {
+        Self { properties, estimated_rows: 0, open, is_ordered: false }
+    }
+
     /// A leaf of one partition.
     pub(crate) fn of(
         schema: SchemaRef,

@@ -15,6 +15,7 @@ mod explain;
 mod lanes;
 mod leaf;
 mod memory;
+mod metering;
 mod packing;
 mod plan;
 mod prune;

@@ -3,6 +3,8 @@
 //!
 //! The generated queries use integers and text, where DataFusion's SQL and PostgreSQL's agree.
 
+#[path = "queries/funnels.rs"]
+mod funnels;
 mod harness;
 
 use std::sync::Arc;
@@ -28,6 +30,7 @@ const SEEDS: u64 = 100;
 /// With this much, a stream is too large to broadcast, and this join deals both sides into buckets.
 const LITTLE_MEMORY: &str = "384MiB";
 const SHUFFLED: &str = "FROM f a JOIN h b ON a.id = b.id";
+const ENDLESS: &str = "SELECT count(*) FROM f a JOIN f b ON a.id + b.id = -a.v - 1";
 
 fn integers(rng: &mut Rng, rows: usize, below: i32) -> ArrayRef {
     Arc::new(
@@ -228,13 +231,20 @@ async fn expected(single: &SessionContext, query: &str) -> Vec<String> {
     batches.iter().flat_map(|batch| lines(batch, " ", "NULL")).collect()
 }
 
-/// `QUERY_SEEDS=500` tries that many more.
+/// `QUERY_SEEDS=1000..1500` tries those seeds instead, with both generators.
 async fn compare_random_queries(cluster: &Cluster, first_seed: u64) {
     let single = load(cluster).await;
-    let more = std::env::var("QUERY_SEEDS").map_or(0, |count| count.parse().unwrap());
-    for seed in first_seed..first_seed + SEEDS + more {
+    let chosen = std::env::var("QUERY_SEEDS").ok().map(|range| {
+        let (start, end) = range.split_once("..").unwrap();
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let queries = |generate: fn(&mut Rng) -> String, count| {
+        let seeds = chosen.clone().unwrap_or(first_seed..first_seed + count);
+        seeds.map(move |seed| (seed, generate(&mut Rng::with_seed(seed))))
+    };
+    let all = queries(random_query, SEEDS).chain(queries(funnels::random_query, SEEDS / 3));
+    for (seed, query) in all {
         let client = cluster.connect(seed as usize % cluster.nodes.len()).await;
-        let query = random_query(&mut Rng::with_seed(seed));
         let answer = rows(&client, &query)
             .await
             .unwrap_or_else(|error| panic!("seed {seed}: {query}: {error:?}"));
@@ -317,25 +327,54 @@ async fn an_abandoned_query_stops_everywhere() {
     let mut cluster = start("3", "1GiB").await;
     load(&cluster).await;
     let (client, watcher) = (cluster.connect(0).await, cluster.connect(1).await);
-    let endless = "SELECT count(*) FROM f a JOIN f b ON a.id + b.id = -a.v - 1";
-    let listed = format!("SELECT node_id FROM system.queries WHERE sql = '{endless}'");
+    let listed = format!("SELECT node_id FROM system.queries WHERE sql = '{ENDLESS}'");
     let cancel = async {
         eventually("the query is listed", async || rows(&watcher, &listed).await.unwrap().pop())
             .await;
         tokio::time::sleep(Duration::from_millis(300)).await;
         client.cancel_token().cancel_query(tokio_postgres::NoTls).await.unwrap();
     };
-    let (outcome, ()) = tokio::join!(rows(&client, endless), cancel);
+    let (outcome, ()) = tokio::join!(rows(&client, ENDLESS), cancel);
     assert_eq!(outcome.unwrap_err().code().unwrap().code(), "57014");
     assert_nothing_is_left(&cluster).await;
 
-    let query = tokio::spawn(async move { rows(&client, endless).await });
+    let query = tokio::spawn(async move { rows(&client, ENDLESS).await });
     let has_memory = async || (cluster.metric("tidemark_query_bytes").await > 0.0).then_some(());
     eventually("the query runs", has_memory).await;
     tokio::time::sleep(Duration::from_millis(300)).await;
     cluster.kill(&[0]).await;
     query.await.unwrap().unwrap_err();
     assert_nothing_is_left(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_that_reads_few_keys_does_not_wait_for_scans() {
+    let cluster = start("3", LITTLE_MEMORY).await;
+    let (single, client) = (load(&cluster).await, cluster.connect(0).await);
+    let await_queued = async |query: &str| {
+        let listed =
+            format!("SELECT 1 FROM system.queries WHERE state = 'queued' AND sql = '{query}'");
+        eventually("it is queued", async || rows(&client, &listed).await.unwrap().pop()).await
+    };
+    let mut cancels = Vec::new();
+    // So little memory has room for two scans.
+    for _ in 0..3 {
+        let scanner = cluster.connect(0).await;
+        cancels.push(scanner.cancel_token());
+        tokio::spawn(async move { rows(&scanner, ENDLESS).await });
+    }
+    await_queued(ENDLESS).await;
+    let narrow = "SELECT count(*), sum(h.v) FROM h JOIN d ON d.k = h.k WHERE d.g = 7";
+    assert_eq!(rows(&client, narrow).await.unwrap(), expected(&single, narrow).await);
+    let (wide, other) = ("SELECT count(*) FROM h JOIN d ON d.k = h.v", cluster.connect(0).await);
+    let make_way = async {
+        await_queued(wide).await;
+        for token in cancels {
+            token.cancel_query(tokio_postgres::NoTls).await.unwrap();
+        }
+    };
+    let (answer, ()) = tokio::join!(rows(&other, wide), make_way);
+    assert_eq!(answer.unwrap(), expected(&single, wide).await);
 }
 
 async fn assert_nothing_is_left(cluster: &Cluster) {

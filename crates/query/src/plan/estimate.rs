@@ -8,6 +8,7 @@ use datafusion::logical_expr::{
 };
 use tidemark_node::Snapshot;
 
+use super::held::Held;
 use crate::tables::Source;
 use crate::task::sieve::Sieve;
 
@@ -27,7 +28,7 @@ pub(crate) struct Estimate {
 }
 
 impl Estimate {
-    fn exactly(rows: f64) -> Self {
+    pub(crate) fn exactly(rows: f64) -> Self {
         Self { rows: rows.max(1.0), unfiltered: rows.max(1.0) }
     }
 
@@ -48,7 +49,7 @@ pub(crate) fn of_plan(plan: &LogicalPlan, snapshot: Option<&Snapshot>) -> Estima
     Estimate::exactly(match Source::of(scan) {
         Some(Source::Relation(it)) => snapshot.map_or(0, |all| all.estimated_rows(it.id)) as f64,
         Some(Source::Ordinals) => scan.fetch.map_or(i64::MAX as f64, |rows| rows as f64),
-        _ => SYSTEM_TABLE_ROWS,
+        _ => Held::of_scan(scan).map_or(SYSTEM_TABLE_ROWS, |held| held.rows as f64),
     })
 }
 

@@ -61,6 +61,14 @@ pub(crate) enum Use {
     Built,
     /// By buckets, a batch at a time. A hot bucket may be read in stripes.
     Streamed { is_striped: bool },
+    /// All of it for each share, a batch at a time.
+    Repeated,
+}
+
+impl Use {
+    fn is_shared_out(self) -> bool {
+        matches!(self, Self::Built | Self::Streamed { .. })
+    }
 }
 
 impl Fragment {
@@ -206,6 +214,7 @@ impl Fragment {
                     home_key: home_key.filter(|_| routes),
                 },
                 (Use::Broadcast { .. }, None) => Input::Broadcast(held.holdings()),
+                (Use::Repeated, _) => Input::Repeated(held.holdings()),
                 (usage, _) => Input::Partitioned {
                     holdings: held.holdings(),
                     is_striped: usage == Use::Streamed { is_striped: true },
@@ -227,7 +236,7 @@ impl Fragment {
             self.bytes_of(|usage| matches!(usage, Use::Broadcast { home_key: None }));
         let needs_shares = match over {
             Over::Buckets { shares, workers } => {
-                let own_bytes = self.bytes_of(|usage| !matches!(usage, Use::Broadcast { .. }));
+                let own_bytes = self.bytes_of(Use::is_shared_out);
                 own_bytes / workers.len() as u64
                     > (context.memory_bytes() / WORKING_PER_ROW_BYTE) as u64
                     || shares.iter().any(|share| share.stripe != Stripe::WHOLE)
@@ -245,7 +254,7 @@ impl Fragment {
     /// Cuts the buckets into shares of even weight, and picks the nodes that will run them.
     fn share_buckets(&self, context: &Context) -> (Vec<Share>, Vec<NodeId>) {
         let (mut weights, mut holders) = (vec![0u64; BUCKETS], 0);
-        for (held, _) in self.inputs.iter().filter(|it| !matches!(it.1, Use::Broadcast { .. })) {
+        for (held, _) in self.inputs.iter().filter(|it| it.1.is_shared_out()) {
             let row_bytes = held.bytes.div_ceil(held.rows.max(1)).max(1);
             for (weight, rows) in weights.iter_mut().zip(&held.bucket_rows) {
                 *weight = weight.saturating_add(rows.saturating_mul(row_bytes));

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::common::DFSchemaRef;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, TableScan, TableSource};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Result, env};
 use tidemark_sql::error;
 
+use super::estimate::Estimate;
+use super::fragment::{Fragment, Use};
 use super::{Part, Place};
 use crate::Rows;
 use crate::explain::Stage;
@@ -29,6 +31,7 @@ const SMALL_ROWS: u64 = 1 << 20;
 /// What EXPLAIN takes a value to need.
 const ASSUMED_VALUE_BYTES: u64 = 8;
 
+#[derive(Clone)]
 pub(crate) struct Held {
     pub(crate) stage: usize,
     /// The columns of the plan that it stands for. Keys that are not among them follow.
@@ -40,8 +43,15 @@ pub(crate) struct Held {
     pub(crate) bytes: u64,
     /// The rows that the gateway has. They are all, unless there are holdings.
     collected: Option<Arc<Collected>>,
-    leases: Vec<Lease>,
+    leases: Vec<Arc<Lease>>,
     pub(crate) bucket_rows: Vec<u64>,
+}
+
+/// As the source of a scan, held rows can be read by a plan that is yet to be cut.
+impl TableSource for Held {
+    fn schema(&self) -> arrow::datatypes::SchemaRef {
+        self.columns.clone()
+    }
 }
 
 impl Part {
@@ -167,7 +177,7 @@ impl Held {
         self.rows += done.bucket_rows.iter().sum::<u64>();
         self.bytes += done.held_bytes;
         self.bucket_rows.iter_mut().zip(done.bucket_rows).for_each(|(all, rows)| *all += rows);
-        self.leases.extend(lease);
+        self.leases.extend(lease.map(Arc::new));
     }
 
     /// Takes the estimate for the truth, in a plan that is only shown.
@@ -224,6 +234,30 @@ impl Held {
         let parts = try_join_all(self.holdings().into_iter().map(ask)).await?;
         parts.iter().for_each(|part| words.merge(part));
         Ok(words.finish())
+    }
+
+    /// A plan that reads these rows, and can be cut like any other.
+    pub(crate) fn into_table(self) -> Result<LogicalPlan> {
+        let names = self.names.clone();
+        stand_in(&Stage::name_of(self.stage), Arc::new(self), &names)
+    }
+
+    /// The rows that a scan in such a plan reads.
+    pub(crate) fn of_scan(scan: &TableScan) -> Option<&Self> {
+        scan.source.downcast_ref()
+    }
+
+    /// The rows where they are, for any operator to go on from.
+    pub(crate) fn into_part(self, context: &Arc<Context>) -> Result<Part> {
+        let size = Estimate::exactly(self.rows as f64);
+        let place = match self.collected {
+            Some(_) => Place::Gateway(self.at_gateway(context)?),
+            None => {
+                let usage = Use::Streamed { is_striped: false };
+                Place::Nodes(Box::new(Fragment::over(self, &[], usage)?))
+            }
+        };
+        Ok(Part { place, size })
     }
 
     /// A plan for a fragment that reads these rows.

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::{JoinSide, NullEquality};
+use datafusion::common::{DFSchema, JoinSide, NullEquality};
 use datafusion::logical_expr::{
     EmptyRelation, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Projection,
 };
@@ -20,7 +20,8 @@ use super::fragment::{Fragment, Ground, Use};
 use super::held::Held;
 use super::hints::{self, key_column};
 use super::keys::Keys;
-use super::{Part, Place, cut, with_inputs};
+use super::{Part, Place, cut, preserving, renamed, with_inputs};
+use crate::lanes::CHEAP_ROWS;
 use crate::run::Context;
 use crate::tables::Source;
 use crate::task::hash::BUCKETS;
@@ -70,6 +71,9 @@ pub(crate) async fn join(context: &Arc<Context>, join: Join) -> Result<Part> {
         small_size.rows = held.rows.max(1) as f64;
         // The join's own estimate counts what the keys rule out.
         let size = context.estimate(&large);
+        if sides.small_keys.is_empty() && !sides.splits() && size.unfiltered > CHEAP_ROWS as f64 {
+            return preserving::join(context, &sides.join, sides.kind(), held, large).await;
+        }
         let large = cut(context, sides.confine(context, large, &held, small_size).await?).await?;
         (sides.with_held(context, held, large).await?, size)
     };
@@ -97,8 +101,12 @@ impl Sides {
 
     /// Whether the result is the union of its results over any split of the large side's rows.
     fn splits(&self) -> bool {
-        use JoinType::{Inner, Right, RightAnti, RightSemi};
-        matches!(self.kind(), Inner | Right | RightSemi | RightAnti)
+        use JoinType::{Inner, Right, RightAnti, RightMark, RightSemi};
+        matches!(self.kind(), Inner | Right | RightSemi | RightAnti | RightMark)
+    }
+
+    fn has_mark(&self) -> bool {
+        matches!(self.join.join_type, JoinType::LeftMark | JoinType::RightMark)
     }
 
     /// Equal keys have equal hashes only if they are of one type.
@@ -107,7 +115,12 @@ impl Sides {
         let are_alike = |(l, r): &(Expr, Expr)| {
             l.get_type(left.schema()).ok() == r.get_type(right.schema()).ok()
         };
-        on.iter().all(are_alike) && codec::can_send(&LogicalPlan::Join(self.join.clone()))
+        // A mark is named after the side that it tests, so one without columns could clash.
+        let has_nameless_mark =
+            self.has_mark() && [left, right].iter().any(|side| side.schema().fields().is_empty());
+        on.iter().all(are_alike)
+            && !has_nameless_mark
+            && codec::can_send(&LogicalPlan::Join(self.join.clone()))
     }
 
     fn at_gateway(&self, small: LogicalPlan, large: LogicalPlan) -> Result<Place> {
@@ -122,8 +135,8 @@ impl Sides {
         small: &Held,
         size: Estimate,
     ) -> Result<LogicalPlan> {
-        let keeps_unmatched =
-            matches!(self.kind(), JoinType::Right | JoinType::RightAnti | JoinType::Full);
+        use JoinType::{Full, Right, RightAnti, RightMark};
+        let keeps_unmatched = matches!(self.kind(), Right | RightAnti | RightMark | Full);
         if keeps_unmatched || context.only_plans() {
             return Ok(large);
         }
@@ -190,8 +203,8 @@ impl Sides {
                     return self.on_nodes(plan, Keys::default(), *large);
                 }
                 if self.small_keys.is_empty() {
-                    let large = Part { place: Place::Nodes(large), size }.at_gateway(context)?;
-                    return self.at_gateway(small.at_gateway(context)?, large);
+                    let large = Part { place: Place::Nodes(large), size };
+                    return self.without_keys(context, small, large).await;
                 }
                 if !large.is_at_home() && large.keys.are(&self.large_keys) {
                     return self.in_buckets(context, small, *large).await;
@@ -212,6 +225,21 @@ impl Sides {
             }
             false => self.shuffled(context, small, large).await,
         }
+    }
+
+    /// Each share of the large side is built in its turn, and all of the small one streams past.
+    async fn without_keys(
+        &self,
+        context: &Arc<Context>,
+        small: Held,
+        large: Part,
+    ) -> Result<Place> {
+        if !self.splits() {
+            return self.at_gateway(small.at_gateway(context)?, large.at_gateway(context)?);
+        }
+        let small = Fragment::over(small.in_buckets(context).await?, &[], Use::Repeated)?;
+        let turned = Self::new(self.join.clone(), self.small.negate());
+        turned.in_buckets(context, large.hold(context, &[]).await?, small).await
     }
 
     /// How the small side goes whole to each of a fragment's tasks, if it should.
@@ -280,9 +308,15 @@ impl Sides {
             null_equality,
             false,
         );
-        let joined = Arc::new(LogicalPlan::Join(join.map_err(error)?));
-        let as_before = Projection::try_new(schema.iter().map(Expr::from).collect(), joined);
-        Ok(Place::Nodes(Box::new(large.topped(LogicalPlan::Projection(as_before.map_err(error)?)))))
+        let joined = LogicalPlan::Join(join.map_err(error)?);
+        let columns = |schema: &DFSchema| schema.iter().map(Expr::from).collect();
+        let as_before = match self.has_mark() {
+            true => renamed(joined.clone(), columns(joined.schema()), &schema),
+            false => {
+                Projection::try_new(columns(&schema), joined.into()).map(LogicalPlan::Projection)
+            }
+        };
+        Ok(Place::Nodes(Box::new(large.topped(as_before.map_err(error)?))))
     }
 }
 

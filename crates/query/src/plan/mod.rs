@@ -14,18 +14,23 @@ mod keys;
 pub(crate) mod launch;
 mod order;
 pub(crate) mod percentile;
+mod preserving;
 pub(crate) mod simplify;
+pub(crate) mod states;
 mod subqueries;
 mod two_phase;
 pub(crate) mod variance;
+mod windows;
 
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
-    Expr, JoinType, Limit, LogicalPlan, Projection, TableScan, TableSource, Window, lit,
+    Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Projection, TableScan, TableSource, Window,
+    lit,
 };
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
@@ -35,6 +40,7 @@ use tidemark_sql::{error, opaque};
 
 use self::estimate::Estimate;
 use self::fragment::{Fragment, Ground, Use};
+use self::held::Held;
 use self::launch::Gather;
 use crate::Rows;
 use crate::explain::Stage;
@@ -184,7 +190,7 @@ async fn combine(context: &Arc<Context>, node: LogicalPlan, inputs: Vec<Part>) -
             size,
         });
     }
-    let mut all: Option<held::Held> = None;
+    let mut all: Option<Held> = None;
     for input in inputs {
         let held = input.hold(context, &[]).await?.in_buckets(context).await?;
         match &mut all {
@@ -193,8 +199,7 @@ async fn combine(context: &Arc<Context>, node: LogicalPlan, inputs: Vec<Part>) -
         }
     }
     let all = all.ok_or_else(|| Error::internal("a union of nothing"))?;
-    let fragment = Fragment::over(all, &[], Use::Streamed { is_striped: false })?;
-    Ok(Part { place: Place::Nodes(Box::new(fragment)), size })
+    Ok(Part { size, ..all.into_part(context)? })
 }
 
 impl Part {
@@ -258,12 +263,26 @@ impl Part {
                 None => aggregate.group_expr.iter().cloned().map(Expr::unalias).collect(),
                 Some(phases) => {
                     let groups = on_nodes(fragment.topped(phases.first), size);
-                    let groups = groups.regroup(context, &phases.regroup_by).await?;
-                    let combined = groups.extend(context, phases.second).await?;
+                    let combined = match &phases.apart[..] {
+                        [] | [_] => {
+                            let groups = groups.regroup(context, &phases.regroup_by).await?;
+                            groups.extend(context, phases.second).await?
+                        }
+                        apart => {
+                            let groups = groups.hold(context, &[]).await?.into_table()?;
+                            cut(context, two_phase::side_by_side(&groups, apart)?).await?
+                        }
+                    };
                     return combined.extend(context, phases.results).await;
                 }
             },
-            LogicalPlan::Window(window) => window_keys(window),
+            LogicalPlan::Window(window) => match windows::recipes(window) {
+                None => window_keys(window),
+                Some(recipes) => {
+                    let input = on_nodes(*fragment, self.size);
+                    return windows::spread(context, window, recipes, input).await;
+                }
+            },
             LogicalPlan::Sort(sort)
                 if sort.fetch.is_none() && self.size.rows > CHEAP_ROWS as f64 =>
             {
@@ -378,7 +397,24 @@ pub(crate) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result
     Ok(replaced.map_err(error)?.data)
 }
 
+/// These values of a plan's rows, under the names and types of another plan's columns.
+fn renamed(
+    plan: LogicalPlan,
+    values: Vec<Expr>,
+    like: &DFSchema,
+) -> datafusion::error::Result<LogicalPlan> {
+    let columns = values.into_iter().zip(like.iter()).map(|(value, (table, field))| {
+        let value = value.cast_to(field.data_type(), plan.schema())?;
+        Ok(value.alias_qualified(table.cloned(), field.name()))
+    });
+    let columns = columns.collect::<datafusion::error::Result<_>>()?;
+    Projection::try_new(columns, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
 fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
+    if let Some(held) = Held::of_scan(&scan) {
+        return held.clone().named(scan.projected_schema.clone()).into_part(context);
+    }
     let source =
         Source::of(&scan).ok_or_else(|| Error::internal("a scan of an unknown source"))?.clone();
     let size = context.estimate(&LogicalPlan::TableScan(scan.clone()));

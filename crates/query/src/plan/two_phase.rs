@@ -10,14 +10,14 @@ use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::functions_aggregate::variance::var_pop_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    Aggregate, AggregateUDF, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when,
+    Aggregate, AggregateUDF, Expr, LogicalPlan, LogicalPlanBuilder, cast, lit, when,
 };
 use tidemark_base::Result;
 use tidemark_sql::error;
 
 use super::fragment::Fragment;
 use super::keys::Keys;
-use super::{percentile, variance};
+use super::{percentile, renamed, states, variance};
 
 /// Three operators, each over the last, that together are the aggregate.
 pub(crate) struct Split {
@@ -25,6 +25,8 @@ pub(crate) struct Split {
     /// The columns of the first by which its rows can be dealt out for the second.
     pub(crate) regroup_by: Vec<Expr>,
     pub(crate) second: LogicalPlan,
+    /// The calls of the second, by what each wants its rows dealt out by, if they differ in that.
+    pub(crate) apart: Vec<Vec<Expr>>,
     /// The original columns.
     pub(crate) results: LogicalPlan,
 }
@@ -40,11 +42,12 @@ pub(crate) fn split(aggregate: &Aggregate, input: &Fragment) -> Result<Option<Sp
     let groups = phases.groups;
     let column = |key: &Expr| Expr::Column(Column::from_name(key.schema_name().to_string()));
     let keys: Vec<_> = phases.keys.iter().map(column).collect();
-    let regroup_by = match &keys[groups..] {
+    let (by_value, others) = by_distinct_value(if groups == 0 { &phases.second } else { &[] });
+    let (values, mut apart): (Vec<_>, Vec<_>) = by_value.into_iter().unzip();
+    apart.extend((apart.len() > 1 && !others.is_empty()).then_some(others));
+    let regroup_by = match values.len() {
         // Once each value of a lone DISTINCT is in one place, the second can be split in its turn.
-        [_] if groups == 0 && phases.has_distinct && !input.keys.are_among(&phases.keys) => {
-            keys.clone()
-        }
+        1 if !input.keys.are_among(&phases.keys) => values,
         _ => keys[..groups].to_vec(),
     };
     let build = || {
@@ -53,17 +56,38 @@ pub(crate) fn split(aggregate: &Aggregate, input: &Fragment) -> Result<Option<Sp
         let second =
             Aggregate::try_new(Arc::new(first.clone()), keys[..groups].to_vec(), phases.second)?;
         let second = LogicalPlan::Aggregate(second);
-        let results =
-            results.into_iter().zip(aggregate.schema.iter()).map(|(it, (table, field))| {
-                let result = it.cast_to(field.data_type(), second.schema())?;
-                Ok(result.alias_qualified(table.cloned(), field.name()))
-            });
-        let results = results.collect::<datafusion::error::Result<_>>()?;
-        let results =
-            LogicalPlan::Projection(Projection::try_new(results, Arc::new(second.clone()))?);
-        Ok(Some(Split { first, regroup_by, second, results }))
+        let results = renamed(second.clone(), results, &aggregate.schema)?;
+        Ok(Some(Split { first, regroup_by, second, apart, results }))
     };
     build().map_err(error)
+}
+
+/// Each column that has DISTINCT calls, with those, and then all the other calls.
+fn by_distinct_value(calls: &[Expr]) -> (Vec<(Expr, Vec<Expr>)>, Vec<Expr>) {
+    let (mut all, mut others) = (Vec::<(Expr, Vec<Expr>)>::new(), Vec::new());
+    for call in calls.iter().cloned() {
+        let value = match call.clone().unalias() {
+            Expr::AggregateFunction(it) if it.params.distinct => it.params.args.into_iter().next(),
+            _ => None,
+        };
+        match value.filter(|value| value.try_as_col().is_some()) {
+            Some(value) => match all.iter_mut().find(|(known, _)| *known == value) {
+                Some((_, calls)) => calls.push(call),
+                None => all.push((value, vec![call])),
+            },
+            None => others.push(call),
+        }
+    }
+    (all, others)
+}
+
+/// One row of several aggregates without keys, each of which reads the rows for itself.
+pub(crate) fn side_by_side(rows: &LogicalPlan, apart: &[Vec<Expr>]) -> Result<LogicalPlan> {
+    let joined = apart.iter().try_fold(LogicalPlanBuilder::empty(true), |all, calls| {
+        let one = Aggregate::try_new(Arc::new(rows.clone()), Vec::new(), calls.clone())?;
+        all.cross_join(LogicalPlan::Aggregate(one))
+    });
+    joined.and_then(LogicalPlanBuilder::build).map_err(error)
 }
 
 /// Adds an expression to a list under a name of its own, unless it is there, and returns its column.
@@ -85,7 +109,6 @@ struct Phases {
     second: Vec<Expr>,
     /// Rows that agree on these are in the same task.
     together: Keys,
-    has_distinct: bool,
 }
 
 impl Phases {
@@ -108,7 +131,9 @@ impl Phases {
         let function = call.func.clone();
         let like = |func| Expr::AggregateFunction(AggregateFunction { func, ..call.clone() });
         Some(match function.name() {
-            "min" | "max" | "bool_and" | "bool_or" => self.twice(like(function.clone()), &function),
+            "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" => {
+                self.twice(like(function.clone()), &function)
+            }
             "count" | "sum" if self.together.are_among(&call.params.args) => {
                 self.summed(like(function.clone()), function.name() == "count")?
             }
@@ -124,6 +149,14 @@ impl Phases {
                     / cast(self.twice(like(count_udaf()), &sum_udaf()), Float64)
             }
             "first_value" if call.params.filter.is_none() => self.first_of_firsts(call),
+            "string_agg" if call.params.order_by.is_empty() => {
+                let delimiter = call.params.args.get(1).filter(|it| it.as_literal().is_some())?;
+                let part = named(&mut self.first, "part", like(function.clone()));
+                named(&mut self.second, "whole", function.call(vec![part, delimiter.clone()]))
+            }
+            _ if let Some([first, second]) = states::phases(&function) => {
+                self.twice(like(Arc::new(first)), &second)
+            }
             name => {
                 let combine = variance::combining(name)?;
                 let [count, mean, variance] = [count_udaf(), avg_udaf(), var_pop_udaf()]
@@ -164,7 +197,6 @@ impl Phases {
 
     /// The nodes also group by a DISTINCT call's arguments, so each sends a value once.
     fn over_distinct(&mut self, mut call: AggregateFunction) -> Expr {
-        self.has_distinct = true;
         let inputs = call.params.args.iter_mut().chain(call.params.filter.as_deref_mut());
         for input in inputs.filter(|input| input.as_literal().is_none()) {
             *input = named(&mut self.keys, "key", input.clone());

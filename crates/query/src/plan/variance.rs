@@ -20,7 +20,7 @@ pub(crate) fn combining(name: &str) -> Option<AggregateUDF> {
     let moments = vec![DataType::Float64; 3];
     let start = Moments { count: 0.0, mean: 0.0, squares: 0.0, lost_freedom, is_deviation };
     Some(create_udaf(
-        &format!("combine_{name}"),
+        &format!("combine.{name}"),
         moments.clone(),
         Arc::new(DataType::Float64),
         Volatility::Immutable,

@@ -30,8 +30,7 @@ use crate::tables::Source;
 
 /// Protobuf's decoder follows 100 nested messages, and an expression's node takes up to 3.
 const MAX_EXPR_DEPTH: usize = 30;
-/// The joins that can be sent. The name of a mark join's mark would not survive.
-const JOIN_TYPES: [JoinType; 8] = [
+const JOIN_TYPES: [JoinType; 10] = [
     JoinType::Inner,
     JoinType::Left,
     JoinType::Right,
@@ -40,6 +39,8 @@ const JOIN_TYPES: [JoinType; 8] = [
     JoinType::RightSemi,
     JoinType::LeftAnti,
     JoinType::RightAnti,
+    JoinType::LeftMark,
+    JoinType::RightMark,
 ];
 
 /// The rows of an earlier stage, until a task decides which of them it reads.
@@ -57,11 +58,8 @@ impl TableSource for StageSource {
 
 /// Whether an operator can be part of a fragment.
 pub(crate) fn can_send(node: &LogicalPlan) -> bool {
-    let is_known = match node {
-        LogicalPlan::Join(join) => JOIN_TYPES.contains(&join.join_type) && !join.null_aware,
-        _ => true,
-    };
-    is_known && node.expressions().iter().all(can_send_expr)
+    !matches!(node, LogicalPlan::Join(join) if join.null_aware)
+        && node.expressions().iter().all(can_send_expr)
 }
 
 pub(crate) fn can_send_expr(expr: &Expr) -> bool {

@@ -92,6 +92,8 @@ pub(crate) enum Input {
     Inline { blocks: Vec<Bytes>, home_key: Option<usize> },
     /// Every task fetches all of these.
     Broadcast(Vec<Holding>),
+    /// Every plan of every task streams all of these.
+    Repeated(Vec<Holding>),
     /// A task fetches its shares of these. It takes whole buckets unless `is_striped`.
     Partitioned { holdings: Vec<Holding>, is_striped: bool },
 }

@@ -159,18 +159,24 @@ struct Task {
     pile: Option<Arc<Pile>>,
     /// By stage.
     broadcasts: BTreeMap<usize, Arc<Collected>>,
+    repeated: BTreeMap<usize, Vec<Holding>>,
     partitioned: BTreeMap<usize, (Arc<[Holding]>, bool)>,
 }
 
 impl Task {
     async fn load(context: Arc<Context>, job: Job, pile: Option<Arc<Pile>>) -> Result<Arc<Self>> {
-        let (mut broadcasts, mut partitioned) = (BTreeMap::new(), BTreeMap::new());
+        let (mut broadcasts, mut repeated) = (BTreeMap::new(), BTreeMap::new());
+        let mut partitioned = BTreeMap::new();
         for (stage, input) in job.inputs {
             let rows = match input {
                 Input::Inline { blocks, .. } => {
                     stream::iter(blocks).map(|block| blocks::decode(&block)).boxed()
                 }
                 Input::Broadcast(holdings) => context.fetch_all(&holdings, &Share::ALL),
+                Input::Repeated(holdings) => {
+                    repeated.insert(stage, holdings);
+                    continue;
+                }
                 Input::Partitioned { holdings, is_striped } => {
                     partitioned.insert(stage, (holdings.into(), is_striped));
                     continue;
@@ -186,6 +192,7 @@ impl Task {
             method: job.method,
             pile,
             broadcasts,
+            repeated,
             partitioned,
         }))
     }
@@ -238,6 +245,10 @@ impl Task {
         let StageSource { stage, schema } = scan.source.downcast_ref().ok_or_else(missing)?;
         if let Some(rows) = self.broadcasts.get(stage) {
             return Ok(Arc::new(rows.leaf(schema.clone())));
+        }
+        if let Some(holdings) = self.repeated.get(stage).cloned() {
+            let open = move || context.fetch_all(&holdings, &Share::ALL);
+            return Ok(Arc::new(Leaf::of(schema.clone(), UNKNOWN_ROWS, open)));
         }
         let (Some((holdings, is_striped)), Over::Buckets { shares, .. }) =
             (self.partitioned.get(stage).cloned(), &self.over)
