@@ -1,8 +1,10 @@
 """Runs TPC-H's 22 queries on a local cluster and on other engines, and checks every answer.
 
-The other engines each run in one process, on the same cores, over the Parquet files that the
-cluster was loaded from. DuckDB's answers are the reference. A time is the median of the runs that
-follow an untimed one, and ends when the client has the whole result.
+The other engines run on the same cores, over the Parquet files that the cluster was loaded from.
+Each is one process, but for datafusion-distributed. That has as many workers as there are nodes,
+which each plan for all the cores (`distributed`) or for their share (`distributed/n`). DuckDB's
+answers are the reference. A time is the median of the runs that follow an untimed one, and ends
+when the client has the whole result.
 """
 
 import argparse
@@ -15,7 +17,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -25,10 +27,12 @@ import duckdb
 import pyarrow as pa
 from adbc_driver_manager import Error as RefusedError
 
-from measure import binary, clickhouse, cluster, tpch_data
+from measure import binary, clickhouse, cluster, distributed, tpch_data
 
 Engine = Callable[[str], pa.Table]
 Files = dict[str, Path]
+# Each query's seconds, or what went wrong.
+Times = dict[int, float | str]
 
 # Engines keep different numbers of digits in a quotient, some as few as the dividend has.
 TOLERANCE = {"rel_tol": 1e-9, "abs_tol": 1e-6}
@@ -74,7 +78,15 @@ def with_chdb(files: Files) -> Iterator[Engine]:
             connection.close()
 
 
-RIVALS = {"datafusion": with_datafusion, "duckdb": with_duckdb, "chdb": with_chdb}
+SINGLE = {"datafusion": with_datafusion, "duckdb": with_duckdb, "chdb": with_chdb}
+RIVALS = [*SINGLE, "distributed", "distributed/n"]
+
+
+def with_rival(name: str, files: Files, nodes: int) -> AbstractContextManager[Engine]:
+    if name in SINGLE:
+        return SINGLE[name](files)
+    sharers = 1 if name == "distributed" else nodes
+    return distributed.start(files, nodes, math.ceil(len(os.sched_getaffinity(0)) / sharers))
 
 
 @contextmanager
@@ -106,8 +118,7 @@ class Suite:
     expected: dict[int, pa.Table]
     runs: int
 
-    def time(self, name: str, engine: Engine) -> dict[int, float | str]:
-        """Each query's seconds, or what went wrong."""
+    def time(self, name: str, engine: Engine) -> Times:
         tolerance = TOLERANCE if name == "tidemark" else RIVAL_TOLERANCE
 
         def timed(number: int) -> float | str:
@@ -126,7 +137,7 @@ class Suite:
 
         return {number: timed(number) for number in self.queries}
 
-    def kill_during_each(self, nodes: cluster.Cluster, times: dict[int, float | str]) -> list[str]:
+    def kill_during_each(self, nodes: cluster.Cluster, times: Times) -> list[str]:
         """Kills a node other than the gateway halfway through each query, then restarts it."""
         outcomes = []
         with ExitStack() as restarted, with_tidemark(nodes) as engine:
@@ -177,18 +188,24 @@ def peak_mib(nodes: cluster.Cluster) -> int:
     return max(int(text.split("VmHWM:")[1].split()[0]) for text in lines) >> 10
 
 
-def report(times: dict[str, dict[int, float | str]]) -> None:
+def report(times: dict[str, Times]) -> None:
+    """Each query's time, and then each engine's total against the first's."""
+
     def cell(value: float | str) -> str:
-        return f"{value:>12.3f}" if isinstance(value, float) else f"{value:>12}"
+        return f"{value:>14.3f}" if isinstance(value, float) else f"{value:>14}"
 
-    def total(own: dict[int, float | str]) -> float | str:
-        seconds = [value for value in own.values() if isinstance(value, float)]
-        return sum(seconds) if len(seconds) == len(own) else f"{sum(seconds):.2f} ({len(seconds)})"
-
+    first = next(iter(times.values()))
     print("query" + "".join(map(cell, times)))
-    for number in times["tidemark"]:
+    for number in first:
         print(f"{number:>5}" + "".join(cell(own[number]) for own in times.values()))
-    print("total" + "".join(cell(total(own)) for own in times.values()))
+    for name, own in times.items():
+        right = {number: it for number, it in own.items() if isinstance(it, float)}
+        total = sum(right.values())
+        line = f"{name}: {len(right)} of {len(own)} right, in {total:.2f} s"
+        ours = [it for number in right if isinstance(it := first[number], float)]
+        if own is not first and right and len(ours) == len(right):
+            line += f"; the first took {sum(ours) / total:.2f} times as long for those"
+        print(line)
 
 
 def parse_options() -> argparse.Namespace:
@@ -196,50 +213,85 @@ def parse_options() -> argparse.Namespace:
     binary.add_options(parser)
     parser.add_argument("--scale", type=float, default=1, help="TPC-H's scale factor (default: 1)")
     parser.add_argument("--nodes", type=binary.positive, default=3, help="default: 3")
-    parser.add_argument("--memory", help="each node's cap, such as 1GiB")
+    parser.add_argument(
+        "--memory",
+        nargs="+",
+        default=[""],
+        help="each node's cap, such as 1GiB; a cluster for each",
+    )
     parser.add_argument("--runs", type=binary.positive, default=3, help="default: 3")
     parser.add_argument("--queries", type=int, nargs="+", choices=range(1, 23), metavar="N")
-    parser.add_argument("--rivals", nargs="*", choices=RIVALS, default=list(RIVALS))
+    parser.add_argument("--rivals", nargs="*", choices=RIVALS, default=RIVALS)
     parser.add_argument(
         "--settle", type=float, default=80, help="seconds for the load to be flushed (default: 80)"
     )
     parser.add_argument("--away", action="store_true", help="keep rows from moving to their homes")
-    parser.add_argument("--kill", action="store_true", help="also kill a node during each query")
+    parser.add_argument(
+        "--kill",
+        action="store_true",
+        help="also kill a node during each query, in the first cluster",
+    )
     options = parser.parse_args()
     if options.kill and options.nodes < 3:
         parser.error("--kill needs at least three nodes")
     return options
 
 
+@dataclass
+class Outcome:
+    times: Times
+    notes: str
+    is_right: bool
+
+
+def measure_tidemark(
+    nodes: cluster.Cluster, files: Files, suite: Suite, options: argparse.Namespace, kills: bool
+) -> Outcome:
+    began = time.time()
+    tpch_data.load(nodes, files, goes_home=not options.away)
+    print(f"loaded in {time.time() - began:.0f} s", flush=True)
+    time.sleep(options.settle)
+    cpu_s = nodes.cpu_s()
+    with with_tidemark(nodes) as engine:
+        times = suite.time("tidemark", engine)
+    cpu_s = (nodes.cpu_s() - cpu_s) / (1 + options.runs)
+    notes = f"{cpu_s:.1f} CPU-seconds a round; a node's peak was {peak_mib(nodes)} MiB"
+    killed = suite.kill_during_each(nodes, times) if kills else []
+    if killed:
+        notes += f"; with a node killed, {killed.count('right')} of {len(killed)} were right"
+    has_all = all(isinstance(it, float) for it in times.values())
+    return Outcome(times, notes, has_all and "wrong" not in killed)
+
+
 def main() -> None:
     options = parse_options()
     program = binary.prepare(options)
+    if not SINGLE.keys() >= set(options.rivals):
+        distributed.build()
     queries = tpch_data.queries(options.scale)
     queries = {number: queries[number] for number in options.queries or queries}
-    arguments = [f"--nodes={options.nodes}", *[f"--memory={options.memory}"] * bool(options.memory)]
+    outcomes: dict[str, Outcome] = {}
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         files = tpch_data.generate(options.scale, Path(folder))
         with with_duckdb(files) as engine:
             suite = Suite(queries, {n: engine(sql) for n, sql in queries.items()}, options.runs)
-        with cluster.start(program, Path(folder) / "cluster", *arguments) as nodes:
-            began = time.time()
-            tpch_data.load(nodes, files, goes_home=not options.away)
-            print(f"loaded in {time.time() - began:.0f} s", flush=True)
-            time.sleep(options.settle)
-            cpu_s = nodes.cpu_s()
-            with with_tidemark(nodes) as engine:
-                times = {"tidemark": suite.time("tidemark", engine)}
-            cpu_s = (nodes.cpu_s() - cpu_s) / (1 + options.runs)
-            notes = [f"{cpu_s:.1f} CPU-seconds a round; a node's peak was {peak_mib(nodes)} MiB"]
-            killed = suite.kill_during_each(nodes, times["tidemark"]) if options.kill else []
+        for memory in options.memory:
+            arguments = [f"--nodes={options.nodes}", *[f"--memory={memory}"] * bool(memory)]
+            with (
+                tempfile.TemporaryDirectory(dir=folder) as data,
+                cluster.start(program, Path(data), *arguments) as nodes,
+            ):
+                kills = options.kill and not outcomes
+                outcome = measure_tidemark(nodes, files, suite, options, kills)
+                outcomes[f"ours {memory}".strip()] = outcome
+        times = {name: outcome.times for name, outcome in outcomes.items()}
         for name in options.rivals:
-            with RIVALS[name](files) as engine:
+            with with_rival(name, files, options.nodes) as engine:
                 times[name] = suite.time(name, engine)
     report(times)
-    if killed:
-        notes.append(f"with a node killed, {killed.count('right')} of {len(killed)} were right")
-    print("tidemark: " + "; ".join(notes))
-    if "wrong" in killed or any(isinstance(it, str) for it in times["tidemark"].values()):
+    for name, outcome in outcomes.items():
+        print(f"{name}: {outcome.notes}")
+    if not all(outcome.is_right for outcome in outcomes.values()):
         raise SystemExit("an answer was wrong or missing")
 
 
