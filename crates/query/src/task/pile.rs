@@ -7,7 +7,7 @@
 //! Nothing makes a handover reliable. The gateway accepts a stage only if every number is in exactly
 //! two of its results, and else has the tasks that traded run again without trading.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -104,12 +104,13 @@ struct Trading {
 }
 
 impl Pile {
-    /// The pile of a task that trades with the other replicas of its regions.
-    pub(crate) fn trading(engine: &Engine, trade: Trade, regions: &[u32]) -> Result<Self> {
-        let placement = engine.node.placement()?;
-        let holds = |node, &region| placement.replicas(RegionId(region)).contains(&node);
+    /// The pile of a task that trades with the nodes that have a region in common with this one.
+    pub(crate) fn trading(engine: &Engine, trade: Trade) -> Result<Self> {
+        let (own, placement) = (engine.node.id(), engine.node.placement()?);
+        let sets = (0..engine.node.regions()).map(|region| placement.replicas(RegionId(region)));
+        let neighbours: BTreeSet<_> = sets.filter(|set| set.contains(&own)).flatten().collect();
         let mut peers = VecDeque::from(trade.nodes);
-        peers.retain(|&node| node != engine.node.id() && regions.iter().any(|it| holds(node, it)));
+        peers.retain(|node| *node != own && neighbours.contains(node));
         let trading = Some(Trading { id: trade.id, peers, lots: Vec::new() });
         Ok(Self(Mutex::new(State { trading, ..State::default() })))
     }

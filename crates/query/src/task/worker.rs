@@ -75,7 +75,7 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
     };
     let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
     let (sink, reply_bytes, compresses) = (job.sink.clone(), job.reply_bytes, job.compresses);
-    let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade, &units)).transpose()?;
+    let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade)).transpose()?;
     let pile = pile.map(Arc::new);
     let streams = Task::load(context.clone(), job, pile.clone()).await?.start(&units).await?;
     let (first, rest) = match sink {
