@@ -9,6 +9,7 @@ mod copy;
 mod flight;
 mod freshness;
 mod http;
+mod idle;
 mod lease;
 mod login;
 mod metrics;

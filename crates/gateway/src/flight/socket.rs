@@ -17,6 +17,7 @@ use tonic::transport::server::Connected;
 use super::session::Session;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket, tls_required};
+use crate::idle::{Deadline, Impatient};
 
 /// The most Flight connections to one node.
 const MAX_SOCKETS: usize = 5000;
@@ -26,6 +27,8 @@ const MAX_SOCKETS: usize = 5000;
 pub struct Caller {
     shared: Arc<Shared>,
     lacks_tls: bool,
+    /// For its first login.
+    deadline: Deadline,
     /// The first user to log in has the socket for good.
     login: Arc<OnceLock<(User, Peer)>>,
 }
@@ -43,13 +46,18 @@ pub struct Peer {
 pub fn accept(
     listener: TcpListener,
     shared: Arc<Shared>,
-) -> impl Stream<Item = io::Result<Socket<Caller>>> {
+) -> impl Stream<Item = io::Result<Impatient<Socket<Caller>>>> {
     let acceptor = Acceptor::new(listener, MAX_SOCKETS, Protocol::Grpc, shared.tls.clone());
     stream::unfold((acceptor, shared), async |(mut acceptor, shared)| {
         let socket = acceptor.next().await;
-        let lacks_tls = socket.lacks_tls();
-        let caller = Caller { shared: shared.clone(), lacks_tls, login: Arc::default() };
-        Some((Ok(socket.with(caller)), (acceptor, shared)))
+        let (lacks_tls, deadline) = (socket.lacks_tls(), Deadline::new());
+        let caller = Caller {
+            shared: shared.clone(),
+            lacks_tls,
+            deadline: deadline.clone(),
+            login: Arc::default(),
+        };
+        Some((Ok(Impatient::new(socket.with(caller), deadline)), (acceptor, shared)))
     })
 }
 
@@ -57,7 +65,7 @@ impl Caller {
     /// Lets a call in if it has its socket's token, or a login.
     pub async fn admit(call: &Parts) -> Result<Peer> {
         let caller = call.extensions.get::<Self>();
-        let Self { shared, lacks_tls, login } =
+        let Self { shared, lacks_tls, deadline, login } =
             caller.ok_or_else(|| Error::internal("a call has no socket"))?;
         if *lacks_tls {
             return Err(tls_required("connect to grpc+tls://"));
@@ -75,6 +83,7 @@ impl Caller {
             return Ok(Peer { has_token: true, ..peer.clone() });
         }
         let user = shared.log_in(header).await?;
+        deadline.lift();
         match login.get_or_init(|| (user.clone(), Peer::new(shared, user.clone()))) {
             (first, peer) if *first == user => Ok(peer.clone()),
             _ => refuse("another user has logged in on this connection; connect again"),
@@ -106,10 +115,10 @@ impl Peer {
     }
 }
 
-impl Connected for Socket<Caller> {
+impl Connected for Impatient<Socket<Caller>> {
     type ConnectInfo = Caller;
 
     fn connect_info(&self) -> Caller {
-        self.peer.clone()
+        self.socket.peer.clone()
     }
 }

@@ -21,6 +21,7 @@ use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 
 use crate::accept::{Acceptor, Socket, tls_required};
+use crate::idle::{Deadline, Impatient};
 use crate::{Shared, metrics};
 
 const MAX_SOCKETS: usize = 1000;
@@ -37,6 +38,7 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
         // Probes send no secret and learn one bit, and many cannot speak TLS.
         .route("/healthz", get("alive\n"))
         .route("/readyz", get(ready))
+        .layer(from_fn(keep_open))
         .with_state(shared)
         .into_make_service_with_connect_info::<Peer>();
     if let Err(error) = axum::serve(acceptor, routes).with_graceful_shutdown(closing).await {
@@ -45,11 +47,11 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 }
 
 impl axum::serve::Listener for Acceptor {
-    type Io = Socket;
+    type Io = Impatient<Socket>;
     type Addr = ();
 
-    async fn accept(&mut self) -> (Socket, ()) {
-        (self.next().await, ())
+    async fn accept(&mut self) -> (Self::Io, ()) {
+        (Impatient::new(self.next().await, Deadline::new()), ())
     }
 
     fn local_addr(&self) -> std::io::Result<()> {
@@ -61,12 +63,21 @@ impl axum::serve::Listener for Acceptor {
 #[derive(Clone)]
 struct Peer {
     lacks_tls: bool,
+    deadline: Deadline,
 }
 
 impl Connected<IncomingStream<'_, Acceptor>> for Peer {
     fn connect_info(stream: IncomingStream<'_, Acceptor>) -> Self {
-        Self { lacks_tls: stream.io().lacks_tls() }
+        Self { lacks_tls: stream.io().socket.lacks_tls(), deadline: stream.io().deadline.clone() }
     }
+}
+
+/// A socket's deadline is for its next request, not for the answer to this one.
+async fn keep_open(ConnectInfo(peer): ConnectInfo<Peer>, request: Request, next: Next) -> Response {
+    peer.deadline.lift();
+    let response = next.run(request).await;
+    peer.deadline.restart();
+    response
 }
 
 async fn require_tls(
