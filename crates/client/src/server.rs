@@ -37,6 +37,12 @@ impl Server {
         self.config.get_password()
     }
 
+    /// The same node, for another user.
+    pub fn with_login(mut self, user: &str, password: &str) -> Self {
+        self.config.user(user).password(password);
+        self
+    }
+
     pub async fn connect(&self) -> Result<(Client, Driver), tokio_postgres::Error> {
         self.config.connect(Handshake::new(self.connector.clone())).await
     }

@@ -12,7 +12,8 @@ use nix::unistd::Pid;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::run::{Local, PATIENCE};
+use crate::connection::Addresses;
+use crate::run::PATIENCE;
 
 const POLL: Duration = Duration::from_millis(20);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,6 +31,7 @@ pub struct Node {
     pid: Option<i32>,
     log: PathBuf,
     http: String,
+    flight: String,
     argv: Vec<String>,
     /// The process, unless `up` is its parent.
     #[serde(skip)]
@@ -42,20 +44,25 @@ pub struct Cluster {
     up: Child,
 }
 
+/// Keeps from a local cluster the secret and the password that are meant for another.
+pub fn without_logins(command: &mut Command) -> &mut Command {
+    command.env_remove("TIDEMARK_SECRET").env_remove("TIDEMARK_PASSWORD")
+}
+
 fn spawn(command: &mut Command, log: &Path) -> anyhow::Result<Child> {
     let log = File::options().create(true).append(true).open(log)?;
-    command.env_remove("TIDEMARK_SECRET").env_remove("TIDEMARK_PASSWORD").stdin(Stdio::null());
+    without_logins(command).stdin(Stdio::null());
     command.stdout(log.try_clone()?).stderr(log).spawn().with_context(|| format!("{command:?}"))
 }
 
 impl Cluster {
-    pub async fn start(binary: &Path, dir: &Path, local: &Local) -> anyhow::Result<Self> {
+    pub async fn start(binary: &Path, dir: &Path, flags: &str) -> anyhow::Result<Self> {
         ensure!(!dir.exists(), "{} exists already", dir.display());
         fs::create_dir_all(dir)?;
         let log = dir.join("up.log");
         let mut command = Command::new(binary);
-        command.args(["up", "--port", "0", "--memory", &local.memory, "--nodes"]);
-        let up = spawn(command.arg(local.nodes.to_string()).arg("--dir").arg(dir), &log)?;
+        command.args(["up", "--port", "0"]).args(flags.split(' '));
+        let up = spawn(command.arg("--dir").arg(dir), &log)?;
         let mut cluster = Self { nodes: Vec::new(), dir: dir.canonicalize()?, up };
         let deadline = Instant::now() + PATIENCE;
         while !fs::read_to_string(&log)?.contains("ready postgresql://") {
@@ -69,8 +76,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub fn urls(&self) -> Vec<String> {
-        self.nodes.iter().map(|node| node.sql.clone()).collect()
+    pub fn addresses(&self) -> Vec<Addresses> {
+        self.nodes.iter().map(Node::addresses).collect()
     }
 
     /// Starts one more node, like the first but for its folder and ports. Its id is not known yet.
@@ -106,6 +113,7 @@ impl Cluster {
             address: address.clone(),
             pid: None,
             http: format!("http://{http}"),
+            flight: format!("grpc://{flight}"),
             argv,
             child: None,
         };
@@ -133,6 +141,11 @@ impl Drop for Cluster {
 }
 
 impl Node {
+    pub fn addresses(&self) -> Addresses {
+        let (flight, listen) = (Some(self.flight.clone()), Some(self.address.clone()));
+        Addresses { sql: self.sql.clone(), flight, listen }
+    }
+
     pub fn start(&mut self) -> anyhow::Result<()> {
         let child = spawn(Command::new(&self.argv[0]).args(&self.argv[1..]), &self.log)?;
         self.pid = Some(child.id() as i32);

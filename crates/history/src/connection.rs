@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_client::Server;
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
@@ -14,12 +15,20 @@ use crate::schema::{self, NULL, Source};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
+/// Where a node takes SQL and, if that is known, Flight SQL and commands.
+#[derive(Clone)]
+pub struct Addresses {
+    pub sql: String,
+    pub flight: Option<String>,
+    pub listen: Option<String>,
+}
+
 pub struct Shared {
     pub recorder: Recorder,
     /// Part of every producer, since a cluster remembers the names of earlier runs.
     pub run_name: String,
-    /// Each node's URL, or none once it is retired.
-    pub urls: Mutex<Vec<Option<String>>>,
+    /// Each node's addresses, or none once it is retired.
+    pub urls: Mutex<Vec<Option<Addresses>>>,
     /// The acknowledged writes of samples, which anyone may correct.
     pub sampled: Mutex<Vec<u64>>,
     pub is_stopping: AtomicBool,
@@ -27,7 +36,7 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(recorder: Recorder, urls: Vec<String>) -> Arc<Self> {
+    pub fn new(recorder: Recorder, urls: Vec<Addresses>) -> Arc<Self> {
         Arc::new(Self {
             recorder,
             run_name: format!("{:08x}", fastrand::u32(..)),
@@ -46,6 +55,17 @@ impl Shared {
     pub fn nodes(&self) -> Vec<usize> {
         let urls = self.urls.lock();
         (0..urls.len()).filter(|&node| urls[node].is_some()).collect()
+    }
+
+    pub fn addresses(&self, node: usize) -> Option<Addresses> {
+        self.urls.lock()[node].clone()
+    }
+
+    pub fn server(&self, node: usize) -> Result<Server, Failure> {
+        let addresses = self.addresses(node);
+        let addresses = addresses.ok_or_else(|| Failure::NoAnswer("the node is retired".into()))?;
+        let server = tidemark_client::parse(&addresses.sql);
+        server.map_err(|error| Failure::NoAnswer(format!("{error:#}")))
     }
 
     pub fn is_running(&self) -> bool {
@@ -85,6 +105,7 @@ impl From<tokio_postgres::Error> for Failure {
 /// Dropping it closes the socket without a word, as a client that crashes does.
 pub struct Connection {
     pub shared: Arc<Shared>,
+    pub server: Server,
     pub client: Client,
     pub node: usize,
     /// How long each request is waited for.
@@ -113,13 +134,26 @@ impl Connection {
         node: usize,
         timeout: Duration,
     ) -> Result<Self, Failure> {
-        let url = shared.urls.lock()[node].clone();
-        let url = url.ok_or_else(|| Failure::NoAnswer("the node is retired".into()))?;
-        let server = tidemark_client::parse(&url);
-        let server = server.map_err(|error| Failure::NoAnswer(format!("{error:#}")))?;
+        Self::to(shared, shared.server(node)?, node, timeout).await
+    }
+
+    pub async fn to(
+        shared: &Arc<Shared>,
+        server: Server,
+        node: usize,
+        timeout: Duration,
+    ) -> Result<Self, Failure> {
         let (client, socket) = within(CONNECT_TIMEOUT, server.connect()).await?;
         let socket = tokio::spawn(socket);
-        Ok(Self { shared: shared.clone(), client, node, timeout, id: shared.next_id(), socket })
+        Ok(Self {
+            shared: shared.clone(),
+            server,
+            client,
+            node,
+            timeout,
+            id: shared.next_id(),
+            socket,
+        })
     }
 
     /// Closes the socket at once, whatever is under way.
@@ -161,7 +195,7 @@ impl Connection {
     }
 
     /// Runs a query of `N` integer columns.
-    async fn integers<const N: usize>(&self, sql: &str) -> Result<Vec<[i64; N]>, Failure> {
+    pub async fn integers<const N: usize>(&self, sql: &str) -> Result<Vec<[i64; N]>, Failure> {
         let mut rows = Vec::new();
         for message in self.send(sql).await? {
             let SimpleQueryMessage::Row(row) = message else { continue };
@@ -190,8 +224,20 @@ impl Connection {
     }
 
     /// Reads the sources in one statement, and returns its epoch.
-    pub async fn read(&self, when: When, mut sources: Vec<Source>) -> Result<i64, Failure> {
+    pub async fn read(&self, when: When, sources: Vec<Source>) -> Result<i64, Failure> {
         let start_us = self.now_us();
+        let (sources, result) = self.ask(when, sources).await;
+        let epoch = result.as_ref().map(|reading| reading.epoch).map_err(Failure::clone);
+        self.record(start_us, Action::Read(when, sources, result));
+        epoch
+    }
+
+    /// Reads without recording. The changing view comes back as the source that it turns out to be.
+    pub async fn ask(
+        &self,
+        when: When,
+        mut sources: Vec<Source>,
+    ) -> (Vec<Source>, Result<Reading, Failure>) {
         let result = self.integers::<4>(&schema::read_sql(&sources)).await.and_then(|rows| {
             let of = |index| rows.iter().filter(move |row| row[0] == index as i64);
             let resolve = |(index, source): (usize, &Source)| {
@@ -200,11 +246,10 @@ impl Connection {
             let answers;
             (sources, answers) =
                 sources.iter().enumerate().map(resolve).collect::<Result<_, _>>()?;
-            Ok(Reading { epoch: epoch_of(&rows)?, answers })
+            let epoch = if let When::Restored(epoch) = when { epoch } else { epoch_of(&rows)? };
+            Ok(Reading { epoch, answers })
         });
-        let epoch = result.as_ref().map(|reading| reading.epoch).map_err(Failure::clone);
-        self.record(start_us, Action::Read(when, sources, result));
-        epoch
+        (sources, result)
     }
 }
 

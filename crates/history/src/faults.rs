@@ -287,7 +287,7 @@ impl<'a> Injector<'a> {
             listed(status, &address).filter(|node| node["state"] == "up")?["id"].as_u64()
         };
         self.cluster.nodes[new].id = self.await_status("a new node is up", other, find_id).await?;
-        self.shared.urls.lock().push(Some(self.cluster.nodes[new].sql.clone()));
+        self.shared.urls.lock().push(Some(self.cluster.nodes[new].addresses()));
 
         let (id, address) = (self.cluster.nodes[node].id, self.cluster.nodes[node].address.clone());
         self.alter(other, &format!("REMOVE NODE {id}")).await?;

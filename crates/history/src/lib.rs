@@ -7,10 +7,14 @@
 //! of `_region` and `_position`, with `system.epoch_pins`, gives the epoch of every write. That fixes
 //! the contents of every table and view at every epoch, and each read states its epoch.
 
+mod backups;
 pub mod check;
 mod cluster;
 mod connection;
+mod defining;
 mod faults;
+mod guarding;
+mod ingesting;
 mod model;
 pub mod record;
 mod run;
@@ -22,5 +26,5 @@ mod workload;
 mod writing;
 
 pub use faults::Fault;
-pub use run::{Load, Local, drive, run_local};
+pub use run::{Load, Local, Remote, drive, run_local};
 pub use summary::Report;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidemark_history::{Load, Local, Report, drive, record, run_local};
+use tidemark_history::{Load, Local, Remote, Report, drive, record, run_local};
 
 /// Records what clients send and get, and checks the record against Tidemark's promises.
 #[derive(Parser)]
@@ -18,6 +18,8 @@ struct Args {
     load: Load,
     #[command(flatten, next_help_heading = "With --binary")]
     local: Local,
+    #[command(flatten, next_help_heading = "With --connect")]
+    remote: Remote,
 }
 
 #[derive(clap::Args)]
@@ -26,7 +28,7 @@ struct Subject {
     /// Starts a local cluster with this `tidemark`, and injects faults.
     #[arg(long)]
     binary: Option<PathBuf>,
-    /// Loads a running cluster through each node's URL. Replaces its tables named `history_*`.
+    /// Loads a running cluster through each node's URL. Replaces its tables and roles named `history_*`.
     #[arg(long, value_delimiter = ',')]
     connect: Vec<String>,
     /// Only checks this record.
@@ -36,11 +38,11 @@ struct Subject {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<ExitCode> {
-    let Args { subject, dir, load, local } = Args::parse();
+    let Args { subject, dir, load, local, remote } = Args::parse();
     let report = match (subject.binary, subject.record) {
         (Some(binary), _) => run_local(&binary, &dir, &load, &local).await?,
         (_, Some(path)) => Report::of(&record::load(&path)?),
-        _ => drive(subject.connect, &dir, &load).await?,
+        _ => drive(subject.connect, &dir, &load, &remote).await?,
     };
     print!("{report}");
     Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

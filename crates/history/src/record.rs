@@ -39,6 +39,19 @@ pub enum Action {
     Replace(u64, Result<(), Failure>),
     /// TRUNCATE of the jottings.
     Truncate(Result<(), Failure>),
+    /// A block that creates and fills the table of this number.
+    Draft(u64, Result<(), Failure>),
+    /// How many rows that table has after a later FLUSH, if it exists.
+    Drafted(u64, Option<i64>),
+    /// The role of this number gets its right.
+    Grant(u64, Result<(), Failure>),
+    Revoke(u64, Result<(), Failure>),
+    /// That role reads or writes, or fails to log in.
+    Use(u64, Result<(), Failure>),
+    /// `tidemark backup`, and its epoch.
+    Backup(Result<i64, Failure>),
+    /// A restored cluster has taken changes, and gives these answers of a view and of its query.
+    Continued(Shape, Vec<Answer>),
     /// Any other statement.
     Statement(String, Result<(), Failure>),
     /// Rows of `system.epoch_pins`: epoch, region, start, end.
@@ -67,6 +80,8 @@ pub enum When {
     Chosen(i64),
     /// The one that a subscriber is sent after this one.
     After(i64),
+    /// That of the backup from which the cluster that is read was restored.
+    Restored(i64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -178,7 +193,12 @@ impl Event {
         match &self.action {
             Action::Write(_, result) => result.as_ref().err(),
             Action::Read(_, _, result) => result.as_ref().err(),
+            Action::Backup(result) => result.as_ref().err(),
             Action::Flush(result)
+            | Action::Draft(_, result)
+            | Action::Grant(_, result)
+            | Action::Revoke(_, result)
+            | Action::Use(_, result)
             | Action::Truncate(result)
             | Action::Replace(_, result)
             | Action::Statement(_, result) => result.as_ref().err(),

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use fastrand::Rng;
+use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 
+use crate::backups::Backups;
 use crate::cluster::Cluster;
-use crate::connection::{Connection, Shared, epoch_of};
+use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
 use crate::record::{Action, Failure, Placed, Recorder, When};
 use crate::schema::{self, Shape, Source, Write};
@@ -23,7 +25,7 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const SENTINELS_PER_NODE: usize = 2;
 /// In a large cluster, only so many nodes have sentinels, and give every last answer.
-const MOST_WATCHED_NODES: usize = 8;
+pub const MOST_WATCHED_NODES: usize = 8;
 const LOADERS: u32 = 2;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -35,12 +37,15 @@ pub struct Load {
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     /// How many clients append, and how many update, correct, subscribe and read. Half as many define,
-    /// and a quarter run a large join.
+    /// half as many grant and revoke, and a quarter run a large join.
     #[arg(long, default_value_t = 4)]
     pub clients: u16,
     /// Rows a second of background COPY.
     #[arg(long, default_value_t = 50_000)]
     pub bulk_rate: u32,
+    /// How many of the backups that are taken meanwhile are restored on this machine, and read.
+    #[arg(long, default_value_t = 2)]
+    pub restores: usize,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -55,15 +60,39 @@ pub struct Local {
     pub faults: Vec<Fault>,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct Remote {
+    /// Each node's Flight URL, in the same order. Without them nothing is ingested.
+    #[arg(long, value_delimiter = ',')]
+    pub flight: Vec<String>,
+    /// Each node's `--listen` address, for backups.
+    #[arg(long, value_delimiter = ',', requires = "backup_with")]
+    pub listen: Vec<String>,
+    /// The `tidemark` that takes and restores backups, with the secret in TIDEMARK_SECRET.
+    #[arg(long, requires = "listen")]
+    pub backup_with: Option<PathBuf>,
+}
+
 /// Loads a running cluster, whose faults are someone else's to inject. The record goes in `dir`.
-pub async fn drive(urls: Vec<String>, dir: &Path, load: &Load) -> anyhow::Result<Report> {
+pub async fn drive(
+    urls: Vec<String>,
+    dir: &Path,
+    load: &Load,
+    remote: &Remote,
+) -> anyhow::Result<Report> {
     std::fs::create_dir_all(dir)?;
-    let shared = Shared::new(Recorder::create(&record_path(dir))?, urls);
+    let addresses = urls.into_iter().enumerate().map(|(node, sql)| Addresses {
+        sql,
+        flight: remote.flight.get(node).cloned(),
+        listen: remote.listen.get(node).cloned(),
+    });
+    let shared = Shared::new(Recorder::create(&record_path(dir))?, addresses.collect());
+    let backups = remote.backup_with.as_ref().map(|binary| Backups::new(binary, None, dir, load));
     let wait = async {
         tokio::time::sleep(Duration::from_secs(load.seconds)).await;
         Ok(())
     };
-    conduct(&shared, load, wait).await?;
+    conduct(&shared, load, backups, wait).await?;
     judge(&shared, dir)
 }
 
@@ -74,10 +103,13 @@ pub async fn run_local(
     load: &Load,
     local: &Local,
 ) -> anyhow::Result<Report> {
-    let mut cluster = Cluster::start(binary, &dir.join("cluster"), local).await?;
-    let shared = Shared::new(Recorder::create(&record_path(dir))?, cluster.urls());
+    let flags = format!("--nodes {} --memory {}", local.nodes, local.memory);
+    let mut cluster = Cluster::start(binary, &dir.join("cluster"), &flags).await?;
+    let backups = Backups::new(binary, Some(dir.join("cluster/secret")), dir, load);
+    let shared = Shared::new(Recorder::create(&record_path(dir))?, cluster.addresses());
     let mut injector = Injector::new(&shared, &mut cluster, Rng::with_seed(!load.seed));
-    conduct(&shared, load, injector.run(&local.faults, Duration::from_secs(load.seconds))).await?;
+    let faults = injector.run(&local.faults, Duration::from_secs(load.seconds));
+    conduct(&shared, load, Some(backups), faults).await?;
     // A node that has died by itself fails a demand, which the record then holds.
     let _ = injector.demand_no_exit().await;
     drop(cluster);
@@ -96,17 +128,28 @@ fn judge(shared: &Shared, dir: &Path) -> anyhow::Result<Report> {
 async fn conduct(
     shared: &Arc<Shared>,
     load: &Load,
+    backups: Option<Backups>,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let first_epoch = set_up(shared).await?;
     let mut clients = spawn_clients(shared, load, first_epoch);
-    let faults = faults.await;
-    shared.is_stopping.store(true, Ordering::Relaxed);
+    let faults = async {
+        let result = faults.await;
+        shared.is_stopping.store(true, Ordering::Relaxed);
+        result
+    };
+    let mut backups = backups.filter(|_| load.restores > 0);
+    let (faults, _) =
+        tokio::join!(faults, OptionFuture::from(backups.as_mut().map(|it| it.take_all(shared))));
     while let Some(result) = clients.join_next().await {
         result.context("a client failed")?;
     }
     let start_us = shared.recorder.now_us();
-    let outcome = faults.and(conclude(shared, first_epoch).await).map_err(|e| format!("{e:#}"));
+    let mut outcome = faults.and(conclude(shared, first_epoch).await);
+    if let Some(backups) = &mut backups {
+        outcome = outcome.and(backups.restore_all(shared).await);
+    }
+    let outcome = outcome.map_err(|error| format!("{error:#}"));
     shared.recorder.push(start_us, 0, 0, Action::Demand("the run ends".into(), outcome));
     Ok(())
 }
@@ -142,6 +185,7 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);
     }
+    roles.extend(vec![Role::Guard; load.clients.div_ceil(2).into()]);
     let mut random = Rng::with_seed(load.seed);
     let spawn = |(index, role)| {
         let node =

@@ -12,6 +12,9 @@ pub const EVENTS: usize = 0;
 pub const NOTES: usize = 1;
 pub const BULK: usize = 2;
 const SAMPLES: &str = "history_samples";
+/// The table that roles get and lose their rights to, and a role that always has them.
+pub const GUARDED: &str = "history_guarded";
+pub const GUESTS: &str = "history_guests";
 
 pub const KEYS: i64 = 32;
 pub const GROUPS: i64 = 5;
@@ -22,6 +25,8 @@ pub const REGISTERS: i64 = 3;
 pub const TICKETS: i64 = 60;
 pub const TOP: usize = 5;
 pub const RARE: i64 = 16;
+/// The rows of a table that is created in a block.
+pub const DRAFTED_ROWS: i64 = 100;
 
 /// The view that is replaced, and a view of it.
 pub const CHANGING: [&str; 2] = ["history_changing", "history_changing_copy"];
@@ -90,6 +95,12 @@ impl Write {
 
     pub fn has_rows(&self) -> bool {
         self.rows != [0; 3]
+    }
+
+    /// Its stream, if it does nothing but append to one.
+    pub fn only_stream(&self) -> Option<usize> {
+        let mut streams = (0..STREAMS.len()).filter(|&stream| self.rows[stream] > 0);
+        streams.next().filter(|_| streams.next().is_none() && self.change.is_none())
     }
 
     pub fn insert_sql(&self, stream: usize) -> String {
@@ -356,6 +367,7 @@ pub fn setup_sql() -> Vec<String> {
         (STREAMS[BULK], &sharded, 0..0, 1, ""),
         (SAMPLES, &sharded, 0..0, 1, ""),
         ("history_jottings", "(w bigint)", 0..0, 1, ""),
+        (GUARDED, "(w bigint)", 0..0, 1, ""),
         ("history_groups", "(k int PRIMARY KEY, grp int)", 0..0, 1, ""),
         (
             "history_accounts",
@@ -379,6 +391,9 @@ pub fn setup_sql() -> Vec<String> {
             sql.push(format!("INSERT INTO {name} VALUES {}", values.join(", ")));
         }
     }
+    sql.push(format!("DROP ROLE IF EXISTS {GUESTS}"));
+    sql.push(format!("CREATE ROLE {GUESTS}"));
+    sql.push(format!("GRANT SELECT, INSERT ON {GUARDED} TO {GUESTS}"));
     let create = |name: &str, shape: Shape| {
         format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {}", shape.sql())
     };

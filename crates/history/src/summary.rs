@@ -66,7 +66,9 @@ impl Report {
                         newest = Some((reading.epoch, event.end_us));
                     }
                 }
-                Action::Statement(sql, Ok(())) if sql.contains("VIEW history_late") => {
+                Action::Statement(sql, Ok(()))
+                    if sql.starts_with("CREATE MATERIALIZED VIEW history_late") =>
+                {
                     report.views_created += 1
                 }
                 Action::Fault(text) if text.ends_with("begins") => report.faults += 1,
@@ -95,6 +97,13 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
         }
         Action::Replace(_, Ok(())) => ("replacements", 1),
         Action::Truncate(Ok(())) => ("truncations", 1),
+        Action::Write(_, Ok(saved)) if saved.place.is_none() => ("ingests or lost receipts", 1),
+        Action::Drafted(..) => ("blocks of definitions", 1),
+        Action::Revoke(_, Ok(())) => ("revocations", 1),
+        Action::Use(_, Err(Failure::Error(code, _))) if code == "42501" => ("uses denied", 1),
+        Action::Backup(Ok(_)) => ("backups", 1),
+        Action::Backup(Err(_)) => ("backups that failed", 1),
+        Action::Demand(what, Ok(())) if what == "a backup is restored" => ("restores", 1),
         Action::Moved(rows) => ("rows moved", *rows),
         _ => return None,
     })

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
+use crate::guarding;
 use crate::record::{Action, Failure, When};
 use crate::samples::{self, Correction};
 use crate::schema::{self, CHANGING, Change, Shape, Source, Write};
@@ -53,16 +54,17 @@ pub enum Role {
     Loader {
         rows_per_s: u32,
     },
-    /// Creates, replaces and drops views, truncates, and adds columns.
     Definer,
+    /// Gives rights and takes them back.
+    Guard,
     /// Lists the epochs and their pins, which do not stay for ever.
     Watcher,
 }
 
 pub struct Client {
-    shared: Arc<Shared>,
+    pub shared: Arc<Shared>,
     role: Role,
-    random: Rng,
+    pub random: Rng,
     node: usize,
     connection: Option<Arc<Connection>>,
     producer: String,
@@ -102,6 +104,7 @@ impl Client {
                 Role::Sentinel => (self.read().await, 2000),
                 Role::Loader { rows_per_s } => (self.load(rows_per_s).await, 0),
                 Role::Definer => (self.define_somehow().await, 1500),
+                Role::Guard => (self.guard().await, 500),
                 Role::Watcher => (self.watch().await, 2000),
             };
             if result.is_err() || self.random.u32(..100) == 0 {
@@ -115,7 +118,7 @@ impl Client {
         self.random.choice(self.shared.nodes()).expect("some node remains")
     }
 
-    async fn move_on(&mut self) {
+    pub async fn move_on(&mut self) {
         self.connection = None;
         if !matches!(self.role, Role::Sentinel) {
             self.node = self.any_node();
@@ -123,7 +126,7 @@ impl Client {
         sleep(RETRY_PAUSE).await;
     }
 
-    async fn connect(&mut self) -> Result<Arc<Connection>, Failure> {
+    pub async fn connect(&mut self) -> Result<Arc<Connection>, Failure> {
         if let Some(connection) = &self.connection {
             return Ok(connection.clone());
         }
@@ -149,6 +152,7 @@ impl Client {
             3..6 => Style::Disconnect,
             6..12 => Style::Impatient(Duration::from_millis(1 << self.random.u32(..7))),
             12..35 => Style::Commit,
+            35..45 => Style::Savepoints,
             _ => Style::Plain,
         }
     }
@@ -175,6 +179,10 @@ impl Client {
     /// One attempt, which for a named write may race another on any node.
     async fn attempt(&mut self, write: &Write) -> Result<(), Failure> {
         let (connection, style) = (self.connect().await?, self.style());
+        let flight = self.shared.addresses(self.node).and_then(|addresses| addresses.flight);
+        if let (Some(url), Some(stream), 0) = (flight, write.only_stream(), self.random.u32(..6)) {
+            return connection.ingest(&url, write, stream, self.random.u32(..5) == 0).await;
+        }
         if write.name.is_none() || self.random.u32(..8) > 0 {
             return connection.write(write, style).await;
         }
@@ -370,40 +378,9 @@ impl Client {
         }
     }
 
-    async fn define_somehow(&mut self) -> Result<(), Failure> {
-        let (connection, id) = (self.connect().await?, self.shared.next_id());
-        let index = self.random.usize(..Shape::VIEWED.len());
-        let shape = Shape::VIEWED[index];
-        let sql = match self.random.u32(..100) {
-            0..30 => return self.define(shape).await,
-            30..60 => {
-                let describe = |result| Action::Replace(id, result);
-                return connection.perform(&schema::replace_sql(id, index), describe).await;
-            }
-            60..75 => {
-                return connection.perform("TRUNCATE history_jottings", Action::Truncate).await;
-            }
-            75..82 => format!("ALTER TABLE history_samples ADD COLUMN extra_{id} int"),
-            _ => format!("CREATE OR REPLACE MATERIALIZED VIEW {} AS {}", shape.view(), shape.sql()),
-        };
-        connection.statement(&sql).await
-    }
-
-    async fn define(&mut self, shape: Shape) -> Result<(), Failure> {
-        let name = format!("history_late_{}", self.shared.next_id());
-        let create = format!("CREATE MATERIALIZED VIEW {name} AS {}", shape.sql());
-        let is_created = self.connect().await?.statement(&create).await.is_ok();
-        for _ in 0..if is_created { 8 } else { 0 } {
-            self.move_on().await;
-            let sources = vec![Source { shape, view: Some(name.clone()) }, Source::view(shape)];
-            if let Ok(connection) = self.connect().await {
-                // The record has the outcome, and the next turn has a new connection.
-                let _ = connection.read(When::Latest, sources).await;
-            }
-            sleep(Duration::from_millis(self.random.u64(..300))).await;
-        }
-        self.move_on().await;
-        self.connect().await?.statement(&format!("DROP MATERIALIZED VIEW IF EXISTS {name}")).await
+    async fn guard(&mut self) -> Result<(), Failure> {
+        let connection = self.connect().await?;
+        guarding::guard(&connection, &mut self.random).await
     }
 
     async fn watch(&mut self) -> Result<(), Failure> {

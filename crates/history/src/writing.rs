@@ -23,6 +23,8 @@ pub enum Style {
     /// Without BEGIN wherever that is still one transaction.
     Plain,
     Commit,
+    /// Each statement is first run and rolled back to a savepoint, sometimes after an error.
+    Savepoints,
     Rollback,
     /// The connection is cut before COMMIT, or in the middle of a lone COPY.
     Disconnect,
@@ -45,7 +47,7 @@ fn steps(write: &Write) -> Vec<Step> {
 }
 
 /// Silence proves nothing about a commit, but before one it means that nothing is saved.
-fn before_commit(failure: Failure) -> Failure {
+pub fn before_commit(failure: Failure) -> Failure {
     match failure {
         Failure::NoAnswer(why) => Failure::Abandoned(why),
         other => other,
@@ -101,19 +103,45 @@ impl Connection {
         self.send("BEGIN").await.map_err(before_commit)?;
         let mut count = 0;
         for step in steps {
-            let result = match step {
-                Step::Sql(sql) => self.count(sql).await,
-                Step::Copy(stream) => self.copy(write, *stream, false).await,
-            };
-            count = result.map_err(before_commit)?;
+            if style == Style::Savepoints {
+                self.undo(write, step).await.map_err(before_commit)?;
+            }
+            count = self.step(write, step).await.map_err(before_commit)?;
         }
+        if let (Style::Savepoints, [first, ..], None) = (style, steps, write.change) {
+            self.undo(write, first).await.map_err(before_commit)?;
+        }
+        self.end_block(style).await.map(|()| count)
+    }
+
+    async fn step(&self, write: &Write, step: &Step) -> Result<u64, Failure> {
+        match step {
+            Step::Sql(sql) => self.count(sql).await,
+            Step::Copy(stream) => self.copy(write, *stream, false).await,
+        }
+    }
+
+    /// Takes a step and takes it back. If too little or too much is undone, the write is not whole.
+    async fn undo(&self, write: &Write, step: &Step) -> Result<(), Failure> {
+        self.send("SAVEPOINT step").await?;
+        self.step(write, step).await?;
+        if write.id.is_multiple_of(2) {
+            match self.send("SELECT 1 / 0").await {
+                Err(Failure::Error(code, _)) if code == "22012" => {}
+                other => other.and(Err(Failure::Malformed("1 / 0 has a value".into())))?,
+            }
+        }
+        self.send("ROLLBACK TO SAVEPOINT step").await.map(drop)
+    }
+
+    pub async fn end_block(&self, style: Style) -> Result<(), Failure> {
         match style {
             Style::Rollback => {
                 self.send("ROLLBACK").await.map_err(before_commit)?;
                 Err(Failure::Abandoned("rolled back".into()))
             }
             Style::Disconnect => Err(Failure::Abandoned("disconnected".into())),
-            _ => self.send("COMMIT").await.map(|_| count),
+            _ => self.send("COMMIT").await.map(drop),
         }
     }
 

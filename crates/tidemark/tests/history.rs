@@ -10,12 +10,12 @@ use tokio::sync::Mutex;
 /// One cluster under load is enough for a small machine.
 static TURN: Mutex<()> = Mutex::const_new(());
 
-async fn survive(seed: u64, faults: &[Fault]) {
+async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
     let _turn = TURN.lock().await;
     let mut dir = TempDir::with_prefix("tidemark-history-").unwrap();
     dir.disable_cleanup(true);
     println!("the record and the logs are kept in {} if this fails", dir.path().display());
-    let load = Load { seed, seconds: 0, clients: 2, bulk_rate: 10_000 };
+    let load = Load { seed, seconds: 0, clients: 2, bulk_rate: 10_000, restores };
     let local = Local { nodes: 3, memory: "1GiB".into(), faults: faults.to_vec() };
     let binary = Path::new(env!("CARGO_BIN_EXE_tidemark"));
     let report = run_local(binary, dir.path(), &load, &local).await.unwrap();
@@ -25,16 +25,20 @@ async fn survive(seed: u64, faults: &[Fault]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn kills_and_pauses() {
-    survive(1, &[Kill, PauseCoordinator, KillCoordinator, Bounce, Pause, KillAll, KillTwo, Storm])
-        .await;
+    survive(
+        1,
+        1,
+        &[Kill, PauseCoordinator, KillCoordinator, Bounce, Pause, KillAll, KillTwo, Storm],
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn disks_that_forget() {
-    survive(2, &[DamageFiles, Empty, Older, DamageLog, AllOneEmpty, AllOneOlder]).await;
+    survive(2, 0, &[DamageFiles, Empty, Older, DamageLog, AllOneEmpty, AllOneOlder]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_come_and_go() {
-    survive(3, &[Terminate, Drain, Replace, DownThenRestart]).await;
+    survive(3, 0, &[Terminate, Drain, Replace, DownThenRestart]).await;
 }

@@ -1,4 +1,4 @@
-//! CREATE OR REPLACE and TRUNCATE, which have no place and so are judged by their times.
+//! CREATE OR REPLACE, TRUNCATE and blocks of definitions, which have no place and so are judged by their times.
 //!
 //! One that is in doubt may take effect at any time after it began.
 
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::writes::Places;
 use super::{History, Promise, Read, Timeline, Verdict};
 use crate::record::{Action, Change, Event, Failure, Shape, When};
-use crate::schema::NULL;
+use crate::schema::{DRAFTED_ROWS, NULL};
 
 /// When an attempt may have taken effect, unless it failed.
 fn span_us(event: &Event) -> Option<(u64, u64)> {
@@ -109,6 +109,29 @@ pub fn check_truncations(history: &History, places: &Places, verdict: &mut Verdi
     for (old, new) in removed_by_epoch.iter().zip(removed_by_epoch.iter().skip(1)) {
         if new.1 < old.1 {
             verdict.broken(Promise::Truncation, format!("rows are back in epoch {}", new.0));
+        }
+    }
+}
+
+/// A commit defines first and then saves the rows, so one in doubt may leave its table empty.
+pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
+    let mut outcomes = BTreeMap::new();
+    for event in events {
+        match &event.action {
+            Action::Draft(table, outcome) => _ = outcomes.insert(table, outcome),
+            Action::Drafted(table, rows) => {
+                let is_allowed = match (outcomes.get(table), rows) {
+                    (Some(Ok(())), _) => *rows == Some(DRAFTED_ROWS),
+                    (Some(Err(failure)), Some(0 | DRAFTED_ROWS)) => failure.is_in_doubt(),
+                    _ => rows.is_none(),
+                };
+                if !is_allowed {
+                    let outcome = outcomes.get(table);
+                    let detail = format!("table {table} has {rows:?} rows after {outcome:?}");
+                    verdict.broken(Promise::Blocks, detail);
+                }
+            }
+            _ => {}
         }
     }
 }

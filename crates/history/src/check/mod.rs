@@ -3,10 +3,12 @@
 //! An attempt at a write is acknowledged, in doubt, or failed. A write must be there if an attempt
 //! was acknowledged, may be there if one is in doubt, and else must not be.
 
+mod backups;
 mod definitions;
 mod epochs;
 mod keyed;
 mod reads;
+mod rights;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -51,6 +53,12 @@ pub enum Promise {
     Subscriptions,
     Replacement,
     Truncation,
+    /// A block's definitions and rows are there if it committed, and leave no trace if it did not.
+    Blocks,
+    /// A GRANT or REVOKE that has returned holds on every node.
+    Rights,
+    /// A backup covers every write saved before it, and restores to exactly its epoch.
+    Backups,
     /// SIGTERM, DRAIN and REMOVE fail no write on another node.
     Handover,
     DocumentedErrors,
@@ -174,6 +182,8 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     writes::check_handovers(events, &mut verdict);
     keyed::check(&history, &mut verdict);
     definitions::check_replacements(&history, &mut verdict);
+    definitions::check_blocks(events, &mut verdict);
+    rights::check(events, &mut verdict);
     let census = events.iter().rev().find_map(|event| match &event.action {
         Action::Census(epoch, placed) => Some((*epoch, placed)),
         _ => None,
@@ -186,6 +196,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
         writes::check_order(&history, &places, &mut verdict);
         reads::check_visibility(&history, &places, &mut verdict);
         definitions::check_truncations(&history, &places, &mut verdict);
+        backups::check(&history, &places, &mut verdict);
         reads::check_answers(&history, &places, &pins, &mut verdict);
     } else {
         verdict
@@ -206,6 +217,7 @@ fn check_outcome(event: &Event, events: &[Event], verdict: &mut Verdict) {
         }
         _ if reads::divided_by_zero(event).is_some() || definitions::met_a_rival(event, events) => {
         }
+        _ if rights::is_denied(event) => {}
         (_, Some(Failure::Error(code, message))) if !PASSING_CODES.contains(&code.as_str()) => {
             verdict.broken(Promise::DocumentedErrors, format!("{code} {at}: {message}"));
         }

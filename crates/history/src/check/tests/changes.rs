@@ -31,18 +31,18 @@ fn script() -> Script {
 }
 
 /// The promises that are broken once `doctor` has had its way.
-fn broken(doctor: impl FnOnce(&mut Script)) -> Vec<Promise> {
+pub fn broken(doctor: impl FnOnce(&mut Script)) -> Vec<Promise> {
     let mut script = script();
     doctor(&mut script);
     check(&script.finish()).iter().map(|violation| violation.promise).collect()
 }
 
-fn add_read(script: &mut Script, when: When, epoch: i64, source: Source, answer: Answer) {
+pub fn add_read(script: &mut Script, when: When, epoch: i64, source: Source, answer: Answer) {
     let reading = Reading { epoch, answers: vec![answer] };
     script.push(3, Action::Read(when, vec![source], Ok(reading)));
 }
 
-fn answer_at(script: &Script, epoch: i64, shape: Shape) -> Answer {
+pub fn answer_at(script: &Script, epoch: i64, shape: Shape) -> Answer {
     let find = |event: &Event| match &event.action {
         Action::Read(_, sources, Ok(reading)) if reading.epoch == epoch => {
             Some(reading.answers[sources.iter().position(|s| s.shape == shape)?].clone())
@@ -53,7 +53,7 @@ fn answer_at(script: &Script, epoch: i64, shape: Shape) -> Answer {
 }
 
 /// What is broken by a read of `epoch` that gives the answer of `other`.
-fn mixed_up(when: When, epoch: i64, other: i64, source: Source) -> Vec<Promise> {
+pub fn mixed_up(when: When, epoch: i64, other: i64, source: Source) -> Vec<Promise> {
     broken(|script| {
         add_read(script, when, epoch, source.clone(), answer_at(script, other, source.shape))
     })

@@ -1,5 +1,6 @@
 //! A small record that keeps every promise, and for each check a change to it that must be caught.
 
+mod administration;
 mod changes;
 
 use super::Promise::{self, *};
@@ -10,7 +11,7 @@ use crate::schema::{ACCOUNTS, COUNTERS, NULL, REGISTERS, TICKETS};
 
 /// Plays a correct database with one region, in which every write has an epoch of its own.
 #[derive(Default)]
-struct Script {
+pub struct Script {
     events: Vec<Event>,
     model: Model,
     epoch: i64,

@@ -1,0 +1,220 @@
+//! Backups are taken all through a run. At its end some are restored, under faults of their own,
+//! and each read of a restored cluster is recorded as one of the backup's epoch.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use fastrand::Rng;
+use nix::sys::signal::Signal;
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, without_logins};
+use crate::connection::{Connection, RETRY_PAUSE, Shared};
+use crate::record::{Action, Failure, When};
+use crate::run::{Load, PATIENCE};
+use crate::schema::{CHANGING, Shape, Source, mix};
+
+/// Takes away extremes and top rows, changes both sides of the joins, and appends.
+const CHANGES: [&str; 6] = [
+    "DELETE FROM history_samples WHERE v NOT BETWEEN 1000 AND 999000",
+    "DELETE FROM history_events WHERE v > 1000000000",
+    "INSERT INTO history_events SELECT w, n, k, v FROM history_notes WHERE n = 0",
+    "UPDATE history_notes SET v = v / 2 WHERE w % 3 = 0",
+    "UPDATE history_groups SET grp = grp + k % 2",
+    "UPDATE history_accounts SET balance = balance + id",
+];
+
+pub struct Backups {
+    binary: PathBuf,
+    /// Without it, the secret comes from the environment.
+    secret_file: Option<PathBuf>,
+    dir: PathBuf,
+    /// How many are kept, to be restored.
+    most_kept: usize,
+    kept: Vec<Backup>,
+    random: Rng,
+}
+
+struct Backup {
+    epoch: i64,
+    place: PathBuf,
+}
+
+/// What a command prints, if it succeeds. Dropping the call kills it.
+async fn output(command: &mut Command) -> Result<String, Failure> {
+    let output = match timeout(PATIENCE, command.kill_on_drop(true).output()).await {
+        Ok(output) => output.map_err(|error| Failure::NoAnswer(error.to_string()))?,
+        Err(_) => return Err(Failure::NoAnswer("timed out".into())),
+    };
+    match output.status.success() {
+        true => Ok(String::from_utf8_lossy(&output.stdout).into()),
+        false => Err(Failure::NoAnswer(String::from_utf8_lossy(&output.stderr).into())),
+    }
+}
+
+impl Backups {
+    pub fn new(binary: &Path, secret_file: Option<PathBuf>, dir: &Path, load: &Load) -> Self {
+        let (most_kept, random) = (load.restores, Rng::with_seed(mix(load.seed)));
+        let (binary, dir) = (binary.to_owned(), dir.to_owned());
+        Self { binary, secret_file, dir, most_kept, kept: Vec::new(), random }
+    }
+
+    /// Goes on until the run stops, and keeps a fair sample of those that succeed.
+    pub async fn take_all(&mut self, shared: &Arc<Shared>) {
+        let mut taken = 0;
+        while shared.is_running() {
+            if let Ok(backup) = self.take(shared).await {
+                taken += 1;
+                self.kept.push(backup);
+            }
+            if self.kept.len() > self.most_kept {
+                let index = self.random.usize(..taken).min(self.most_kept);
+                let _ = fs::remove_dir_all(self.kept.swap_remove(index).place);
+            }
+            sleep(Duration::from_millis(self.random.u64(..4000))).await;
+        }
+        if self.kept.is_empty() {
+            let last =
+                shared.demand("a backup succeeds", PATIENCE, async || self.take(shared).await);
+            let last = last.await;
+            self.kept.extend(last);
+        }
+    }
+
+    async fn take(&mut self, shared: &Arc<Shared>) -> Result<Backup, Failure> {
+        let random = &mut self.random;
+        let place = self.dir.join(format!("backup{}", shared.next_id()));
+        let mut addresses: Vec<_> =
+            shared.nodes().into_iter().filter_map(|node| shared.addresses(node)?.listen).collect();
+        random.shuffle(&mut addresses);
+        let mut command = Command::new(&self.binary);
+        command.arg("backup").arg(&place).args(["--connect", &addresses.join(",")]);
+        if let Some(file) = &self.secret_file {
+            without_logins(command.as_std_mut()).arg("--secret-file").arg(file);
+        }
+        let start_us = shared.recorder.now_us();
+        let result = output(&mut command).await.and_then(|text| {
+            let mut words = text.split_whitespace().skip_while(|word| *word != "epoch");
+            words.nth(1).and_then(|word| word.parse().ok()).ok_or(Failure::Malformed(text.clone()))
+        });
+        shared.recorder.push(start_us, 0, 0, Action::Backup(result.clone()));
+        let epoch = result.inspect_err(|_| _ = fs::remove_dir_all(&place))?;
+        // Some tables are judged only by their times. These reads give their exact rows.
+        let node = random.choice(shared.nodes()).expect("some node remains");
+        if let Ok(source) = Connection::open(shared, node, PATIENCE).await
+            && source.statement(&format!("SET read_epoch = {epoch}")).await.is_ok()
+        {
+            let _ = source.read(When::Chosen(epoch), Shape::VIEWED.map(Source::view).into()).await;
+        }
+        Ok(Backup { epoch, place })
+    }
+
+    /// Restores each into a cluster of another shape. Every other one has to fill its views again.
+    pub async fn restore_all(&mut self, shared: &Arc<Shared>) -> anyhow::Result<()> {
+        let mut random = self.random.fork();
+        for (index, backup) in self.kept.iter().enumerate() {
+            let manifest = fs::read(backup.place.join("manifest.json"))?;
+            let manifest: serde_json::Value = serde_json::from_slice(&manifest)?;
+            let partitions = manifest["backup"]["outline"]["partitions"].as_u64();
+            let partitions = partitions.context("a manifest has no partitions")? + index as u64 % 2;
+            let (nodes, regions) = ([1, 3, 4][random.usize(..3)], random.u32(3..20));
+            let flags = format!(
+                "--nodes {nodes} --regions {regions} --partitions {partitions} --memory 1GiB"
+            );
+            let dir = backup.place.with_extension("restored");
+            let mut cluster = Cluster::start(&self.binary, &dir, &flags).await?;
+            let node = &cluster.nodes[0];
+            let target = Restored { shared, backup, server: tidemark_client::parse(&node.sql)? };
+            tokio::select! {
+                result = self.restore(&target, &mut cluster, &dir, &mut random) => result?,
+                never = target.watch() => never,
+            }
+            target.read_and_change().await?;
+        }
+        Ok(())
+    }
+
+    /// The first try is cut short, with one node or all killed.
+    async fn restore(
+        &self,
+        target: &Restored<'_>,
+        cluster: &mut Cluster,
+        dir: &Path,
+        random: &mut Rng,
+    ) -> anyhow::Result<()> {
+        let attempt = async || {
+            let mut command = Command::new(&self.binary);
+            without_logins(command.as_std_mut()).arg("restore").arg(&target.backup.place);
+            output(command.arg("--dir").arg(dir)).await
+        };
+        let _ = timeout(Duration::from_millis(50 << random.u32(..5)), attempt()).await;
+        let spared = if random.bool() { 0 } else { cluster.nodes.len() - 1 };
+        let victims = &mut cluster.nodes[spared..];
+        victims.iter().for_each(|node| node.signal(Signal::SIGKILL));
+        for node in victims {
+            node.await_exit().await?;
+            node.start()?;
+        }
+        target.shared.demand("a backup is restored", PATIENCE, attempt).await.map(drop)
+    }
+}
+
+struct Restored<'a> {
+    shared: &'a Arc<Shared>,
+    backup: &'a Backup,
+    server: tidemark_client::Server,
+}
+
+impl Restored<'_> {
+    async fn connect(&self) -> Result<Connection, Failure> {
+        Connection::to(self.shared, self.server.clone(), 0, PATIENCE).await
+    }
+
+    /// Reads while the restore runs. Any answer at all must be the whole one.
+    async fn watch(&self) -> ! {
+        let sources = [Source::query(Shape::BulkByKey), Source::view(Shape::SampleTotals)];
+        for source in sources.iter().cycle() {
+            if let Ok(connection) = self.connect().await {
+                let (start_us, when) = (connection.now_us(), When::Restored(self.backup.epoch));
+                if let (sources, Ok(reading)) = connection.ask(when, vec![source.clone()]).await {
+                    connection.record(start_us, Action::Read(when, sources, Ok(reading)));
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        unreachable!("a cycle has no end")
+    }
+
+    /// Reads everything, and then shows that the views' state is fit to go on from.
+    async fn read_and_change(&self) -> anyhow::Result<()> {
+        let attempt = async || {
+            let connection = self.connect().await?;
+            let scans = [Shape::EventRows, Shape::BulkRows, Shape::Paired, Shape::BulkKey(1)];
+            let queries = Shape::VIEWED.into_iter().chain(scans).map(Source::query);
+            let views = Shape::VIEWED.map(Source::view).into_iter();
+            for source in queries.chain(views).chain(CHANGING.map(Source::changing)) {
+                connection.read(When::Restored(self.backup.epoch), vec![source]).await?;
+            }
+            Ok(())
+        };
+        self.shared.demand("a restored cluster answers every query", PATIENCE, attempt).await?;
+        let attempt = async || {
+            let connection = self.connect().await?;
+            for sql in CHANGES {
+                connection.statement(sql).await?;
+            }
+            for shape in Shape::VIEWED {
+                let (start_us, both) = (connection.now_us(), [Source::view, Source::query]);
+                let (_, reading) =
+                    connection.ask(When::Latest, both.map(|it| it(shape)).into()).await;
+                connection.record(start_us, Action::Continued(shape, reading?.answers));
+            }
+            Ok(())
+        };
+        self.shared.demand("a restored cluster takes changes", PATIENCE, attempt).await
+    }
+}

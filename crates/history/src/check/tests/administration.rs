@@ -1,0 +1,84 @@
+//! Doctored records for backups, rights, and definitions in blocks.
+
+use super::changes::{add_read, answer_at, broken, mixed_up};
+use crate::check::Promise::*;
+use crate::record::*;
+use crate::schema::DRAFTED_ROWS;
+
+fn error(code: &str) -> Result<(), Failure> {
+    Err(Failure::Error(code.into(), String::new()))
+}
+
+#[test]
+fn a_backup_that_lacks_a_saved_write() {
+    let backup_of = |epoch| {
+        broken(|script| {
+            script.write(9, None, [1, 0, 0], None);
+            script.push(0, Action::Backup(Ok(epoch)));
+        })
+    };
+    assert_eq!((backup_of(7), backup_of(6)), (vec![], vec![Backups]));
+}
+
+#[test]
+fn a_restore_of_another_epoch_or_in_part() {
+    for source in [Source::view, Source::query].map(|it| it(Shape::SampleTotals)) {
+        assert_eq!(mixed_up(When::Restored(3), 3, 3, source.clone()), []);
+        assert!(mixed_up(When::Restored(3), 3, 4, source.clone()).contains(&Backups));
+        let empty = broken(|it| add_read(it, When::Restored(3), 3, source, Answer::default()));
+        assert!(empty.contains(&Backups));
+    }
+}
+
+#[test]
+fn a_restored_view_that_drifts() {
+    let continued = |epochs: [i64; 2]| {
+        broken(|script| {
+            let answers = epochs.map(|epoch| answer_at(script, epoch, Shape::SampleTop));
+            script.push(3, Action::Continued(Shape::SampleTop, answers.into()));
+        })
+    };
+    assert_eq!((continued([4, 4]), continued([3, 4])), (vec![], vec![Backups]));
+}
+
+#[test]
+fn a_right_that_outlives_its_revoke_or_ends_without_one() {
+    let used_after = |revoke, outcome| {
+        broken(|script| {
+            script.push(4, Action::Grant(1, Ok(())));
+            script.push(5, Action::Use(1, Ok(())));
+            script.push(4, Action::Revoke(1, revoke));
+            script.push(5, Action::Use(1, outcome));
+        })
+    };
+    assert_eq!(used_after(Ok(()), error("42501")), []);
+    assert_eq!(used_after(Ok(()), error("40001")), []);
+    assert_eq!(used_after(error("40003"), Ok(())), []);
+    assert_eq!(used_after(error("40003"), error("42501")), []);
+    assert_eq!(used_after(Ok(()), Ok(())), [Rights]);
+    assert_eq!(used_after(error("40001"), error("42501")), [Rights]);
+    assert_eq!(used_after(error("40001"), error("28P01")), [Rights]);
+}
+
+#[test]
+fn a_block_that_leaves_a_trace_or_commits_in_part() {
+    let found = |outcome, rows| {
+        broken(|script| {
+            script.push(4, Action::Draft(1, outcome));
+            script.push(5, Action::Drafted(1, rows));
+        })
+    };
+    let rolled_back = || Err(Failure::Abandoned(String::new()));
+    assert_eq!(found(Ok(()), Some(DRAFTED_ROWS)), []);
+    assert_eq!(found(rolled_back(), None), []);
+    assert_eq!(found(error("40003"), Some(0)), []);
+    for (outcome, rows) in [
+        (Ok(()), None),
+        (Ok(()), Some(0)),
+        (rolled_back(), Some(0)),
+        (error("40001"), Some(0)),
+        (error("40003"), Some(1)),
+    ] {
+        assert_eq!(found(outcome, rows), [Blocks]);
+    }
+}

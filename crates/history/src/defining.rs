@@ -1,0 +1,93 @@
+//! The client that creates, replaces, suspends and drops views, truncates, and adds columns.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::connection::Connection;
+use crate::record::{Action, Failure, When};
+use crate::schema::{self, DRAFTED_ROWS, EVENTS, STREAMS, Shape, Source};
+use crate::workload::Client;
+use crate::writing::{Style, before_commit};
+
+impl Client {
+    pub(crate) async fn define_somehow(&mut self) -> Result<(), Failure> {
+        let (connection, id) = (self.connect().await?, self.shared.next_id());
+        let index = self.random.usize(..Shape::VIEWED.len());
+        let shape = Shape::VIEWED[index];
+        let sql = match self.random.u32(..130) {
+            0..30 => return self.define(shape).await,
+            30..60 => {
+                let describe = |result| Action::Replace(id, result);
+                return connection.perform(&schema::replace_sql(id, index), describe).await;
+            }
+            60..75 => {
+                return connection.perform("TRUNCATE history_jottings", Action::Truncate).await;
+            }
+            75..82 => format!("ALTER TABLE history_samples ADD COLUMN extra_{id} int"),
+            82..100 => {
+                format!("CREATE OR REPLACE MATERIALIZED VIEW {} AS {}", shape.view(), shape.sql())
+            }
+            100..125 => return self.draft(&connection, id).await,
+            _ => format!(
+                "BEGIN; TRUNCATE history_samples; DROP TABLE {} CASCADE; ROLLBACK",
+                STREAMS[EVENTS]
+            ),
+        };
+        connection.statement(&sql).await
+    }
+
+    async fn define(&mut self, shape: Shape) -> Result<(), Failure> {
+        let name = format!("history_late_{}", self.shared.next_id());
+        let mut steps = vec![format!("CREATE MATERIALIZED VIEW {name} AS {}", shape.sql())];
+        if self.random.u32(..3) == 0 {
+            let alter = |how| format!("ALTER MATERIALIZED VIEW {name} {how}");
+            steps.extend(["SUSPEND", "RESUME"].map(alter));
+        }
+        let (connection, mut is_running) = (self.connect().await?, true);
+        for sql in steps {
+            is_running = is_running && connection.statement(&sql).await.is_ok();
+        }
+        for _ in 0..if is_running { 8 } else { 0 } {
+            self.move_on().await;
+            let sources = vec![Source { shape, view: Some(name.clone()) }, Source::view(shape)];
+            if let Ok(connection) = self.connect().await {
+                // The record has the outcome, and the next turn has a new connection.
+                let _ = connection.read(When::Latest, sources).await;
+            }
+            sleep(Duration::from_millis(self.random.u64(..300))).await;
+        }
+        self.move_on().await;
+        self.connect().await?.statement(&format!("DROP MATERIALIZED VIEW IF EXISTS {name}")).await
+    }
+
+    /// Creates and fills a table in a block, and then looks for it from another connection.
+    async fn draft(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
+        let table = format!("history_drafted_{}_{id}", self.shared.run_name);
+        let style = [Style::Rollback, Style::Disconnect, Style::Commit, Style::Commit];
+        let (style, start_us) = (style[self.random.usize(..style.len())], connection.now_us());
+        let block = async {
+            let create = format!("CREATE TABLE {table} (n bigint)");
+            let fill =
+                format!("INSERT INTO {table} SELECT * FROM generate_series(1, {DRAFTED_ROWS})");
+            for sql in ["BEGIN", &create, &fill] {
+                connection.send(sql).await.map_err(before_commit)?;
+            }
+            connection.end_block(style).await
+        };
+        connection.record(start_us, Action::Draft(id, block.await));
+        connection.cut();
+        self.move_on().await;
+
+        let connection = self.connect().await?;
+        connection.flush().await?;
+        let start_us = connection.now_us();
+        let rows = match connection.integers(&format!("SELECT count(*) FROM {table}")).await {
+            Ok(rows) => Some(rows.iter().map(|[count]| count).sum()),
+            Err(Failure::Error(code, _)) if code == "42P01" => None,
+            Err(failure) => return Err(failure),
+        };
+        connection.record(start_us, Action::Drafted(id, rows));
+        connection.statement(&format!("DROP TABLE IF EXISTS {table}")).await
+    }
+}
