@@ -208,7 +208,6 @@ async fn restored_views_know_what_time_has_passed_and_which_rows_are_gone() {
     assert_eq!(rows(&client, "SELECT * FROM due, low, live").await.unwrap(), ["3 1 2"]);
 }
 
-#[cfg(feature = "s3")]
 #[tokio::test]
 #[ignore = "it needs the server of scripts/with-s3"]
 async fn a_backup_is_kept_in_an_object_store() {
