@@ -1,14 +1,15 @@
 //! The definitions of a transaction block, which no one else sees until it commits.
 //!
 //! Each is checked against the catalog as the earlier ones leave it, and the block's statements are
-//! bound against that. A rollback has nothing to undo. The commit checks them all again, carries them
-//! out in order and then saves the write, so only a fault or a race can stop it halfway.
+//! bound against that. A rollback has nothing to undo. The commit checks them all again, with the
+//! rights that they and the write need, carries them out in order and then saves the write. So only
+//! a fault or a race can stop it halfway.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, RelationId, Result, env};
-use tidemark_catalog::access::{Privilege, RoleId};
+use tidemark_catalog::access::{self, Privilege, RoleId};
 use tidemark_catalog::{Catalog, Change, Kind, Relation};
 use tidemark_sql::{Zone, plan_view};
 
@@ -29,14 +30,27 @@ pub struct Draft {
     steps: Vec<Arc<Step>>,
     /// The relations that the steps create, alter, empty or drop, as they leave them.
     relations: BTreeMap<RelationId, Arc<Relation>>,
+    /// The roles and grants as the steps found them, and as they leave them.
+    access: Option<[Arc<access::Access>; 2]>,
     version: u64,
 }
 
 struct Step {
     definition: Definition,
-    creator: RoleId,
+    author: RoleId,
     zone: Zone,
     targets: Vec<RelationId>,
+}
+
+impl Step {
+    /// The catalog itself checks who creates a relation or changes a right.
+    fn authorize(&self, catalog: &Catalog) -> Result<()> {
+        let rights = catalog.rights(self.author)?;
+        self.targets.iter().try_for_each(|&id| match self.definition {
+            Truncate(_) => rights.check(catalog.get(id)?, Privilege::Truncate),
+            _ => rights.check_owner(catalog.get(id)?),
+        })
+    }
 }
 
 impl Draft {
@@ -55,15 +69,19 @@ impl Draft {
 
     /// The catalog as the block sees it.
     pub fn over(&self, mut catalog: Arc<Catalog>) -> Arc<Catalog> {
-        if !self.is_empty() {
-            Arc::make_mut(&mut catalog).relations.extend(self.relations.clone());
+        if let Some([_, access]) = &self.access {
+            let catalog = Arc::make_mut(&mut catalog);
+            catalog.relations.extend(self.relations.clone());
+            catalog.access = access.clone();
         }
         catalog
     }
 
     /// The draft with one more step, if that can follow the others in this catalog.
     fn with(mut self, step: Arc<Step>, catalog: Arc<Catalog>) -> Result<Self> {
+        let found = catalog.access.clone();
         let (catalog, ids) = (self.over(catalog), step.targets.clone());
+        step.authorize(&catalog)?;
         let mut change = match &step.definition {
             CreateTable { table, .. } => Change::Create(table.clone()),
             CreateView { name, query, options, .. } if !options.replaces => {
@@ -74,6 +92,7 @@ impl Draft {
             Drop { cascade, .. } => Change::Drop { ids, cascade: *cascade },
             AddColumn { column, .. } => Change::AddColumn(ids[0], column.clone()),
             Truncate(_) if !ids.iter().any(|&id| self.touches(id)) => Change::Truncate(ids),
+            Access(command) => Change::Access(step.author, command.change.clone()),
             other => {
                 return Err(Code::NOT_SUPPORTED.error(format!(
                     "this {} inside a transaction block is not supported; \
@@ -84,12 +103,8 @@ impl Draft {
         };
         if let Change::Create(relation) = &mut change {
             relation.id = RelationId(FIRST_PROVISIONAL_ID + self.steps.len() as u32);
-            relation.creator = step.creator;
+            relation.creator = step.author;
             self.relations.insert(relation.id, Arc::new(relation.clone()));
-            // The catalog would ask for grants on these, which are the creator's own.
-            if let Kind::View { sources, .. } = &mut relation.kind {
-                sources.retain(|_, source| !is_provisional(*source));
-            }
         }
         let altered = catalog.altered(change)?;
         for old in catalog.defined() {
@@ -101,17 +116,18 @@ impl Draft {
             self.relations.insert(old.id, new);
         }
         self.steps.push(step);
-        Ok(Self { version: env::random().max(1), ..self })
+        Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
     }
 
-    /// Fails unless the steps still do to this catalog what the block saw them do.
-    fn check_against(&self, catalog: &Arc<Catalog>) -> Result<()> {
+    /// The same steps over a newer catalog, if they still do what the block saw them do.
+    fn repeated(&self, catalog: &Arc<Catalog>) -> Result<Self> {
         let mut steps = self.steps.iter().cloned();
         let again =
             steps.try_fold(Self::default(), |draft, step| draft.with(step, catalog.clone()));
         let why = match again {
-            Ok(again) if again.relations.keys().eq(self.relations.keys()) => return Ok(()),
+            Ok(again) if again.relations.keys().eq(self.relations.keys()) => return Ok(again),
             Ok(_) => "other views depend on a relation".into(),
+            Err(error) if error.code == Code::INSUFFICIENT_PRIVILEGE => return Err(error),
             Err(error) => error.message,
         };
         Err(Code::RETRY.error(format!("another connection's definition came first: {why}")))
@@ -138,10 +154,20 @@ impl Connection {
         if matches!(definition, Drop { .. }) && targets.is_empty() {
             return Ok(());
         }
-        let (creator, zone) = (self.user.role, self.settings.zone);
-        let step = Step { definition: definition.clone(), creator, zone, targets };
+        let mut own = definition.clone();
+        if let Access(command) = &mut own {
+            (command.change, command.password) = (self.access_change(command).await?, None);
+        }
+        let step =
+            Step { definition: own, author: self.user.role, zone: self.settings.zone, targets };
         let (draft, catalog) = (self.transaction.draft.clone(), self.shared.node.catalog().await?);
-        let outcome = offload(move || draft.with(Arc::new(step), catalog)).await;
+        let outcome = offload(move || match &draft.access {
+            Some([found, _]) if *found != catalog.access => {
+                draft.repeated(&catalog)?.with(Arc::new(step), catalog)
+            }
+            _ => draft.with(Arc::new(step), catalog),
+        });
+        let outcome = outcome.await;
         if let Some(draft) = self.unless_skipped(definition, outcome)? {
             self.transaction.draft = draft;
         }
@@ -157,7 +183,10 @@ impl Connection {
             return Err(Error::unsupported("a write_id for a transaction with DROP or TRUNCATE"));
         }
         let (catalog, steps) = (self.shared.node.catalog().await?, draft.steps.clone());
-        offload(move || draft.check_against(&catalog)).await?;
+        let after = offload(move || Ok(draft.repeated(&catalog)?.over(catalog))).await?;
+        for (table, privilege) in self.transaction.needed_privileges() {
+            after.rights(self.user.role)?.check(table, *privilege)?;
+        }
         self.carry_out_and_save(&steps).await.map_err(|error| match self.transaction.has_defined {
             true => Code::OUTCOME_UNKNOWN.error(format!("the commit stopped halfway: {error}")),
             false => error,

@@ -44,10 +44,9 @@ impl Connection {
         privilege: Privilege,
     ) -> Result<()> {
         // The commit comes back here with the real table.
-        if is_provisional(table.id) {
-            return Ok(());
+        if !is_provisional(table.id) {
+            self.authorize(|rights| rights.check(table, privilege)).await?;
         }
-        self.authorize(|rights| rights.check(table, privilege)).await?;
         let used = &mut self.transaction.used_privileges;
         if !self.user.is_tidemark()
             && !used.iter().any(|it| (it.0.id, it.1) == (table.id, privilege))
@@ -58,7 +57,7 @@ impl Connection {
     }
 
     pub(super) async fn authorize_commit(&self) -> Result<()> {
-        let mut used = self.transaction.used_privileges.iter();
+        let mut used = self.transaction.needed_privileges();
         self.authorize(|rights| used.try_for_each(|(table, used)| rights.check(table, *used))).await
     }
 
@@ -91,7 +90,7 @@ impl Connection {
     }
 
     /// The change that a command asks for, with its password hashed.
-    async fn access_change(&mut self, command: &AccessCommand) -> Result<AccessChange> {
+    pub(super) async fn access_change(&mut self, command: &AccessCommand) -> Result<AccessChange> {
         let mut change = command.change.clone();
         if let AccessChange::CreateRole { decoy_key, .. } = &mut change {
             *decoy_key = random_key()?;
@@ -104,7 +103,7 @@ impl Connection {
                 }
             }
             AccessChange::DropRoles { names, if_exists: true } => {
-                let catalog = self.shared.node.catalog().await?;
+                let catalog = self.catalog().await?;
                 let missing = names.iter().filter_map(|name| catalog.access.find(name).err());
                 missing.for_each(|error| self.skip(error));
             }

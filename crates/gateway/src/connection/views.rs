@@ -45,8 +45,9 @@ impl Connection {
     pub(super) async fn truncate(&mut self, names: &[String], is_last: bool) -> Result<Reply> {
         let (catalog, mut streams) = (self.catalog().await?, Vec::new());
         for name in names {
-            let table = check_kind(catalog.find(name)?, false)?;
-            self.authorize(|rights| rights.check(table, Privilege::Truncate)).await?;
+            let table = catalog.find(name)?;
+            check_kind(table, false)?;
+            self.authorize_write(table, Privilege::Truncate).await?;
             streams.extend(table.is_stream().then_some(table.id));
         }
         if streams.len() == names.len() {

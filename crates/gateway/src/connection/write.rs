@@ -177,8 +177,10 @@ impl Connection {
     }
 
     pub(super) async fn save(&mut self) -> Result<()> {
+        if self.has_unsaved_writes() {
+            self.authorize_commit().await?;
+        }
         let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };
-        self.authorize_commit().await?;
         let (write, name) = (unsaved.finish()?, self.write_name());
         let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
         if rows == 0 && name.is_none() {
