@@ -4,7 +4,7 @@
 //! expression that passes a limit is *stopped*: it is NULL for the rest of the epoch. That leaves
 //! the views that read it wrong, so its [`Charge`] suspends them in the same epoch.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, new_null_array};
@@ -118,11 +118,21 @@ impl Meter {
         if scalar.is_trivial() || rows == 0 {
             return scalar.try_evaluate(columns, start, rows);
         }
+        self.gauge(id).evaluate(request, self.time_limit)
+    }
+
+    /// Does one piece of an operator's own work, unless that has been stopped.
+    pub fn run<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let mut gauge = self.gauge(0);
+        gauge.stop.is_none().then(|| gauge.time(self.time_limit, work).0)
+    }
+
+    fn gauge(&self, id: ExprId) -> RefMut<'_, Gauge> {
         let mut gauges = self.gauges.borrow_mut();
         if gauges.len() <= id {
             gauges.resize(id + 1, Gauge { stride_rows: FIRST_STRIDE_ROWS, ..Gauge::default() });
         }
-        gauges[id].evaluate(request, self.time_limit)
+        RefMut::map(gauges, |gauges| &mut gauges[id])
     }
 
     pub fn has_stopped(&self) -> bool {

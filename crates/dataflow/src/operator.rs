@@ -7,6 +7,7 @@ use tidemark_base::{ArrangementId, Error, PartitionId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
 use crate::correct::Mending;
+use crate::meter::Meter;
 use crate::{Batch, Expiry, Lifetime, Rows, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements.
@@ -56,6 +57,7 @@ pub struct Context<'a> {
     pub(crate) overlay: &'a Overlay,
     /// The vertex's groups that corrections watch or mend.
     pub(crate) mending: Option<Mending>,
+    pub(crate) meter: &'a Meter,
     pub(crate) first_arrangement: ArrangementId,
     pub(crate) errors: BTreeMap<Error, i64>,
     pub(crate) partition: PartitionId,

@@ -259,6 +259,7 @@ impl Tasks<'_> {
             (Meter::new(step.duties.time_limit), step.expiry_clock(task.state));
         let context = Context {
             overlay: self.overlay,
+            meter: &meter,
             mending: shared.mendings.remove(&task.state),
             first_arrangement: task.state,
             errors: Errors::new(),
@@ -270,7 +271,7 @@ impl Tasks<'_> {
             previous_now: (!step.is_new(id)).then_some(step.previous_now),
         };
         drop(shared);
-        let mut turn = Turn { id, task, context, meter: &meter, tasks: self, outbox, flows };
+        let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
         let flow = turn.run()?;
         let Context { errors, mending, .. } = turn.context;
         let row_delta = match (&task.work, &flow) {
@@ -300,7 +301,6 @@ struct Turn<'a, 'b> {
     id: TaskId,
     task: &'a Task,
     context: Context<'a>,
-    meter: &'a Meter,
     tasks: &'a Tasks<'b>,
     outbox: &'a mut Outbox,
     /// One for each of its inputs.
@@ -329,16 +329,19 @@ impl Turn<'_, '_> {
             }
             (Work::Import(_), Some(input)) => input.rows().clone().narrowed(types.len()),
             (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
-            (Work::Map(mapper), Some(input)) => {
-                input.map(mapper, &mapper.all_columns(), &mut context.errors, Some(self.meter))?
-            }
+            (Work::Map(mapper), Some(input)) => input.map(
+                mapper,
+                &mapper.all_columns(),
+                &mut context.errors,
+                Some(context.meter),
+            )?,
             (Work::View { stored, is_imported, .. }, Some(input)) => {
                 let wanted = if *is_imported {
                     stored.mapper.all_columns()
                 } else {
                     stored.mapper.computed_columns()
                 };
-                input.map(&stored.mapper, &wanted, &mut context.errors, Some(self.meter))?
+                input.map(&stored.mapper, &wanted, &mut context.errors, Some(context.meter))?
             }
             (Work::Union, _) => Batch::concat(
                 types,
@@ -349,7 +352,7 @@ impl Turn<'_, '_> {
                 input
                     .rows()
                     .split(BATCH_ROWS)
-                    .for_each(|rows| sending.push(&rows, self.meter, self.outbox));
+                    .for_each(|rows| sending.push(&rows, context.meter, self.outbox));
                 sending.finish(self.outbox);
                 return Ok(None);
             }
@@ -361,7 +364,10 @@ impl Turn<'_, '_> {
                 let rows = |(input, types): (usize, &Vec<_>)| {
                     flow(input).map_or_else(|| Batch::empty(types), |f| f.rows().clone())
                 };
-                operator.run(context, input_types.iter().enumerate().map(rows).collect())?
+                let output =
+                    operator.run(context, input_types.iter().enumerate().map(rows).collect())?;
+                // Half-done work could retract rows that were never there.
+                if context.meter.has_stopped() { Batch::empty(types) } else { output }
             }
             (Work::Arrange(rows), Some(input)) => {
                 let kept = context.expiry.map(|expiry| expiry.unexpired(input.rows()));

@@ -23,6 +23,7 @@ use tidemark_state::{KeyRange, Next};
 
 use super::{Describe, passing, reweighted};
 use crate::byte_rows::{append, same};
+use crate::forward::bytes_of;
 use crate::order::Order;
 use crate::{
     Arrangement, Batch, ByteRows, Context, Edits, Entries, Need, Operator, RowLayout, Rows, Scalar,
@@ -31,6 +32,8 @@ use crate::{
 
 /// How many pairs are tested against the conditions at once.
 const PAIRS_PER_CHUNK: usize = 64 * 1024;
+/// A wider pair counts as several, in a chunk and in the output.
+const USUAL_PAIR_BYTES: usize = 256;
 /// How many pairs one turn may test, and may output, beyond one for each row that it holds.
 const MAX_EXTRA_TESTS: usize = 256 << 20;
 const MAX_EXTRA_PAIRS: usize = 4 << 20;
@@ -216,12 +219,14 @@ impl Joiner {
         if tests > held + MAX_EXTRA_TESTS {
             return Ok(Turn::TooLarge);
         }
-        let mut room = held + MAX_EXTRA_PAIRS;
+        let mean_bytes = |rows: &Batch| bytes_of(&rows.columns) / rows.len().max(1);
+        let width = (mean_bytes(&changed.rows) + mean_bytes(&stored.rows)) / USUAL_PAIR_BYTES + 1;
+        let (mut room, chunk) = (held + MAX_EXTRA_PAIRS / width, PAIRS_PER_CHUNK.div_ceil(width));
         let mut candidates = key_of_change.iter().zip(0..).flat_map(|(&key, changed)| {
             rows_of_key[key as usize].clone().map(move |stored| (changed, stored))
         });
         loop {
-            let (changed_rows, stored_rows) = candidates.by_ref().take(PAIRS_PER_CHUNK).unzip();
+            let (changed_rows, stored_rows) = candidates.by_ref().take(chunk).unzip();
             let pairs = Pairs { changed: changed_rows, stored: stored_rows };
             if pairs.changed.is_empty() {
                 break;

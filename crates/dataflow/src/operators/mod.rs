@@ -1,5 +1,6 @@
 //! Operators that run at the owners, over rows of plain values.
 
+mod frames;
 mod join;
 mod now;
 mod sorted;
@@ -36,8 +37,8 @@ fn passing(
     let mut passed = BooleanBuffer::new_set(weights.len());
     let mut undecided = passed.clone();
     let mut errors = Vec::new();
-    for condition in conditions {
-        let evaluated = condition.evaluate(columns, weights.len());
+    for condition in conditions.iter().enumerate() {
+        let evaluated = context.meter.evaluate(condition, columns, weights.len());
         let mut truths = evaluated.truths();
         passed = &passed & &truths;
         if !evaluated.errors.is_empty() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::{SortOptions, cast, concat};
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::DFSchema;
+use datafusion::common::{DFSchema, internal_err};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
@@ -17,6 +17,7 @@ use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
 
 use super::Describe;
+use super::frames::Frames;
 use super::sorted::{Revision, Sorted};
 use crate::{Batch, Context, Need, Operator, Rows, Shape, codec, schema_of, take_rows};
 
@@ -45,7 +46,7 @@ struct Windower {
 
 #[derive(Debug)]
 enum Call {
-    EachRow(Arc<dyn WindowExpr>),
+    EachRow(Arc<dyn WindowExpr>, Frames),
     Whole(LoweredAggregate),
 }
 
@@ -147,12 +148,13 @@ impl Windower {
         let (mut start, mut kept) = (0, Vec::new());
         let group = |row: &u32| revision.groups[*row as usize];
         for partition in places.chunk_by(|a, b| group(a) == group(b)) {
-            match self.evaluate(&rows.slice(start, partition.len())) {
-                Ok(values) => {
+            match context.meter.run(|| self.evaluate(&rows.slice(start, partition.len()))) {
+                None => break,
+                Some(Ok(values)) => {
                     kept.extend_from_slice(&partition[..values[0].len()]);
                     results.push(values);
                 }
-                Err(error) => context.raise(tidemark_sql::error(error), sign),
+                Some(Err(error)) => context.raise(tidemark_sql::error(error), sign),
             }
             start += partition.len();
         }
@@ -182,26 +184,29 @@ impl Call {
                 )
                 .build()?,
             ),
-            _ => Self::EachRow(create_window_expr_with_name(
-                call,
-                "call",
-                schema,
-                &properties,
-                &planning,
-            )?),
+            Expr::WindowFunction(function) => {
+                let each =
+                    create_window_expr_with_name(call, "call", schema, &properties, &planning)?;
+                let frames = Frames::of(function, each.field()?.data_type().is_string());
+                Self::EachRow(each, frames)
+            }
+            other => return internal_err!("{other} is not a window function"),
         })
     }
 
     fn data_type(&self) -> Result<DataType, DataFusionError> {
         Ok(match self {
-            Self::EachRow(call) => call.field()?.data_type().clone(),
+            Self::EachRow(call, _) => call.field()?.data_type().clone(),
             Self::Whole(call) => call.aggregate.field().data_type().clone(),
         })
     }
 
     fn evaluate(&self, partition: &RecordBatch) -> Result<ArrayRef, DataFusionError> {
         let LoweredAggregate { aggregate, filter, .. } = match self {
-            Self::EachRow(call) => return call.evaluate(partition),
+            Self::EachRow(call, frames) => {
+                frames.check(partition).map_err(tidemark_sql::external)?;
+                return call.evaluate(partition);
+            }
             Self::Whole(call) => call,
         };
         let rows = match filter {

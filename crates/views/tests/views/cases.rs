@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use tidemark_base::Code;
-use tidemark_catalog::{Catalog, Change};
+use tidemark_catalog::{Catalog, Change, Op};
 use tidemark_sql::Zone;
 
 use crate::halvard::time;
 use crate::schema;
-use crate::world::World;
+use crate::world::{World, batch_of};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -326,6 +326,46 @@ fn a_window_that_slides_by_local_days_is_right_as_the_clocks_go_back_and_forgets
     });
     let (early, late) = (sizes.nth(215), sizes.last());
     assert!(late <= early.map(|it| it + 8), "{early:?} {late:?}");
+}
+
+#[test]
+fn a_slow_or_wide_join_suspends_only_its_view() {
+    let slow = SLOW.replace("n::text", "(p.n + q.n)::text");
+    let wide =
+        "SELECT p.x, q.n FROM (SELECT k, repeat('x', 20000 + n) AS x FROM s) p JOIN s q USING (k)";
+    let mut world = world_with(&[
+        ("slow", &format!("SELECT p.n FROM s p JOIN s q ON p.k = q.k AND {slow} < 0")),
+        ("v", "SELECT count(*) AS n FROM s"),
+    ]);
+    world.engine.time_limit = Some(Duration::from_millis(20));
+    append(&mut world, (0..1000).map(|n| (1, n)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("slow")], ["1000", "53400"]);
+    world.engine.drop("slow");
+    world.engine.time_limit = None;
+    world.create_view("wide", wide);
+    assert_eq!([after_epoch(&mut world, "v"), world.show("wide")], ["1000", "53400"]);
+}
+
+#[test]
+fn a_window_that_grows_with_the_square_of_its_rows_fails_until_they_are_few() {
+    let over = |call, frame| {
+        format!(
+            "SELECT count(x) AS n FROM (SELECT {call} OVER (ORDER BY id ROWS {frame}) AS x FROM t) w"
+        )
+    };
+    let mut world = world_with(&[
+        ("running", &over("string_agg(id::text, ',')", "UNBOUNDED PRECEDING")),
+        ("rest", &over("sum(f)", "BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")),
+        ("pairs", &over("string_agg(id::text, ',')", "1 PRECEDING")),
+    ]);
+    world.insert("t", vec![vec![0.into(), 0.into(), 0.5.into()]]);
+    let rows = (1..100_000).map(|id| vec![id.into(), 0.into(), 0.5.into()]).collect::<Vec<_>>();
+    let table = world.engine.catalog.find("t").unwrap().clone();
+    world.engine.write("t", Op::Insert, batch_of(&table, &rows));
+    assert_eq!(after_epoch(&mut world, "pairs"), "100000");
+    assert_eq!([world.show("running"), world.show("rest")], ["54000", "54000"]);
+    world.engine.write("t", Op::Delete { read_at: world.engine.epoch }, batch_of(&table, &rows));
+    world.commit_and_check(SECOND);
 }
 
 #[test]
