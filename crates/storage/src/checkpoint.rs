@@ -180,9 +180,6 @@ impl Saved {
 }
 
 fn remove_strays(dir: &Path, listed: &BTreeSet<&Path>) -> Result<()> {
-    if !dir.exists() {
-        return Ok(());
-    }
     for entry in dir.read_dir()? {
         let path = entry?.path();
         let is_ours =

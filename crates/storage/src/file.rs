@@ -17,7 +17,7 @@ pub struct OwnedFile {
 impl OwnedFile {
     /// Writes and syncs a new file. Its name is durable once the folder is synced.
     pub fn create(dir: &Path, extension: &str, contents: &[u8]) -> Result<Self> {
-        let owned = Self::unused(dir, extension)?;
+        let owned = Self::unused(dir, extension);
         let mut file = File::create_new(&owned.path)?;
         file.write_all(contents)?;
         file.sync_all()?;
@@ -26,7 +26,7 @@ impl OwnedFile {
 
     /// Moves in a synced file, under a new name because a handle to an old copy may still be open.
     pub fn adopt(dir: &Path, extension: &str, source: &Path) -> Result<Self> {
-        let owned = Self::unused(dir, extension)?;
+        let owned = Self::unused(dir, extension);
         fs::rename(source, &owned.path)?;
         Ok(owned)
     }
@@ -37,10 +37,9 @@ impl OwnedFile {
     }
 
     /// Names are random, so that no replica and no earlier life of this one has used them.
-    fn unused(dir: &Path, extension: &str) -> Result<Self> {
-        tidemark_base::fs::create_dir(dir)?;
+    fn unused(dir: &Path, extension: &str) -> Self {
         let path = dir.join(format!("{:016x}.{extension}", env::random()));
-        Ok(Self { path, is_listed: false.into() })
+        Self { path, is_listed: false.into() }
     }
 
     pub fn path(&self) -> &Path {

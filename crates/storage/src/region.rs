@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{
-    Budget, Code, Cut, Position, RegionId, Reservation, Result, Timestamp, codec, env,
+    Budget, Code, Cut, Position, RegionId, Reservation, Result, Timestamp, codec, env, fs,
 };
 use tidemark_catalog::Relation;
 
@@ -70,6 +70,8 @@ pub struct Stats {
 impl Region {
     /// Opens the last checkpoint in `dir`, or an empty region. The tail is charged to `budget`.
     pub fn open(dir: &Path, id: RegionId, budget: Budget) -> Result<Self> {
+        // Only here, so that a save which outlives its replica cannot bring the folder back.
+        fs::create_dir(dir)?;
         let (saved, tail) = Saved::load(dir, id)?.unzip();
         let tail = tail.unwrap_or_default();
         let segments = saved.as_ref().map(|saved| saved.segments.clone()).unwrap_or_default();
