@@ -42,6 +42,7 @@ pub(crate) struct Context {
 pub(crate) enum Job {
     Read { group: GroupId, life: u64, positions: Range<u64> },
     Checkpoint { errand: Errand, machine: Arc<dyn StateMachine> },
+    Save { group: GroupId, machine: Arc<dyn StateMachine> },
     Change(GroupId, Box<Change>),
 }
 

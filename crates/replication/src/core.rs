@@ -3,6 +3,9 @@
 //! It routes events to replicas, and decides when one is made, emptied or removed. A replica is
 //! made by the first message that a leader or a candidate addresses to it. It starts empty and on
 //! probation, whether it is new to the group or this node has lost it.
+//!
+//! A machine's own schedule of checkpoints begins anew at each start. So each saves one as soon as
+//! it has replayed the log that the start found, or a node that keeps restarting would keep it all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -24,7 +27,7 @@ use crate::wire::{Body, Envelope, Header};
 use crate::writer::Synced;
 use crate::{Applied, Refusal, Status};
 
-/// How often logs are truncated and unneeded pulses are stopped.
+/// How often replays are saved, logs are truncated and unneeded pulses are stopped.
 const UPKEEP_TICKS: u64 = 10;
 /// Changes of membership and handovers that a node begins in one tick, at least.
 const MOVES_PER_TICK: usize = 2;
@@ -43,6 +46,10 @@ pub(crate) struct Core {
     pub context: Context,
     slots: BTreeMap<GroupId, Slot>,
     targets: BTreeMap<GroupId, Vec<NodeId>>,
+    /// Where each group's log ended when this node started, until a checkpoint of that is begun.
+    replays: BTreeMap<GroupId, u64>,
+    /// They are saved one at a time, since the node is busy catching up.
+    is_saving_replay: bool,
     /// The groups that have had an event in this turn.
     touched: BTreeSet<GroupId>,
     /// Answered after the statuses are published.
@@ -52,8 +59,9 @@ pub(crate) struct Core {
 
 impl Core {
     pub fn new(node: NodeId, limits: Limits) -> Self {
-        let (slots, targets, touched, done) = <_>::default();
-        Self { context: Context::new(node, limits), slots, targets, touched, done, ticks: 0 }
+        let (slots, targets, replays, is_saving_replay, touched, done, ticks) = <_>::default();
+        let context = Context::new(node, limits);
+        Self { context, slots, targets, replays, is_saving_replay, touched, done, ticks }
     }
 
     /// Finds a running replica, and has it advanced at the end of the turn.
@@ -74,7 +82,36 @@ impl Core {
         }
     }
 
-    pub fn begin(&mut self, group: GroupId, change: Change, done: Option<Done>) {
+    /// Opens a replica that the log holds at the node's start.
+    pub fn reopen(&mut self, group: GroupId, record: Record, positions: Range<u64>, done: Done) {
+        self.replays.insert(group, record.shape.last);
+        self.begin(group, Change::Open { record, positions }, Some(done));
+    }
+
+    fn save_a_replay(&mut self) {
+        self.replays.retain(|&group, &mut last| match self.slots.get(&group) {
+            Some(Slot::Running(replica)) if replica.machine.durable_position().0 < last => {
+                if self.is_saving_replay || !replica.has_replayed(last) {
+                    return true;
+                }
+                self.is_saving_replay = true;
+                self.context.jobs.push(Job::Save { group, machine: replica.machine.clone() });
+                false
+            }
+            slot => matches!(slot, Some(Slot::Changing(_))),
+        });
+    }
+
+    /// After a failure it is left to the machine's own schedule.
+    pub fn on_saved(&mut self, group: GroupId, saved: Result<()>) {
+        if let Err(error) = saved {
+            tracing::warn!(%group, %error, "cannot save a checkpoint of the replayed log");
+        }
+        self.is_saving_replay = false;
+        self.save_a_replay();
+    }
+
+    fn begin(&mut self, group: GroupId, change: Change, done: Option<Done>) {
         self.slots.insert(group, Slot::Changing(done.into_iter().collect()));
         self.context.jobs.push(Job::Change(group, Box::new(change)));
     }
@@ -181,6 +218,7 @@ impl Core {
         self.context.moves_left = MOVES_PER_TICK + self.slots.len() / REPLICAS_PER_MOVE;
         if is_upkeep {
             self.context.links.want_none();
+            self.save_a_replay();
         }
         self.visit_all(|replica, context| {
             if is_upkeep {

@@ -251,6 +251,10 @@ impl Driver {
                 let change = self.lifecycle.clone().run(group, *change);
                 self.spawn(change, move |it, outcome| it.core.on_changed(group, outcome));
             }
+            Job::Save { group, machine } => {
+                let save = env::blocking(move || machine.checkpoint().map(drop));
+                self.spawn(save, move |it, saved| it.core.on_saved(group, saved));
+            }
             Job::Checkpoint { errand, machine } => {
                 self.spawn(env::blocking(move || machine.checkpoint()), move |it, made| {
                     let Some((base, checkpoint)) = it.core.on_checkpoint(errand, made) else {

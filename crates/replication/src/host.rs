@@ -1,5 +1,6 @@
 //! The handle through which a node uses its replicas.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,7 @@ use tokio::sync::oneshot;
 use crate::core::Core;
 use crate::courier::Courier;
 use crate::driver::{Board, Driver, Inbox};
-use crate::lifecycle::{Change, Done};
+use crate::lifecycle::Done;
 use crate::log::{Log, Stored, Write};
 use crate::membership::Membership;
 use crate::store::Record;
@@ -46,7 +47,9 @@ impl Host {
         machines: Arc<dyn Machines>,
         scratch_dir: PathBuf,
     ) -> Result<Self> {
-        let (node, mut changes, mut opening) = (net.node_id(), Vec::new(), Vec::new());
+        let (node, mut opening) = (net.node_id(), Vec::new());
+        // The core must know every stored replica before a message could replace it by an empty one.
+        let mut core = Core::new(node, log.limits());
         for Stored { group, record, positions } in log.stored() {
             let record: Record = match codec::decode(&record) {
                 Err(error) if error.code == Code::CORRUPTED => {
@@ -65,14 +68,11 @@ impl Host {
                     .error(format!("this log belongs to node {owner}, not to node {node}")));
             }
             let (done, opened) = oneshot::channel();
-            changes.push((group, Change::Open { record, positions }, done));
+            core.reopen(group, record, positions, done);
             opening.push(async { opened.await.unwrap_or_else(|_| Err(stopped())) });
         }
         let courier = Courier::start(net.clone(), &scratch_dir).await;
         let transfers = Transfers::new(net.clone(), courier.clone());
-        // No message may be taken before this, or it would replace a stored replica by an empty one.
-        let mut core = Core::new(node, log.limits());
-        changes.into_iter().for_each(|(group, change, done)| core.begin(group, change, Some(done)));
         let (inbox, board) = Driver::start(core, net.clone(), log, machines, transfers.clone());
         let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board, courier }));
         net.serve(move |from, offer: Offer| {
@@ -201,13 +201,8 @@ impl Host {
     /// leadership to the first node. Every node that has or should have a replica must be told,
     /// and again after a restart.
     pub fn set_target(&self, group: GroupId, mut nodes: Vec<NodeId>) {
-        let mut seen = vec![NodeId(0)];
-        nodes.retain(|&node| {
-            !seen.contains(&node) && {
-                seen.push(node);
-                true
-            }
-        });
+        let mut seen = BTreeSet::from([NodeId(0)]);
+        nodes.retain(|&node| seen.insert(node));
         self.0.inbox.post(move |driver| driver.core.set_target(group, nodes));
     }
 

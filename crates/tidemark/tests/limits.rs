@@ -8,6 +8,7 @@ use std::io::Write as _;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
@@ -299,6 +300,29 @@ async fn a_damaged_log_is_never_served_and_is_replaced() {
     noise.check(&cluster).await;
     cluster.kill(&[2]).await;
     noise.write(20, &FAULTS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_keeps_restarting_gives_up_its_old_log() {
+    /// Well short of the time after which a replica would save a checkpoint anyway.
+    const LIFE: Duration = Duration::from_secs(15);
+    let mut cluster = Cluster::start(&[]).await;
+    let mut noise = Noise::create(&cluster).await;
+    noise.write(60, &FAULTS).await;
+    let oldest = files(&cluster.nodes[1].dir, "raftlog").into_iter().min().unwrap();
+    eventually("the oldest file of the log is purged", async || {
+        cluster.kill(&[1]).await;
+        cluster.restart(1);
+        let purged = eventually("it is gone", async || (!oldest.exists()).then_some(()));
+        tokio::time::timeout(LIFE, purged).await.ok()
+    })
+    .await;
+    cluster.await_ready().await;
+    cluster.kill(&[1]).await;
+    cluster.restart(1);
+    cluster.await_ready().await;
+    noise.check(&cluster).await;
+    assert!(!fs::read_to_string(&cluster.nodes[1].log).unwrap().contains("is fetched again"));
 }
 
 /// A small disk in place of a node's folder.

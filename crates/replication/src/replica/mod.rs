@@ -56,7 +56,7 @@ pub(crate) struct Replica {
     pub membership: Membership,
     contacts: Vec<NodeId>,
     node: RawNode<Store>,
-    machine: Arc<dyn StateMachine>,
+    pub machine: Arc<dyn StateMachine>,
     /// The machine opened with the entries up to here.
     machine_opened_at: u64,
     leader: Option<Leader>,
@@ -179,6 +179,11 @@ impl Replica {
     pub fn holds(&self, mark: Mark) -> bool {
         mark.position <= self.committed()
             || self.raft().raft_log.match_term(mark.position, mark.term)
+    }
+
+    /// Whether it has applied a log that ended at `last`, or what a leader has left of that.
+    pub fn has_replayed(&self, last: u64) -> bool {
+        self.applied() >= last.min(self.last_position())
     }
 
     pub fn is_caught_up(&self) -> bool {

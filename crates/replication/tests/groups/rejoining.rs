@@ -1,6 +1,7 @@
 //! A node that comes back.
 
 use tidemark_base::{Code, Position};
+use tidemark_replication::Log;
 
 use crate::rig::{Disk, GROUP, Rig, address, pass};
 
@@ -32,6 +33,24 @@ async fn one_node_returns_with_any_disk() {
         pass(2.0).await;
         rig.write(1).await;
         rig.settle().await;
+    }
+}
+
+/// These machines never save by themselves, like real ones that are stopped too soon.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_keeps_restarting_drops_the_log_that_each_start_finds() {
+    for (count, node) in [(1, 1), (3, 1), (3, 3)] {
+        let mut rig = Rig::found(count).await;
+        let logged = |rig: &Rig| rig.disks[&node].log.stored().remove(0).positions;
+        for _ in 0..3 {
+            rig.write(20).await;
+            rig.kill(node).await;
+            let found = logged(&rig);
+            assert!(found.end - found.start >= 19, "{found:?}");
+            rig.start(node).await;
+            rig.until("truncated", |rig| !logged(rig).contains(&(found.end - 1))).await;
+            rig.settle().await;
+        }
     }
 }
 
