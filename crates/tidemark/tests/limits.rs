@@ -92,13 +92,15 @@ impl Noise {
                 .await
             {
                 Ok(()) => Some(false),
-                Err(error) => (code(&error) == "53100").then_some(true),
+                Err(error) if code(&error) == "53100" => Some(true),
+                Err(error) if FAULTS.contains(&code(&error)) => None,
+                Err(error) => panic!("{error:?}"),
             });
             if is_full.await {
                 return;
             }
             // The rows' text takes six bits a character.
-            assert!(self.saved_mib < 2 * DISK_MIB, "{} MiB were taken", self.saved_mib);
+            assert!(self.saved_mib < DISK_MIB * 8 / 6, "{} MiB were taken", self.saved_mib);
         }
     }
 
