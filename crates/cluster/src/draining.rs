@@ -87,13 +87,10 @@ impl Cluster {
     }
 
     pub(crate) fn serve_draining(self: &Arc<Self>) {
-        let [a, b] = std::array::from_fn(|_| self.clone());
-        self.net.serve(move |_, _: Drain| {
-            let cluster = a.clone();
-            async move { cluster.hand_over(PATIENCE).await }
+        self.net.serve_with(self, |cluster, _, _: Drain| async move {
+            cluster.hand_over(PATIENCE).await
         });
-        self.net.serve(move |_, Rest(period)| {
-            let cluster = b.clone();
+        self.net.serve_with(self, |cluster, _, Rest(period)| {
             tokio::spawn(async move {
                 cluster.change_draining(|draining| draining.rests += 1);
                 sleep(period).await;

@@ -5,6 +5,7 @@
 //! never found a second cluster beside its own. It then enlists them all.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -109,21 +110,22 @@ impl Lobby {
         let (enlisted, admissions) = mpsc::channel(1);
         let lobby =
             Arc::new(Self { net: net.clone(), me, seeds, state: Mutex::default(), enlisted });
-        let [a, b, c, d] = std::array::from_fn(|_| lobby.clone());
-        net.serve(move |_, hello: Hello| {
-            let mut state = a.state.lock();
-            match hello {
-                Hello::Newcomer { node, .. } => {
-                    state.waiting.insert(node.address, Instant::now());
-                }
-                Hello::Member { address, .. } => state.member = Some(address),
-            }
-            async { Ok(None) }
+        net.serve_with(&lobby, |lobby, _, hello| {
+            lobby.note(hello);
+            ready(Ok(None))
         });
-        net.serve(move |_, Reserve { founder }| std::future::ready(b.reserve(founder)));
-        net.serve(move |_, enlist: Enlist| c.clone().enlist(enlist));
-        net.serve(move |_, found: Found| d.clone().found(found));
+        net.serve_with(&lobby, |lobby, _, Reserve { founder }| ready(lobby.reserve(founder)));
+        net.serve_with(&lobby, |lobby, _, enlist| lobby.enlist(enlist));
+        net.serve_with(&lobby, |lobby, _, found| lobby.found(found));
         (lobby, admissions)
+    }
+
+    fn note(&self, hello: Hello) {
+        let mut state = self.state.lock();
+        match hello {
+            Hello::Newcomer { node, .. } => _ = state.waiting.insert(node.address, Instant::now()),
+            Hello::Member { address, .. } => state.member = Some(address),
+        }
     }
 
     /// Whom to ask next. If every node asked all its seeds, a long list would connect all to all.

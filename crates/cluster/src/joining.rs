@@ -148,26 +148,22 @@ impl Cluster {
 
     pub(crate) fn serve_newcomers(self: &Arc<Self>) {
         refuse_founding(&self.net);
-        let cluster = self.clone();
-        self.net.serve(move |_, hello: Hello| {
-            let cluster = cluster.clone();
-            async move {
-                let topology = cluster.topology();
-                match hello {
-                    Hello::Newcomer { is_reserved: true, .. } => return Ok(None),
-                    Hello::Newcomer { node, .. } if topology.node_at(&node.address).is_none() => {
-                        cluster.command(&Command::Join(node)).await?;
-                    }
-                    Hello::Member { topology_version, .. }
-                        if topology_version >= topology.version =>
-                    {
-                        return Ok(None);
-                    }
-                    _ => {}
-                }
-                Ok(Some(Welcome { cluster: cluster.identity.cluster, topology }))
+        self.net.serve_with(self, |cluster, _, hello| cluster.welcome(hello));
+    }
+
+    async fn welcome(self: Arc<Self>, hello: Hello) -> Result<Option<Welcome>> {
+        let topology = self.topology();
+        match hello {
+            Hello::Newcomer { is_reserved: true, .. } => return Ok(None),
+            Hello::Newcomer { node, .. } if topology.node_at(&node.address).is_none() => {
+                self.command(&Command::Join(node)).await?;
             }
-        });
+            Hello::Member { topology_version, .. } if topology_version >= topology.version => {
+                return Ok(None);
+            }
+            _ => {}
+        }
+        Ok(Some(Welcome { cluster: self.identity.cluster, topology }))
     }
 
     /// Asks some node for its topology, in case the meta group has moved while this one was away.

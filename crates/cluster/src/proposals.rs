@@ -229,38 +229,35 @@ impl Cluster {
     }
 
     pub(crate) fn serve_proposals(self: &Arc<Self>) {
-        let [a, b, c] = std::array::from_fn(|_| self.clone());
-        self.net.serve(move |_, Propose { group, entries, pace }| {
-            let cluster = a.clone();
-            async move {
-                let (entries, _memory) = match entries {
-                    Entries::Inline(entries) => (entries, None),
-                    Entries::Uploaded { upload, count } => {
-                        let upload = cluster.uploads.open.lock().remove(&upload);
-                        match upload.filter(|upload| upload.entries.len() == count) {
-                            Some(upload) => (upload.entries, Some(upload.memory)),
-                            None => return Ok(Err(Refusal::NotLeader { hint: None })),
-                        }
-                    }
-                };
-                Ok(cluster.propose_here(group, entries, pace).await)
-            }
+        self.net.serve_with(self, |cluster, _, propose| async move {
+            Ok(cluster.take_proposal(propose).await)
         });
-        self.net.serve(move |_, Upload { group, upload, entry }| {
-            let (cluster, bytes) = (b.clone(), entry.len());
-            let added = b
-                .term_of(group)
-                .and_then(|_| b.uploads.add(group, upload, entry).map_err(Refusal::Busy));
-            async move {
-                let Err(refusal) = added else { return Ok(Ok(())) };
-                Ok(Err(cluster.root_of(refusal, group, bytes).await))
-            }
+        self.net.serve_with(self, |cluster, _, upload| async move {
+            Ok(cluster.take_upload(upload).await)
         });
-        self.net.serve(move |_, ReadIndexes(regions)| {
-            let host = c.host.clone();
-            async move {
-                Ok(join_all(regions.iter().map(|id| host.read_index(GroupId::Region(*id)))).await)
-            }
+        self.net.serve_with(self, |cluster, _, ReadIndexes(regions)| async move {
+            let groups = regions.into_iter().map(GroupId::Region);
+            Ok(join_all(groups.map(|group| cluster.host.read_index(group))).await)
         });
+    }
+
+    async fn take_proposal(&self, propose: Propose) -> Result<Applied, Refusal> {
+        let (entries, _memory) = match propose.entries {
+            Entries::Inline(entries) => (entries, None),
+            Entries::Uploaded { upload, count } => {
+                let upload = self.uploads.open.lock().remove(&upload);
+                let whole = upload.filter(|upload| upload.entries.len() == count);
+                let whole = whole.ok_or(Refusal::NotLeader { hint: None })?;
+                (whole.entries, Some(whole.memory))
+            }
+        };
+        self.propose_here(propose.group, entries, propose.pace).await
+    }
+
+    async fn take_upload(&self, Upload { group, upload, entry }: Upload) -> Result<(), Refusal> {
+        let bytes = entry.len();
+        let add = |_| self.uploads.add(group, upload, entry).map_err(Refusal::Busy);
+        let Err(refusal) = self.term_of(group).and_then(add) else { return Ok(()) };
+        Err(self.root_of(refusal, group, bytes).await)
     }
 }

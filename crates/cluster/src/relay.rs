@@ -77,7 +77,6 @@ impl Cluster {
     ) where
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
-        let cluster = self.clone();
-        self.net.serve(move |_, ToRelay(request): ToRelay<R>| handler(cluster.clone(), request));
+        self.net.serve_with(self, move |cluster, _, ToRelay(request)| handler(cluster, request));
     }
 }

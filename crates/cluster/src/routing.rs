@@ -133,9 +133,8 @@ impl Cluster {
     ) where
         F: Future<Output = Result<R::Reply, Refusal>> + Send + 'static,
     {
-        let cluster = self.clone();
-        self.net.serve(move |from, ToLeader(request): ToLeader<R>| {
-            let answer = cluster.meta_term().map(|_| handler(cluster.clone(), from, request));
+        self.net.serve_with(self, move |cluster, from, ToLeader(request): ToLeader<R>| {
+            let answer = cluster.meta_term().map(|_| handler(cluster, from, request));
             async move { Ok(async { answer?.await }.await) }
         });
     }

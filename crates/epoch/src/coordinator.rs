@@ -48,13 +48,13 @@ struct Coordinator<'a> {
 
 /// The last epoch that this coordinator committed.
 #[derive(Clone, Copy)]
-struct Pace {
+struct LastEpoch {
     started: Instant,
     took: Duration,
     summary: Summary,
 }
 
-impl Pace {
+impl LastEpoch {
     /// How long after its start the next one is due.
     fn period(self, interval: Duration, urgency: Urgency) -> Duration {
         let early = match urgency {
@@ -89,7 +89,8 @@ impl<'a> Coordinator<'a> {
             match self.attempt().await {
                 Ok(summary) => {
                     (self.last_commit, backoff) = (Instant::now(), Duration::ZERO);
-                    self.wait_until_due(Pace { started, took: started.elapsed(), summary }).await;
+                    self.wait_until_due(LastEpoch { started, took: started.elapsed(), summary })
+                        .await;
                 }
                 Err(()) => {
                     sleep(backoff).await;
@@ -168,12 +169,12 @@ impl<'a> Coordinator<'a> {
         culprits.into_iter().for_each(|node| self.suspects.add(node, SUSPECT_FOR));
     }
 
-    async fn wait_until_due(&self, pace: Pace) {
+    async fn wait_until_due(&self, last: LastEpoch) {
         let leader = self.cluster.leader();
         while let Ok(period) = self.cluster.read_as_leader(|state| {
-            pace.period(state.settings.get(Setting::EpochInterval), leader.urgency(state))
+            last.period(state.settings.get(Setting::EpochInterval), leader.urgency(state))
         }) {
-            let left = period.saturating_sub(pace.started.elapsed());
+            let left = period.saturating_sub(last.started.elapsed());
             if left.is_zero() {
                 return;
             }

@@ -1,6 +1,7 @@
 //! A node's part in attempts, which it gives up as soon as it hears of a later one.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
@@ -31,25 +32,20 @@ impl Participant {
         let (net, mut known) = (cluster.net().clone(), cluster.known());
         let (newest, collectors) = Default::default();
         let participant = Arc::new(Self { cluster, exchange, compute, newest, collectors });
-        let [a, b, c, d, e] = std::array::from_fn(|_| participant.clone());
-        net.serve(|_, _: Ping| async { Ok(()) });
-        net.serve(move |_, collect: Collect| std::future::ready(a.collect(collect)));
-        net.serve(move |_, IsCollecting(attempt, task)| {
-            std::future::ready(Ok(d.collectors.lock().contains_key(&(attempt, task))))
+        net.serve(|_, _: Ping| ready(Ok(())));
+        net.serve_with(&participant, |this, _, collect| ready(this.collect(collect)));
+        net.serve_with(&participant, |this, _, IsCollecting(attempt, task)| {
+            ready(Ok(this.collectors.lock().contains_key(&(attempt, task))))
         });
-        net.serve(move |_, read: Read| {
-            let this = b.clone();
-            async move { Ok(this.unless_superseded(read.job.attempt(), this.read(read)).await) }
+        net.serve_with(&participant, |this, _, read: Read| async move {
+            Ok(this.unless_superseded(read.job.attempt(), this.read(read)).await)
         });
-        net.serve(move |reader, fetch: Fetch| {
-            let (this, attempt) = (e.clone(), fetch.job.attempt());
-            async move {
-                Ok(this.unless_superseded(attempt, this.supply(reader, fetch).err_into()).await)
-            }
+        net.serve_with(&participant, |this, reader, fetch: Fetch| async move {
+            let attempt = fetch.job.attempt();
+            Ok(this.unless_superseded(attempt, this.supply(reader, fetch).err_into()).await)
         });
-        net.serve(move |_, own: Own| {
-            let this = c.clone();
-            async move { Ok(this.unless_superseded(own.job.attempt(), this.own(own)).await) }
+        net.serve_with(&participant, |this, _, own: Own| async move {
+            Ok(this.unless_superseded(own.job.attempt(), this.own(own)).await)
         });
         // A node that has no part in later attempts hears of them only this way.
         tokio::spawn(async move {

@@ -62,7 +62,9 @@ async fn a_channel_survives_loss_and_a_long_partition() {
         let [one, two] = pair(&network, SMALL);
         let partition = async {
             sleep(Duration::from_secs(1)).await;
-            network.isolate(&Network::address_of(ONE));
+            for (from, to) in [(ONE, TWO), (TWO, ONE)] {
+                network.cut(&Network::address_of(from), &Network::address_of(to));
+            }
             sleep(MINUTE).await;
             network.heal();
         };

@@ -179,6 +179,18 @@ impl Net {
         self.router().set_call_handler(R::SERVICE, Arc::new(erased));
     }
 
+    /// As [`Self::serve`], and gives each call a handle to `owner`.
+    pub fn serve_with<T: Send + Sync + 'static, R: Request, F>(
+        &self,
+        owner: &Arc<T>,
+        handler: impl Fn(Arc<T>, NodeId, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        let owner = owner.clone();
+        self.serve(move |from, request| handler(owner.clone(), from, request));
+    }
+
     /// Closes the listener and every connection, and drops the handlers.
     pub fn shutdown(&self) {
         self.router().shutdown();

@@ -97,8 +97,7 @@ requests! {
 
 impl Node {
     pub(crate) fn serve_changes(self: &Arc<Self>) {
-        let node = self.clone();
-        self.net.serve(move |_, request| node.clone().compare(request));
+        self.net.serve_with(self, |node, _, request| node.compare(request));
     }
 
     /// Waits until this node hears of an epoch, without making it start early.

@@ -123,12 +123,8 @@ enum Phase {
 
 impl Node {
     /// Starts listening, and joins the cluster in the background.
-    pub async fn start(config: Config) -> Result<Arc<Self>> {
-        Self::start_with(config, Handle::current()).await
-    }
-
-    /// As [`Self::start`], with replication and its connections on the runtime `raft`.
-    pub async fn start_with(config: Config, raft: Handle) -> Result<Arc<Self>> {
+    /// Replication and its connections run on the runtime `raft`.
+    pub async fn start(config: Config, raft: Handle) -> Result<Arc<Self>> {
         let Config { dir, listen, advertise, join, zone, memory_bytes, secret } = config;
         let (log_dir, scratch_dir) = (dir.join("log"), dir.join("scratch"));
         if scratch_dir.exists() {

@@ -76,12 +76,10 @@ pub async fn recover(address: &str, secret: &[u8]) -> Result<Recovery> {
 
 impl Node {
     pub(crate) fn serve_recovery(self: &Arc<Self>) {
-        let [a, b, c] = std::array::from_fn(|_| self.clone());
-        self.net.serve(move |_, _: Recover| a.clone().recover());
-        self.net.serve(move |_, _: Inventory| std::future::ready(b.inventory()));
-        self.net.serve(move |_, GoOnAlone { group, floor }| {
-            let node = c.clone();
-            async move { node.cluster()?.host().accept_risk(group, floor).await }
+        self.net.serve_with(self, |node, _, _: Recover| node.recover());
+        self.net.serve_with(self, |node, _, _: Inventory| std::future::ready(node.inventory()));
+        self.net.serve_with(self, |node, _, GoOnAlone { group, floor }| async move {
+            node.cluster()?.host().accept_risk(group, floor).await
         });
     }
 

@@ -51,8 +51,9 @@ pub(crate) async fn ship(cluster: Arc<Cluster>, region: RegionId, flush: Flush) 
 }
 
 pub(crate) fn serve(cluster: &Arc<Cluster>, replicas: Arc<Replicas>) {
-    let own = cluster.clone();
-    cluster.net().serve(move |from, flushed| receive(own.clone(), replicas.clone(), from, flushed));
+    cluster.net().serve_with(cluster, move |cluster, from, flushed| {
+        receive(cluster, replicas.clone(), from, flushed)
+    });
 }
 
 async fn receive(

@@ -96,11 +96,7 @@ impl Node {
     }
 
     pub(crate) fn serve_status(self: &Arc<Self>) {
-        let node = self.clone();
-        self.net.serve(move |_, _: AskStatus| {
-            let node = node.clone();
-            async move { node.status().await }
-        });
+        self.net.serve_with(self, |node, _, _: AskStatus| async move { node.status().await });
     }
 }
 

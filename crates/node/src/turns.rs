@@ -141,12 +141,8 @@ impl Drop for Renewal {
 impl Node {
     pub(crate) fn serve_turns(&self) {
         let queues = Arc::new(Queues::default());
-        let asked = queues.clone();
-        self.net.serve(move |_, ask: Ask| {
-            let queues = asked.clone();
-            async move { Ok(queues.ask(ask).await) }
-        });
-        self.net.serve(move |_, Leave(ask)| {
+        self.net.serve_with(&queues, |queues, _, ask| async move { Ok(queues.ask(ask).await) });
+        self.net.serve_with(&queues, |queues, _, Leave(ask)| {
             queues.leave(ask);
             async { Ok(()) }
         });

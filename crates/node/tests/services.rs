@@ -33,7 +33,7 @@ async fn start() -> (tempfile::TempDir, Vec<Arc<Node>>) {
             memory_bytes: 1 << 30,
             secret: SECRET.into(),
         };
-        nodes.push(Node::start(config).await.unwrap());
+        nodes.push(Node::start(config, tokio::runtime::Handle::current()).await.unwrap());
     }
     let founder = nodes[2].net().address();
     found(founder, SECRET, Founding::default()).await.unwrap();

@@ -98,13 +98,8 @@ impl Drop for Lending {
 }
 
 impl Courier {
-    /// Serves pulls, and clears away what an earlier run was receiving.
-    pub(crate) async fn start(net: Net, scratch_dir: &Path) -> Self {
-        let scratch_dir = scratch_dir.join("checkpoints");
-        if !env::is_simulated() {
-            let leftovers = Scratch(scratch_dir.clone());
-            env::blocking(move || drop(leftovers)).await;
-        }
+    /// Serves pulls.
+    pub(crate) fn start(net: Net, scratch_dir: PathBuf) -> Self {
         let lent = Lent::default();
         let served = lent.clone();
         net.serve(move |_, Pull { loan, file, offset }| {
@@ -217,8 +212,8 @@ mod tests {
         let (network, dir) = (Network::new(0), tempfile::tempdir().unwrap());
         let delay = Duration::from_millis(10);
         network.set_faults(Faults { min_delay: delay, max_delay: delay, ..Faults::default() });
-        let sender = Courier::start(network.node(NodeId(1)), dir.path()).await;
-        let receiver = Courier::start(network.node(NodeId(2)), dir.path()).await;
+        let sender = Courier::start(network.node(NodeId(1)), dir.path().into());
+        let receiver = Courier::start(network.node(NodeId(2)), dir.path().into());
         let (path, contents) = (dir.path().join("file"), vec![7; 10 * CHUNK_BYTES as usize - 1]);
         std::fs::write(&path, &contents).unwrap();
         let (position, manifest) = (Position(1), Bytes::new());

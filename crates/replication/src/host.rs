@@ -41,6 +41,7 @@ impl Drop for Inner {
 impl Host {
     /// Reopens the replicas that `log` holds, on probation. `net` must have its identity.
     /// Checkpoints are received under `scratch_dir`, which must be on the machines' file system.
+    /// The caller clears away what a crash has left there.
     pub async fn open(
         net: Net,
         log: Arc<dyn Log>,
@@ -71,7 +72,7 @@ impl Host {
             core.reopen(group, record, positions, done);
             opening.push(async { opened.await.unwrap_or_else(|_| Err(stopped())) });
         }
-        let courier = Courier::start(net.clone(), &scratch_dir).await;
+        let courier = Courier::start(net.clone(), scratch_dir);
         let transfers = Transfers::new(net.clone(), courier.clone());
         let (inbox, board) = Driver::start(core, net.clone(), log, machines, transfers.clone());
         let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board, courier }));

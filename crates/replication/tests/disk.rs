@@ -250,7 +250,7 @@ async fn open_host(
     let net = Net::bind("127.0.0.1:0", None, b"secret").await.unwrap();
     net.set_identity(ClusterId(1), node);
     let machines = Arc::new(Always(filed.clone()));
-    (Host::open(net.clone(), log.clone(), machines, dir.into()).await.unwrap(), net)
+    (Host::open(net.clone(), log.clone(), machines, dir.join("checkpoints")).await.unwrap(), net)
 }
 
 #[tokio::test]

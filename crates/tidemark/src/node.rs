@@ -188,8 +188,7 @@ async fn start(
     clients: &Handle,
 ) -> anyhow::Result<(Arc<Node>, Gateway)> {
     let dir = node.dir.clone();
-    let node =
-        Node::start_with(node, start_raft_thread()?).await.context("cannot start the node")?;
+    let node = Node::start(node, start_raft_thread()?).await.context("cannot start the node")?;
     let served = node.clone();
     let gateway = clients.spawn(async move {
         let engine = Engine::start(served.clone());

@@ -38,7 +38,7 @@ impl Server {
             memory_bytes: 1 << 30,
             secret: secret.clone(),
         };
-        let node = Node::start(config).await.unwrap();
+        let node = Node::start(config, tokio::runtime::Handle::current()).await.unwrap();
         let founding = Founding { regions: Some(2), ..Founding::default() };
         tidemark_node::found(node.net().address(), &secret, founding).await.unwrap();
         node.joined().await;

@@ -50,7 +50,6 @@ struct State {
     hosts: BTreeMap<String, Host>,
     nodes: BTreeSet<NodeId>,
     cuts: BTreeSet<(String, String)>,
-    isolated: BTreeSet<String>,
 }
 
 struct Host {
@@ -60,9 +59,9 @@ struct Host {
 
 impl Network {
     pub fn new(seed: u64) -> Self {
-        let (faults, hosts, nodes, cuts, isolated) = Default::default();
+        let (faults, hosts, nodes, cuts) = Default::default();
         let random = fastrand::Rng::with_seed(seed);
-        let state = Mutex::new(State { random, faults, hosts, nodes, cuts, isolated });
+        let state = Mutex::new(State { random, faults, hosts, nodes, cuts });
         Self(Arc::new(Shared { state, healed: Notify::new() }))
     }
 
@@ -106,17 +105,9 @@ impl Network {
         self.0.state.lock().cuts.insert((from.to_owned(), to.to_owned()));
     }
 
-    /// Cuts an address off from all others, both ways.
-    pub fn isolate(&self, address: &str) {
-        self.0.state.lock().isolated.insert(address.to_owned());
-    }
-
-    /// Ends every cut and isolation.
+    /// Ends every cut.
     pub fn heal(&self) {
-        let mut state = self.0.state.lock();
-        state.cuts.clear();
-        state.isolated.clear();
-        drop(state);
+        self.0.state.lock().cuts.clear();
         self.0.healed.notify_waiters();
     }
 
@@ -157,9 +148,7 @@ impl Network {
 
 impl State {
     fn is_cut(&self, from: &str, to: &str) -> bool {
-        let is_isolated =
-            from != to && (self.isolated.contains(from) || self.isolated.contains(to));
-        is_isolated || self.cuts.iter().any(|cut| cut.0 == from && cut.1 == to)
+        self.cuts.iter().any(|cut| cut.0 == from && cut.1 == to)
     }
 
     fn happens(&mut self, probability: f64) -> bool {

@@ -57,10 +57,8 @@ requests! {
 
 impl Node {
     pub(crate) fn serve_rescans(self: &Arc<Self>) {
-        let node = self.clone();
-        self.net.serve(move |_, ask| node.clone().answer_postponement(ask));
-        let node = self.clone();
-        self.net.serve(move |_, scan| node.clone().answer_scan(scan));
+        self.net.serve_with(self, |node, _, ask| node.answer_postponement(ask));
+        self.net.serve_with(self, |node, _, scan| node.answer_scan(scan));
     }
 
     /// The last epoch that postponed a correction, and the groups that it began to watch.

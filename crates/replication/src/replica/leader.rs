@@ -18,16 +18,17 @@
 use std::collections::VecDeque;
 
 use raft::{Progress, ProgressState};
-use tidemark_base::{Code, NodeId, Position};
+use tidemark_base::NodeId;
 use tidemark_net::Pace;
 
 use super::Replica;
 use super::election::AUDIT_TICKS;
+use super::reads::Read;
+use super::transfers::Transfer;
 use crate::Refusal;
-use crate::context::{Answer, Context, Errand, Job};
+use crate::context::Context;
 use crate::membership::{ReplicaId, Standing};
-use crate::store::Base;
-use crate::wire::{Body, Envelope, Mark};
+use crate::wire::{Body, Envelope};
 
 /// A follower that is behind and has made no progress for this long is probed.
 const STALL_TICKS: u32 = 3;
@@ -35,12 +36,6 @@ const STALL_TICKS: u32 = 3;
 const UNANSWERED_TICKS: u32 = 50;
 /// A follower is caught up if it has what was committed one or two of these periods ago.
 const RECENT_TICKS: u32 = 5;
-/// Checkpoints that one node sends at a time.
-const MAX_TRANSFERS: usize = 3;
-const TRANSFER_RETRY_TICKS: u32 = 5;
-/// A damaged leader that cannot hand over still tries, in case the damage was the receiver's.
-const DAMAGED_RETRY_TICKS: u32 = 100;
-const MAX_WAITING_READS: usize = 65_536;
 
 #[derive(Default)]
 pub(super) struct Leader {
@@ -51,7 +46,7 @@ pub(super) struct Leader {
     /// The last round that has begun, and the last that something waits for.
     round: u64,
     wanted_round: u64,
-    reads: VecDeque<Read>,
+    pub reads: VecDeque<Read>,
     /// The commit position at the last two samples, the older first.
     recent_commits: [u64; 2],
 }
@@ -73,7 +68,7 @@ pub(super) struct Follower {
     needs_heartbeat: bool,
     /// Its next answer to a heartbeat makes the library try an append.
     needs_probe: bool,
-    transfer: Transfer,
+    pub transfer: Transfer,
 }
 
 /// What a follower must reach for its probation to end.
@@ -82,20 +77,6 @@ struct Probation {
     round: u64,
     position: u64,
     is_release_sent: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Transfer {
-    /// One may begin when the leader has this age.
-    NotBefore(u32),
-    Running,
-}
-
-struct Read {
-    round: u64,
-    /// Set once the round is agreed.
-    position: Option<u64>,
-    answer: Answer<Position>,
 }
 
 impl Follower {
@@ -125,7 +106,7 @@ impl Follower {
         context.links.is_alive(self.id.node) && self.unanswered_ticks < UNANSWERED_TICKS
     }
 
-    fn nudge(&mut self) {
+    pub fn nudge(&mut self) {
         (self.needs_heartbeat, self.needs_probe, self.stalled_ticks) = (true, true, 0);
     }
 
@@ -145,6 +126,11 @@ impl Leader {
 
     fn follower_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.id == id)
+    }
+
+    fn begin_round(&mut self) {
+        self.round += 1;
+        self.followers.iter_mut().for_each(|follower| follower.needs_heartbeat = true);
     }
 
     /// A voter's standing by some measure. The one that is no follower is the leader, at `own`.
@@ -193,7 +179,7 @@ impl Replica {
         }
     }
 
-    fn follower_mut(&mut self, id: ReplicaId) -> Option<(&mut Follower, &mut Progress)> {
+    pub(super) fn follower_mut(&mut self, id: ReplicaId) -> Option<(&mut Follower, &mut Progress)> {
         let follower = self.leader.as_mut()?.follower_mut(id)?;
         Some((follower, self.node.raft.mut_prs().get_mut(id.to_raft())?))
     }
@@ -234,7 +220,7 @@ impl Replica {
     }
 
     /// Returns the number of the next round.
-    fn want_round(&mut self) -> u64 {
+    pub(super) fn want_round(&mut self) -> u64 {
         self.leader.as_mut().map_or(0, |leader| {
             leader.wanted_round = leader.round + 1;
             leader.wanted_round
@@ -321,7 +307,7 @@ impl Replica {
         }
     }
 
-    fn agreed_round(&self) -> u64 {
+    pub(super) fn agreed_round(&self) -> u64 {
         let Some(leader) = &self.leader else { return 0 };
         self.membership.agreed(|id| leader.standing(id, leader.round, |it| it.round))
     }
@@ -365,36 +351,6 @@ impl Replica {
                 let (commit, floor) = (self.committed(), self.floor);
                 self.send(to, Body::Heartbeat { round, commit, floor, releases }, context);
             }
-        }
-    }
-
-    pub fn read_index(&mut self, answer: Answer<Position>) {
-        let (refusal, round) = (self.not_leader(), self.want_round());
-        match &mut self.leader {
-            None => _ = answer.send(Err(refusal)),
-            Some(leader) if leader.reads.len() >= MAX_WAITING_READS => {
-                let error = Code::RETRY.error(format!("too many reads wait for {}", self.group));
-                _ = answer.send(Err(Refusal::Busy(error)));
-            }
-            Some(leader) => leader.reads.push_back(Read { round, position: None, answer }),
-        }
-    }
-
-    pub(super) fn answer_reads(&mut self, context: &mut Context) {
-        // Until it commits an entry of its own, a leader does not know all that is committed.
-        if self.leader.as_ref().is_none_or(|leader| leader.reads.is_empty())
-            || !self.raft().commit_to_current_term()
-        {
-            return;
-        }
-        let (round, committed, applied) = (self.agreed_round(), self.committed(), self.applied());
-        let Some(Leader { reads, .. }) = &mut self.leader else { return };
-        for read in reads.iter_mut().take_while(|read| read.round <= round) {
-            read.position.get_or_insert(committed);
-        }
-        while let Some(read) = reads.pop_front_if(|it| it.position.is_some_and(|at| at <= applied))
-        {
-            context.confirmed.push((read.answer, Position(applied)));
         }
     }
 
@@ -453,56 +409,5 @@ impl Replica {
                     && follower.acknowledged >= leader.recent_commits[0]
             })
         })
-    }
-
-    fn begin_transfers(&mut self, context: &mut Context) {
-        let (start, term) = (self.node.store().shape.start.position, self.term());
-        let Some(leader) = &mut self.leader else { return };
-        for follower in &mut leader.followers {
-            let is_beyond_log = || {
-                let progress = self.node.raft.prs().get(follower.id.to_raft());
-                progress.is_some_and(|progress| progress.next_idx <= start)
-            };
-            if matches!(follower.transfer, Transfer::NotBefore(age) if age <= leader.age_ticks)
-                && follower.acknowledged < start
-                && is_beyond_log()
-                && follower.is_alive(context)
-                && context.transfers < MAX_TRANSFERS
-            {
-                follower.transfer = Transfer::Running;
-                context.transfers += 1;
-                let errand =
-                    Errand { group: self.group, life: self.life.number, term, to: follower.id };
-                context.jobs.push(Job::Checkpoint { errand, machine: self.machine.clone() });
-            }
-        }
-    }
-
-    /// Describes a checkpoint for a follower, if this leader can vouch for it.
-    pub fn base_at(&self, position: u64) -> Option<Base> {
-        let term = self.node.store().shape.term(position)?;
-        let is_current = (self.membership.position..=self.applied()).contains(&position);
-        (self.leader.is_some() && is_current)
-            .then(|| Base { mark: Mark { position, term }, membership: self.membership.clone() })
-    }
-
-    /// A transfer has ended, and if it went well, the follower's log goes on after `installed`.
-    pub fn end_transfer(&mut self, to: ReplicaId, installed: Option<u64>) {
-        let pause_ticks = if self.is_damaged { DAMAGED_RETRY_TICKS } else { TRANSFER_RETRY_TICKS };
-        let age_ticks = self.leader.as_ref().map_or(0, |leader| leader.age_ticks);
-        let Some((follower, progress)) = self.follower_mut(to) else { return };
-        follower.transfer = Transfer::NotBefore(age_ticks.saturating_add(pause_ticks));
-        if let Some(position) = installed.filter(|&position| position >= progress.next_idx) {
-            progress.become_probe();
-            progress.next_idx = position + 1;
-            follower.nudge();
-        }
-    }
-}
-
-impl Leader {
-    fn begin_round(&mut self) {
-        self.round += 1;
-        self.followers.iter_mut().for_each(|follower| follower.needs_heartbeat = true);
     }
 }

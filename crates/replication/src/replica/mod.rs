@@ -18,7 +18,9 @@ mod apply;
 mod election;
 mod leader;
 mod messages;
+mod reads;
 mod steering;
+mod transfers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

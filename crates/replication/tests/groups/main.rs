@@ -101,7 +101,7 @@ async fn a_healthy_leader_is_not_disturbed() {
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_cut_off_answers_nothing() {
     let rig = Rig::found(3).await;
-    rig.network.isolate(&address(1));
+    rig.isolate(1);
     let host = &rig.hosts[&1];
     let (write, read) = tokio::join!(host.propose(GROUP, vec!["a".into()]), host.read_index(GROUP));
     assert_eq!((write, read), (Err(Refusal::Unknown), Err(Refusal::NotLeader { hint: None })));

@@ -3,7 +3,7 @@
 use tidemark_base::{Code, Position};
 use tidemark_replication::Log;
 
-use crate::rig::{Disk, GROUP, Rig, address, pass};
+use crate::rig::{Disk, GROUP, Rig, pass};
 
 #[tokio::test(start_paused = true)]
 async fn one_node_returns_with_any_disk() {
@@ -69,7 +69,7 @@ async fn a_discarded_replica_is_fetched_again() {
 /// Leaves the last write on nodes 1 and 2 only, and returns an older copy of node 2.
 async fn write_past_node_3(rig: &mut Rig) -> Disk {
     let old = rig.disks[&2].copy();
-    rig.network.isolate(&address(3));
+    rig.isolate(3);
     rig.write(1).await;
     old
 }

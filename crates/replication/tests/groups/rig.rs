@@ -149,6 +149,14 @@ impl Rig {
         self.hosts.remove(&node).unwrap().shutdown().await;
     }
 
+    /// Cuts a node off from all others, both ways.
+    pub fn isolate(&self, node: u32) {
+        for &other in self.disks.keys().filter(|&&other| other != node) {
+            self.network.cut(&address(node), &address(other));
+            self.network.cut(&address(other), &address(node));
+        }
+    }
+
     pub fn status(&self, node: u32) -> Status {
         self.hosts[&node].status(GROUP).unwrap_or_default()
     }
