@@ -12,11 +12,12 @@ use nix::sys::signal::Signal;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, without_logins};
+use crate::cluster::{Cluster, output, without_logins};
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
 use crate::record::{Action, Failure, When};
 use crate::run::{Load, PATIENCE};
-use crate::schema::{CHANGING, Shape, Source, mix};
+use crate::schema::mix;
+use crate::shapes::{CHANGING, Shape, Source};
 
 /// Takes away extremes and top rows, changes both sides of the joins, and appends.
 const CHANGES: [&str; 6] = [
@@ -42,18 +43,6 @@ pub struct Backups {
 struct Backup {
     epoch: i64,
     place: PathBuf,
-}
-
-/// What a command prints, if it succeeds. Dropping the call kills it.
-async fn output(command: &mut Command) -> Result<String, Failure> {
-    let output = match timeout(PATIENCE, command.kill_on_drop(true).output()).await {
-        Ok(output) => output.map_err(|error| Failure::NoAnswer(error.to_string()))?,
-        Err(_) => return Err(Failure::NoAnswer("timed out".into())),
-    };
-    match output.status.success() {
-        true => Ok(String::from_utf8_lossy(&output.stdout).into()),
-        false => Err(Failure::NoAnswer(String::from_utf8_lossy(&output.stderr).into())),
-    }
 }
 
 impl Backups {
@@ -120,7 +109,9 @@ impl Backups {
             let manifest = fs::read(backup.place.join("manifest.json"))?;
             let manifest: serde_json::Value = serde_json::from_slice(&manifest)?;
             let partitions = manifest["backup"]["outline"]["partitions"].as_u64();
-            let partitions = partitions.context("a manifest has no partitions")? + index as u64 % 2;
+            let is_filled = index % 2 == 1;
+            let partitions =
+                partitions.context("a manifest has no partitions")? + u64::from(is_filled);
             let (nodes, regions) = ([1, 3, 4][random.usize(..3)], random.u32(3..20));
             let flags = format!(
                 "--nodes {nodes} --regions {regions} --partitions {partitions} --memory 1GiB"
@@ -128,7 +119,8 @@ impl Backups {
             let dir = backup.place.with_extension("restored");
             let mut cluster = Cluster::start(&self.binary, &dir, &flags).await?;
             let node = &cluster.nodes[0];
-            let target = Restored { shared, backup, server: tidemark_client::parse(&node.sql)? };
+            let server = tidemark_client::parse(&node.sql)?;
+            let target = Restored { shared, backup, server, is_filled };
             tokio::select! {
                 result = self.restore(&target, &mut cluster, &dir, &mut random) => result?,
                 never = target.watch() => never,
@@ -149,6 +141,7 @@ impl Backups {
         let attempt = async || {
             let mut command = Command::new(&self.binary);
             without_logins(command.as_std_mut()).arg("restore").arg(&target.backup.place);
+            command.args(target.is_filled.then_some("--forget-expired"));
             output(command.arg("--dir").arg(dir)).await
         };
         let _ = timeout(Duration::from_millis(50 << random.u32(..5)), attempt()).await;
@@ -167,6 +160,8 @@ struct Restored<'a> {
     shared: &'a Arc<Shared>,
     backup: &'a Backup,
     server: tidemark_client::Server,
+    /// Whether its views are filled from the rows, and so lack what expired ones gave them.
+    is_filled: bool,
 }
 
 impl Restored<'_> {
@@ -195,7 +190,8 @@ impl Restored<'_> {
             let connection = self.connect().await?;
             let scans = [Shape::EventRows, Shape::BulkRows, Shape::Paired, Shape::BulkKey(1)];
             let queries = Shape::VIEWED.into_iter().chain(scans).map(Source::query);
-            let views = Shape::VIEWED.map(Source::view).into_iter();
+            let expired = (!self.is_filled).then_some(Shape::StampTotals);
+            let views = Shape::VIEWED.into_iter().chain(expired).map(Source::view);
             for source in queries.chain(views).chain(CHANGING.map(Source::changing)) {
                 connection.read(When::Restored(self.backup.epoch), vec![source]).await?;
             }

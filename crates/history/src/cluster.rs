@@ -13,6 +13,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Addresses;
+use crate::record::Failure;
 use crate::run::PATIENCE;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -47,6 +48,18 @@ pub struct Cluster {
 /// Keeps from a local cluster the secret and the password that are meant for another.
 pub fn without_logins(command: &mut Command) -> &mut Command {
     command.env_remove("TIDEMARK_SECRET").env_remove("TIDEMARK_PASSWORD")
+}
+
+/// What a command prints, if it succeeds. Dropping the call kills it.
+pub async fn output(command: &mut tokio::process::Command) -> Result<String, Failure> {
+    let output = match timeout(PATIENCE, command.kill_on_drop(true).output()).await {
+        Ok(output) => output.map_err(|error| Failure::NoAnswer(error.to_string()))?,
+        Err(_) => return Err(Failure::NoAnswer("timed out".into())),
+    };
+    match output.status.success() {
+        true => Ok(String::from_utf8_lossy(&output.stdout).into()),
+        false => Err(Failure::NoAnswer(String::from_utf8_lossy(&output.stderr).into())),
+    }
 }
 
 fn spawn(command: &mut Command, log: &Path) -> anyhow::Result<Child> {

@@ -10,7 +10,8 @@ use tokio::task::JoinHandle;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::record::{Action, Failure, Reading, Recorder, When};
-use crate::schema::{self, NULL, Source};
+use crate::schema::NULL;
+use crate::shapes::{Source, read_sql};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -238,7 +239,7 @@ impl Connection {
         when: When,
         mut sources: Vec<Source>,
     ) -> (Vec<Source>, Result<Reading, Failure>) {
-        let result = self.integers::<4>(&schema::read_sql(&sources)).await.and_then(|rows| {
+        let result = self.integers::<4>(&read_sql(&sources)).await.and_then(|rows| {
             let of = |index| rows.iter().filter(move |row| row[0] == index as i64);
             let resolve = |(index, source): (usize, &Source)| {
                 source.resolve(of(index).map(|&[_, a, b, c]| [a, b, c]).collect())

@@ -6,7 +6,8 @@ use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::record::{Action, Failure, When};
-use crate::schema::{self, DRAFTED_ROWS, EVENTS, STREAMS, Shape, Source};
+use crate::schema::{DRAFTED_ROWS, EVENTS, STREAMS};
+use crate::shapes::{Shape, Source, replace_sql};
 use crate::workload::Client;
 use crate::writing::{Style, before_commit};
 
@@ -15,11 +16,11 @@ impl Client {
         let (connection, id) = (self.connect().await?, self.shared.next_id());
         let index = self.random.usize(..Shape::VIEWED.len());
         let shape = Shape::VIEWED[index];
-        let sql = match self.random.u32(..130) {
+        let sql = match self.random.u32(..165) {
             0..30 => return self.define(shape).await,
             30..60 => {
                 let describe = |result| Action::Replace(id, result);
-                return connection.perform(&schema::replace_sql(id, index), describe).await;
+                return connection.perform(&replace_sql(id, index), describe).await;
             }
             60..75 => {
                 return connection.perform("TRUNCATE history_jottings", Action::Truncate).await;
@@ -29,6 +30,9 @@ impl Client {
                 format!("CREATE OR REPLACE MATERIALIZED VIEW {} AS {}", shape.view(), shape.sql())
             }
             100..125 => return self.draft(&connection, id).await,
+            125..145 => return self.widen(&connection, id).await,
+            // It changes no value, but would bring its rows back if it outlived a TRUNCATE.
+            145..160 => "UPDATE history_jottings SET w = w".to_owned(),
             _ => format!(
                 "BEGIN; TRUNCATE history_samples; DROP TABLE {} CASCADE; ROLLBACK",
                 STREAMS[EVENTS]
@@ -59,6 +63,29 @@ impl Client {
         }
         self.move_on().await;
         self.connect().await?.statement(&format!("DROP MATERIALIZED VIEW IF EXISTS {name}")).await
+    }
+
+    /// Adds a column, gives it a value in the rows so far, and reads it on other nodes.
+    async fn widen(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
+        let column = format!("extra_{id}");
+        let add = format!("ALTER TABLE history_jottings ADD COLUMN {column} bigint");
+        connection.statement(&add).await?;
+        let newest =
+            connection.integers("SELECT coalesce(max(w), 0) FROM history_jottings").await?;
+        let is_old = format!("w <= {}", newest.first().map_or(0, |[w]| *w));
+        let fill = format!("UPDATE history_jottings SET {column} = w WHERE {is_old}");
+        connection.statement(&fill).await?;
+        let wrong = format!(
+            "SELECT count(*) FROM history_jottings \
+             WHERE {column} IS DISTINCT FROM CASE WHEN {is_old} THEN w END"
+        );
+        for _ in 0..4 {
+            self.move_on().await;
+            let describe =
+                |rows: Vec<[i64; 1]>| Ok(Action::Widened(id, rows.concat().iter().sum()));
+            self.connect().await?.observe(&wrong, describe).await?;
+        }
+        Ok(())
     }
 
     /// Creates and fills a table in a block, and then looks for it from another connection.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::record::{Answer, Digest};
 use crate::samples::{SPAN, Samples};
-use crate::schema::{self, BULK, Change, EVENTS, NOTES, NULL, Row, Shape, Write};
+use crate::schema::{self, BULK, Change, EVENTS, NOTES, NULL, Row, Write};
+use crate::shapes::{RANKED_KEYS, Shape};
+use crate::stamps::Stamps;
 
 #[derive(Clone, Copy)]
 struct Totals {
@@ -36,7 +38,9 @@ pub struct Model {
     bulk_rows: Digest,
     places: Digest,
     paired: Digest,
+    bulk_writes: i64,
     samples: Samples,
+    stamps: Stamps,
 }
 
 impl Model {
@@ -57,10 +61,12 @@ impl Model {
         for (event, note) in write.rows_of(EVENTS).zip(write.rows_of(NOTES)) {
             self.paired.add([id, event[2], note[2]]);
         }
+        self.bulk_writes += i64::from(write.rows[BULK] > 0);
         let place = region * SPAN + position;
         match write.change {
             Some(Change::Sample { rows }) => self.samples.append(id, rows, place),
             Some(Change::Correct(how)) => return Some(self.samples.correct(id, &how, place)),
+            Some(Change::Stamp { at_us }) => self.stamps.append(id, at_us),
             Some(Change::Transfer { from, to, amount }) => {
                 for (account, amount) in [(from, -amount), (to, amount)] {
                     let (balance, hits) = &mut self.accounts[account as usize];
@@ -153,7 +159,38 @@ impl Model {
                 Totals { count: 0, .. } => [0, NULL, NULL],
                 Totals { count, sum, max, .. } => [count, sum, max],
             }]),
-            _ => return self.samples.answer(shape, &self.groups),
+            _ => {
+                let samples = || self.samples.answer(shape, &self.groups);
+                let stamps = || self.stamps.answer(shape, self.pinned_at_us);
+                return self.analysis(shape).or_else(samples).or_else(stamps);
+            }
+        })
+    }
+
+    fn analysis(&self, shape: Shape) -> Option<Answer> {
+        let rows = || self.keys(BULK).map(|(key, totals)| [key, totals.count, totals.sum]);
+        let totals = |is_picked: &dyn Fn(i64) -> bool| {
+            let picked = rows().filter(|row| is_picked(row[0])).map(|row| (row[1], row[2]));
+            picked.reduce(|a, b| (a.0 + b.0, a.1 + b.1)).unwrap_or((0, NULL))
+        };
+        Some(match shape {
+            Shape::Ranked => {
+                let (count, sum) = totals(&|key| key < RANKED_KEYS);
+                let ranks = if count == 0 { NULL } else { count * (count + 1) / 2 };
+                Answer::from_iter([[count, ranks, sum]])
+            }
+            Shape::Unequal => {
+                let matches = |id| (id, totals(&|key| key == id * 4 + 1));
+                let all = (0..schema::ACCOUNTS).map(matches);
+                all.map(|(id, (count, sum))| [id, count, sum]).collect()
+            }
+            Shape::Marked => {
+                rows().filter(|row| row[0] == 0 || self.groups.contains_key(&row[0])).collect()
+            }
+            Shape::Distincts => {
+                Answer::from_iter([[rows().count() as i64, self.bulk_writes, totals(&|_| true).0]])
+            }
+            _ => return None,
         })
     }
 }

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use crate::samples::Correction;
-pub use crate::schema::{Change, Row, Shape, Source, Write};
+pub use crate::schema::{Change, Row, Write};
+pub use crate::shapes::{Shape, Source};
 
 /// The most rows of one answer that are recorded in full. The digest covers all.
 const KEPT_ROWS: usize = 64;
@@ -43,6 +44,12 @@ pub enum Action {
     Draft(u64, Result<(), Failure>),
     /// How many rows that table has after a later FLUSH, if it exists.
     Drafted(u64, Option<i64>),
+    /// In how many rows the added column of this number differs from what was written to it.
+    Widened(u64, i64),
+    /// `tidemark load` of the file of this number, which has so many rows.
+    Load(u64, i64, Result<(), Failure>),
+    /// That file's rows after a later FLUSH: their count, how many differ, and the greatest ordinal.
+    Loaded(u64, [i64; 3]),
     /// The role of this number gets its right.
     Grant(u64, Result<(), Failure>),
     Revoke(u64, Result<(), Failure>),
@@ -62,6 +69,8 @@ pub enum Action {
     Census(i64, Vec<Placed>),
     /// At least this many more rows have moved to their homes.
     Moved(u64),
+    /// The replicas in one scan took so many lots off each other.
+    Traded(u64),
     /// A step of a fault.
     Fault(String),
     /// The time in which the event's node left in good order.
@@ -196,6 +205,7 @@ impl Event {
             Action::Backup(result) => result.as_ref().err(),
             Action::Flush(result)
             | Action::Draft(_, result)
+            | Action::Load(_, _, result)
             | Action::Grant(_, result)
             | Action::Revoke(_, result)
             | Action::Use(_, result)

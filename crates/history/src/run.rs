@@ -14,8 +14,10 @@ use crate::backups::Backups;
 use crate::cluster::Cluster;
 use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
+use crate::loading::Files;
 use crate::record::{Action, Failure, Placed, Recorder, When};
-use crate::schema::{self, Shape, Source, Write};
+use crate::schema::{self, Write};
+use crate::shapes::{Shape, Source};
 use crate::summary::Report;
 use crate::workload::{Client, Role, list_epochs};
 use crate::writing::Style;
@@ -37,7 +39,7 @@ pub struct Load {
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     /// How many clients append, and how many update, correct, subscribe and read. Half as many define,
-    /// half as many grant and revoke, and a quarter run a large join.
+    /// half as many grant and revoke, and a quarter run large scans and joins.
     #[arg(long, default_value_t = 4)]
     pub clients: u16,
     /// Rows a second of background COPY.
@@ -66,11 +68,11 @@ pub struct Remote {
     #[arg(long, value_delimiter = ',')]
     pub flight: Vec<String>,
     /// Each node's `--listen` address, for backups.
-    #[arg(long, value_delimiter = ',', requires = "backup_with")]
+    #[arg(long, value_delimiter = ',', requires = "commands")]
     pub listen: Vec<String>,
-    /// The `tidemark` that takes and restores backups, with the secret in TIDEMARK_SECRET.
+    /// The `tidemark` that loads files and takes and restores backups, with the secret in TIDEMARK_SECRET.
     #[arg(long, requires = "listen")]
-    pub backup_with: Option<PathBuf>,
+    pub commands: Option<PathBuf>,
 }
 
 /// Loads a running cluster, whose faults are someone else's to inject. The record goes in `dir`.
@@ -87,12 +89,12 @@ pub async fn drive(
         listen: remote.listen.get(node).cloned(),
     });
     let shared = Shared::new(Recorder::create(&record_path(dir))?, addresses.collect());
-    let backups = remote.backup_with.as_ref().map(|binary| Backups::new(binary, None, dir, load));
+    let commands = remote.commands.as_ref().map(|binary| commands(binary, None, dir, load));
     let wait = async {
         tokio::time::sleep(Duration::from_secs(load.seconds)).await;
         Ok(())
     };
-    conduct(&shared, load, backups, wait).await?;
+    conduct(&shared, load, commands, wait).await?;
     judge(&shared, dir)
 }
 
@@ -105,15 +107,25 @@ pub async fn run_local(
 ) -> anyhow::Result<Report> {
     let flags = format!("--nodes {} --memory {}", local.nodes, local.memory);
     let mut cluster = Cluster::start(binary, &dir.join("cluster"), &flags).await?;
-    let backups = Backups::new(binary, Some(dir.join("cluster/secret")), dir, load);
+    let commands = commands(binary, Some(dir.join("cluster/secret")), dir, load);
     let shared = Shared::new(Recorder::create(&record_path(dir))?, cluster.addresses());
     let mut injector = Injector::new(&shared, &mut cluster, Rng::with_seed(!load.seed));
     let faults = injector.run(&local.faults, Duration::from_secs(load.seconds));
-    conduct(&shared, load, Some(backups), faults).await?;
+    conduct(&shared, load, Some(commands), faults).await?;
     // A node that has died by itself fails a demand, which the record then holds.
     let _ = injector.demand_no_exit().await;
     drop(cluster);
     judge(&shared, dir)
+}
+
+/// The clients that run `tidemark` itself.
+fn commands(
+    binary: &Path,
+    secret_file: Option<PathBuf>,
+    dir: &Path,
+    load: &Load,
+) -> (Backups, Files) {
+    (Backups::new(binary, secret_file, dir, load), Files::new(binary, dir, load.seed))
 }
 
 fn record_path(dir: &Path) -> PathBuf {
@@ -128,19 +140,23 @@ fn judge(shared: &Shared, dir: &Path) -> anyhow::Result<Report> {
 async fn conduct(
     shared: &Arc<Shared>,
     load: &Load,
-    backups: Option<Backups>,
+    commands: Option<(Backups, Files)>,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let first_epoch = set_up(shared).await?;
     let mut clients = spawn_clients(shared, load, first_epoch);
+    let (backups, files) = commands.unzip();
     let faults = async {
         let result = faults.await;
         shared.is_stopping.store(true, Ordering::Relaxed);
         result
     };
     let mut backups = backups.filter(|_| load.restores > 0);
-    let (faults, _) =
-        tokio::join!(faults, OptionFuture::from(backups.as_mut().map(|it| it.take_all(shared))));
+    let (faults, ..) = tokio::join!(
+        faults,
+        OptionFuture::from(backups.as_mut().map(|it| it.take_all(shared))),
+        OptionFuture::from(files.map(|it| it.load_all(shared))),
+    );
     while let Some(result) = clients.join_next().await {
         result.context("a client failed")?;
     }
@@ -180,8 +196,8 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
         ]
     }));
     roles.extend(vec![Role::Definer; load.clients.div_ceil(2).into()]);
-    roles.extend(vec![Role::Analyst; (load.clients / 4).into()]);
-    roles.extend([Role::Jotter, Role::Watcher]);
+    roles.extend(vec![Role::Analyst; load.clients.div_ceil(4).into()]);
+    roles.extend([Role::Jotter, Role::Stamper, Role::Dashboard, Role::Watcher]);
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);
     }
@@ -215,6 +231,7 @@ async fn conclude(shared: &Arc<Shared>, first_epoch: i64) -> anyhow::Result<()> 
         let attempt = async || {
             let connection = Connection::open(shared, node, PATIENCE).await?;
             connection.read(When::Latest, Shape::VIEWED.map(Source::view).into()).await?;
+            connection.read(When::Latest, Shape::TIMED.map(Source::view).into()).await?;
             for shape in Shape::VIEWED.into_iter().chain(Shape::SCANS) {
                 connection.read(When::Latest, vec![Source::query(shape)]).await?;
             }

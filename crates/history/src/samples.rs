@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Answer, Digest};
-use crate::schema::{KEYS, NULL, RARE, Row, Shape, TOP};
+use crate::schema::{KEYS, NULL, RARE, Row, TOP};
+use crate::shapes::Shape;
 
 /// Values start below this, so a shift by more makes a row an extreme.
 pub const VALUES: i64 = 1_000_003;

@@ -8,7 +8,8 @@ use tokio::time::Instant;
 
 use crate::connection::{Connection, within};
 use crate::record::{Action, Failure, Reading, When};
-use crate::schema::{NULL, Row, Source};
+use crate::schema::{NULL, Row};
+use crate::shapes::Source;
 
 pub struct Mirror {
     source: Source,
@@ -112,7 +113,7 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::schema::Shape;
+    use crate::shapes::Shape;
 
     fn rows_after(lines: &str) -> Result<Vec<Row>, Failure> {
         let mut mirror = Mirror::new(Source::view(Shape::ByKey));

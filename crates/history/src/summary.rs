@@ -92,9 +92,15 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
             ("corrections that matched rows", saved.count.min(1))
         }
         Action::Read(When::After(_), _, Ok(_)) => ("epochs sent to subscribers", 1),
-        Action::Read(_, sources, Ok(_)) if sources.iter().any(|s| s.shape == Shape::Shuffled) => {
-            ("large joins", 1)
+        Action::Read(_, sources, Ok(_))
+            if sources.iter().any(|s| Shape::ANALYSES.contains(&s.shape) && s.view.is_none()) =>
+        {
+            ("scans and joins of the bulk stream", 1)
         }
+        Action::Traded(lots) => ("lots traded in explained scans", *lots),
+        Action::Widened(..) => ("reads of added columns", 1),
+        Action::Load(_, _, Ok(())) => ("loads", 1),
+        Action::Load(_, _, Err(_)) => ("loads cut short", 1),
         Action::Replace(_, Ok(())) => ("replacements", 1),
         Action::Truncate(Ok(())) => ("truncations", 1),
         Action::Write(_, Ok(saved)) if saved.place.is_none() => ("ingests or lost receipts", 1),

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tokio::time::{Instant, sleep};
+use tokio_postgres::SimpleQueryMessage;
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
 use crate::guarding;
 use crate::record::{Action, Failure, When};
 use crate::samples::{self, Correction};
-use crate::schema::{self, CHANGING, Change, Shape, Source, Write};
+use crate::schema::{self, Change, Write};
+use crate::shapes::{CHANGING, Shape, Source};
+use crate::stamps;
 use crate::subscribing::Mirror;
 use crate::writing::Style;
 
@@ -44,10 +47,14 @@ pub enum Role {
     Corrector,
     /// Alone writes the stream that is truncated.
     Jotter,
+    /// Writes the stream whose rows expire.
+    Stamper,
     Subscriber,
+    /// Reads one view at a time, by prepared statements.
+    Dashboard,
     /// Reads in every way.
     Reader,
-    /// Runs the large join.
+    /// Scans and joins the bulk stream.
     Analyst,
     /// Stays with one node and reads rarely, so that some reads begin while the node is frozen.
     Sentinel,
@@ -98,9 +105,11 @@ impl Client {
                 Role::Updater { index, of } => (self.update(index, of).await, 60),
                 Role::Corrector => (self.correct().await, 100),
                 Role::Jotter => (self.change(Change::Jot, true).await.map(drop), 200),
+                Role::Stamper => (self.stamp().await, 100),
+                Role::Dashboard => (self.refresh_panels().await, 100),
                 Role::Subscriber => (self.subscribe().await, 100),
                 Role::Reader => (self.read_somehow().await, 100),
-                Role::Analyst => (self.analyse().await, 1000),
+                Role::Analyst => (self.analyse().await, 500),
                 Role::Sentinel => (self.read().await, 2000),
                 Role::Loader { rows_per_s } => (self.load(rows_per_s).await, 0),
                 Role::Definer => (self.define_somehow().await, 1500),
@@ -153,6 +162,7 @@ impl Client {
             6..12 => Style::Impatient(Duration::from_millis(1 << self.random.u32(..7))),
             12..35 => Style::Commit,
             35..45 => Style::Savepoints,
+            45..55 => Style::Repeatable(Duration::from_millis(self.random.u64(..100))),
             _ => Style::Plain,
         }
     }
@@ -259,6 +269,11 @@ impl Client {
         self.save(write).await.map(|()| id)
     }
 
+    async fn stamp(&mut self) -> Result<(), Failure> {
+        let (at_us, is_named) = (stamps::any_time_us(&mut self.random), self.random.bool());
+        self.change(Change::Stamp { at_us }, is_named).await.map(drop)
+    }
+
     fn correction(&mut self) -> Option<Correction> {
         let (sampled, random) = (self.shared.sampled.lock(), &mut self.random);
         let hot = &sampled[sampled.len().saturating_sub(HOT_WRITES)..];
@@ -289,9 +304,11 @@ impl Client {
     }
 
     async fn subscribe(&mut self) -> Result<(), Failure> {
-        let mut mirror = Mirror::new(match self.random.u32(..10) {
+        let mut mirror = Mirror::new(match self.random.u32(..12) {
             0..2 => Source::changing(CHANGING[self.random.usize(..CHANGING.len())]),
             2 => Source::view(Shape::Clock),
+            3 => Source::view(Shape::Recent),
+            4 => Source::view(Shape::StampTotals),
             _ => Source::view(Shape::VIEWED[self.random.usize(..Shape::VIEWED.len())]),
         });
         for _ in 0..RESUMES {
@@ -327,7 +344,8 @@ impl Client {
             let shape = Shape::VIEWED[random.usize(..Shape::VIEWED.len())];
             match random.u32(..100) {
                 0..5 => Source::query(Shape::SCANS[random.usize(..Shape::SCANS.len())]),
-                5..10 => Source::view(Shape::Clock),
+                5..10 | 90..96 => Source::view(Shape::TIMED[random.usize(..Shape::TIMED.len())]),
+                96.. => Source::query(Shape::Stamps),
                 10..18 => Source::query(Shape::SampleKey(random.i64(0..schema::KEYS))),
                 18..22 => Source::query(Shape::BulkKey(random.i64(0..schema::KEYS))),
                 22..30 => Source::changing(CHANGING[random.usize(..CHANGING.len())]),
@@ -347,8 +365,14 @@ impl Client {
     }
 
     async fn analyse(&mut self) -> Result<(), Failure> {
-        let sources = vec![Source::query(Shape::Shuffled)];
-        self.connect().await?.read(When::Latest, sources).await.map(drop)
+        let (connection, choice) =
+            (self.connect().await?, self.random.usize(..=Shape::ANALYSES.len()));
+        match Shape::ANALYSES.get(choice) {
+            Some(&shape) => {
+                connection.read(When::Latest, vec![Source::query(shape)]).await.map(drop)
+            }
+            None => count_trades(&connection).await,
+        }
     }
 
     async fn read_somehow(&mut self) -> Result<(), Failure> {
@@ -389,6 +413,18 @@ impl Client {
         self.move_on().await;
         Ok(())
     }
+}
+
+/// Shows that scans like those that are checked do trade work between replicas.
+async fn count_trades(connection: &Connection) -> Result<(), Failure> {
+    let start_us = connection.now_us();
+    let plan = connection.send(&format!("EXPLAIN ANALYZE {}", Shape::BulkByKey.sql())).await?;
+    let lots = |message: &SimpleQueryMessage| {
+        let SimpleQueryMessage::Row(row) = message else { return None };
+        row.get(0)?.split_once("traded ")?.1.split(' ').next()?.parse::<u64>().ok()
+    };
+    connection.record(start_us, Action::Traded(plan.iter().filter_map(lots).sum()));
+    Ok(())
 }
 
 /// Records the epochs from `first` on, with their pins, and returns the last that has pins.

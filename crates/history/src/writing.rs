@@ -1,20 +1,21 @@
 //! One attempt at a write, in each of the ways in which a client can send it.
 
-use std::fmt::Write as _;
+use std::io::Write as _;
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use futures::SinkExt;
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::connection::{Connection, within};
 use crate::record::{Action, Failure, Saved};
-use crate::schema::{STREAMS, Write};
+use crate::schema::{Change, Row, STREAMS, Write, counter_table};
 
 /// A stream's rows go by COPY if there are more than this.
 const MOST_INSERTED_ROWS: u32 = 20;
 const COPY_MESSAGE_BYTES: usize = 64 << 10;
+const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 /// How long the server gets to take in a COPY that is then cut off.
 const CUT_DELAY: Duration = Duration::from_millis(20);
 
@@ -25,6 +26,8 @@ pub enum Style {
     Commit,
     /// Each statement is first run and rolled back to a savepoint, sometimes after an error.
     Savepoints,
+    /// In REPEATABLE READ, this long after its first read. An increment writes what it read, plus one.
+    Repeatable(Duration),
     Rollback,
     /// The connection is cut before COMMIT, or in the middle of a lone COPY.
     Disconnect,
@@ -44,6 +47,19 @@ fn steps(write: &Write) -> Vec<Step> {
         _ => Some(Step::Copy(stream)),
     };
     (0..STREAMS.len()).filter_map(step).chain(write.change_sql().map(Step::Sql)).collect()
+}
+
+fn encode(data: &mut Vec<u8>, id: u64, row @ [n, k, v]: Row, is_binary: bool) {
+    if !is_binary {
+        return writeln!(data, "{id},{n},{k},{v}").expect("a vector takes any text");
+    }
+    data.put_i16(4);
+    data.put_i32(8);
+    data.put_u64(id);
+    for value in row {
+        data.put_i32(4);
+        data.put_i32(value as i32);
+    }
 }
 
 /// Silence proves nothing about a commit, but before one it means that nothing is saved.
@@ -75,6 +91,10 @@ impl Connection {
     }
 
     async fn attempt(&self, write: &Write, style: Style) -> Result<u64, Failure> {
+        if let Style::Repeatable(_) = style {
+            // The transaction's epoch must have the rows that a correction names.
+            self.flush().await.map_err(|why| Failure::Abandoned(format!("{why:?}")))?;
+        }
         if let Some(name) = &write.name {
             self.send(&format!("SET write_id = '{name}'")).await.map_err(before_commit)?;
         }
@@ -89,6 +109,11 @@ impl Connection {
             }
             (Style::Plain | Style::Impatient(_) | Style::Disconnect, &[Step::Copy(stream)], _) => {
                 self.copy(write, stream, style == Style::Disconnect).await
+            }
+            (Style::Repeatable(wait), ..) => {
+                let count =
+                    self.read_then_write(write, &steps, wait).await.map_err(before_commit)?;
+                self.end_block(style).await.map(|()| count)
             }
             _ => self.transaction(write, &steps, style).await,
         }
@@ -112,6 +137,35 @@ impl Connection {
             self.undo(write, first).await.map_err(before_commit)?;
         }
         self.end_block(style).await.map(|()| count)
+    }
+
+    async fn read_then_write(
+        &self,
+        write: &Write,
+        steps: &[Step],
+        wait: Duration,
+    ) -> Result<u64, Failure> {
+        let counter = match write.change {
+            Some(Change::Increment { counter }) => Some(counter),
+            _ => None,
+        };
+        let (table, id) = (counter_table(counter.unwrap_or(0)), counter.unwrap_or(0));
+        self.send("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        let values = self.integers(&format!("SELECT n FROM {table} WHERE id = {id}")).await?;
+        let [[value]] = values[..] else {
+            return Err(Failure::Malformed(format!("counter {id} is {values:?}")));
+        };
+        tokio::time::sleep(wait).await;
+        if counter.is_some() {
+            return self
+                .count(&format!("UPDATE {table} SET n = {value} + 1 WHERE id = {id}"))
+                .await;
+        }
+        let mut count = 0;
+        for step in steps {
+            count = self.step(write, step).await?;
+        }
+        Ok(count)
     }
 
     async fn step(&self, write: &Write, step: &Step) -> Result<u64, Failure> {
@@ -154,16 +208,21 @@ impl Connection {
 
     async fn copy(&self, write: &Write, stream: usize, is_cut: bool) -> Result<u64, Failure> {
         let copy = async {
-            let sql = format!("COPY {} FROM STDIN (FORMAT csv)", STREAMS[stream]);
+            let is_binary = write.id.is_multiple_of(2);
+            let format = if is_binary { "binary" } else { "csv" };
+            let sql = format!("COPY {} FROM STDIN (FORMAT {format})", STREAMS[stream]);
             let mut sink = pin!(self.client.copy_in::<_, Bytes>(&sql).await?);
-            let mut text = String::new();
-            for [n, k, v] in write.rows_of(stream) {
-                writeln!(text, "{},{n},{k},{v}", write.id).expect("a string takes any text");
-                if text.len() >= COPY_MESSAGE_BYTES {
-                    sink.send(std::mem::take(&mut text).into()).await?;
+            let mut data = if is_binary { BINARY_HEADER.to_vec() } else { Vec::new() };
+            for row in write.rows_of(stream) {
+                encode(&mut data, write.id, row, is_binary);
+                if data.len() >= COPY_MESSAGE_BYTES {
+                    sink.send(std::mem::take(&mut data).into()).await?;
                 }
             }
-            sink.send(text.into()).await?;
+            if is_binary {
+                data.put_i16(-1);
+            }
+            sink.send(data.into()).await?;
             if is_cut {
                 tokio::time::sleep(CUT_DELAY).await;
                 self.cut();

@@ -135,3 +135,13 @@ pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
         }
     }
 }
+
+pub fn check_columns(events: &[Event], verdict: &mut Verdict) {
+    for event in events {
+        if let Action::Widened(column, wrong @ 1..) = event.action {
+            let detail =
+                format!("column {column} is wrong in {wrong} rows at {} us", event.start_us);
+            verdict.broken(Promise::AddedColumns, detail);
+        }
+    }
+}

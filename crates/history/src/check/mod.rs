@@ -7,6 +7,7 @@ mod backups;
 mod definitions;
 mod epochs;
 mod keyed;
+mod loads;
 mod reads;
 mod rights;
 #[cfg(test)]
@@ -53,6 +54,12 @@ pub enum Promise {
     Subscriptions,
     Replacement,
     Truncation,
+    /// An added column holds what was written to it, and is NULL elsewhere.
+    AddedColumns,
+    /// Rows expire by the epoch's `now()`, and views keep what they gave.
+    Retention,
+    /// `tidemark load` saves each row of a file once, however it is interrupted, raced or repeated.
+    Loads,
     /// A block's definitions and rows are there if it committed, and leave no trace if it did not.
     Blocks,
     /// A GRANT or REVOKE that has returned holds on every node.
@@ -183,7 +190,9 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     keyed::check(&history, &mut verdict);
     definitions::check_replacements(&history, &mut verdict);
     definitions::check_blocks(events, &mut verdict);
+    definitions::check_columns(events, &mut verdict);
     rights::check(events, &mut verdict);
+    loads::check(events, &mut verdict);
     let census = events.iter().rev().find_map(|event| match &event.action {
         Action::Census(epoch, placed) => Some((*epoch, placed)),
         _ => None,

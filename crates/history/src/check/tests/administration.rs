@@ -1,4 +1,4 @@
-//! Doctored records for backups, rights, and definitions in blocks.
+//! Doctored records for backups, rights, loads of files, and definitions.
 
 use super::changes::{add_read, answer_at, broken, mixed_up};
 use crate::check::Promise::*;
@@ -81,4 +81,27 @@ fn a_block_that_leaves_a_trace_or_commits_in_part() {
     ] {
         assert_eq!(found(outcome, rows), [Blocks]);
     }
+}
+
+#[test]
+fn a_load_that_doubles_skips_or_loses_rows() {
+    let found = |outcome, counts: &[[i64; 3]]| {
+        broken(|script| {
+            script.push(0, Action::Load(1, 100, outcome));
+            counts.iter().for_each(|&counts| script.push(5, Action::Loaded(1, counts)));
+        })
+    };
+    let killed = || Err(Failure::NoAnswer(String::new()));
+    assert_eq!(found(Ok(()), &[[100; 3]]), []);
+    assert_eq!(found(killed(), &[[0; 3], [40; 3]]), []);
+    assert_eq!(found(Ok(()), &[[40; 3]]), [Loads]);
+    assert_eq!(found(killed(), &[[80, 40, 40]]), [Loads]);
+    assert_eq!(found(killed(), &[[60, 60, 100]]), [Loads]);
+    assert_eq!(found(killed(), &[[40; 3], [0; 3]]), [Loads]);
+}
+
+#[test]
+fn an_added_column_that_loses_its_values() {
+    let found = |wrong| broken(|script| script.push(4, Action::Widened(1, wrong)));
+    assert_eq!((found(0), found(1)), (vec![], vec![AddedColumns]));
 }

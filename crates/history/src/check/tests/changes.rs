@@ -186,3 +186,44 @@ fn a_truncation_that_takes_too_little_or_too_much() {
     assert_eq!(leaves(false, [1, 9, 9]), [Truncation]);
     assert_eq!(leaves(false, [3, 4, 5]), [Truncation]);
 }
+
+#[test]
+fn a_scan_that_loses_or_doubles_a_lot() {
+    let scan = |shape, rows: &[Row]| {
+        broken(|script| {
+            script.write(9, None, [0, 0, 200], None);
+            let answer = script.model.answer(shape).unwrap();
+            let doctored = answer.rows.iter().zip(rows.iter().chain(std::iter::repeat(&[0; 3])));
+            let answer = doctored.map(|(row, by)| [0, 1, 2].map(|i| row[i] + by[i])).collect();
+            add_read(script, When::Latest, script.epoch, Source::query(shape), answer);
+        })
+    };
+    for shape in Shape::ANALYSES {
+        assert_eq!(scan(shape, &[]), []);
+        assert_eq!(scan(shape, &[[0, 1, 0]]), [CompleteResults]);
+        assert_eq!(scan(shape, &[[0, -1, 0]]), [CompleteResults]);
+    }
+}
+
+#[test]
+fn an_expired_row_that_shows_or_leaves_its_view() {
+    // An epoch is pinned within the first second, so the first row has expired and the second has not.
+    let (old, new, both) = ([10, 0, 70], [15, 0, 105], [0, 2, 175]);
+    let gives = |source: Source, rows: &[Row]| {
+        broken(|script| {
+            script.write(10, None, NOTE, Some(Change::Stamp { at_us: -7_000_000 }));
+            script.write(15, None, NOTE, Some(Change::Stamp { at_us: 0 }));
+            add_read(script, When::Latest, script.epoch, source, rows.iter().copied().collect());
+        })
+    };
+    let alone = [0, 1, 105];
+    for (source, right, wrong, promise) in [
+        (Source::query(Shape::Stamps), new, &[old, new][..], Retention),
+        (Source::view(Shape::StampTotals), both, &[alone], Retention),
+        (Source::view(Shape::Fading), alone, &[alone, [0, 1, 70]], Retention),
+        (Source::view(Shape::Recent), alone, &[both], ViewsEqualQueries),
+    ] {
+        assert_eq!(gives(source.clone(), &[right]), []);
+        assert_eq!(gives(source, wrong), [promise]);
+    }
+}
