@@ -1,4 +1,5 @@
 //! A role gets a right, uses it on every node, loses it, and tries again on the same connections.
+//! One more connection has by then written in an open transaction, or subscribed.
 //!
 //! Each round has a role of its own, since a GRANT that is in doubt may take effect at any time.
 
@@ -6,13 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use futures::future::join_all;
+use futures::TryStreamExt;
+use futures::future::{OptionFuture, join_all, ready};
 use tokio::time::sleep;
+use tokio_postgres::CopyOutStream;
 
-use crate::connection::{Connection, RETRY_PAUSE, Shared};
-use crate::record::{Action, Failure};
+use crate::connection::{Connection, RETRY_PAUSE, Shared, within};
+use crate::record::{Action, Failure, When};
 use crate::run::MOST_WATCHED_NODES;
-use crate::schema::{GUARDED, GUESTS};
+use crate::schema::{GUARDED, GUESTS, WATCHED};
 
 /// A guest outwaits most pauses, so that it hears what a node says as it wakes.
 const TIMEOUT: Duration = Duration::from_secs(12);
@@ -25,8 +28,8 @@ pub async fn guard(admin: &Connection, random: &mut Rng) -> Result<(), Failure> 
         0 => (format!("GRANT {GUESTS} TO {role}"), format!("REVOKE {GUESTS} FROM {role}")),
         1 => (format!("GRANT {GUESTS} TO {role}"), format!("DROP ROLE IF EXISTS {role}")),
         _ => (
-            format!("GRANT SELECT, INSERT ON {GUARDED} TO {role}"),
-            format!("REVOKE ALL ON {GUARDED} FROM {role}"),
+            format!("GRANT SELECT, INSERT ON {GUARDED}, {WATCHED} TO {role}"),
+            format!("REVOKE ALL ON {GUARDED}, {WATCHED} FROM {role}"),
         ),
     };
     admin.statement(&format!("CREATE ROLE {role} LOGIN PASSWORD '{password}'")).await?;
@@ -38,6 +41,8 @@ pub async fn guard(admin: &Connection, random: &mut Rng) -> Result<(), Failure> 
     let logins = nodes.iter().map(|&node| log_in(shared, node, id, (&role, &password)));
     let guests: Vec<_> = join_all(logins).await.into_iter().flatten().collect();
     try_right(&guests, id, random).await;
+    let straggler = log_in(shared, nodes[0], id, (&role, &password)).await;
+    let begun = OptionFuture::from(straggler.as_ref().map(|it| begin(it, id))).await;
     // A fault that begins now meets connections that have just been allowed.
     sleep(Duration::from_millis(random.u64(..2000))).await;
     while shared.is_running() {
@@ -46,6 +51,13 @@ pub async fn guard(admin: &Connection, random: &mut Rng) -> Result<(), Failure> 
             && admin.perform(&revoke, |result| Action::Revoke(id, result)).await.is_ok()
         {
             try_right(&guests, id, random).await;
+            match (&straggler, begun) {
+                (Some(guest), Some(Ok(Some(feed)))) => outstay(&admin, guest, id, feed).await?,
+                (Some(guest), Some(Ok(None))) => {
+                    _ = guest.perform("COMMIT", |result| Action::Use(id, result)).await;
+                }
+                _ => {}
+            }
             return admin.statement(&format!("DROP ROLE IF EXISTS {role}")).await;
         }
         sleep(RETRY_PAUSE).await;
@@ -74,4 +86,31 @@ async fn try_right(guests: &[Connection], id: u64, random: &mut Rng) {
         _ => format!("INSERT INTO {GUARDED} VALUES ({id})"),
     };
     join_all(guests.iter().map(|it| it.perform(&sql, |result| Action::Use(id, result)))).await;
+}
+
+/// Subscribes, or else writes in a transaction that stays open.
+async fn begin(guest: &Connection, id: u64) -> Result<Option<CopyOutStream>, Failure> {
+    if id.is_multiple_of(2) {
+        let sql = format!("COPY (SUBSCRIBE {WATCHED}) TO STDOUT (FORMAT csv)");
+        return within(TIMEOUT, guest.client.copy_out(&sql)).await.map(Some);
+    }
+    guest.send(&format!("BEGIN; INSERT INTO {GUARDED} VALUES ({id})")).await.map(|_| None)
+}
+
+/// Records a use if the subscription is sent an epoch that committed after the right was gone.
+async fn outstay(
+    admin: &Connection,
+    guest: &Connection,
+    id: u64,
+    feed: CopyOutStream,
+) -> Result<(), Failure> {
+    let (last, start_us) = (admin.read(When::Latest, Vec::new()).await?, guest.now_us());
+    let is_late =
+        |line: &str| line.split_once(',').and_then(|(epoch, _)| epoch.parse().ok()) > Some(last);
+    let late = feed.try_any(|bytes| ready(String::from_utf8_lossy(&bytes).lines().any(is_late)));
+    let result = within(TIMEOUT, late).await.and_then(|is_late| {
+        is_late.then_some(()).ok_or(Failure::Malformed("a subscription ended with no error".into()))
+    });
+    guest.record(start_us, Action::Use(id, result));
+    Ok(())
 }

@@ -13,8 +13,9 @@ pub const EVENTS: usize = 0;
 pub const NOTES: usize = 1;
 pub const BULK: usize = 2;
 pub const SAMPLES: &str = "history_samples";
-/// The table that roles get and lose their rights to, and a role that always has them.
+/// The tables that roles get and lose their rights to, and a role that always has them.
 pub const GUARDED: &str = "history_guarded";
+pub const WATCHED: &str = "history_registers";
 pub const GUESTS: &str = "history_guests";
 
 pub const KEYS: i64 = 32;
@@ -192,7 +193,7 @@ pub fn setup_sql() -> Vec<String> {
     }
     sql.push(format!("DROP ROLE IF EXISTS {GUESTS}"));
     sql.push(format!("CREATE ROLE {GUESTS}"));
-    sql.push(format!("GRANT SELECT, INSERT ON {GUARDED} TO {GUESTS}"));
+    sql.push(format!("GRANT SELECT, INSERT ON {GUARDED}, {WATCHED} TO {GUESTS}"));
     let create = |name: &str, shape: Shape| {
         let fading =
             format!("WITH (time_column = 'tick', retention = '{} seconds')", stamps::FADING_S);
