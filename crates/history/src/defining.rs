@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::record::{Action, Failure, When};
+use crate::run::MOST_WATCHED_NODES;
 use crate::schema::{DRAFTED_ROWS, EVENTS, STREAMS};
 use crate::shapes::{Shape, Source, replace_sql};
 use crate::workload::Client;
@@ -16,7 +18,7 @@ impl Client {
         let (connection, id) = (self.connect().await?, self.shared.next_id());
         let index = self.random.usize(..Shape::VIEWED.len());
         let shape = Shape::VIEWED[index];
-        let sql = match self.random.u32(..165) {
+        let sql = match self.random.u32(..195) {
             0..30 => return self.define(shape).await,
             30..60 => {
                 let describe = |result| Action::Replace(id, result);
@@ -33,6 +35,7 @@ impl Client {
             125..145 => return self.widen(&connection, id).await,
             // It changes no value, but would bring its rows back if it outlived a TRUNCATE.
             145..160 => "UPDATE history_jottings SET w = w".to_owned(),
+            160..190 => return self.recreate(&connection, id).await,
             _ => format!(
                 "BEGIN; TRUNCATE history_samples; DROP TABLE {} CASCADE; ROLLBACK",
                 STREAMS[EVENTS]
@@ -86,6 +89,30 @@ impl Client {
             self.connect().await?.observe(&wrong, describe).await?;
         }
         Ok(())
+    }
+
+    /// Writes a table through several nodes, drops it, creates it again, and writes it again.
+    /// A node that still knows the old one must not take a row for it.
+    async fn recreate(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
+        let table = format!("history_recreated_{}_{id}", self.shared.run_name);
+        let nodes = self.shared.nodes().into_iter().take(MOST_WATCHED_NODES);
+        let writers = nodes.map(|node| Connection::open(&self.shared, node, connection.timeout));
+        let writers: Vec<_> = join_all(writers).await.into_iter().flatten().collect();
+        let mut outcomes = [Vec::new(), Vec::new()];
+        for (life, outcomes) in outcomes.iter_mut().enumerate() {
+            sleep(Duration::from_millis(self.random.u64(..1000))).await;
+            connection.statement(&format!("DROP TABLE IF EXISTS {table}")).await?;
+            connection.statement(&format!("CREATE TABLE {table} (life int, writer int)")).await?;
+            let inserts: Vec<_> = (0..writers.len())
+                .map(|index| format!("INSERT INTO {table} VALUES ({life}, {index})"))
+                .collect();
+            let inserts = writers.iter().zip(&inserts).map(|(writer, sql)| writer.statement(sql));
+            *outcomes = join_all(inserts).await;
+        }
+        connection.flush().await?;
+        let describe = |rows| Ok(Action::Recreated(outcomes, rows));
+        connection.observe(&format!("SELECT life, writer FROM {table}"), describe).await?;
+        connection.statement(&format!("DROP TABLE IF EXISTS {table}")).await
     }
 
     /// Creates and fills a table in a block, and then looks for it from another connection.

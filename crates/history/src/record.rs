@@ -44,6 +44,9 @@ pub enum Action {
     Draft(u64, Result<(), Failure>),
     /// How many rows that table has after a later FLUSH, if it exists.
     Drafted(u64, Option<i64>),
+    /// What each writer of a table was told, before and after it was dropped and created again, and
+    /// the life and writer of each row that it then has.
+    Recreated([Vec<Result<(), Failure>>; 2], Vec<[i64; 2]>),
     /// In how many rows the added column of this number differs from what was written to it.
     Widened(u64, i64),
     /// `tidemark load` of the file of this number, which has so many rows.

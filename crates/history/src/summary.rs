@@ -98,6 +98,7 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
             ("scans and joins of the bulk stream", 1)
         }
         Action::Traded(lots) => ("lots traded in explained scans", *lots),
+        Action::Recreated(..) => ("tables dropped and created again", 1),
         Action::Widened(..) => ("reads of added columns", 1),
         Action::Load(_, _, Ok(())) => ("loads", 1),
         Action::Load(_, _, Err(_)) => ("loads cut short", 1),

@@ -1,4 +1,4 @@
-//! CREATE OR REPLACE, TRUNCATE and blocks of definitions, which have no place and so are judged by their times.
+//! Definitions, which have no place and so are judged by their times.
 //!
 //! One that is in doubt may take effect at any time after it began.
 
@@ -142,6 +142,26 @@ pub fn check_columns(events: &[Event], verdict: &mut Verdict) {
             let detail =
                 format!("column {column} is wrong in {wrong} rows at {} us", event.start_us);
             verdict.broken(Promise::AddedColumns, detail);
+        }
+    }
+}
+
+/// A row of the first life that is in doubt may have waited, and gone to the second table.
+pub fn check_recreations(events: &[Event], verdict: &mut Verdict) {
+    for event in events {
+        let Action::Recreated(lives, rows) = &event.action else { continue };
+        for (life, outcomes) in (0..).zip(lives) {
+            for (writer, outcome) in (0..).zip(outcomes) {
+                let allowed = match outcome {
+                    Ok(()) if life == 1 => 1..=1,
+                    Err(failure) if failure.is_in_doubt() => 0..=1,
+                    _ => 0..=0,
+                };
+                if !allowed.contains(&rows.iter().filter(|row| **row == [life, writer]).count()) {
+                    let detail = format!("{rows:?} at {} us, after {lives:?}", event.start_us);
+                    verdict.broken(Promise::Recreation, detail);
+                }
+            }
         }
     }
 }

@@ -54,6 +54,8 @@ pub enum Promise {
     Subscriptions,
     Replacement,
     Truncation,
+    /// A table that is dropped and created again has every row written since, and no other.
+    Recreation,
     /// An added column holds what was written to it, and is NULL elsewhere.
     AddedColumns,
     /// Rows expire by the epoch's `now()`, and views keep what they gave.
@@ -190,6 +192,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     keyed::check(&history, &mut verdict);
     definitions::check_replacements(&history, &mut verdict);
     definitions::check_blocks(events, &mut verdict);
+    definitions::check_recreations(events, &mut verdict);
     definitions::check_columns(events, &mut verdict);
     rights::check(events, &mut verdict);
     loads::check(events, &mut verdict);

@@ -105,3 +105,15 @@ fn an_added_column_that_loses_its_values() {
     let found = |wrong| broken(|script| script.push(4, Action::Widened(1, wrong)));
     assert_eq!((found(0), found(1)), (vec![], vec![AddedColumns]));
 }
+
+#[test]
+fn a_row_that_goes_to_a_dropped_table_or_outlives_it() {
+    let found = |second, rows: &[[i64; 2]]| {
+        broken(|it| it.push(4, Action::Recreated([vec![Ok(())], vec![second]], rows.into())))
+    };
+    assert_eq!(found(Ok(()), &[[1, 0]]), []);
+    assert_eq!(found(error("40003"), &[]), []);
+    assert_eq!(found(Ok(()), &[]), [Recreation]);
+    assert_eq!(found(Ok(()), &[[0, 0], [1, 0]]), [Recreation]);
+    assert_eq!(found(error("40001"), &[[1, 0]]), [Recreation]);
+}
