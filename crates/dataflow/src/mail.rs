@@ -13,6 +13,8 @@ use crate::codec::{malformed, put_bytes, put_varint, take_bytes, take_varint};
 const FULL_PARCEL_BYTES: usize = 1 << 20;
 const LARGE_PARCEL_BYTES: usize = FULL_PARCEL_BYTES / 8;
 
+const NO_TASK: usize = usize::MAX;
+
 /// A sending task, and which of its kinds of letter this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Address {
@@ -23,6 +25,30 @@ pub(crate) struct Address {
 impl Address {
     pub fn new(task: usize, port: usize) -> Self {
         Self { task, port }
+    }
+}
+
+/// The kinds of letter that no task sends. They share one list so that no two get the same address.
+#[derive(Clone, Copy)]
+pub(crate) enum Port {
+    /// Guarded writes that a table rejects.
+    Rejections,
+    /// Readers' charges. Partition 0 gets them, a letter for each reader.
+    Bills,
+    /// View state from a backup.
+    Transplants,
+    // The rest belong to corrections.
+    Submissions,
+    Intents,
+    Decided,
+    Claims,
+    Losses,
+    Postponed,
+}
+
+impl From<Port> for Address {
+    fn from(port: Port) -> Self {
+        Self::new(NO_TASK, port as usize)
     }
 }
 

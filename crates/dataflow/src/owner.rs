@@ -20,12 +20,12 @@ use tidemark_state::{Changes, StateRead};
 use crate::aggregate::{Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
 use crate::correct::{Corrections, Effects, Mending, mend_top};
-use crate::mail::{Address, Inbox, Letters, Outbox};
+use crate::mail::{Address, Inbox, Letters, Outbox, Port};
 use crate::meter::Meter;
 use crate::plan::errors_of;
 use crate::reader::combine_forwarded;
 use crate::report::Tally;
-use crate::task::{BATCH_ROWS, BILLS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
+use crate::task::{BATCH_ROWS, FAILURES, Flow, READERS, Task, TaskId, Work, receive_rows};
 use crate::{Batch, Context, Errors, Step, errors};
 
 /// What an epoch did to one partition.
@@ -147,21 +147,21 @@ impl Run {
         Corrections::judge(&self.step, &mut self.overlay, mail, &mut self.rejected)?;
         // Tables come first in a plan, so any rejection can be sent in the name of the first task.
         for at in &self.rejected {
-            self.outbox.broadcast(Address::new(0, FAILURES), &stored::to_vec(at), &[]);
+            self.outbox.broadcast(Port::Rejections.into(), &stored::to_vec(at), &[]);
         }
         Ok(())
     }
 
     /// Learns all the rejections, and takes in the readers' charges, and their errors for the other writes.
     fn admit(&mut self) -> Result<()> {
-        for (at, _) in self.inbox.take(Address::new(0, FAILURES)).open()? {
+        for (at, _) in self.inbox.take(Port::Rejections.into()).open()? {
             self.rejected.insert(stored::from_slice(at)?);
         }
         let Self { step, partition, overlay, inbox, rejected, .. } = self;
         Corrections::admit(step, *partition, overlay, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         let plan = Arc::clone(&self.step.plan);
-        for (_, charges) in self.inbox.take(BILLS).open()? {
+        for (_, charges) in self.inbox.take(Port::Bills.into()).open()? {
             self.tally.charge_reader(&plan, stored::from_slice(charges)?);
         }
         for &id in

@@ -13,9 +13,9 @@ use tidemark_base::{
 use tidemark_catalog::Op;
 
 use crate::forward::{self, Forwarder};
-use crate::mail::{Address, Inbox, Outbox};
+use crate::mail::{Address, Inbox, Outbox, Port};
 use crate::meter::{Growth, Meter};
-use crate::task::{BATCH_ROWS, BILLS, FAILURES, Sender, Sending, TaskId, Work};
+use crate::task::{BATCH_ROWS, FAILURES, Sender, Sending, TaskId, Work};
 use crate::{Batch, Errors, Step, errors};
 
 /// Wide rows make a batch at this size, however few they are.
@@ -135,7 +135,9 @@ impl Bill {
         let charges = |(task, it): (TaskId, Account)| it.meter.charges(task, it.spent, it.stop);
         let charges: Vec<_> = self.0.into_iter().flat_map(charges).collect();
         if !charges.is_empty() {
-            outbox.post(BILLS, PartitionId(0), &[], |it| it.extend(stored::to_vec(&charges)));
+            outbox.post(Port::Bills.into(), PartitionId(0), &[], |it| {
+                it.extend(stored::to_vec(&charges))
+            });
         }
     }
 }

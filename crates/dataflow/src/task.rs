@@ -24,13 +24,8 @@ pub(crate) const READERS: usize = 0;
 /// A task's position in its plan. Its inputs have lower ones.
 pub(crate) type TaskId = usize;
 
-/// The port from which a reader sends a map's errors, and a table the writes that it rejects.
+/// The port from which a reader sends a map's errors.
 pub(crate) const FAILURES: usize = 1;
-
-/// Where a reader sends its charges from. Partition 0 gets them, a letter for each reader.
-pub(crate) const BILLS: Address = Address { task: 0, port: 1 << 21 };
-/// Where view state from a backup comes from.
-pub(crate) const TRANSPLANTS: Address = Address { task: 0, port: BILLS.port + 1 };
 
 #[derive(Debug)]
 pub(crate) struct Task {

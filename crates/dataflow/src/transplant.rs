@@ -13,9 +13,8 @@ use tidemark_state::{Run, RunBuilder, StateRead};
 
 use crate::Step;
 use crate::codec::malformed;
-use crate::mail::{Inbox, Outbox};
+use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{TABLE_BIT, cohort_of};
-use crate::task::TRANSPLANTS;
 
 /// The arrangements that hold a catalog's cohorts. Fails if this version has given some up.
 pub fn arrangements(catalog: &Catalog, state: &dyn StateRead) -> Result<Vec<ArrangementId>> {
@@ -36,7 +35,9 @@ impl Transplant {
         let mut outbox = Outbox::new(step.partitions);
         for (arrangement, key, value) in &self.entries {
             let key = [&arrangement.0.to_be_bytes(), &key[..]].concat();
-            outbox.post(TRANSPLANTS, self.partition, &key, |bytes| bytes.extend_from_slice(value));
+            outbox.post(Port::Transplants.into(), self.partition, &key, |bytes| {
+                bytes.extend_from_slice(value)
+            });
         }
         outbox.take_all()
     }
@@ -44,7 +45,7 @@ impl Transplant {
 
 /// The state that has been sent to a partition in this epoch.
 pub(crate) fn receive(inbox: &mut Inbox) -> Result<BTreeMap<ArrangementId, Run>> {
-    let letters = inbox.take(TRANSPLANTS);
+    let letters = inbox.take(Port::Transplants.into());
     let mut letters = letters.open()?;
     letters.sort_unstable();
     letters.dedup_by_key(|(key, _)| *key);

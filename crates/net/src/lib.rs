@@ -126,7 +126,7 @@ impl Net {
     }
 
     /// Sets the handler of a service's messages. It runs on the connection's task, so it must be
-    /// quick. Messages that have no handler are dropped.
+    /// quick. Messages that have no handler are dropped. Panics if the service has one already.
     pub fn on_message(
         &self,
         service: Service,
@@ -167,7 +167,8 @@ impl Net {
     }
 
     /// Sets the handler of a call, which runs in a task of its own. A caller without an identity
-    /// is `NodeId(0)`. Until there is a handler, calls fail with `57P03`.
+    /// is `NodeId(0)`. Until there is a handler, calls fail with `57P03`. Panics if another type of
+    /// request has the same number, so that a clash stops every node at its start.
     pub fn serve<R: Request, F>(&self, handler: impl Fn(NodeId, R) -> F + Send + Sync + 'static)
     where
         F: Future<Output = Result<R::Reply>> + Send + 'static,
@@ -176,7 +177,7 @@ impl Net {
             let reply = codec::from_slice(&request).map(|request| handler(from, request));
             async move { Ok(codec::to_vec(&reply?.await?).into()) }.boxed()
         };
-        self.router().set_call_handler(R::SERVICE, Arc::new(erased));
+        self.router().set_call_handler(R::SERVICE, std::any::type_name::<R>(), Arc::new(erased));
     }
 
     /// As [`Self::serve`], and gives each call a handle to `owner`.

@@ -69,7 +69,7 @@ struct Routes {
 #[derive(Default)]
 struct Handlers {
     messages: BTreeMap<Service, MessageHandler>,
-    calls: BTreeMap<Service, CallHandler>,
+    calls: BTreeMap<Service, (&'static str, CallHandler)>,
 }
 
 /// Shuts a router down when it is dropped.
@@ -184,11 +184,16 @@ impl Router {
     }
 
     pub fn set_message_handler(&self, service: Service, handler: MessageHandler) {
-        let _replaced = self.handlers.write().messages.insert(service, handler);
+        let other = self.handlers.write().messages.insert(service, handler);
+        assert!(other.is_none(), "two kinds of message are both service {}", service.0);
     }
 
-    pub fn set_call_handler(&self, service: Service, handler: CallHandler) {
-        let _replaced = self.handlers.write().calls.insert(service, handler);
+    /// `request` names the type of the calls. Only a handler of the same type can be replaced.
+    pub fn set_call_handler(&self, service: Service, request: &'static str, handler: CallHandler) {
+        let replaced = self.handlers.write().calls.insert(service, (request, handler));
+        if let Some((other, _)) = replaced {
+            assert!(other == request, "{other} and {request} are both service {}", service.0);
+        }
     }
 
     pub fn deliver(&self, from: NodeId, message: Frame) {
@@ -199,7 +204,7 @@ impl Router {
     }
 
     pub fn call_handler(&self, service: Service) -> Option<CallHandler> {
-        self.handlers.read().calls.get(&service).cloned()
+        self.handlers.read().calls.get(&service).map(|(_, handler)| handler.clone())
     }
 
     pub fn shutdown(&self) {

@@ -32,6 +32,15 @@ impl Request for Ask {
     type Reply = (NodeId, Bytes);
 }
 
+#[derive(Serialize, Deserialize)]
+struct Rival;
+
+impl Request for Rival {
+    const SERVICE: Service = Ask::SERVICE;
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
 async fn answer(from: NodeId, ask: Ask) -> Result<(NodeId, Bytes)> {
     match ask {
         Ask::Echo(bytes) => return Ok((from, bytes)),
@@ -57,6 +66,12 @@ async fn pair() -> (Net, Net) {
     let (one, two) = (node("127.0.0.1:0", 7, ONE).await, node("127.0.0.1:0", 7, TWO).await);
     one.set_peer(TWO, two.address());
     (one, two)
+}
+
+#[tokio::test]
+#[should_panic(expected = "net::Ask and net::Rival are both service 1")]
+async fn two_requests_cannot_have_one_number() {
+    node("127.0.0.1:0", 7, ONE).await.serve(|_, Rival| async { Ok(()) });
 }
 
 #[tokio::test]

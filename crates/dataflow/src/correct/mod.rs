@@ -42,7 +42,7 @@ pub(crate) use judge::Corrections;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{Mending, mend_groups, mend_top};
 
-use crate::mail::{Address, Outbox};
+use crate::mail::{Outbox, Port};
 use crate::{Batch, Step, codec};
 
 /// What the epoch needs to know of a correction, besides its rows.
@@ -92,23 +92,6 @@ pub enum Objection {
     Conflict,
     /// It may be sent again.
     NotNow,
-}
-
-/// The letters of corrections are sent in the name of the first task, from ports of their own.
-#[derive(Clone, Copy)]
-enum Port {
-    Submissions,
-    Intents,
-    Decided,
-    Claims,
-    Losses,
-    Postponed,
-}
-
-impl From<Port> for Address {
-    fn from(port: Port) -> Self {
-        Self::new(0, (1 << 20) + port as usize)
-    }
 }
 
 fn post(outbox: &mut Outbox, port: Port, to: PartitionId, key: &[u8], value: &impl Serialize) {
