@@ -3,16 +3,31 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::{File, Permissions};
+use std::future::ready;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tidemark_base::env;
+
+/// Many files share the link at once, so the library's 30 s would need a fast one.
+const REQUEST_PATIENCE: &str = "10min";
+
+#[derive(clap::Args)]
+pub struct PlaceArgs {
+    /// A folder on this machine, or s3://BUCKET/PREFIX
+    place: String,
+    /// Without keys for s3://, asks the cloud for those of this machine's or container's role
+    #[arg(long)]
+    instance_credentials: bool,
+}
 
 pub struct Place {
     name: String,
@@ -28,9 +43,11 @@ impl fmt::Display for Place {
 }
 
 impl Place {
-    pub fn open(name: &str) -> anyhow::Result<Self> {
+    pub fn open(
+        PlaceArgs { place: name, instance_credentials }: &PlaceArgs,
+    ) -> anyhow::Result<Self> {
         let (store, folder): (Arc<dyn ObjectStore>, _) = match name.split_once("://") {
-            Some(("s3", rest)) => (bucket(rest)?, None),
+            Some(("s3", rest)) => (bucket(rest, *instance_credentials)?, None),
             Some((scheme, _)) => bail!("{scheme}:// is not supported: give a folder or s3://"),
             None => {
                 ensure!(std::path::Path::new(name).is_dir(), "{name} is not a folder");
@@ -42,12 +59,15 @@ impl Place {
     }
 
     /// Opens a place that holds nothing. A new folder is for its owner alone.
-    pub async fn create(name: &str) -> anyhow::Result<Self> {
+    pub async fn create(args: &PlaceArgs) -> anyhow::Result<Self> {
+        let name = &args.place;
         if !name.contains("://") {
             create_folder(name.as_ref()).with_context(|| format!("cannot create {name}"))?;
         }
-        let place = Self::open(name)?;
-        let first = place.store.list(None).next().await.transpose();
+        let place = Self::open(args)?;
+        // A folder that was made in a store's console is an object with the prefix's own name.
+        let is_inside = |file: &ObjectMeta| ready(!file.location.as_ref().is_empty());
+        let first = place.store.list(None).try_filter(is_inside).try_next().await;
         let first = first.with_context(|| format!("cannot list {place}"))?;
         ensure!(first.is_none(), "{place} is not empty; each backup needs a place of its own");
         Ok(place)
@@ -96,9 +116,23 @@ fn create_folder(path: &std::path::Path) -> std::io::Result<()> {
 }
 
 /// Credentials, the region and the endpoint come from the usual `AWS_` variables.
-fn bucket(address: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
+fn bucket(address: &str, may_use_role: bool) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
     ensure!(!bucket.is_empty(), "s3:// needs a bucket, as in s3://BUCKET/PREFIX");
-    let builder = object_store::aws::AmazonS3Builder::from_env().with_bucket_name(bucket);
-    Ok(Arc::new(object_store::prefix::PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let value = |key| builder.get_config_value(&key).filter(|value| !value.is_empty());
+    // Left to itself, the library would ask the cloud's metadata service for keys.
+    ensure!(
+        may_use_role || value(Key::AccessKeyId).and(value(Key::SecretAccessKey)).is_some(),
+        "s3:// needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or --instance-credentials to use \
+         the role of this machine or container"
+    );
+    if let Some(endpoint) = value(Key::S3Endpoint).or(value(Key::Endpoint)) {
+        let is_plain = endpoint.starts_with("http://");
+        let has_scheme = is_plain || endpoint.starts_with("https://");
+        ensure!(has_scheme, "the endpoint {endpoint} must begin with https:// or http://");
+        builder = builder.with_allow_http(is_plain);
+    }
+    let builder = builder.with_config(Key::Client(ClientConfigKey::Timeout), REQUEST_PATIENCE);
+    Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
 }

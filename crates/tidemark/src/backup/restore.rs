@@ -11,7 +11,7 @@ use tidemark_node::backup::{BeginRestore, Contents, FinishRestore, LoadFile, Res
 use tokio::time::sleep;
 
 use super::manifest::{Entry, Manifest};
-use super::place::Place;
+use super::place::{Place, PlaceArgs};
 use super::{Jobs, Progress, is_passing};
 use crate::admin::Target;
 use crate::process::say;
@@ -22,8 +22,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder on this machine, or s3://BUCKET/PREFIX
-    place: String,
+    #[command(flatten)]
+    place: PlaceArgs,
     /// Only reads the whole backup and checks it. Needs no cluster
     #[arg(long)]
     check: bool,

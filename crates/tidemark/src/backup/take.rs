@@ -16,7 +16,7 @@ use tidemark_node::backup::{
 use tokio::time::{sleep, timeout};
 
 use super::manifest::{Entry, Manifest, sha256};
-use super::place::Place;
+use super::place::{Place, PlaceArgs};
 use super::{Jobs, Progress, is_passing};
 use crate::admin::{Target, first_answer};
 use crate::process::{say, warn};
@@ -29,8 +29,8 @@ const ROUND_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder on this machine, or s3://BUCKET/PREFIX. It must be new or empty
-    place: String,
+    #[command(flatten)]
+    place: PlaceArgs,
     #[command(flatten)]
     jobs: Jobs,
     #[command(flatten)]

@@ -26,7 +26,7 @@ pub fn fails_with(output: Output, message: &str) {
     assert!(!output.status.success() && said.contains(message), "{said}");
 }
 
-fn text(path: &Path) -> &str {
+pub fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }
 
@@ -34,7 +34,7 @@ async fn refusal(client: &Client, sql: &str) -> Option<String> {
     Some(rows(client, sql).await.err()?.code()?.code().to_owned())
 }
 
-async fn sample(arguments: &[&str]) -> (Cluster, Client) {
+pub async fn sample(arguments: &[&str]) -> (Cluster, Client) {
     let cluster = Cluster::start(arguments).await;
     let client = cluster.connect(0).await;
     sampler::create(&client).await;
@@ -109,6 +109,7 @@ async fn a_backup_under_load_outlasts_the_history_and_a_node_and_fits_other_clus
         succeeds(target.command(&["restore", text(place.path())]));
         let client = target.connect(target.nodes.len() - 1).await;
         sampler::assert_same(&sampler::contents(&client).await, &expected);
+        sampler::check_roles(|user, password| target.nodes[0].url_for(user, password)).await;
         sampler::check_life(&client, 1).await;
     }
 }
@@ -206,27 +207,4 @@ async fn restored_views_know_what_time_has_passed_and_which_rows_are_gone() {
     // A small cohort is filled again when a view joins it, unless that would lose something.
     run(&client, ["CREATE MATERIALIZED VIEW live AS SELECT count(*) FROM t"]).await;
     assert_eq!(rows(&client, "SELECT * FROM due, low, live").await.unwrap(), ["3 1 2"]);
-}
-
-#[tokio::test]
-#[ignore = "it needs the server of scripts/with-s3"]
-async fn a_backup_is_kept_in_an_object_store() {
-    let endpoint = std::env::var("TIDEMARK_S3").expect("scripts/with-s3 sets it");
-    let command = |cluster: &Cluster, name: &str, place: &str| {
-        let mut command = tidemark();
-        command.args([name, place, "--dir", text(cluster.dir.path())]).env_clear();
-        command.envs([("AWS_ENDPOINT", &endpoint[..]), ("AWS_ALLOW_HTTP", "true")]);
-        command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
-        command.output().unwrap()
-    };
-    let (source, client) = sample(&["--nodes", "1"]).await;
-    succeeds(command(&source, "backup", "s3://backups/daily/12"));
-    succeeds(command(&source, "backup", "s3://backups/daily/1/"));
-    fails_with(command(&source, "backup", "s3://backups/daily"), "is not empty");
-    fails_with(command(&source, "backup", "s3://absent/daily"), "cannot list");
-    let target = Cluster::start(&["--nodes", "3"]).await;
-    fails_with(command(&target, "restore", "s3://backups/weekly"), "has no manifest.json");
-    succeeds(command(&target, "restore", "s3://backups/daily/1"));
-    let restored = sampler::contents(&target.connect(0).await).await;
-    sampler::assert_same(&restored, &sampler::contents(&client).await);
 }

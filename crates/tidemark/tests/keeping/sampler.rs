@@ -4,13 +4,23 @@ use std::collections::BTreeMap;
 
 use tokio_postgres::Client;
 
-use crate::harness::rows;
+use crate::harness::{connect, rows};
 
 /// The sorted rows of each relation, or the error that reading it gives.
 pub type Contents = BTreeMap<String, Vec<String>>;
 
 /// What is kept of a cluster besides the rows of its relations.
 const DEFINITIONS: [&str; 2] = ["SELECT name, state FROM system.views", "SHOW view_time_limit"];
+/// These find rows by hashes and bounds, which a scan of everything does not use.
+const LOOKUPS: [&str; 7] = [
+    "SELECT id FROM events WHERE site = 3",
+    "SELECT id FROM events WHERE ts < '2020-01-01 05:00Z'",
+    "SELECT n FROM by_day WHERE day = '2020-01-03'",
+    "SELECT n FROM by_name WHERE name = 'name 4'",
+    "SELECT id FROM latest WHERE id IN (2, 3, 5, 6, 8, 9)",
+    "SELECT n FROM totals WHERE site = 5",
+    "SELECT price FROM area_days WHERE area = 'area 1'",
+];
 
 fn statements() -> impl Iterator<Item = &'static str> {
     include_str!("sampler.sql").split("\n\n").skip(1)
@@ -44,6 +54,8 @@ pub async fn create(client: &Client) {
         "CREATE MATERIALIZED VIEW paused AS SELECT count(*) FROM events",
         "DROP MATERIALIZED VIEW dropped",
         "ALTER MATERIALIZED VIEW paused SUSPEND",
+        "CREATE ROLE staff; CREATE USER ann PASSWORD 'hers' IN ROLE staff",
+        "GRANT SELECT ON overall TO staff",
     ];
     run(client, history).await;
 }
@@ -65,6 +77,8 @@ pub async fn write(client: &Client, round: i64) {
         format!("INSERT INTO events {events}"),
         format!("INSERT INTO latest {events} WHERE n % 3 <> 1"),
         format!("INSERT INTO ticks {ticks}; INSERT INTO all_ticks {ticks}"),
+        format!("INSERT INTO by_day SELECT date '2020-01-01' + (n % 7)::int, n {series}"),
+        format!("INSERT INTO by_name SELECT 'name ' || n % 7, n {series}"),
         format!("DELETE FROM events WHERE id IN ({last}, {first} - 3, {first} - 30)"),
         format!("UPDATE events SET price = price + 1, note = 'changed' WHERE id % 50 = {round}"),
         format!("DELETE FROM latest WHERE id % 41 = {round}"),
@@ -91,10 +105,10 @@ pub async fn contents(client: &Client) -> Contents {
         let rows = answer(client, &format!("SELECT * FROM \"{name}\"")).await;
         contents.insert(name, rows);
     }
-    for sql in DEFINITIONS {
-        let mut definitions = rows(client, sql).await.unwrap();
-        definitions.sort();
-        contents.insert(sql.into(), definitions);
+    for sql in DEFINITIONS.into_iter().chain(LOOKUPS) {
+        let mut found = rows(client, sql).await.unwrap();
+        found.sort();
+        contents.insert(sql.into(), found);
     }
     contents
 }
@@ -134,4 +148,12 @@ pub async fn check_life(client: &Client, rounds: i64) {
     let counts = "SELECT (SELECT count(*) FROM events) = (SELECT * FROM paused),
         (SELECT count(*) FROM failing) = (SELECT count(*) FROM places)";
     assert_eq!(answer(client, counts).await, ["t t"]);
+}
+
+/// Checks that a role has its password and its rights, given the URL for a user and a password.
+pub async fn check_roles(url_for: impl Fn(&str, &str) -> String) {
+    assert!(connect(&url_for("ann", "not hers")).await.is_err());
+    let ann = connect(&url_for("ann", "hers")).await.unwrap();
+    assert_eq!(answer(&ann, "SELECT count(*) FROM overall").await, ["1"]);
+    assert_eq!(answer(&ann, "SELECT count(*) FROM events").await, ["ERROR 42501"]);
 }

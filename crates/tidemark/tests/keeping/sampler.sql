@@ -20,6 +20,10 @@ CREATE TABLE ticks (site int, ts timestamptz, n int) WITH (shard_by = 'site', ti
 
 CREATE TABLE all_ticks (site int, ts timestamptz, n int);
 
+CREATE TABLE by_day (day date, n int) WITH (shard_by = 'day');
+
+CREATE TABLE by_name (name text, n int) WITH (shard_by = 'name');
+
 CREATE MATERIALIZED VIEW copied AS SELECT * FROM events WHERE id % 7 = 0;
 
 CREATE MATERIALIZED VIEW totals AS SELECT site, count(*) AS n, sum(price) AS price, sum(kw) AS kw,
