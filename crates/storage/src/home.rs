@@ -71,8 +71,38 @@ impl<F: FnMut(RegionId) -> bool> OnIntegers for IntegerHomes<F> {
 #[cfg(test)]
 mod tests {
     use arrow::array::{Int16Array, Int64Array, StringArray};
+    use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 
     use super::*;
+
+    /// Stored rows lie where these say, and most of the texts are Arrow's.
+    #[test]
+    fn homes_are_those_of_format_1() {
+        assert_eq!(RegionId::home_of("17", 12_000), RegionId(10_414));
+        let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()));
+        let cases = [
+            ("t", DataType::Boolean, "true"),
+            ("1e21", DataType::Float32, "1e21"),
+            ("2", DataType::Float64, "2.0"),
+            ("-1.5", DataType::Decimal128(8, 2), "-1.50"),
+            ("2020-02-29", DataType::Date32, "2020-02-29"),
+            (
+                "2020-02-29 01:02:03.5",
+                DataType::Timestamp(TimeUnit::Microsecond, None),
+                "2020-02-29T01:02:03.500",
+            ),
+            ("2020-02-29 01:02:03Z", zoned, "2020-02-29T01:02:03Z"),
+            (
+                "1 month 2 days 3 seconds",
+                DataType::Interval(IntervalUnit::MonthDayNano),
+                "1 mons 2 days 3.000000000 secs",
+            ),
+        ];
+        for (value, data_type, text) in cases {
+            let key = arrow::compute::cast(&StringArray::from(vec![value]), &data_type).unwrap();
+            assert_eq!(homes(&key, 12_000).unwrap(), [RegionId::home_of(text, 12_000)], "{text}");
+        }
+    }
 
     #[test]
     fn a_key_has_the_home_of_the_producer_of_that_name() {

@@ -58,7 +58,7 @@ fn text(path: &Path) -> anyhow::Result<String> {
 }
 
 impl Layout {
-    fn load(dir: &Path) -> anyhow::Result<Option<Self>> {
+    pub(super) fn load(dir: &Path) -> anyhow::Result<Option<Self>> {
         let path = dir.join(FILE);
         let read =
             || anyhow::Ok(fs::read_if_present(&path)?.map(|b| codec::decode(&b)).transpose()?);

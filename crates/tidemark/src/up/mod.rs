@@ -55,6 +55,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut signals = Signals::listen()?;
+    // A folder of another release is refused before the lock writes to it.
+    Layout::load(&args.dir)?;
     let _lock = FolderLock::take(&args.dir)?;
     let mut claims = ports::Claims::default();
     let mut layout = Layout::open(&args.dir.canonicalize()?, &args, &mut claims)?;
