@@ -77,3 +77,8 @@ pub(crate) fn division_by_zero() -> Error {
 fn first_line(text: &str) -> &str {
     text.lines().next().unwrap_or_default()
 }
+
+/// Refuses a construct by name, and says what to do without it.
+pub fn refusal(construct: impl std::fmt::Display, advice: &str) -> Error {
+    Code::NOT_SUPPORTED.error(format!("{}; {advice}", Error::unsupported(construct)))
+}

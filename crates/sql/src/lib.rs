@@ -15,7 +15,7 @@ mod view;
 
 pub use bind::{Action, Bound, Table, Tables, bind, undefined_table};
 pub use datafusion::sql::sqlparser;
-pub use error::{error, external, too_many_rows};
+pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
     Function, extreme, interpolate, is_recomputed, opaque, ordered_set, percentile_cont, ranking,
     recomputed,

@@ -47,8 +47,20 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
         Sql::Timestamp(None | Some(6), Tz | WithTimeZone) => TimestampTz,
         Sql::Timestamp(None | Some(6), _) => Timestamp,
         Sql::Interval { fields: None, precision: None } => Interval,
-        _ => return Err(Error::unsupported(format!("type {}", name.to_string().to_lowercase()))),
+        _ => return Err(missing_type(&name.to_string().to_lowercase())),
     })
+}
+
+fn missing_type(name: &str) -> Error {
+    let advice = match name.split(['(', ' ']).next().unwrap_or(name) {
+        "serial" | "smallserial" | "bigserial" => "use int or bigint, and give each row its value",
+        "uuid" | "json" | "jsonb" | "xml" | "inet" | "char" | "character" => "use text",
+        "timestamp" | "timestamptz" => "leave the precision out, for microseconds",
+        "time" => "use interval, for the time since midnight",
+        "money" => "use numeric(18,2)",
+        _ => return Error::unsupported(format!("type {name}")),
+    };
+    crate::refusal(format!("type {name}"), advice)
 }
 
 fn declared_numeric(precision: u64, scale: i64) -> Result<ColumnType> {

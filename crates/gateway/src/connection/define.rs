@@ -10,6 +10,7 @@ use super::{Connection, NOTICE};
 use crate::copy::find_columns;
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
+use crate::statement::Needless;
 
 /// Writes trust their node's catalog, to keep the meta group off their path. A node that misses a
 /// drop would bind a reused name to the old table, whose regions refuse the write with `40001`.
@@ -87,10 +88,12 @@ impl Connection {
         }
     }
 
-    /// An index that is not unique changes no answer, and tools create them unasked.
-    pub(super) async fn skip_index(&mut self, table: &str, columns: &[String]) -> Result<()> {
-        find_columns(self.catalog().await?.find(table)?, columns)?;
-        self.skip(NOTICE.error("Tidemark has no indexes"));
+    pub(super) async fn skip_needless(&mut self, command: &Needless) -> Result<()> {
+        let catalog = self.catalog().await?;
+        for (table, columns) in &command.tables {
+            find_columns(catalog.find(table)?, columns)?;
+        }
+        self.skip(NOTICE.error(command.reason));
         Ok(())
     }
 

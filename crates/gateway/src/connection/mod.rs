@@ -11,6 +11,7 @@
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
 mod contention;
+mod cursor;
 mod define;
 mod draft;
 mod lists;
@@ -227,9 +228,12 @@ impl Connection {
             Statement::Truncate(names) => self.truncate(names, is_last).await,
             Statement::ExplainView(name) => self.explain_view(name).await.map(Reply::Rows),
             Statement::CreateTableAs(table) => self.create_table_as(table).await,
-            Statement::CreateIndex { table, columns } => {
-                self.skip_index(table, columns).await.map(done("CREATE INDEX"))
+            Statement::Needless(it) => self.skip_needless(it).await.map(done(it.tag)),
+            Statement::Declare { name, .. } => {
+                self.declare(name, prepared, parameters).await.map(done("DECLARE CURSOR"))
             }
+            Statement::Fetch { cursor, count } => self.fetch(cursor, *count).map(Reply::Rows),
+            Statement::Close(name) => self.close(name.as_deref()).map(done("CLOSE CURSOR")),
             Statement::Define(definition) => {
                 self.define(definition).await.map(done(definition.tag()))
             }

@@ -99,7 +99,15 @@ impl Connection {
             Some(bound) => bound.plan.parameters.clone(),
             None => hints.iter().map(|hint| hint.unwrap_or(ColumnType::Text)).collect(),
         };
+        let description = bound.as_ref().and_then(|bound| bound.description.as_ref());
+        let mut array_columns =
+            description.map(|it| it.1.array_columns.clone()).unwrap_or_default();
         let columns = match (&*statement, &bound) {
+            (Statement::Fetch { cursor, .. }, _) => {
+                let cursor = self.cursor(cursor)?;
+                array_columns.clone_from(&cursor.array_columns);
+                Some(cursor.columns.clone())
+            }
             (Statement::Planned(..), Some(bound)) if !statement.is_write() => {
                 Some(bound.plan.columns.clone())
             }
@@ -107,8 +115,6 @@ impl Connection {
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,
         };
-        let description = bound.as_ref().and_then(|bound| bound.description.as_ref());
-        let array_columns = description.map(|(_, it)| it.array_columns.clone()).unwrap_or_default();
         let bound = Mutex::new(bound);
         Ok(Prepared {
             statement,

@@ -1,5 +1,6 @@
 //! Transactions. A connection is always in one, which is implicit until BEGIN.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
@@ -7,6 +8,7 @@ use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
 use tidemark_node::Snapshot;
 
+use super::cursor::Cursor;
 use super::draft::Draft;
 use super::savepoint::Savepoint;
 use super::unsaved::Unsaved;
@@ -41,6 +43,7 @@ pub struct Transaction {
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
     pub savepoints: Vec<Savepoint>,
+    pub cursors: HashMap<String, Cursor>,
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
     pub has_defined: bool,
@@ -63,6 +66,7 @@ impl Transaction {
             draft: Draft::default(),
             is_drafting: false,
             savepoints: Vec::new(),
+            cursors: HashMap::new(),
             must_flush: false,
             has_defined: false,
             settings_at_start: settings.clone(),
@@ -194,6 +198,7 @@ impl Connection {
             return self.start_next();
         }
         transaction.block = Block::Failed;
+        transaction.cursors.clear();
         if transaction.savepoints.is_empty() {
             (transaction.unsaved, transaction.held) = (None, None);
         }

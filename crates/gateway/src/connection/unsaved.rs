@@ -4,7 +4,7 @@
 //! which is encoded as one part, and the rows of tables that the transaction's draft defines, whose
 //! ids are not known yet.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -31,8 +31,8 @@ pub struct Unsaved {
     drafted: Vec<(Arc<Relation>, RecordBatch)>,
     /// The same rows under their provisional ids, so that too many fail before the commit.
     rehearsal: WriteBuilder,
-    /// The rows that statements have chosen by their keys alone.
-    keys: HashSet<(RelationId, Box<[u8]>)>,
+    /// The rows that statements have chosen by their keys alone, each with how many came before it.
+    keys: HashMap<(RelationId, Box<[u8]>), usize>,
     /// The tables that have rows other than those.
     unlisted: BTreeSet<RelationId>,
 }
@@ -55,6 +55,8 @@ pub struct Mark {
     tables: BTreeMap<RelationId, bool>,
     deletions: Deletions,
     drafted: usize,
+    keys: usize,
+    unlisted: BTreeSet<RelationId>,
 }
 
 /// The size of a batch's own rows, whatever buffers they share with others.
@@ -115,7 +117,8 @@ impl Unsaved {
         let keys = RowConverter::new(fields).and_then(|converter| converter.convert_columns(&key));
         for key in &keys.map_err(Error::internal)? {
             self.memory.try_grow(key.data().len() + KEY_OVERHEAD_BYTES)?;
-            if !self.keys.insert((table.id, key.data().into())) {
+            let (key, number) = ((table.id, key.data().into()), self.keys.len());
+            if *self.keys.entry(key).or_insert(number) < number {
                 return Err(Code::NOT_SUPPORTED.error(format!(
                     "changing a row of \"{}\" twice in one transaction is not supported; \
                      COMMIT first",
@@ -157,14 +160,17 @@ impl Unsaved {
             tables: self.tables.clone(),
             deletions: self.deletions.clone(),
             drafted: self.drafted.len(),
+            keys: self.keys.len(),
+            unlisted: self.unlisted.clone(),
         })
     }
 
-    /// Listed keys stay, which can only refuse a statement that would have been right.
     pub fn rewind(&mut self, mark: Mark) {
         self.builder.rewind(mark.builder);
         self.rehearsal.rewind(mark.rehearsal);
         self.drafted.truncate(mark.drafted);
+        self.keys.retain(|_, number| *number < mark.keys);
+        self.unlisted = mark.unlisted;
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
     }
 

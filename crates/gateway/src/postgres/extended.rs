@@ -141,6 +141,11 @@ impl Client {
                 self.wire.send(ParameterDescription::new(statement.parameter_oids.clone()));
                 (statement, Formats::default())
             }
+            (b'P', name) if let Ok(cursor) = self.connection.cursor(&name) => {
+                let (columns, arrays) = (&cursor.columns, &cursor.array_columns);
+                self.wire.send(types::row_description(columns, arrays, &Formats::default()));
+                return Ok(());
+            }
             (b'P', name) => {
                 let portal = self.portals.get(&name).ok_or_else(|| no_such_portal(&name))?;
                 (portal.statement.clone(), portal.formats.clone())

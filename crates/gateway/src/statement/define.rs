@@ -6,7 +6,7 @@ use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
-use tidemark_sql::{column_type, identifier};
+use tidemark_sql::{column_type, identifier, refusal};
 
 use super::lexer::Lexer;
 use super::{
@@ -176,7 +176,12 @@ fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
                 ColumnOption::Null => {}
                 ColumnOption::NotNull => column.nullable = false,
                 ColumnOption::PrimaryKey(_) => keys.push(vec![column.name.clone()]),
-                other => return Err(Error::unsupported(format!("the column constraint {other}"))),
+                ColumnOption::Default(value) if value.to_string() == "NULL" => {}
+                other => {
+                    let advice =
+                        "a column can be NOT NULL or a PRIMARY KEY, and its default is NULL";
+                    return Err(refusal(format!("the column constraint {other}"), advice));
+                }
             }
         }
         columns.push(column);
@@ -194,27 +199,6 @@ fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
         return Err(Code::INVALID_TABLE_DEFINITION.error("multiple primary keys are not allowed"));
     }
     Ok((columns, keys.pop()))
-}
-
-/// Reads the rest of a CREATE INDEX on plain columns.
-pub fn create_index(lexer: &mut Lexer) -> Result<Statement> {
-    lexer.words("concurrently");
-    lexer.words("if not exists");
-    if !lexer.words("on") {
-        lexer.name()?;
-        lexer.expect_words("on")?;
-    }
-    let table = relation_name(lexer)?;
-    lexer.words("using btree");
-    let column = |lexer: &mut Lexer| {
-        let name = lexer.name()?;
-        let _ = lexer.words("asc") || lexer.words("desc");
-        Ok(name)
-    };
-    match lexer.group(column) {
-        Ok(columns) if lexer.is_at_end() => Ok(Statement::CreateIndex { table, columns }),
-        _ => Err(Error::unsupported("this form of CREATE INDEX")),
-    }
 }
 
 fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {

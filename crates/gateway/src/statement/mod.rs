@@ -4,8 +4,10 @@
 //! grammars, several of them ours alone, and are read here, so that ingest never builds a tree.
 
 mod access;
+mod cursor;
 mod define;
 mod lexer;
+mod needless;
 mod session;
 
 use std::sync::Arc;
@@ -14,14 +16,15 @@ use std::time::Duration;
 use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result};
 use tidemark_catalog::{Column, Relation};
 use tidemark_node::{Setting, ViewOptions};
-use tidemark_sql::MAX_SQL_BYTES;
 use tidemark_sql::sqlparser::ast;
+use tidemark_sql::{MAX_SQL_BYTES, refusal};
 
 use crate::copy::{Columns, Options};
 pub use access::AccessCommand;
 pub use define::TableAs;
 pub use lexer::unescape;
 use lexer::{Lexer, Token};
+pub use needless::Needless;
 pub use tidemark_catalog::MAX_COLUMNS;
 
 /// The most statements in one text.
@@ -31,9 +34,8 @@ pub const MAX_STATEMENTS: usize = 100_000;
 const PLANNING_BYTES_PER_TOKEN: usize = 512;
 
 /// The first words of PostgreSQL's other commands, which are refused by name.
-const OTHER_COMMANDS: &str = "alter analyze call checkpoint close cluster comment create declare \
-    discard do drop execute fetch import listen load lock merge move notify prepare reindex \
-    security subscribe unlisten vacuum";
+const OTHER_COMMANDS: &str = "alter call checkpoint cluster comment create discard do drop execute \
+    import listen load lock merge move notify prepare reindex security subscribe unlisten";
 
 #[derive(Debug)]
 pub enum Statement {
@@ -74,10 +76,17 @@ pub enum Statement {
     Truncate(Vec<String>),
     ExplainView(String),
     CreateTableAs(TableAs),
-    CreateIndex {
-        table: String,
-        columns: Vec<String>,
+    Needless(Needless),
+    Declare {
+        name: String,
+        query: Box<ast::Statement>,
     },
+    Fetch {
+        cursor: String,
+        count: usize,
+    },
+    /// Closes one cursor, or all.
+    Close(Option<String>),
     Define(Definition),
 }
 
@@ -133,7 +142,9 @@ impl Statement {
     /// What the query engine runs for this statement, if anything.
     pub fn query(&self) -> Option<&ast::Statement> {
         match self {
-            Self::Planned(query, _) | Self::CopyTo { query, .. } => Some(query),
+            Self::Planned(query, _) | Self::CopyTo { query, .. } | Self::Declare { query, .. } => {
+                Some(query)
+            }
             _ => None,
         }
     }
@@ -220,8 +231,15 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     if let Some(definition) = define::parse(lexer)? {
         return Ok(Statement::Define(definition));
     }
-    if lexer.words("create index") {
-        return define::create_index(lexer);
+    if let Some(statement) = cursor::parse(lexer)? {
+        return Ok(statement);
+    }
+    if let Some(command) = needless::parse(lexer)? {
+        return Ok(Statement::Needless(command));
+    }
+    if lexer.words("table") {
+        let query = planned(&format!("SELECT * FROM {}", lexer.take_rest()))?;
+        return Ok(Statement::Planned(query, None));
     }
     if lexer.words("truncate") {
         return define::truncate(lexer);
@@ -256,7 +274,17 @@ fn unsupported_command(lexer: &mut Lexer) -> Error {
             break;
         }
     }
-    Error::unsupported(words.join(" "))
+    let command = words.join(" ");
+    let advice = match &*command {
+        "CREATE VIEW" | "CREATE OR REPLACE VIEW" | "ALTER VIEW" | "DROP VIEW" => {
+            "say MATERIALIZED VIEW, which here is always up to date"
+        }
+        "CREATE SCHEMA" | "CREATE DATABASE" => "there is one database, with the one schema public",
+        "MERGE" => "INSERT replaces the row that has the same primary key",
+        "SUBSCRIBE" => "say COPY (SUBSCRIBE view) TO STDOUT",
+        _ => return Error::unsupported(command),
+    };
+    refusal(command, advice)
 }
 
 fn planned(sql: &str) -> Result<Box<ast::Statement>> {

@@ -1,5 +1,6 @@
 //! INSERT, UPDATE and DELETE, each as a query for the whole rows to write.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{Distinct, DistinctOn, Expr, JoinType, LogicalPlan};
@@ -12,8 +13,8 @@ use super::from::{Source, aliased};
 use super::query::values_width;
 use super::scope::{Place, Scope};
 use super::{Action, Binder, Output, Rows, Table, Typed, excerpt, filter, name_parts, refuse};
-use crate::error;
 use crate::types::{Context, can_cast, type_name};
+use crate::{error, identifier, refusal};
 
 /// The rows that an UPDATE or DELETE acts on, perhaps joined to others.
 struct Targets {
@@ -30,7 +31,6 @@ struct Targets {
 impl Binder<'_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<(Action, Rows)> {
         refuse(&[
-            (insert.on.is_some(), "ON CONFLICT"),
             (insert.returning.is_some() || insert.output.is_some(), "RETURNING"),
             (
                 insert.or.is_some() || insert.ignore || insert.replace_into || insert.overwrite,
@@ -41,7 +41,12 @@ impl Binder<'_> {
         let ast::TableObject::TableName(name) = &insert.table else {
             return Err(Error::unsupported(excerpt(insert)));
         };
-        let relation = writable(&self.table(name)?, name)?;
+        let table = self.table(name)?;
+        let relation = writable(&table, name)?;
+        if insert.on.as_ref().is_some_and(|on| !replaces_row(on, &relation, table.primary_key())) {
+            let advice = "a plain INSERT replaces the whole row that has the same primary key";
+            return Err(refusal("ON CONFLICT that keeps a part of the old row", advice));
+        }
         let listed = column_indexes(&relation, &insert.columns, Code::DUPLICATE_COLUMN)?;
         let targets = |width: usize| {
             let available = if listed.is_empty() {
@@ -304,4 +309,30 @@ fn outputs(relation: &Relation) -> Vec<Output> {
         untyped: None,
     };
     relation.columns.iter().map(output).collect()
+}
+
+/// Whether an ON CONFLICT asks for what INSERT does anyway: on the key, to set every other column
+/// to its `excluded` value.
+fn replaces_row(on: &ast::OnInsert, table: &Relation, key: &[usize]) -> bool {
+    let ast::OnInsert::OnConflict(ast::OnConflict {
+        conflict_target: Some(ast::ConflictTarget::Columns(target)),
+        action: ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection: None }),
+    }) = on
+    else {
+        return false;
+    };
+    let place = |name: &ast::Ident| table.columns.iter().position(|it| it.name == identifier(name));
+    let copied = |assignment: &ast::Assignment| match (&assignment.target, &assignment.value) {
+        (ast::AssignmentTarget::ColumnName(name), Sql::CompoundIdentifier(value)) => {
+            let ([name], [row, column]) = (&name.0[..], &value[..]) else { return None };
+            place(name.as_ident()?)
+                .filter(|&it| identifier(row) == "excluded" && place(column) == Some(it))
+        }
+        _ => None,
+    };
+    let key: BTreeSet<_> = key.iter().copied().collect();
+    let target: Option<BTreeSet<_>> = target.iter().map(place).collect();
+    let copied: Option<BTreeSet<_>> = assignments.iter().map(copied).collect();
+    target.as_ref() == Some(&key)
+        && copied.is_some_and(|it| it.union(&key).count() == table.columns.len())
 }

@@ -8,7 +8,7 @@ use datafusion::logical_expr::{
     EmptyRelation, Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, LogicalPlanBuilder,
     Operator, TableSource, lit,
 };
-use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor};
+use datafusion::sql::sqlparser::ast::{self, JoinOperator, SelectItem, TableFactor};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
@@ -222,6 +222,38 @@ impl Binder<'_> {
         let columns = plan.schema().columns();
         self.scans.insert(qualifier, key.iter().map(|&index| columns[index].clone()).collect());
         Ok(plan)
+    }
+
+    /// For `SELECT generate_series(..), ..` without FROM: the series, and the list that reads it.
+    pub(super) fn listed_series(
+        &mut self,
+        select: &ast::Select,
+    ) -> Result<Option<(Source, Vec<SelectItem>)>> {
+        const NAME: &str = "generate_series";
+        let is_plain = select.having.is_none()
+            && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        for (index, item) in select.projection.iter().enumerate() {
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                && let ast::Expr::Function(call @ ast::Function { over: None, filter: None, .. }) =
+                    expr
+                && let ast::FunctionArguments::List(arguments) = &call.args
+                && select.from.is_empty()
+                && is_plain
+                && function_name(&call.name)? == NAME
+            {
+                let (rows, mut list) =
+                    (self.table_function(NAME, &arguments.args, None)?, select.projection.clone());
+                let expr = ast::Expr::Identifier(NAME.into());
+                list[index] = match item {
+                    SelectItem::ExprWithAlias { alias, .. } => {
+                        SelectItem::ExprWithAlias { expr, alias: alias.clone() }
+                    }
+                    _ => SelectItem::UnnamedExpr(expr),
+                };
+                return Ok(Some((aliased(rows, None, None)?, list)));
+            }
+        }
+        Ok(None)
     }
 
     /// `generate_series`, as the first ordinals, each times the step, plus the start.

@@ -1,6 +1,7 @@
 //! One SELECT, in the order of its meaning: FROM, WHERE, groups, HAVING, windows, the list,
 //! DISTINCT, ORDER BY.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{
@@ -53,16 +54,21 @@ impl Binder<'_> {
         order_by: &[ast::OrderByExpr],
     ) -> Result<Rows> {
         check_clauses(select)?;
-        let (mut plan, scope) = self.from(&select.from)?;
+        let series = self.listed_series(select)?;
+        let (allows_aggregates, windows) = match series {
+            // PostgreSQL would compute them before the series.
+            Some(_) => (false, None),
+            None => (true, Some(&select.named_window[..])),
+        };
+        let ((mut plan, scope), list) = match series {
+            Some((source, list)) => (source, Cow::Owned(list)),
+            None => (self.from(&select.from)?, Cow::Borrowed(&select.projection)),
+        };
         if let Some(condition) = &select.selection {
             plan = filter(plan, self.predicate(condition, scope.at("WHERE"))?)?;
         }
-        let at = Place {
-            allows_aggregates: true,
-            windows: Some(&select.named_window),
-            ..scope.at("SELECT")
-        };
-        let items = self.items(&select.projection, at)?;
+        let at = Place { allows_aggregates, windows, ..scope.at("SELECT") };
+        let items = self.items(&list, at)?;
         let grouping = self.grouping(&select.group_by, &items, &scope)?;
         let mut computed = Computed(items.iter().map(|item| item.value.expr.clone()).collect());
         let order = self.keys(order_by.iter().map(|key| &key.expr), &items, &mut computed, at)?;
