@@ -32,9 +32,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
 use crate::plan::{percentile, simplify, states, variance};
-use crate::run::{failure_of, task_failed};
+use crate::run::{Context, failure_of, task_failed};
 use crate::tables::{Source, visit};
-use crate::{Rows, prune};
+use crate::{Rows, metering, packing, prune, stopping};
 
 /// A query that reads no more rows than this is cheap, whatever it does with them.
 pub(crate) const CHEAP_ROWS: u64 = 200_000;
@@ -262,24 +262,25 @@ impl Lane {
         async move { task.await.map_err(task_failed)? }
     }
 
+    /// The same rows, made on a thread of their own and a little ahead of their consumer.
+    pub(crate) fn detach(&self, mut rows: Rows) -> Rows {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+        let task = self.threads.spawn(async move {
+            while let Some(batch) = rows.try_next().await? {
+                let _unwanted = sender.send(batch).await;
+            }
+            Ok(())
+        });
+        let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
+        batches.chain(failure_of(AbortOnDropHandle::new(task))).boxed()
+    }
+
     /// The rows of several streams, each of which gets a thread.
     pub(crate) fn merge(&self, streams: Vec<Rows>) -> Rows {
-        let streams = match <[Rows; 1]>::try_from(streams) {
-            Ok([only]) => return only,
-            Err(streams) => streams,
-        };
-        let detach = |mut rows: Rows| {
-            let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
-            let task = self.threads.spawn(async move {
-                while let Some(batch) = rows.try_next().await? {
-                    let _unwanted = sender.send(batch).await;
-                }
-                Ok(())
-            });
-            let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
-            batches.chain(failure_of(AbortOnDropHandle::new(task))).boxed()
-        };
-        stream::select_all(streams.into_iter().map(detach)).boxed()
+        match <[Rows; 1]>::try_from(streams) {
+            Ok([only]) => only,
+            Err(all) => stream::select_all(all.into_iter().map(|rows| self.detach(rows))).boxed(),
+        }
     }
 
     /// Waits for a task's turn. Tasks wait for nothing that needs one, so each turn ends.
@@ -310,28 +311,34 @@ impl Lane {
         let optimizer = Optimizer::with_rules(vec![Arc::new(OptimizeProjections::new())]);
         optimizer.optimize(plan, &self.state, |_, _| {}).map_err(error)
     }
+}
 
+impl Context {
     /// Starts a plan whose scans all have their rows at hand.
     pub(crate) async fn execute(&self, plan: &LogicalPlan) -> Result<Rows> {
-        Ok(self.merge(self.start(&self.state, plan).await?))
+        Ok(self.lane().merge(self.start(&self.lane().state, plan).await?))
     }
 
     /// Starts a plan as it stands, on one thread, which keeps the order of its rows.
     pub(crate) async fn execute_serial(&self, plan: &LogicalPlan) -> Result<Rows> {
-        Ok(self.merge(self.start(&self.serial, plan).await?))
+        Ok(self.lane().merge(self.start(&self.lane().serial, plan).await?))
     }
 
     /// Starts a plan as it stands, and gives its rows as a stream for each thread.
     pub(crate) async fn execute_parallel(&self, plan: &LogicalPlan) -> Result<Vec<Rows>> {
-        self.start(&self.parallel, plan).await
+        self.start(&self.lane().parallel, plan).await
     }
 
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
-        let plan = crate::packing::pack_group_keys(plan.clone()).map_err(error)?;
-        let physical = state.query_planner().create_physical_plan(&plan, state).await;
-        let physical = physical.and_then(|plan| crate::metering::meter_windows(plan, &self.task));
-        let streams = execute_stream_partitioned(physical.map_err(error)?, self.task.clone());
-        Ok(streams.map_err(error)?.into_iter().map(|rows| rows.map_err(error).boxed()).collect())
+        let task = &self.lane().task;
+        let streams = async {
+            let plan = packing::pack_group_keys(plan.clone())?;
+            let plan = stopping::guard_conditions(plan, &self.stop)?;
+            let physical = state.query_planner().create_physical_plan(&plan, state).await?;
+            let physical = metering::meter_windows(stopping::yield_after_joins(physical)?, task)?;
+            execute_stream_partitioned(physical, task.clone())
+        };
+        Ok(streams.await.map_err(error)?.into_iter().map(|it| it.map_err(error).boxed()).collect())
     }
 }
 

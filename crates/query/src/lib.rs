@@ -22,6 +22,7 @@ mod prune;
 mod registry;
 mod run;
 mod scan;
+mod stopping;
 mod system;
 mod tables;
 mod task;

@@ -15,11 +15,12 @@ use tidemark_sql::{Action, Arguments};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::JoinError;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::explain::{Explain, Stage};
 use crate::lanes::{Class, Lane, may_be_narrow};
-use crate::leaf::relabel;
+use crate::leaf::{keeping, relabel};
 use crate::registry::Entry;
 use crate::task::Tally;
 use crate::{Engine, Prepared, Rows, direct, plan};
@@ -49,6 +50,8 @@ pub(crate) struct Context {
     pub(crate) tally: Mutex<Tally>,
     /// One of this node's replicas has failed it, so the next attempt reads through tasks.
     pub(crate) shuns_own_replicas: AtomicBool,
+    /// Says that its rows are no longer wanted.
+    pub(crate) stop: CancellationToken,
     is_frugal: AtomicBool,
     is_on_trial: AtomicBool,
     snapshot: Option<Arc<Snapshot>>,
@@ -61,6 +64,7 @@ impl Context {
         class: Class,
         snapshot: Option<Arc<Snapshot>>,
         explain: Option<Explain>,
+        stop: CancellationToken,
     ) -> Arc<Self> {
         let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
         Arc::new(Self {
@@ -72,6 +76,7 @@ impl Context {
             stages,
             tally,
             shuns_own_replicas,
+            stop,
             is_frugal,
             is_on_trial,
             snapshot,
@@ -153,16 +158,15 @@ pub(crate) fn start(
     let is_cheap = is_direct || prepared.explain == Some(Explain::Plan);
     let (entry, class) = (engine.registry.enter(&prepared), Class::of(&plan, snapshot.as_deref()));
     let class = if is_direct { Class::Cheap } else { class };
-    let context = Context::new(engine, entry.id, class, snapshot, prepared.explain);
+    let stop = CancellationToken::new();
+    let context = Context::new(engine, entry.id, class, snapshot, prepared.explain, stop.clone());
     let (sender, mut receiver) = mpsc::channel(RESULT_BATCHES);
     let threads = context.lane().threads.clone();
     let run =
         Run { context, prepared, plan, is_direct, entry, sender, turn: None, has_sent: false };
     let task = AbortOnDropHandle::new(threads.spawn(run.finish(!is_cheap)));
-    Ok(stream::poll_fn(move |task| receiver.poll_recv(task))
-        .map(Ok)
-        .chain(failure_of(task))
-        .boxed())
+    let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
+    Ok(keeping(batches.chain(failure_of(task)).boxed(), stop.drop_guard()))
 }
 
 struct Run {

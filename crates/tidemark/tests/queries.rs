@@ -347,6 +347,24 @@ async fn an_abandoned_query_stops_everywhere() {
     assert_nothing_is_left(&cluster).await;
 }
 
+/// Each of these would work for many minutes on a single batch of its larger side.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_stops_within_a_batch() {
+    let cluster = start("3", "4GiB").await;
+    load(&cluster).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("SET statement_timeout = '2s'").await.unwrap();
+    let slow = "lpad(CAST(a.id + b.id AS text), 200)";
+    for query in [
+        format!("SELECT count(*) FROM f a, f b WHERE {slow} = ''"),
+        format!("SELECT max({slow}) FROM f a, f b"),
+        format!("SELECT count(*) FROM f a JOIN f b ON a.s = b.s AND {slow} = ''"),
+    ] {
+        assert_eq!(rows(&client, &query).await.unwrap_err().code().unwrap().code(), "57014");
+        assert_nothing_is_left(&cluster).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_join_that_reads_few_keys_does_not_wait_for_scans() {
     let cluster = start("3", LITTLE_MEMORY).await;

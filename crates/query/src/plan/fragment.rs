@@ -200,7 +200,6 @@ impl Fragment {
             reply_bytes: 0,
             spreads,
             trade: trades.then(|| Trade { id: env::random(), nodes: Vec::new() }),
-            compresses: false,
         };
         let inputs = self.inputs.into_iter().map(|(held, _)| held).collect();
         Launch::new(context, job, units, &self.plan, inputs)
@@ -210,7 +209,7 @@ impl Fragment {
         let input = |(held, usage): &(Arc<Held>, Use)| {
             let input = match (*usage, held.collected()) {
                 (Use::Broadcast { home_key }, Some(rows)) => Input::Inline {
-                    blocks: blocks::encode_all(&rows.batches, false)?,
+                    blocks: blocks::encode_all(&rows.batches)?,
                     home_key: home_key.filter(|_| routes),
                 },
                 (Use::Broadcast { .. }, None) => Input::Broadcast(held.holdings()),

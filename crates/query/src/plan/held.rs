@@ -126,7 +126,7 @@ impl Held {
         let columns = self.columns.clone();
         let rows = rows.map(move |batch| crate::leaf::relabel(batch?, &columns)).boxed();
         let (few, rest) = worker::hold(context, vec![rows], self.keys.clone(), few_bytes).await?;
-        let mut done = Done { blocks: blocks::encode_all(&few, false)?, ..Done::default() };
+        let mut done = Done { blocks: blocks::encode_all(&few)?, ..Done::default() };
         let runs = match rest {
             Some(Contents::Complete(runs)) if !runs.is_empty() => runs,
             _ => return Ok(Finished { done, lease: None }),

@@ -26,8 +26,6 @@ use crate::{Engine, Rows};
 /// What all the replies of a stage may hold, if memory is ample, and the bounds for one of them.
 const REPLIES_BYTES: usize = 16 << 20;
 const REPLY_BYTES: std::ops::Range<usize> = 16 << 10..1 << 20;
-/// The replies of more tasks than this are compressed.
-const MAX_PLAIN_REPLIES: usize = 8;
 
 pub(crate) struct Launch {
     context: Arc<Context>,
@@ -160,7 +158,6 @@ impl Launch {
         if let Sink::Gather { tasks } = &mut job.sink {
             *tasks = shares.len();
         }
-        job.compresses = shares.len() > MAX_PLAIN_REPLIES;
         let Some(trade) = &mut job.trade else { return dispatch::start(engine, job, shares) };
         trade.nodes = shares.keys().copied().collect();
         let results = dispatch::start(engine, job.clone(), shares)?;
@@ -186,9 +183,11 @@ impl Launch {
         each.try_flatten_unordered(FETCHES_AT_ONCE).boxed()
     }
 
-    /// Each task has a channel of its own, so the merge never waits for another's memory.
+    /// Each task has a channel of its own, so the merge never waits for another's memory. Each is
+    /// read ahead, or with hundreds the merge would wait a round trip for every block.
     async fn merged(self: Arc<Self>, order: LexOrdering, columns: SchemaRef) -> Result<Rows> {
-        let each = self.start(&self.units)?.map_ok(|it| adapted(self.rows_of(it), columns.clone()));
+        let ahead = |it| adapted(self.context.lane().detach(self.rows_of(it)), columns.clone());
+        let each = self.start(&self.units)?.map_ok(ahead);
         let merged = StreamingMergeBuilder::new()
             .with_streams(each.try_collect().await?)
             .with_schema(columns)

@@ -150,8 +150,8 @@ async fn start(
     visit(plan, |node| keeps_order |= Leaf::of_plan(node).is_some_and(|leaf| leaf.is_ordered));
     let rows = match keeps_order {
         _ if context.only_plans() => stream::empty().boxed(),
-        true => context.lane().execute_serial(plan).await?,
-        false => context.lane().execute(plan).await?,
+        true => context.execute_serial(plan).await?,
+        false => context.execute(plan).await?,
     };
     Ok((stage, rows))
 }

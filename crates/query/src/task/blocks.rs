@@ -2,9 +2,8 @@
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
-use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result};
@@ -56,14 +55,9 @@ pub(crate) fn receive(input: Input) -> Rows {
 }
 
 pub(crate) fn encode(batch: &RecordBatch) -> Result<Bytes> {
-    encode_as(batch, None)
-}
-
-fn encode_as(batch: &RecordBatch, compression: Option<CompressionType>) -> Result<Bytes> {
     let write = || {
-        let options = IpcWriteOptions::default().try_with_compression(compression)?;
         let block = Vec::with_capacity(size_bytes(batch) + HEADER_BYTES);
-        let mut writer = StreamWriter::try_new_with_options(block, batch.schema_ref(), options)?;
+        let mut writer = StreamWriter::try_new(block, batch.schema_ref())?;
         writer.write(batch)?;
         writer.into_inner()
     };
@@ -100,7 +94,6 @@ pub(crate) fn coalesce(
 }
 
 /// Few blocks that hold all these rows.
-pub(crate) fn encode_all(batches: &[RecordBatch], compresses: bool) -> Result<Vec<Bytes>> {
-    let compression = compresses.then_some(CompressionType::ZSTD);
-    coalesce(batches.iter().cloned().map(Ok)).map(|it| encode_as(&it?, compression)).collect()
+pub(crate) fn encode_all(batches: &[RecordBatch]) -> Result<Vec<Bytes>> {
+    coalesce(batches.iter().cloned().map(Ok)).map(|batch| encode(&batch?)).collect()
 }

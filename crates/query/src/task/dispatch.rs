@@ -175,7 +175,7 @@ impl Dispatch {
             let wanted: Vec<bool> = homes.iter().map(|home| units.contains(&home.0)).collect();
             let rows = filter_record_batch(rows, &BooleanArray::from(wanted));
             if let Some(Input::Inline { blocks, .. }) = job.inputs.get_mut(stage) {
-                *blocks = blocks::encode_all(&[rows.map_err(Error::internal)?], false)?;
+                *blocks = blocks::encode_all(&[rows.map_err(Error::internal)?])?;
             }
         }
         Ok(job)

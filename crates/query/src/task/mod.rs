@@ -51,8 +51,6 @@ pub(crate) struct Job {
     /// Whether the units go evenly to all their replicas, or to as few as hold them.
     pub(crate) spreads: bool,
     pub(crate) trade: Option<Trade>,
-    /// Whether replies are compressed, as when so many come that the gateway's link is the limit.
-    pub(crate) compresses: bool,
 }
 
 /// What a job's units are.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_net::{Lane, Request, Service};
 use tidemark_sql::{error, external};
+use tokio_util::sync::CancellationToken;
 
 use super::codec::{self, StageSource};
 use super::hash::BUCKETS;
@@ -56,7 +57,7 @@ impl Engine {
     pub(crate) async fn run_task(self: Arc<Self>, caller: NodeId, task: RunTask) -> Result<Done> {
         let (id, job) = (task.id, &task.job);
         let released = self.enter(id, Owner { caller, gateway: job.gateway, query: job.query });
-        let work = self.lanes.of(job.class).spawn(run(self.clone(), task));
+        let work = self.lanes.of(job.class).spawn(run(self.clone(), task, released.clone()));
         let outcome = released.run_until_cancelled(work).await;
         if !matches!(outcome, Some(Ok(Done { rest: Some(_), .. }))) {
             self.holdings.release(id);
@@ -65,7 +66,11 @@ impl Engine {
     }
 }
 
-async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result<Done> {
+async fn run(
+    engine: Arc<Engine>,
+    RunTask { job, id, units }: RunTask,
+    stop: CancellationToken,
+) -> Result<Done> {
     let arrived = Instant::now();
     let _turn = engine.lanes.of(job.class).admit_task().await;
     let queued = arrived.elapsed();
@@ -73,8 +78,8 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         Over::Buckets { .. } => None,
         _ => Some(engine.node.snapshot_held(job.epoch).await?),
     };
-    let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
-    let (sink, reply_bytes, compresses) = (job.sink.clone(), job.reply_bytes, job.compresses);
+    let context = Context::new(engine.clone(), job.query, job.class, snapshot, None, stop);
+    let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
     let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade)).transpose()?;
     let pile = pile.map(Arc::new);
     let streams = Task::load(context.clone(), job, pile.clone()).await?.start(&units).await?;
@@ -84,7 +89,7 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
     };
     let ran = arrived.elapsed() - queued;
     let mut done = Done {
-        blocks: blocks::encode_all(&first, compresses)?,
+        blocks: blocks::encode_all(&first)?,
         rest: rest.is_some().then_some(Holding { node: engine.node.id(), id }),
         ledger: pile.map(|pile| Ledger { units, lots: pile.close() }).unwrap_or_default(),
         tally: super::Tally { tasks: 1, queued, ran, longest: ran, ..*context.tally.lock() },
@@ -208,7 +213,7 @@ impl Task {
             (Method::Apart, _) if count >= lane.partitions * PLANS_PER_THREAD => {
                 lane.partitions * PLANS_PER_THREAD
             }
-            _ => return lane.execute_parallel(&self.bind(units)?).await,
+            _ => return self.context.execute_parallel(&self.bind(units)?).await,
         };
         let every = |first| units.iter().copied().skip(first).step_by(plans).collect::<Vec<_>>();
         let queue = Arc::new(Mutex::new((0..plans).map(every).collect::<VecDeque<_>>()));
@@ -216,7 +221,7 @@ impl Task {
             let (task, queue) = (self.clone(), queue.clone());
             let run = move |units: Vec<u32>| {
                 let task = task.clone();
-                async move { task.context.lane().execute_serial(&task.bind(&units)?).await }
+                async move { task.context.execute_serial(&task.bind(&units)?).await }
             };
             let taken = std::iter::from_fn(move || queue.lock().pop_front());
             stream::iter(taken).then(run).try_flatten().boxed()
