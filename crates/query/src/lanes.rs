@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::Result;
 use tidemark_catalog::Kind;
 use tidemark_node::{Node, Snapshot};
-use tidemark_sql::error;
+use tidemark_sql::{counted_set, error, ordered_set};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
@@ -221,8 +221,9 @@ impl Lane {
         let variances = ["var", "var_pop", "stddev", "stddev_pop"].map(variance::combining);
         aggregates.extend(variances.into_iter().flatten().map(Arc::new));
         aggregates.extend([tidemark_sql::percentile_cont(), Arc::new(percentile::of_counted())]);
-        aggregates
-            .extend(["percentile_disc", "mode"].into_iter().filter_map(tidemark_sql::ordered_set));
+        for name in ["percentile_disc", "mode"] {
+            aggregates.extend([ordered_set(name), counted_set(name)].into_iter().flatten());
+        }
         states::add_phases(&mut aggregates);
         let mut windows = SessionStateDefaults::default_window_functions();
         for window in &mut windows {

@@ -17,8 +17,8 @@ pub use bind::{Action, Bound, Table, Tables, bind, undefined_table};
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
-    Function, extreme, interpolate, is_recomputed, opaque, ordered_set, percentile_cont, ranking,
-    recomputed,
+    Function, counted_set, extreme, interpolate, is_recomputed, opaque, ordered_set,
+    percentile_cont, ranking, recomputed,
 };
 pub use lower::{Arguments, compile, evaluate_constant, physical_expr};
 pub use parse::{MAX_SQL_BYTES, identifier, parse};

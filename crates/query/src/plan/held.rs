@@ -94,6 +94,11 @@ impl Part {
     }
 }
 
+/// A table of a plan's rows, which are the same each time that it is read.
+pub(crate) async fn held_table(context: &Arc<Context>, plan: LogicalPlan) -> Result<LogicalPlan> {
+    super::cut(context, plan).await?.hold(context, &[]).await?.into_table()
+}
+
 /// A plan that also has its keys as columns, and their places.
 fn with_keys(plan: &LogicalPlan, keys: &[Expr]) -> Result<(LogicalPlan, Vec<usize>)> {
     let schema = plan.schema();

@@ -15,6 +15,7 @@ pub(crate) mod launch;
 mod order;
 pub(crate) mod percentile;
 mod preserving;
+mod seams;
 pub(crate) mod simplify;
 pub(crate) mod states;
 mod subqueries;
@@ -178,8 +179,10 @@ fn cut(context: &Arc<Context>, node: LogicalPlan) -> BoxFuture<'_, Result<Part>>
 /// An operator without inputs, or a union. A large one is held, so that its rows stay on the nodes.
 async fn combine(context: &Arc<Context>, node: LogicalPlan, inputs: Vec<Part>) -> Result<Part> {
     let size = estimate::of_node(&node, &inputs.iter().map(|it| it.size).collect::<Vec<_>>());
-    let is_large =
-        |it: &Part| matches!(it.place, Place::Nodes(_)) && it.size.rows > CHEAP_ROWS as f64;
+    let is_large = |Part { place, size }: &Part| {
+        matches!(place, Place::Nodes(it)
+            if size.rows > CHEAP_ROWS as f64 || matches!(it.ground, Ground::Buckets))
+    };
     let types = |plan: &LogicalPlan| crate::leaf::positional(plan.schema());
     if !inputs.iter().any(is_large)
         || inputs.iter().any(|it| types(it.place.plan()) != types(&node))

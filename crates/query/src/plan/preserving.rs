@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Unio
 use tidemark_base::{Error, Result};
 use tidemark_sql::{error, ranking};
 
-use super::held::Held;
+use super::held::{Held, held_table};
 use super::{Part, cut, renamed};
 use crate::run::Context;
 
@@ -28,7 +28,8 @@ pub(crate) async fn join(
     let row_number = ranking("row_number").ok_or_else(|| Error::internal("no row_number"))?;
     let call = Expr::from(WindowFunction::new(row_number, Vec::new())).alias(&number.name);
     let small = LogicalPlanBuilder::new(small.into_table()?).window([call]);
-    let small = held(context, small.and_then(LogicalPlanBuilder::build).map_err(error)?).await?;
+    let small =
+        held_table(context, small.and_then(LogicalPlanBuilder::build).map_err(error)?).await?;
 
     let pairing = if kind == JoinType::Full { JoinType::Right } else { JoinType::Inner };
     let no_keys = (Vec::<Column>::new(), Vec::<Column>::new());
@@ -37,7 +38,7 @@ pub(crate) async fn join(
     let pairs = pairs.and_then(LogicalPlanBuilder::build).map_err(error)?;
     let plan = match kind {
         JoinType::Left | JoinType::Full => {
-            with_unmatched(small, held(context, pairs).await?, number, &original.schema)
+            with_unmatched(small, held_table(context, pairs).await?, number, &original.schema)
         }
         _ => against_matches(small, kind, pairs, number.clone()).and_then(|tested| {
             let mut columns = tested.schema().columns();
@@ -46,11 +47,6 @@ pub(crate) async fn join(
         }),
     };
     cut(context, plan.map_err(error)?).await
-}
-
-/// A table of a plan's rows, which are the same each time that it is read.
-async fn held(context: &Arc<Context>, plan: LogicalPlan) -> Result<LogicalPlan> {
-    cut(context, plan).await?.hold(context, &[]).await?.into_table()
 }
 
 /// Joins the small side with the numbers of its rows that are among the pairs.

@@ -8,12 +8,12 @@ use datafusion::functions_aggregate::average::avg_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::functions_aggregate::variance::var_pop_udaf;
-use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, Expr, LogicalPlan, LogicalPlanBuilder, cast, lit, when,
 };
 use tidemark_base::Result;
-use tidemark_sql::error;
+use tidemark_sql::{counted_set, error};
 
 use super::fragment::Fragment;
 use super::keys::Keys;
@@ -137,13 +137,17 @@ impl Phases {
             "count" | "sum" if self.together.are_among(&call.params.args) => {
                 self.summed(like(function.clone()), function.name() == "count")?
             }
-            _ if call.params.distinct && call.params.order_by.is_empty() => {
-                self.over_distinct(call)
-            }
-            _ if call.params.distinct => return None,
+            _ if call.params.distinct => self.over_distinct(call),
             "sum" => self.summed(like(sum_udaf()), false)?,
             "count" => self.summed(like(count_udaf()), true)?,
             "percentile_cont" => self.percentile(call)?,
+            name @ ("percentile_disc" | "mode") => {
+                let (mut args, counted) = (call.params.args.clone(), counted_set(name)?);
+                let [value, count] = self.counted(call)?;
+                args[0] = value;
+                args.push(count);
+                named(&mut self.second, "whole", counted.call(args))
+            }
             "avg" => {
                 self.twice(like(sum_udaf()), &sum_udaf())
                     / cast(self.twice(like(count_udaf()), &sum_udaf()), Float64)
@@ -180,24 +184,28 @@ impl Phases {
         }
     }
 
-    /// The tasks also group by the value, so each sends it once, with how often it occurs.
+    /// The tasks also group by a call's value, so each sends it once, with how often it occurs.
+    fn counted(&mut self, mut call: AggregateFunction) -> Option<[Expr; 2]> {
+        call.params.args.truncate(1);
+        let value = named(&mut self.keys, "key", call.params.args.first()?.clone());
+        let count = Expr::AggregateFunction(AggregateFunction { func: count_udaf(), ..call });
+        Some([value, named(&mut self.first, "part", count)])
+    }
+
     fn percentile(&mut self, mut call: AggregateFunction) -> Option<Expr> {
         let fraction = call.params.args.pop().filter(|fraction| {
             matches!(fraction.as_literal(), Some(ScalarValue::Float64(Some(0.0..=1.0))))
         })?;
-        let value = named(&mut self.keys, "key", call.params.args.first()?.clone());
-        let count = Expr::AggregateFunction(AggregateFunction { func: count_udaf(), ..call });
-        let count = named(&mut self.first, "part", count);
-        Some(named(
-            &mut self.second,
-            "whole",
-            percentile::of_counted().call(vec![value, count, fraction]),
-        ))
+        let [value, count] = self.counted(call)?;
+        let whole = percentile::of_counted().call(vec![value, count, fraction]);
+        Some(named(&mut self.second, "whole", whole))
     }
 
     /// The nodes also group by a DISTINCT call's arguments, so each sends a value once.
     fn over_distinct(&mut self, mut call: AggregateFunction) -> Expr {
-        let inputs = call.params.args.iter_mut().chain(call.params.filter.as_deref_mut());
+        let AggregateFunctionParams { args, filter, order_by, .. } = &mut call.params;
+        let sort_keys = order_by.iter_mut().map(|key| &mut key.expr);
+        let inputs = args.iter_mut().chain(filter.as_deref_mut()).chain(sort_keys);
         for input in inputs.filter(|input| input.as_literal().is_none()) {
             *input = named(&mut self.keys, "key", input.clone());
         }

@@ -2,25 +2,30 @@
 //!
 //! The rows are held, and read several times. An aggregate of them all is joined back to each. For
 //! a rank or a running total, a sample cuts the order into *ranges*. Each range is a partition of
-//! its own, and to its rows' values is added what the ranges before it *carry*.
+//! its own, and to its rows' values is added what the ranges before it *carry*. Calls that
+//! look at a row's neighbours are mended at the [`Seams`].
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType::Float64;
-use datafusion::common::{Column, JoinType, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, ScalarValue};
 use datafusion::error::Result as DataFusionResult;
+use datafusion::functions::core::expr_fn::{greatest, least};
 use datafusion::functions::math::expr_fn::random;
 use datafusion::functions_aggregate::count::{count, count_distinct, count_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::logical_expr::WindowFrameBound::{CurrentRow, Preceding};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, SortExpr, Window, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, Window,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
 };
 use futures::TryStreamExt;
 use tidemark_base::Result;
 use tidemark_sql::{error, ranking};
 
+use super::held::held_table;
+use super::seams::{self, Seams};
 use super::{Part, cut, renamed};
 use crate::run::Context;
 use crate::task::hash::BUCKETS;
@@ -32,12 +37,16 @@ const SAMPLES_PER_RANGE: usize = 32;
 pub(crate) enum Recipe {
     /// This aggregate of all rows.
     Whole(Expr),
-    /// The call within a range, plus the sum of the totals of the ranges before.
+    /// The call within a range, combined with the totals of the ranges before.
     Carried { call: Box<WindowFunction>, total: Total, finish: Finish },
+    /// The call within a range, but for the rows within this many of its ends.
+    Near { call: Box<WindowFunction>, reach: u64 },
 }
 
 pub(crate) enum Total {
     Of(Expr),
+    /// A minimum or a maximum, which is also how its values are combined.
+    Extreme(AggregateFunction),
     /// The values of the only sort key. NULL has a range to itself, and counts as one.
     Peers(Expr),
 }
@@ -65,19 +74,33 @@ pub(crate) fn recipes(window: &Window) -> Option<Vec<Recipe>> {
 
 impl Recipe {
     fn of(mut call: Box<WindowFunction>) -> Option<Self> {
+        let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
+        let is_shift = matches!(call.fun.name(), "lag" | "lead");
+        let is_framed = is_aggregate || call.fun.name().ends_with("_value");
+        if let Some(reach) = seams::reach(&call).filter(|_| is_shift || is_framed) {
+            if is_shift {
+                call.params.window_frame = up_to(WindowFrameUnits::Rows, CurrentRow);
+            }
+            return Some(Self::Near { call, reach });
+        }
         let (params, rows) = (call.params.clone(), Total::Of(count(lit(1i64))));
+        // Without an order all rows are peers, and those who ignore that may be given any order.
+        let ignores_peers = matches!(call.fun.name(), "row_number" | "ntile")
+            || is_aggregate && params.window_frame.units == WindowFrameUnits::Rows;
         let (total, finish) = match (&call.fun, call.fun.name(), &params.order_by[..]) {
-            (WindowFunctionDefinition::AggregateUDF(function), name, _) => {
+            (WindowFunctionDefinition::AggregateUDF(function), name, order) => {
                 let (function, args, filter) = (function.clone(), params.args, params.filter);
                 let all = AggregateFunction::new_udf(function, args, false, filter, vec![], None);
                 match (&params.window_frame.end_bound, name) {
                     _ if !params.window_frame.is_ever_expanding() => return None,
+                    (_, "string_agg") if !order.is_empty() => return None,
                     (end, _) if end.is_unbounded() => {
                         return Some(Self::Whole(Expr::AggregateFunction(all)));
                     }
-                    (WindowFrameBound::CurrentRow, "count" | "sum") => {
+                    (CurrentRow, "count" | "sum") => {
                         (Total::Of(Expr::AggregateFunction(all)), Finish::AsItIs)
                     }
+                    (CurrentRow, "min" | "max") => (Total::Extreme(all), Finish::AsItIs),
                     _ => return None,
                 }
             }
@@ -89,8 +112,7 @@ impl Recipe {
             }
             (_, "cume_dist", _) => {
                 (call.fun, call.params.args) = (count_udaf().into(), vec![lit(1i64)]);
-                call.params.window_frame =
-                    up_to(WindowFrameUnits::Groups, WindowFrameBound::CurrentRow);
+                call.params.window_frame = up_to(WindowFrameUnits::Groups, CurrentRow);
                 (rows, Finish::CumeDist)
             }
             (_, "ntile", _) => {
@@ -103,12 +125,21 @@ impl Recipe {
             }
             _ => return None,
         };
-        (!params.order_by.is_empty()).then_some(Self::Carried { call, total, finish })
+        let is_ordered = !params.order_by.is_empty();
+        (is_ordered || ignores_peers).then_some(Self::Carried { call, total, finish })
+    }
+
+    /// The call that is made within each range, if there is one.
+    fn local(&mut self) -> Option<&mut WindowFunction> {
+        match self {
+            Self::Carried { call, .. } | Self::Near { call, .. } => Some(call),
+            Self::Whole(_) => None,
+        }
     }
 }
 
 fn up_to(units: WindowFrameUnits, end: WindowFrameBound) -> WindowFrame {
-    WindowFrame::new_bounds(units, WindowFrameBound::Preceding(ScalarValue::UInt64(None)), end)
+    WindowFrame::new_bounds(units, Preceding(ScalarValue::UInt64(None)), end)
 }
 
 impl Finish {
@@ -133,7 +164,7 @@ impl Finish {
 pub(crate) async fn spread(
     context: &Arc<Context>,
     window: &Window,
-    recipes: Vec<Recipe>,
+    mut recipes: Vec<Recipe>,
     input: Part,
 ) -> Result<Part> {
     let held = input.hold(context, &[]).await?;
@@ -143,28 +174,37 @@ pub(crate) async fn spread(
     let (names, rows) = (Names(held.stage), held.rows as i64);
     let ranges = (held.bytes / RANGE_BYTES).clamp(2, BUCKETS as u64) as usize;
     let mut table = held.into_table()?;
-    let first_key = recipes.iter().find_map(|recipe| match recipe {
-        Recipe::Carried { call, .. } => call.params.order_by.first(),
-        Recipe::Whole(_) => None,
-    });
-    if let Some(key) = first_key {
+    let mut locals: Vec<_> = recipes.iter_mut().filter_map(Recipe::local).collect();
+    if locals.first().is_some_and(|call| call.params.order_by.is_empty()) {
+        let any_order = names.of("shuffled", 0);
+        let columns =
+            table.schema().iter().map(Expr::from).chain([random().alias(&any_order.name)]);
+        let shuffled = Projection::try_new(columns.collect(), Arc::new(table.clone()));
+        table = held_table(context, LogicalPlan::Projection(shuffled.map_err(error)?)).await?;
+        let key = Expr::from(any_order).sort(true, false);
+        locals.iter_mut().for_each(|call| call.params.order_by = vec![key.clone()]);
+    }
+    locals.iter_mut().for_each(|call| call.params.partition_by = vec![names.range().into()]);
+    if let Some(key) = locals.first().and_then(|call| call.params.order_by.first()) {
         let share = (ranges * SAMPLES_PER_RANGE) as f64 / rows as f64;
         let bounds = sample(context, &table, key, share).await?;
         table = with_ranges(table, key, &bounds, names).map_err(error)?;
     }
-    cut(context, assemble(table, window, recipes, rows, names).map_err(error)?).await
+    let calls = Calls::of(recipes, table.schema(), rows, names).map_err(error)?;
+    let local = calls.seams.mend(context, calls.within_ranges(&table).map_err(error)?).await?;
+    cut(context, calls.assemble(local, table, window).map_err(error)?).await
 }
 
 /// Makes columns that no other window's are named like.
 #[derive(Clone, Copy)]
-struct Names(usize);
+pub(crate) struct Names(usize);
 
 impl Names {
-    fn of(self, role: &str, number: usize) -> Column {
+    pub(crate) fn of(self, role: &str, number: usize) -> Column {
         Column::from_name(format!("{role}.{}.{number}", self.0))
     }
 
-    fn range(self) -> Column {
+    pub(crate) fn range(self) -> Column {
         self.of("range", 0)
     }
 }
@@ -221,70 +261,110 @@ fn with_ranges(
         .build()
 }
 
-fn assemble(
-    table: LogicalPlan,
-    window: &Window,
-    recipes: Vec<Recipe>,
-    rows: i64,
-    names: Names,
-) -> DataFusionResult<LogicalPlan> {
-    let (mut wholes, mut locals, mut totals) = (Vec::new(), Vec::new(), Vec::new());
-    let mut results: Vec<_> = window.input.schema().iter().map(Expr::from).collect();
-    for recipe in recipes {
-        results.push(match recipe {
-            Recipe::Whole(call) => {
-                let name = names.of("whole", wholes.len());
-                wholes.push(call.alias(&name.name));
-                name.into()
-            }
-            Recipe::Carried { mut call, total, finish } => {
-                let [local, carry] = ["local", "carry"].map(|role| names.of(role, locals.len()));
-                call.params.partition_by = vec![names.range().into()];
-                let call = Expr::WindowFunction(call);
-                let data_type = call.get_type(table.schema())?;
-                locals.push(call.alias(&local.name));
-                totals.push(total);
-                let (local, carry) = (Expr::from(local), cast(carry.into(), data_type));
-                finish.apply(sum_of_known(local, carry)?, rows)?
-            }
-        });
-    }
-    let mut plan = LogicalPlanBuilder::new(table.clone());
-    if !locals.is_empty() {
-        let keys = (vec![names.range()], vec![names.of("range", 1)]);
-        let carries = carries(table.clone(), totals, names)?;
-        plan = plan.window(locals)?.join(carries, JoinType::Inner, keys, None)?;
-    }
-    if !wholes.is_empty() {
-        let wholes = LogicalPlanBuilder::new(table).aggregate(Vec::<Expr>::new(), wholes)?;
-        plan = plan.cross_join(wholes.build()?)?;
-    }
-    renamed(plan.build()?, results, &window.schema)
+/// A window's calls, by where each is computed.
+struct Calls {
+    wholes: Vec<Expr>,
+    locals: Vec<Expr>,
+    totals: Vec<Total>,
+    seams: Seams,
+    /// The value of each original call, from the columns of those.
+    results: Vec<Expr>,
 }
 
-/// A sum of no values is NULL, and adds nothing.
-fn sum_of_known(a: Expr, b: Expr) -> DataFusionResult<Expr> {
-    when(a.clone().is_null(), b.clone()).when(b.clone().is_null(), a.clone()).otherwise(a + b)
+impl Calls {
+    fn of(all: Vec<Recipe>, input: &DFSchema, rows: i64, names: Names) -> DataFusionResult<Self> {
+        let (mut wholes, mut locals, mut totals, mut results) = (vec![], vec![], vec![], vec![]);
+        let mut seams = Seams { names, calls: Vec::new(), reach: 0 };
+        for recipe in all {
+            let local = names.of("local", locals.len());
+            results.push(match recipe {
+                Recipe::Whole(call) => {
+                    let name = names.of("whole", wholes.len());
+                    wholes.push(call.alias(&name.name));
+                    name.into()
+                }
+                Recipe::Carried { call, total, finish } => {
+                    let call = Expr::WindowFunction(call);
+                    let carry = cast(names.of("carry", totals.len()).into(), call.get_type(input)?);
+                    locals.push(call.alias(&local.name));
+                    let value = total.combine(local.into(), carry)?;
+                    totals.push(total);
+                    finish.apply(value, rows)?
+                }
+                Recipe::Near { call, reach } => {
+                    locals.push(Expr::WindowFunction(call.clone()).alias(&local.name));
+                    seams.calls.push((call, local.clone()));
+                    seams.reach = seams.reach.max(reach);
+                    local.into()
+                }
+            });
+        }
+        locals.extend(seams.place_calls());
+        Ok(Self { wholes, locals, totals, seams, results })
+    }
+
+    fn within_ranges(&self, table: &LogicalPlan) -> DataFusionResult<LogicalPlan> {
+        match self.locals.is_empty() {
+            true => Ok(table.clone()),
+            false => LogicalPlanBuilder::new(table.clone()).window(self.locals.clone())?.build(),
+        }
+    }
+
+    /// The window's rows, from those of `table` with their values within ranges.
+    fn assemble(
+        self,
+        local: LogicalPlan,
+        table: LogicalPlan,
+        window: &Window,
+    ) -> DataFusionResult<LogicalPlan> {
+        let (mut plan, names) = (LogicalPlanBuilder::new(local), self.seams.names);
+        if !self.totals.is_empty() {
+            let keys = (vec![names.range()], vec![names.of("range", 1)]);
+            let carries = carries(table.clone(), self.totals, names)?;
+            plan = plan.join(carries, JoinType::Inner, keys, None)?;
+        }
+        if !self.wholes.is_empty() {
+            let wholes =
+                LogicalPlanBuilder::new(table).aggregate(Vec::<Expr>::new(), self.wholes)?;
+            plan = plan.cross_join(wholes.build()?)?;
+        }
+        let results = window.input.schema().iter().map(Expr::from).chain(self.results);
+        renamed(plan.build()?, results.collect(), &window.schema)
+    }
 }
 
-/// For each range, the sums of the totals of those before it.
+impl Total {
+    /// A sum of no values is NULL, and adds nothing.
+    fn combine(&self, a: Expr, b: Expr) -> DataFusionResult<Expr> {
+        match self {
+            Self::Extreme(call) if call.func.name() == "min" => Ok(least(vec![a, b])),
+            Self::Extreme(_) => Ok(greatest(vec![a, b])),
+            _ => when(a.clone().is_null(), b.clone())
+                .when(b.clone().is_null(), a.clone())
+                .otherwise(a + b),
+        }
+    }
+}
+
+/// For each range, the combined totals of those before it.
 fn carries(table: LogicalPlan, totals: Vec<Total>, names: Names) -> DataFusionResult<LogicalPlan> {
     let range = names.of("range", 1);
     let (mut calls, mut sums) = (Vec::new(), Vec::new());
     for (number, total) in totals.into_iter().enumerate() {
         let name = names.of("total", number);
         let own = Expr::from(name.clone());
-        let (call, amount) = match total {
-            Total::Of(call) => (call, own),
+        let (call, amount, combine) = match total {
+            Total::Of(call) => (call, own, sum_udaf()),
+            Total::Extreme(call) => (Expr::AggregateFunction(call.clone()), own, call.func),
             Total::Peers(key) => {
-                (count_distinct(key), when(own.clone().eq(lit(0i64)), lit(1i64)).otherwise(own)?)
+                let peers = when(own.clone().eq(lit(0i64)), lit(1i64)).otherwise(own)?;
+                (count_distinct(key), peers, sum_udaf())
             }
         };
         calls.push(call.alias(name.name));
-        let mut sum = WindowFunction::new(sum_udaf(), vec![amount]);
+        let mut sum = WindowFunction::new(combine, vec![amount]);
         sum.params.order_by = vec![Expr::from(range.clone()).sort(true, false)];
-        let previous = WindowFrameBound::Preceding(ScalarValue::UInt64(Some(1)));
-        sum.params.window_frame = up_to(WindowFrameUnits::Rows, previous);
+        sum.params.window_frame = up_to(WindowFrameUnits::Rows, Preceding(1u64.into()));
         sums.push(Expr::from(sum).alias(names.of("carry", number).name));
     }
     LogicalPlanBuilder::new(table)

@@ -41,7 +41,7 @@ pub(crate) use interval::IntervalPart;
 pub(crate) use math::Math;
 pub use moving::{is_recomputed, recomputed};
 pub(crate) use numeric::Rounding;
-pub use ordered_set::ordered_set;
+pub use ordered_set::{counted_set, ordered_set};
 pub use percentile::{interpolate, percentile_cont};
 pub use ranking::ranking;
 pub(crate) use time::Unit;

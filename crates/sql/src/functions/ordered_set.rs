@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, new_empty_array};
-use arrow::compute::{SortOptions, concat, partition, sort};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, new_empty_array};
+use arrow::compute::{SortOptions, concat, partition, sort_to_indices, take};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::ScalarValue;
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::error::Result;
@@ -22,19 +22,31 @@ use crate::external;
 /// descend, and for a percentile a constant fraction.
 pub fn ordered_set(name: &str) -> Option<Arc<AggregateUDF>> {
     let name = ["percentile_disc", "mode"].into_iter().find(|known| *known == name)?;
-    let signature = Signature::variadic_any(Volatility::Immutable);
-    Some(Arc::new(AggregateUDF::new_from_impl(OrderedSet { name, signature })))
+    Some(OrderedSet::udf(name.into(), false))
+}
+
+/// The same function with one more argument, which says how often each value occurs.
+pub fn counted_set(name: &str) -> Option<Arc<AggregateUDF>> {
+    ordered_set(name).map(|_| OrderedSet::udf(format!("{name}_of_counted"), true))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct OrderedSet {
-    name: &'static str,
+    name: String,
+    is_counted: bool,
     signature: Signature,
+}
+
+impl OrderedSet {
+    fn udf(name: String, is_counted: bool) -> Arc<AggregateUDF> {
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        Arc::new(AggregateUDF::new_from_impl(Self { name, is_counted, signature }))
+    }
 }
 
 impl AggregateUDFImpl for OrderedSet {
     fn name(&self) -> &str {
-        self.name
+        &self.name
     }
 
     fn signature(&self) -> &Signature {
@@ -46,19 +58,23 @@ impl AggregateUDFImpl for OrderedSet {
     }
 
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        let value = Field::new_list_field(args.return_type().clone(), true);
-        Ok(vec![Field::new_list(format!("{}[values]", args.name), value, true).into()])
+        let list = |part: &str, item: DataType| {
+            let name = format!("{}[{part}]", args.name);
+            Field::new_list(name, Field::new_list_field(item, true), true).into()
+        };
+        Ok(vec![list("values", args.return_type().clone()), list("counts", DataType::Int64)])
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let descending = args.exprs[1].downcast_ref::<Literal>().map(Literal::value);
         Ok(Box::new(Values {
-            pick: match args.exprs.get(2) {
+            pick: match args.exprs[..args.exprs.len() - usize::from(self.is_counted)].get(2) {
                 Some(fraction) => Pick::Percentile(fraction_of(fraction)?),
                 None => Pick::Mode,
             },
             descending: descending == Some(&true.into()),
             pieces: vec![new_empty_array(args.return_type())],
+            counts: self.is_counted.then(Vec::new),
             size_bytes: 0,
         }))
     }
@@ -89,6 +105,8 @@ struct Values {
     descending: bool,
     /// Never empty.
     pieces: Vec<ArrayRef>,
+    /// How often each value occurs. Absent if that is once.
+    counts: Option<Vec<i64>>,
     size_bytes: usize,
 }
 
@@ -96,42 +114,59 @@ impl Values {
     fn all(&self) -> Result<ArrayRef> {
         Ok(concat(&self.pieces.iter().map(|piece| &**piece).collect::<Vec<_>>())?)
     }
+
+    fn add(&mut self, values: &ArrayRef, counts: &ArrayRef) -> Result<()> {
+        // A slice would keep its whole batch, so it is copied.
+        let piece = concat(&[values, &self.pieces[0]])?;
+        self.size_bytes += piece.get_array_memory_size();
+        self.pieces.push(piece);
+        if let Some(all) = &mut self.counts {
+            all.extend(counts.as_primitive::<Int64Type>().values());
+            self.size_bytes += counts.len() * size_of::<i64>();
+        }
+        Ok(())
+    }
 }
 
 impl Accumulator for Values {
     fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
-        // A slice would keep its whole batch, so it is copied.
-        let piece = concat(&[&args[0], &self.pieces[0]])?;
-        self.size_bytes += piece.get_array_memory_size();
-        self.pieces.push(piece);
-        Ok(())
+        self.add(&args[0], &args[args.len() - 1])
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        let mut lists = states[0].as_list::<i32>().iter().flatten();
-        lists.try_for_each(|values| self.update_batch(&[values]))
+        let [values, counts] = [0, 1].map(|index| states[index].as_list::<i32>().iter().flatten());
+        values.zip(counts).try_for_each(|(values, counts)| self.add(&values, &counts))
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![SingleRowListArrayBuilder::new(self.all()?).build_list_scalar()])
+        let counts = Arc::new(Int64Array::from(self.counts.clone().unwrap_or_default()));
+        let list = |all: ArrayRef| SingleRowListArrayBuilder::new(all).build_list_scalar();
+        Ok(vec![list(self.all()?), list(counts)])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let order = SortOptions { descending: self.descending, nulls_first: false };
-        let sorted = sort(&self.all()?, Some(order))?;
-        let values = sorted.slice(0, sorted.len() - sorted.null_count());
-        let place = match self.pick {
-            _ if values.is_empty() => None,
-            Pick::Percentile(fraction) => {
-                fraction.map(|it| ((it * values.len() as f64).ceil() as usize).saturating_sub(1))
-            }
-            Pick::Mode => {
-                let runs = partition(std::slice::from_ref(&values))?.ranges();
-                runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| run.start)
-            }
+        let all = self.all()?;
+        let options = SortOptions { descending: self.descending, nulls_first: false };
+        let known = all.len() - all.null_count();
+        let order = sort_to_indices(&all, Some(options), None)?.slice(0, known);
+        let values = take(&all, &order, None)?;
+        let count = |row: &u32| self.counts.as_ref().map_or(1, |all| all[*row as usize]);
+        let runs = partition(std::slice::from_ref(&values))?.ranges().into_iter();
+        let runs = runs.map(|run| (run.start, order.values()[run].iter().map(count).sum::<i64>()));
+        let mut runs = runs.filter(|(_, rows)| *rows > 0);
+        let picked = match self.pick {
+            Pick::Percentile(fraction) => fraction.and_then(|fraction| {
+                let rows: i64 = order.values().iter().map(count).sum();
+                let mut left = (fraction * rows as f64).ceil() as i64;
+                runs.find(|(_, rows)| {
+                    left -= rows;
+                    left <= 0
+                })
+            }),
+            Pick::Mode => runs.rev().max_by_key(|(_, rows)| *rows),
         };
-        match place {
-            Some(place) => ScalarValue::try_from_array(&values, place),
+        match picked {
+            Some((place, _)) => ScalarValue::try_from_array(&values, place),
             None => ScalarValue::try_new_null(values.data_type()),
         }
     }

@@ -6,7 +6,7 @@ use crate::harness::rows;
 use crate::{FACTS, LITTLE_MEMORY, expected, load, pick, random_source, start};
 
 /// Each gives the same sum of `w * v` however ties are broken.
-const WINDOWS: [&str; 13] = [
+const WINDOWS: [&str; 21] = [
     "count(a) OVER ()",
     "max(v) FILTER (WHERE id % 3 = 0) OVER (ORDER BY a ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
     "rank() OVER (ORDER BY a)",
@@ -20,6 +20,14 @@ const WINDOWS: [&str; 13] = [
     "floor(997 * cume_dist() OVER (ORDER BY a DESC))",
     "sum(v) FILTER (WHERE id > 100000) OVER (ORDER BY a)",
     "count(a) OVER (ORDER BY id % 1000)",
+    "max(id - v * 999) OVER (ORDER BY id / 7)",
+    "min(id) FILTER (WHERE v > 90) OVER (ORDER BY a DESC)",
+    "lag(v) OVER (ORDER BY v DESC, id)",
+    "lead(id, 5, 7) OVER (ORDER BY v DESC, id)",
+    "lag(id, -2) OVER (ORDER BY id, v)",
+    "sum(v) OVER (ORDER BY id, v ROWS BETWEEN 3 PRECEDING AND 9 FOLLOWING)",
+    "first_value(id) OVER (ORDER BY v, id ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING)",
+    "lag(v, 2) OVER (ORDER BY v)",
 ];
 
 const AGGREGATES: [&str; 10] = [
@@ -113,6 +121,9 @@ async fn no_table_passes_through_the_gateway() {
     queries.push(format!("SELECT {} FROM f", AGGREGATES.join(", ")));
     queries.push(format!("SELECT {}, {} FROM f", AGGREGATES[1], AGGREGATES[7]));
     queries.push(wide_unequal_join("LEFT", "f.k + 1000 < d.k"));
+    queries.push("SELECT string_agg(DISTINCT s, ',' ORDER BY s DESC) FROM f".into());
+    let numbered = "SELECT CAST(row_number() OVER () AS bigint) AS n, lag(1) OVER () AS p FROM f";
+    queries.push(format!("SELECT count(DISTINCT n), max(n), count(p) FROM ({numbered}) numbered"));
     for query in queries {
         assert_eq!(
             rows(&client, &query).await.unwrap(),
@@ -123,6 +134,20 @@ async fn no_table_passes_through_the_gateway() {
         assert!(rows_through_gateway(&report) < FACTS / 100, "{query}: {report:#?}");
         rows(&client, &format!("EXPLAIN {query}")).await.unwrap();
     }
+    // DataFusion lacks these two, so a window over each value's count finds their answers.
+    let picks = "SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY v DESC), \
+        mode() WITHIN GROUP (ORDER BY v) FILTER (WHERE v > 40) FROM f";
+    let by_counts = "SELECT max(v) FILTER (WHERE upto >= 0.3 * whole), \
+        first_value(v ORDER BY n DESC, v) FILTER (WHERE v > 40) \
+        FROM (SELECT *, sum(n) OVER (ORDER BY v DESC) AS upto, sum(n) OVER () AS whole \
+        FROM (SELECT v, count(*) AS n FROM f WHERE v IS NOT NULL GROUP BY v))";
+    assert_eq!(rows(&client, picks).await.unwrap(), expected(&single, by_counts).await);
+    let report = rows(&client, &format!("EXPLAIN ANALYZE {picks}")).await.unwrap();
+    assert!(rows_through_gateway(&report) < FACTS / 100, "{report:#?}");
+    let in_order = "SELECT max(w) FROM (SELECT string_agg(CAST(id AS text), ',') \
+        FILTER (WHERE id % 60000 = 7) OVER (ORDER BY id DESC \
+        ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS w FROM f) windowed";
+    assert_eq!(rows(&client, in_order).await.unwrap(), ["180007,120007,60007,7"]);
     // This one has to, and would keep more rows than there is memory for.
     let hoarding = "SELECT max(w) FROM (SELECT last_value(lpad(s, 400)) OVER (ORDER BY id \
         ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS w \
