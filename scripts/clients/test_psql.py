@@ -50,3 +50,8 @@ def test_a_file_is_copied_in_and_out(url: str, tmp_path: Path) -> None:
     )
     assert lines == ["CREATE TABLE", "COPY 4", "COPY 4"]
     assert (tmp_path / "out.csv").read_text() == text
+
+
+def test_a_result_is_fetched_in_parts(shop: str) -> None:
+    lines = psql(shop, r"\set FETCH_COUNT 2", "SELECT price FROM sales ORDER BY 1")
+    assert lines == ["price", "2.50", "4.00", "10.00", "(3 rows)"]

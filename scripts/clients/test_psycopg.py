@@ -85,6 +85,16 @@ def test_batches_of_updates_and_deletes(db: Connection) -> None:
     assert committed(db, "SELECT count(*) FROM t") == [1953]
 
 
+def test_a_named_cursor_reads_in_parts(db: Connection) -> None:
+    db.execute("CREATE TABLE t AS SELECT generate_series(1, 20000) AS n")
+    db.commit()
+    with db.cursor("parts") as cursor:
+        cursor.execute("SELECT n FROM t WHERE n > %s ORDER BY n", [10])
+        assert [column.name for column in cursor.description or []] == ["n"]
+        assert (cursor.fetchone(), cursor.fetchmany(2)) == ((11,), [(12,), (13,)])
+        assert [n for (n,) in cursor] == list(range(14, 20001))
+
+
 def test_a_pipeline_that_fails_saves_nothing(db: Connection) -> None:
     db.execute("CREATE TABLE t (id int NOT NULL)")
     db.commit()
@@ -145,7 +155,8 @@ def test_definitions_in_a_block_need_the_same_rights(tidemark: str) -> None:
         with psycopg.connect(tidemark, user="ann", password="for a test") as db:
             with pytest.raises(errors.InsufficientPrivilege), db.transaction():
                 db.execute(create)
-            admin.execute("GRANT CREATE ON SCHEMA public TO ann")
+            with admin.transaction():
+                admin.execute("GRANT CREATE ON SCHEMA public TO ann")
             view = "CREATE MATERIALIZED VIEW v AS SELECT * FROM secret"
             for refused in ["DROP TABLE secret", view]:
                 with pytest.raises(errors.InsufficientPrivilege):

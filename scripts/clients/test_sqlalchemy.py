@@ -6,6 +6,7 @@ import pandas as pd
 import pytest
 import sqlalchemy as sa
 from sqlalchemy import orm
+from sqlalchemy.dialects import postgresql
 
 FRAME = pd.DataFrame(
     {
@@ -44,6 +45,13 @@ def test_a_replacement_that_fails_leaves_the_old_table(engine: sa.Engine) -> Non
     with pytest.raises(Exception, match="out of range"):
         large.to_sql("t", engine, if_exists="replace", dtype={"id": sa.SmallInteger()})
     assert len(pd.read_sql("t", engine)) == len(FRAME)
+
+
+def test_a_result_is_streamed(engine: sa.Engine) -> None:
+    FRAME.to_sql("t", engine)
+    with engine.connect().execution_options(stream_results=True) as db:
+        parts = pd.read_sql("SELECT id FROM t ORDER BY id", db, chunksize=2)
+        assert [list(part.id) for part in parts] == [[1, 2], [3]]
 
 
 def test_reflection(shop: str, engine: sa.Engine) -> None:
@@ -87,5 +95,9 @@ def test_mapped_objects(engine: sa.Engine) -> None:
             item.price += Decimal("0.25")
         session.commit()
         assert session.scalar(sa.select(sa.func.sum(Item.price))) == Decimal("4.5")
+        insert = postgresql.insert(Item).values(name="b", price=1)
+        session.execute(insert.on_conflict_do_update(index_elements=["name"], set_=insert.excluded))
+        session.commit()
+        assert session.scalar(sa.select(sa.func.sum(Item.price))) == Decimal("3.25")
     Base.metadata.drop_all(engine)
     assert not sa.inspect(engine).has_table("items")

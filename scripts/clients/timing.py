@@ -113,6 +113,8 @@ def with_adbc(work: Work) -> Seconds:
     if not work.nodes:
         return {}
     table = pa.Table.from_pandas(pd.DataFrame(work.bulk, columns=NAMES))
+    # The driver sends no batch of over 16 MiB.
+    table = pa.Table.from_batches(table.to_batches(max_chunksize=65_536))
     insert = "INSERT INTO sink VALUES ($1, $2, $3, $4)"
 
     def read(query: str, *values: int) -> None:

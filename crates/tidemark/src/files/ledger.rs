@@ -10,7 +10,6 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row};
 
-use super::explain;
 use super::table::Table;
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS tidemark_loads (table_id text, digest text, \
@@ -43,9 +42,29 @@ pub struct Ledger<'a> {
     pub table: &'a Table,
 }
 
+/// The same as [`super::explain`], but says how to get the right to the ledger.
+pub fn explain(error: Error) -> anyhow::Error {
+    let is_denied = error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE);
+    match super::explain(error) {
+        error if is_denied && error.to_string().ends_with("tidemark_loads") => anyhow::anyhow!(
+            "{error}, which keeps the progress of loads; \
+             this role needs GRANT SELECT, INSERT, UPDATE, DELETE ON tidemark_loads"
+        ),
+        error => error,
+    }
+}
+
 impl Ledger<'_> {
     pub async fn create(&self) -> anyhow::Result<()> {
-        self.client.batch_execute(CREATE).await.map_err(explain)
+        let is_there = "SELECT 1 FROM pg_catalog.pg_class WHERE relname = 'tidemark_loads'";
+        // Even IF NOT EXISTS needs the right to create.
+        if self.client.query_typed(is_there, &[]).await.map_err(explain)?.is_empty() {
+            self.client.batch_execute(CREATE).await.map_err(explain).context(
+                "cannot create tidemark_loads, which keeps the progress of loads; \
+                 any load by an administrator does, even of an empty file",
+            )?;
+        }
+        Ok(())
     }
 
     /// The loads of a file with this path, and of these rows under any path.

@@ -16,7 +16,7 @@ use tokio_postgres::Client;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::fingerprint::Fingerprint;
-use super::ledger::{Ledger, Opening, Record};
+use super::ledger::{self, Ledger, Opening, Record};
 use super::progress::Progress;
 use super::source::{self, Chunk, Format, Options};
 use super::table::Table;
@@ -27,7 +27,7 @@ use crate::process::{say, warn};
 pub struct Args {
     /// A table that exists
     table: String,
-    /// Files of CSV, JSON Lines or Parquet
+    /// Files of CSV, JSON Lines or Parquet. The first two may be compressed, as .gz
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -85,7 +85,8 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 impl Load<'_> {
     fn run(self, again: bool) -> anyhow::Result<String> {
         let file = self.path.canonicalize()?.display().to_string();
-        let earlier = self.runtime.block_on(self.ledger.find(&file, "")).map_err(explain)?;
+        let earlier =
+            self.runtime.block_on(self.ledger.find(&file, "")).map_err(ledger::explain)?;
         let mut print = Fingerprint::comparing_with(&earlier);
         let chunks = self.check(&mut print)?;
         if print.rows == 0 {

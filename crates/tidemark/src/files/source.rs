@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::ensure;
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use flate2::read::MultiGzDecoder;
 
 use super::progress::Progress;
 use super::spelling::{DateOrder, DecimalMark};
@@ -56,8 +57,13 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
     Encoding::for_label_no_replacement(label.as_bytes()).ok_or("no encoding has this name")
 }
 
+fn is_compressed(path: &Path) -> bool {
+    has_extension(path, &["gz"])
+}
+
 impl Options {
     pub fn format_of(&self, path: &Path) -> Format {
+        let path = path.file_stem().filter(|_| is_compressed(path)).map_or(path, Path::new);
         self.format.unwrap_or(match path {
             _ if has_extension(path, &["parquet", "pq"]) => Format::Parquet,
             _ if has_extension(path, &["jsonl", "ndjson", "json"]) => Format::Jsonl,
@@ -122,7 +128,11 @@ pub fn read(
         take,
     };
     let row_bytes = Cell::new(0);
-    let text = |file| {
+    let text = |file: File| {
+        let file: Box<dyn Read> = match is_compressed(path) {
+            true => Box::new(MultiGzDecoder::new(file)),
+            false => Box::new(file),
+        };
         let mut decoder = DecodeReaderBytesBuilder::new();
         decoder.encoding(options.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
         Text { inner: Box::new(decoder.build(file)), row_bytes: &row_bytes }

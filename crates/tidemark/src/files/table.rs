@@ -38,7 +38,8 @@ impl Table {
             c.relhasindex \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
-        for name in [name.to_owned(), name.to_lowercase()] {
+        let bare = name.strip_prefix("public.").unwrap_or(name);
+        for name in [name.to_owned(), bare.to_owned(), bare.to_lowercase()] {
             let rows = client.query_typed(sql, &[(&name, Type::TEXT)]).await.map_err(explain)?;
             let Some(first) = rows.first() else { continue };
             let column = |row: &tokio_postgres::Row| Column {

@@ -2,8 +2,10 @@
 
 use std::fmt::Write;
 use std::fs;
+use std::io::Read;
 use std::process::Command;
 
+use flate2::read::GzEncoder;
 use nix::sys::signal::Signal;
 use tokio_postgres::Client;
 
@@ -50,6 +52,12 @@ impl Desk {
     }
 }
 
+fn gzip(text: &str) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    GzEncoder::new(text.as_bytes(), Default::default()).read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
 #[tokio::test]
 async fn files_as_people_save_them_load_as_clean_ones_do() {
     let desk = Desk::start(CREATE).await;
@@ -58,6 +66,7 @@ async fn files_as_people_save_them_load_as_clean_ones_do() {
         ("clean.csv", CLEAN.into()),
         ("spaced.csv", "sold_on, price, shop_name\n2027-01-31, 1234.5, \"Tromsø\"\n2027-02-01, ,\" a,\"\"b\"".into()),
         ("wide.csv", utf16.collect()),
+        ("clean.csv.gz", gzip(CLEAN)),
         (
             "excel.csv",
             "\u{feff}Sales\r\n\r\nPrice;Sold On;SHOP_NAME;\r\n1.234,5;31.01.2027;Tromsø;\r\n;;;\r\n\
@@ -107,6 +116,9 @@ async fn a_wrong_or_ambiguous_value_is_named_and_nothing_is_saved() {
         let message = desk.run(&["load", "sales", "bad.csv"]).unwrap_err();
         assert!(message.contains(expected), "{message} lacks {expected}");
     }
+    let whole = gzip(CLEAN);
+    desk.write("cut.csv.gz", &whole[..whole.len() - 4]);
+    desk.run(&["load", "sales", "cut.csv.gz"]).unwrap_err();
     assert_eq!(desk.rows("SELECT count(*) FROM sales").await, ["0"]);
 
     desk.write("owed.csv", "sold_on;price\n2027-01-01;(1.234,5)\n2027-01-02;2-");
@@ -195,6 +207,24 @@ async fn a_changed_file_adds_no_row_twice() {
         assert!(message.contains(expected), "{message} lacks {expected}");
         assert_eq!(desk.rows(&format!("SELECT n FROM {table} ORDER BY n")).await.join(" "), after);
     }
+}
+
+#[tokio::test]
+async fn a_role_that_may_only_insert_is_told_what_else_a_load_needs() {
+    let setup = "CREATE TABLE t (n int); CREATE USER ann PASSWORD 'a'; GRANT INSERT ON t TO ann";
+    let desk = Desk::start(setup).await;
+    let url = desk.cluster.nodes[0].url_for("ann", "a");
+    let load = || desk.run(&["load", "public.t", "t.jsonl.gz", "--connect", &url]);
+    desk.write("t.jsonl.gz", gzip(r#"{"n": 7}"#));
+    desk.write("empty.csv", "");
+
+    assert!(load().unwrap_err().contains("any load by an administrator"));
+    desk.run(&["load", "t", "empty.csv"]).unwrap();
+    let refusal = load().unwrap_err();
+    let grant = refusal.split_once("needs ").expect(&refusal).1;
+    desk.client.batch_execute(&format!("{grant} TO ann")).await.unwrap();
+    load().unwrap();
+    assert_eq!(desk.rows("SELECT n FROM t").await, ["7"]);
 }
 
 #[tokio::test]
