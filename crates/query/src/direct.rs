@@ -197,7 +197,7 @@ fn limited(rows: Rows, skip: usize, fetch: usize) -> Rows {
     batches.boxed()
 }
 
-fn constants(values: &Values) -> Result<RecordBatch> {
+pub(crate) fn constants(values: &Values) -> Result<RecordBatch> {
     let column = |index: usize| {
         let column = values.values.iter().map(|row| evaluate_constant(&row[index]));
         ScalarValue::iter_to_array(column.collect::<Result<Vec<_>>>()?).map_err(error)

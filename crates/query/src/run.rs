@@ -35,6 +35,10 @@ const RESULT_BATCHES: usize = 4;
 /// A query whose client reads nothing for this long gives its turn to another.
 const IDLE_TURN: Duration = Duration::from_millis(100);
 
+/// So many constant rows are computed by the caller. A driver's batch is an INSERT for each row, and
+/// going to a query thread and back would be most of its time.
+const MAX_INLINE_ROWS: usize = 100;
+
 /// Ends a trial. No client sees it.
 const NEEDS_TURN: Code = Code(*b"53T00");
 
@@ -154,6 +158,17 @@ pub(crate) fn start(
     }
     let plan =
         Arguments { parameters, epoch, now, zone: prepared.zone }.apply(prepared.plan.clone())?;
+    let plan = match plan {
+        LogicalPlan::Values(values)
+            if prepared.explain.is_none() && values.values.len() <= MAX_INLINE_ROWS =>
+        {
+            return Ok(stream::once(
+                async move { checked(&prepared, direct::constants(&values)?) },
+            )
+            .boxed());
+        }
+        plan => plan,
+    };
     let is_direct = prepared.explain.is_none() && direct::applies(&plan);
     let is_cheap = is_direct || prepared.explain == Some(Explain::Plan);
     let (entry, class) = (engine.registry.enter(&prepared), Class::of(&plan, snapshot.as_deref()));
