@@ -1,6 +1,7 @@
 //! DataFusion's operators draw on the node's budget for queries.
 //!
 //! A part of it is kept for the small operators of cheap queries, so that no join can fail a dashboard.
+//! Tiny operators of any query may overdraw it a little, so that it is the large ones that fail.
 
 use std::fmt;
 
@@ -13,6 +14,7 @@ use tidemark_base::{Budget, Reservation};
 const KEPT_DIVISOR: usize = 5;
 /// An operator is small if this many like it fit in what is kept.
 const SMALL_OPERATORS: usize = 4;
+const TINY_OPERATORS: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct Pool {
@@ -57,8 +59,9 @@ impl MemoryPool for Pool {
         let (used, total) = (self.budget.used_bytes(), reserved.bytes() + bytes);
         let kept = self.budget.limit_bytes() / KEPT_DIVISOR;
         let is_small = self.is_cheap && reservation.size() + bytes <= kept / SMALL_OPERATORS;
+        let is_tiny = reservation.size() + bytes <= kept / TINY_OPERATORS;
         // What others cannot be refused may take the budget past its limit, so that is not asked.
-        if is_small && total <= kept {
+        if bytes == 0 || is_small && total <= kept || is_tiny && !self.budget.is_overrun() {
             reserved.resize(total);
             return Ok(());
         }
@@ -112,5 +115,17 @@ mod tests {
         sort().try_grow(1).unwrap_err();
         drop((join, sorts));
         assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn tiny_operators_overdraw_the_budget_by_a_quarter_at_most() {
+        let budget = Budget::new("tests", 8000);
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(&budget, false));
+        let _planning = budget.charge(8000);
+        let aggregate = || MemoryConsumer::new("an aggregate").with_can_spill(true).register(&pool);
+        aggregate().try_grow(101).unwrap_err();
+        let all = [(); 30].map(|()| aggregate());
+        assert_eq!(all.iter().filter(|it| it.try_grow(100).is_ok()).count(), 21);
+        all[29].try_grow(0).unwrap();
     }
 }
