@@ -1,6 +1,7 @@
 //! Cohorts, and what the meta group and the dataflow tell each other about them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -27,8 +28,16 @@ pub struct Cohort {
     /// The [`Cohort::LAYOUT`] that it was created under.
     pub layout: u32,
     pub filling: Option<Filling>,
-    /// If some rows had expired when it was filled, when that was. It lacks those.
-    pub omits_expired_at: Option<Timestamp>,
+    /// Present if some rows had expired when it was filled.
+    pub omits: Option<Arc<Omission>>,
+}
+
+/// The rows that a cohort lacks: those of its history that had expired.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Omission {
+    pub expired_at: Timestamp,
+    /// By region, the last position of its history.
+    pub ends: Vec<Position>,
 }
 
 impl Cohort {

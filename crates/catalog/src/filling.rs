@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CohortId, Error, Position, RelationId, Timestamp};
 
-use crate::{Catalog, Cohort, Filling, Truncation};
+use crate::{Catalog, Cohort, Filling, Omission, Truncation};
 
 /// The reasons of this many failed creations are kept for those who wait for them.
 const REMEMBERED_FAILURES: usize = 16;
@@ -114,7 +114,8 @@ impl Catalog {
         }
         let is_lossy = cost(&self.sources_of(&views)) == Refill::Lossy;
         let id = self.add_cohort(views, filling);
-        self.cohorts.entry(id).and_modify(|it| it.omits_expired_at = is_lossy.then_some(since));
+        let omits = is_lossy.then(|| Arc::new(Omission { expired_at: since, ends: ends.to_vec() }));
+        self.cohorts.entry(id).and_modify(|it| it.omits = omits);
         Some(id)
     }
 
@@ -142,13 +143,8 @@ impl Catalog {
 
     pub(crate) fn add_cohort(&mut self, views: BTreeSet<RelationId>, filling: Filling) -> CohortId {
         let (views, departed) = (views.into_iter().collect(), BTreeSet::new());
-        let cohort = Cohort {
-            views,
-            departed,
-            layout: Cohort::LAYOUT,
-            filling: Some(filling),
-            omits_expired_at: None,
-        };
+        let cohort =
+            Cohort { views, departed, layout: Cohort::LAYOUT, filling: Some(filling), omits: None };
         self.last_cohort = self.last_cohort.next();
         self.cohorts.insert(self.last_cohort, cohort);
         self.last_cohort

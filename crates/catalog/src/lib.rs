@@ -23,7 +23,7 @@ use tidemark_base::{
 
 use access::{Access, RoleId};
 pub use change::Change;
-pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, SUSPENDED, Slice, ViewReport};
+pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
 pub use restoring::Origin;
 pub use types::{ColumnType, UTC};

@@ -32,6 +32,8 @@ impl Catalog {
         let mut kept = Self { origin: None, failures: Default::default(), ..self.clone() };
         kept.truncating.clear();
         kept.cohorts.retain(|_, cohort| cohort.filling.is_none());
+        // The backup has none of the rows that a cohort lacks.
+        kept.cohorts.values_mut().for_each(|cohort| cohort.omits = None);
         self.unfilled.keys().for_each(|view| kept.withdraw(*view));
         for relation in kept.relations.values_mut() {
             Arc::make_mut(relation).truncated = None;

@@ -37,7 +37,7 @@ impl Expiry {
     }
 
     /// Whether each of these times has expired.
-    pub(crate) fn expired(self, times: &dyn Array) -> Result<BooleanBuffer> {
+    pub fn expired(self, times: &dyn Array) -> Result<BooleanBuffer> {
         let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
         let times = times.as_primitive::<Int64Type>();
         let is_old = |row| times.value(row) < self.oldest_kept && times.is_valid(row);

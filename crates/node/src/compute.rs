@@ -26,7 +26,7 @@ const MAX_STAGE_THREADS: usize = 4;
 pub(crate) struct Dataflow {
     pub cluster: Arc<Cluster>,
     pub replicas: Arc<Replicas>,
-    plans: Arc<Plans>,
+    pub plans: Arc<Plans>,
     pub budgets: Budgets,
     last_step: tokio::sync::Mutex<Option<(Attempt, Planned)>>,
 }

@@ -1,4 +1,4 @@
-//! Background work on this node's replicas: settling, flushing and merging.
+//! Background work on this node's replicas: settling, expiring, flushing and merging.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use tidemark_storage::{Flush, decide_entry, settle_entry};
 use tokio::time::{Instant, timeout};
 
 use crate::compute::Dataflow;
+use crate::corrections::Expirer;
 use crate::replicas::{Machine, Replica, Replicas};
 use crate::shipping;
 
@@ -19,11 +20,16 @@ const MAINTAIN_EVERY: Duration = Duration::from_millis(500);
 const MAINTAIN_WHEN_FULL_EVERY: Duration = Duration::from_millis(100);
 /// At most one core in this many flushes at a time, and as many merge view state.
 const CORES_PER_WORKER: usize = 4;
+/// The remains of one stream take at most one part in this many of the memory that is shared out.
+const REMAINS_ONE_IN: usize = 64;
 
 pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow: Arc<Dataflow>) {
     let workers = (num_cores() / CORES_PER_WORKER).min(dataflow.budgets.threads).max(2);
+    let remains_bytes = dataflow.budgets.shared_bytes / REMAINS_ONE_IN;
+    let expirer = Arc::new(Expirer::new(dataflow.plans.clone(), remains_bytes));
     // Flushes may queue for memory, and view state must not wait behind them to spill.
-    let [for_regions, for_state] = [(); 2].map(|()| Crew::new(cluster.clone(), workers));
+    let [for_regions, for_state] =
+        [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), workers));
     shipping::serve(&cluster, replicas.clone());
     let (mut updates, mut maintained) = (cluster.known(), Instant::now());
     loop {
@@ -47,6 +53,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
 /// Threads that take replicas from one queue, so that a replica with nothing to do wakes none.
 struct Crew {
     cluster: Arc<Cluster>,
+    expirer: Arc<Expirer>,
     max_workers: usize,
     work: Mutex<Work>,
 }
@@ -57,15 +64,18 @@ struct Work {
     /// The groups that are waiting or being maintained.
     taken: BTreeSet<GroupId>,
     workers: usize,
+    /// How many the last visit had.
+    replicas: usize,
 }
 
 impl Crew {
-    fn new(cluster: Arc<Cluster>, max_workers: usize) -> Arc<Self> {
-        Arc::new(Self { cluster, max_workers, work: Mutex::default() })
+    fn new(cluster: Arc<Cluster>, expirer: Arc<Expirer>, max_workers: usize) -> Arc<Self> {
+        Arc::new(Self { cluster, expirer, max_workers, work: Mutex::default() })
     }
 
     fn visit(self: &Arc<Self>, replicas: Vec<(GroupId, Replica)>) {
-        let Work { waiting, taken, workers } = &mut *self.work.lock();
+        let Work { waiting, taken, workers, replicas: count } = &mut *self.work.lock();
+        *count = replicas.len();
         waiting.extend(replicas.into_iter().filter(|(group, _)| taken.insert(*group)));
         for _ in 0..waiting.len().min(self.max_workers - *workers) {
             *workers += 1;
@@ -77,8 +87,9 @@ impl Crew {
     fn run(&self) {
         let mut work = self.work.lock();
         while let Some((group, replica)) = work.waiting.pop_front() {
+            let replicas = work.replicas;
             MutexGuard::unlocked(&mut work, move || {
-                if let Err(error) = replica.watch_for_damage(maintain(&self.cluster, &replica)) {
+                if let Err(error) = replica.watch_for_damage(maintain(self, &replica, replicas)) {
                     tracing::warn!(%group, %error, "cannot flush or merge");
                 }
             });
@@ -94,7 +105,11 @@ pub(crate) fn num_cores() -> usize {
     *CORES
 }
 
-fn maintain(cluster: &Arc<Cluster>, replica: &Replica) -> Result<()> {
+fn maintain(
+    Crew { cluster, expirer, .. }: &Crew,
+    replica: &Replica,
+    replicas: usize,
+) -> Result<()> {
     let is_open = replica.life.is_open.lock();
     // Read under the lock, so that a replica never sees an older catalog after a newer one.
     let known = cluster.known().borrow().clone();
@@ -108,12 +123,13 @@ fn maintain(cluster: &Arc<Cluster>, replica: &Replica) -> Result<()> {
             let oldest = oldest.min(current.record.pinned_at);
             let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
             region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
+            let expired = expirer.expire((*id, region), current, oldest, replicas);
             let flush =
                 region.maintain(current.record.ends[id.index()], &current.catalog, oldest)?;
             if let Some(flush) = flush.filter(Flush::is_worth_shipping) {
                 tokio::spawn(shipping::ship(cluster.clone(), *id, flush));
             }
-            Ok(())
+            expired
         }
         Machine::State(id, store) => {
             store.maintain(horizon.map_or(Attempt(0), |horizon| horizon.versions[id.index()]))

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::machine::Checkpoint;
 use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, codec, fs};
 
+use crate::expiry::Expired;
 use crate::file::OwnedFile;
 use crate::segment::{self, Info, Segment};
 use crate::tail::Tail;
@@ -28,13 +29,20 @@ pub struct Segments {
     pub tables: BTreeMap<RelationId, Vec<Arc<Segment>>>,
     /// The dropped tables that have lost rows here, and so cannot be scanned.
     pub purged: BTreeSet<RelationId>,
-    /// For each table that retention has taken rows from, their greatest time and position.
-    pub expired_through: BTreeMap<RelationId, (i64, Position)>,
+    /// For each stream that retention has taken rows from.
+    pub(crate) expired: BTreeMap<RelationId, Expired>,
 }
 
 impl Segments {
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.tables.values().flatten()
+    }
+
+    pub fn remove(&mut self, is_dead: impl Fn(&Arc<Segment>) -> bool) {
+        self.tables.retain(|_, own| {
+            own.retain(|segment| !is_dead(segment));
+            !own.is_empty()
+        });
     }
 
     pub fn push(&mut self, segment: Segment) {
@@ -49,7 +57,7 @@ struct Manifest {
     tail: String,
     segments: Vec<(String, Info)>,
     purged: BTreeSet<RelationId>,
-    expired_through: BTreeMap<RelationId, (i64, Position)>,
+    expired: BTreeMap<RelationId, Expired>,
 }
 
 /// The files of one checkpoint, which stay on disk while it lives.
@@ -115,8 +123,8 @@ impl Saved {
             let message = format!("region {region} has the files of region {}", manifest.region);
             return Err(Code::CORRUPTED.error(message));
         }
-        let (purged, expired_through) = (manifest.purged, manifest.expired_through);
-        let mut segments = Segments { purged, expired_through, ..Segments::default() };
+        let (purged, expired) = (manifest.purged, manifest.expired);
+        let mut segments = Segments { purged, expired, ..Segments::default() };
         for (name, info) in manifest.segments {
             segments.push(Segment::new(info, file(&name, segment::EXTENSION)?));
         }
@@ -174,7 +182,7 @@ impl Saved {
             tail: self.tail.name(),
             segments: self.segments.iter().map(|s| (s.file.name(), s.info.clone())).collect(),
             purged: self.segments.purged.clone(),
-            expired_through: self.segments.expired_through.clone(),
+            expired: self.segments.expired.clone(),
         })
     }
 }

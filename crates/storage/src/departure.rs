@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{Array, RecordBatch};
-use arrow::compute::interleave;
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::compute::{cast, interleave};
+use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Error, Map, Position, RegionId, Result, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Op, Relation};
 
@@ -32,8 +33,9 @@ struct Strays {
 impl Departure {
     /// Reads pieces of a region's own writes, in order, until it holds about `max_bytes`. Blocks.
     /// The arrivals count only if an epoch that is pinned by `deadline` enacts them.
+    /// Rows with a time before `oldest_kept` have expired, and stay where they are.
     pub fn gather(
-        stream: &Relation,
+        (stream, oldest_kept): (&Relation, Option<i64>),
         pieces: &[Piece],
         regions: u32,
         max_bytes: usize,
@@ -53,7 +55,14 @@ impl Departure {
                     break 'pieces;
                 }
                 let batch = batch?;
-                let homes = homes(batch.column(IDENTITY_COLUMNS + key), regions)?;
+                let mut homes = homes(batch.column(IDENTITY_COLUMNS + key), regions)?;
+                if let Some((time, oldest_kept)) = stream.time_column.zip(oldest_kept) {
+                    let times = cast(batch.column(IDENTITY_COLUMNS + time), &DataType::Int64);
+                    let times = times.map_err(Error::internal)?;
+                    let rows = homes.iter_mut().zip(times.as_primitive::<Int64Type>());
+                    let expired = rows.filter(|(_, time)| time.is_some_and(|it| it < oldest_kept));
+                    expired.for_each(|(home, _)| *home = piece.region);
+                }
                 strays.add(batch, homes, piece.region);
             }
         }

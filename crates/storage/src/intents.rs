@@ -19,9 +19,11 @@ use tidemark_base::{
     WriteAt,
 };
 
+use crate::expiry::Doubt;
+use crate::guests::host_of;
 use crate::segment::WriteSpan;
 
-/// A move's deadline is at most this long after the epoch that it read.
+/// A move's deadline is this long after the epoch that it read.
 pub const MOVE_LIFE: Duration = Duration::from_secs(120);
 
 /// Rows that a write will delete, if an epoch that is pinned by `deadline` accepts it.
@@ -29,6 +31,8 @@ pub const MOVE_LIFE: Duration = Duration::from_secs(120);
 pub struct Intent {
     pub table: RelationId,
     pub rows: Arc<RowSet>,
+    /// None of the rows had expired by then.
+    pub read_at: Timestamp,
     pub deadline: Timestamp,
 }
 
@@ -59,16 +63,25 @@ pub(crate) struct Intents {
     pub tombstones: BTreeMap<RelationId, Arc<Tombstones>>,
     /// Rows that earlier epochs had are gone from this replica.
     pub oldest_whole: Epoch,
+    pub doubts: Vec<Doubt>,
 }
 
 impl Intents {
-    pub fn open(&mut self, position: Position, Intent { table, rows, deadline }: Intent) {
+    pub fn open(&mut self, position: Position, intent: Intent) {
+        let Intent { table, rows, read_at, deadline } = intent;
+        self.doubt(table, read_at, deadline);
         self.logged
             .insert(position, Logged { table, rows: Some(rows), fate: Fate::Open { deadline } });
     }
 
     pub fn expect(&mut self, position: Position, table: RelationId, deadline: Timestamp) {
+        let read_at = Timestamp(deadline.0.saturating_sub(MOVE_LIFE.as_micros() as i64));
+        self.doubt(table, read_at, deadline);
         self.logged.insert(position, Logged { table, rows: None, fate: Fate::Open { deadline } });
+    }
+
+    fn doubt(&mut self, table: RelationId, read_at: Timestamp, deadline: Timestamp) {
+        self.doubts.push(Doubt { stream: host_of(table).unwrap_or(table), read_at, deadline });
     }
 
     pub fn has_overdue(&self, pinned_at: Timestamp) -> bool {

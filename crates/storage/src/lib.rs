@@ -19,6 +19,7 @@ mod checkpoint;
 mod dedup;
 mod departure;
 mod entry;
+mod expiry;
 mod file;
 mod filter;
 mod guests;
@@ -42,6 +43,7 @@ pub use entry::{
     Header, MAX_NAME_BYTES, Outcome, Token, decide_entry, drop_tables_entry, intend_entry,
     producer_of, scoped_name, settle_entry,
 };
+pub use expiry::{Remains, Summarize};
 pub use filter::{Condition, Filter, Test, Value};
 pub use guests::{IDENTITY_COLUMNS, guests_of, identities};
 pub use home::{all_at_home, homes};

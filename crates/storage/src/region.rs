@@ -101,13 +101,6 @@ impl Region {
         self.contents.lock().tail.intents.has_overdue(pinned_at)
     }
 
-    /// The greatest time, in its column's units, of the rows that retention has deleted here.
-    pub fn expired_through(&self, table: &Relation) -> Option<i64> {
-        let expired = &self.contents.lock().segments.expired_through;
-        let own = [table.id, guests_of(table.id)].into_iter().filter_map(|id| expired.get(&id));
-        own.filter(|(_, last)| *last > table.start_in(self.id)).map(|(time, _)| *time).max()
-    }
-
     /// A stream's rows at a cut. Fails with `40001` if this replica has not reached it.
     pub fn scan(&self, table: &Relation, cut: &Cut) -> Result<Vec<Piece>> {
         let contents = self.contents.lock();

@@ -1,5 +1,5 @@
 //! A replica's background work: flushing the tail, merging small segments, and deleting the
-//! segments of dropped tables and of expired rows. Each replica can do it by itself, and no reader
+//! segments of dropped tables and of truncated rows. Each replica can do it by itself, and no reader
 //! can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,10 +8,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tidemark_base::{Position, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, ColumnType, Relation};
+use tidemark_catalog::{Catalog, Relation};
 
 use crate::checkpoint::Segments;
-use crate::filter::{Bounds, Value};
 use crate::guests;
 use crate::policy::{Capacity, Schedule};
 use crate::region::{Disk, Region};
@@ -22,7 +21,6 @@ use crate::tail::SavedWrite;
 
 /// Tombstones that were not due are looked at again after this long.
 const PURGE_EVERY: Duration = Duration::from_secs(2);
-const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// What is known of a table. The catalog may be older or newer than the region.
 enum Fate {
@@ -64,11 +62,10 @@ impl Tables<'_> {
 }
 
 impl Region {
-    /// Flushes, checkpoints, merges and expires whatever is due. Blocks, but costs an idle region
+    /// Flushes, checkpoints, merges and purges whatever is due. Blocks, but costs an idle region
     /// no I/O. After an error nothing is lost, and the next call tries again. Returns the flush, if any.
     ///
-    /// `pinned` is a committed end. `oldest` is when the oldest readable epoch was pinned:
-    /// retention is counted back from it, so that no node's own clock deletes rows.
+    /// `pinned` is a committed end. `oldest` is when the oldest readable epoch was pinned.
     pub fn maintain(
         &self,
         pinned: Position,
@@ -104,6 +101,7 @@ impl Region {
     ) -> Result<()> {
         let mut contents = self.contents.lock();
         contents.tail.intents.age(self.id, oldest);
+        contents.settle_doubts(oldest);
         let ids: Vec<_> = contents.tail.intents.tombstones.keys().copied().collect();
         drop(contents);
         if ids.is_empty() || disk.nothing_due_at.is_some_and(|at| oldest.since(at) < PURGE_EVERY) {
@@ -138,11 +136,11 @@ impl Region {
         Workspace::take(rows, plain_bytes, self.budget.limit_bytes() / 2)
     }
 
-    fn segments(&self) -> Arc<Segments> {
+    pub(crate) fn segments(&self) -> Arc<Segments> {
         self.contents.lock().segments.clone()
     }
 
-    fn set_segments(&self, segments: Segments) {
+    pub(crate) fn set_segments(&self, segments: Segments) {
         let replaced = std::mem::replace(&mut self.contents.lock().segments, Arc::new(segments));
         // This may delete files, so it happens after the lock is released.
         drop(replaced);
@@ -252,55 +250,21 @@ impl Region {
     fn delete_segments(&self, tables: &Tables, oldest: Timestamp) {
         let is_dead = |segment: &Arc<Segment>| match tables.fate(segment.info.table) {
             Fate::Live(table) => {
-                let is_truncated = table.truncated.as_ref().is_some_and(|it| it.at < oldest)
-                    && segment.info.last <= table.start_in(self.id);
-                is_truncated || has_expired(segment, &table, oldest)
+                table.truncated.as_ref().is_some_and(|it| it.at < oldest)
+                    && segment.info.last <= table.start_in(self.id)
             }
             Fate::Dropped => true,
             Fate::Unknown => false,
         };
         let before = self.segments();
-        if !before.iter().any(is_dead) {
+        let is_dropped = |id: &RelationId| matches!(tables.fate(*id), Fate::Dropped);
+        if !before.iter().any(is_dead) && !before.expired.keys().any(is_dropped) {
             return;
         }
         let mut segments = Segments::clone(&before);
-        let ids = segments.tables.keys().copied();
-        segments.purged.extend(ids.filter(|&id| matches!(tables.fate(id), Fate::Dropped)));
-        for segment in before.iter().filter(|segment| is_dead(segment)) {
-            if let Fate::Live(table) = tables.fate(segment.info.table)
-                && let Some(time) = newest_time(segment, &table)
-                && has_expired(segment, &table, oldest)
-            {
-                let (newest, last) =
-                    segments.expired_through.entry(table.id).or_insert((time, Position(0)));
-                (*newest, *last) = (time.max(*newest), segment.info.last.max(*last));
-            }
-        }
-        segments.tables.retain(|_, own| {
-            own.retain(|segment| !is_dead(segment));
-            !own.is_empty()
-        });
+        segments.purged.extend(before.tables.keys().copied().filter(is_dropped));
+        segments.expired.retain(|id, _| !is_dropped(id));
+        segments.remove(is_dead);
         self.set_segments(segments);
     }
-}
-
-/// The greatest value of the time column, in its own units.
-fn newest_time(segment: &Segment, table: &Relation) -> Option<i64> {
-    match segment.info.columns.get(table.time_column?)?.bounds {
-        Bounds::Between(_, Value::Int(newest)) => Some(newest),
-        _ => None,
-    }
-}
-
-/// Whether every row is past the table's retention. A row without a time never is.
-fn has_expired(segment: &Segment, table: &Relation, oldest: Timestamp) -> bool {
-    let Some((index, retention)) = table.time_column.zip(table.retention) else { return false };
-    let column = &segment.info.columns[index];
-    let Some(latest) = newest_time(segment, table) else { return false };
-    let latest = match table.columns[index].data_type {
-        ColumnType::Timestamp | ColumnType::TimestampTz => latest,
-        ColumnType::Date => (latest + 1).saturating_mul(MICROS_PER_DAY),
-        _ => return false,
-    };
-    !column.has_nulls && oldest.since(Timestamp(latest)) > retention
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::Array;
+use arrow::array::{Array, ArrayRef};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Map, PartitionId, RelationId, Result, Set};
@@ -128,10 +128,10 @@ pub(super) enum Form {
 pub(crate) struct Site {
     pub(super) vertex: ArrangementId,
     pub(super) paths: Vec<Path>,
-    pub(super) program: Program,
+    program: Program,
     pub(super) keys: Vec<ExprId>,
     /// For each key, the input's column that it copies.
-    pub(super) copies: Vec<Option<usize>>,
+    copies: Vec<Option<usize>>,
     partition_keys: usize,
     pub(super) form: Form,
     /// For each contest, the input's column whose greatest values win, if there is one.
@@ -212,6 +212,27 @@ impl Site {
             }
         }
         Ok((!extremes.is_empty()).then(|| Self { form: form(extremes), ..site }))
+    }
+
+    pub(super) fn reads(&self, stream: RelationId) -> bool {
+        self.paths.iter().any(|path| path.stream.id == stream)
+    }
+
+    /// The stream's column that a key copies or is a bucket of, and how far past the key it can be.
+    pub(super) fn origin_of_key(&self, path: &Path, key: usize) -> Option<(usize, i64)> {
+        let (column, spread) = match self.program.scalar(self.keys[key]).bucket() {
+            Some(bucket) => (bucket.column, bucket.width_micros - 1),
+            None => (self.copies[key]?, 0),
+        };
+        Some((path.origin(column)?, spread))
+    }
+
+    pub(super) fn decode_keys<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Vec<u8>>,
+    ) -> Result<Vec<ArrayRef>> {
+        let mut keys: Vec<&[u8]> = keys.map(Vec::as_slice).collect();
+        codec::decode_keys(&self.program.types_of(&self.keys), &mut keys)
     }
 
     pub(super) fn is_aggregate(&self) -> bool {

@@ -12,7 +12,8 @@
 //!
 //! 1. The epoch *postpones* the correction: it rejects the write, and starts a *watch* on each such
 //!    group, which notes the best rows that come and go from then on ([`judge`], [`watch`]).
-//! 2. The writer scans those groups' rows at that epoch, without its own ([`rescan`]).
+//! 2. The writer scans those groups' rows at that epoch, without its own ([`rescan`]). Those
+//!    that retention has deleted were tallied as they went ([`remains`]).
 //! 3. It sends the write again with the runners-up. Together with the watch they give the group's
 //!    extremes at any later epoch, unless one of them has been deleted, which postpones it again.
 
@@ -20,6 +21,7 @@ mod best;
 mod claims;
 mod contest;
 mod judge;
+mod remains;
 mod rescan;
 mod watch;
 
@@ -39,6 +41,7 @@ pub use claims::LONGEST_CORRECTION;
 pub(crate) use contest::Site;
 use contest::{Standings, Tally, Wanted};
 pub(crate) use judge::Corrections;
+pub use remains::Summarizer;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{Mending, mend_groups, mend_top};
 
@@ -140,8 +143,7 @@ impl Correction<'_> {
         }
         post(&mut outbox, Port::Intents, PartitionId(0), &[], &(at, &note.intents, note.homed));
         claims::post(at, note, &mut outbox);
-        let is_touched =
-            |site: &&Arc<Site>| site.paths.iter().any(|it| note.claims.contains_key(&it.stream.id));
+        let is_touched = |site: &&Arc<Site>| note.claims.keys().any(|stream| site.reads(*stream));
         let sites = Mutex::new(step.plan.sites()?.values().filter(is_touched));
         let work = |mut outbox| {
             let next = || sites.lock().ok()?.next();

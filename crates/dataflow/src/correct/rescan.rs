@@ -1,8 +1,8 @@
 //! The writer's part in mending extremes: which groups to scan, and what their rows prove.
 //!
-//! A view keeps what expired rows gave it. Those may be gone from the disk, or be there although
-//! they had expired before the view was filled. So a scan tallies rows by their [`Age`], and its
-//! result is used only if it is certain. Otherwise the correction is refused.
+//! A view keeps what expired rows gave it. Those that are gone from the disk are in the regions'
+//! [`remains`], unless these have gaps. Then a scan's result is used only if it is certain, and
+//! otherwise the correction is refused.
 
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use tidemark_state::{KeyRange, StateRead};
 use super::best::Best;
 use super::contest::{Site, Standings, Tally, Wanted};
 use super::watch::{self, MARKER};
-use super::{Mend, Mends};
+use super::{Mend, Mends, remains};
 use crate::plan::{WATCHES, cohort_of};
 use crate::{Batch, Plan, codec};
 
@@ -55,19 +55,25 @@ impl KeyValues {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Age {
     Live,
-    /// It has expired, but was live when the view was filled.
     Expired,
-    /// The view has it only if it arrived after that.
-    Doubtful,
 }
 
 /// What some of the stream's rows hold for an inquiry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     /// By age: the groups that have rows, each with its tallies by contest.
-    tallies: [Vec<(Vec<u8>, Vec<Tally>)>; 3],
-    /// Retention may have deleted rows of these groups.
-    pub has_gaps: bool,
+    tallies: [Vec<(Vec<u8>, Vec<Tally>)>; 2],
+    /// Rows of these groups may be gone, and in no summary.
+    has_gaps: bool,
+}
+
+impl Findings {
+    /// What a summary of expired rows holds for an inquiry.
+    pub fn in_remains(inquiry: &Inquiry, summary: &[u8], has_gaps: bool) -> Result<Self> {
+        let groups = remains::decode(summary)?.remove(&inquiry.vertex).into_iter().flatten();
+        let wanted = groups.filter(|(key, _)| inquiry.keys.binary_search(key).is_ok());
+        Ok(Self { tallies: [Vec::new(), wanted.collect()], has_gaps })
+    }
 }
 
 impl Plan {
@@ -104,7 +110,7 @@ impl Plan {
     pub fn mends(&self, inquiry: Inquiry, findings: Vec<Findings>) -> Result<Mends> {
         let (site, Inquiry { vertex, since, keys, lost }) = (self.site_of(&inquiry)?, inquiry);
         let has_gaps = findings.iter().any(|found| found.has_gaps);
-        let mut sums = vec![<[Tally; 3]>::default(); keys.len() * site.contests()];
+        let mut sums = vec![<[Tally; 2]>::default(); keys.len() * site.contests()];
         for (age, groups) in findings.iter().flat_map(|found| found.tallies.iter().enumerate()) {
             for (key, tallies) in groups {
                 let group = keys.binary_search(key).map_err(|_| codec::malformed())?;
@@ -140,29 +146,25 @@ fn unprovable() -> Error {
 /// All that is known of one lost contest.
 struct Evidence {
     stored: Tally,
-    by_age: [Tally; 3],
+    by_age: [Tally; 2],
     has_gaps: bool,
 }
 
 impl Evidence {
-    /// The view has the *sure* rows, and any number of the others and of those that are gone.
+    /// The view has the *sure* rows, and any number of those in the gaps.
     fn winners(self, site: &Site, contest: usize) -> Option<Best> {
-        let Self { stored, by_age: [live, mut sure, mut all], has_gaps } = self;
+        let Self { stored, by_age: [live, mut sure], has_gaps } = self;
         sure.add(&live, site.limit());
-        all.add(&sure, site.limit());
         let favours_recent = site.paths.iter().all(|path| {
             let column = site.greatest_of[contest].and_then(|column| path.origin(column));
             let (own, first) = (&path.stream, &site.paths[0].stream);
             column.is_some() && column == own.time_column && own.retention == first.retention
         });
-        let sure_rows_win = sure.best == stored.best
-            || !has_gaps && all.best == sure.best
+        let sure_rows_win = !has_gaps
+            || sure.best == stored.best
             || favours_recent && live.best.len() == site.limit()
             || site.is_aggregate() && sure.rows == stored.rows;
-        if sure_rows_win {
-            return Some(sure.best);
-        }
-        (site.is_aggregate() && !has_gaps && all.rows == stored.rows).then_some(all.best)
+        sure_rows_win.then_some(sure.best)
     }
 }
 
@@ -193,7 +195,7 @@ pub struct Rescan<'a> {
     site: &'a Site,
     inquiry: &'a Inquiry,
     keys: Set<&'a [u8]>,
-    standings: [Standings; 3],
+    standings: [Standings; 2],
 }
 
 impl<'a> Rescan<'a> {
@@ -206,16 +208,12 @@ impl<'a> Rescan<'a> {
     /// The streams to scan, each with what the groups' keys say of its wanted rows.
     pub fn streams(&self) -> Result<Vec<(RelationId, Vec<KeyValues>)>> {
         let site = self.site;
-        let mut keys: Vec<&[u8]> = self.inquiry.keys.iter().map(Vec::as_slice).collect();
-        let columns = codec::decode_keys(&site.program.types_of(&site.keys), &mut keys)?;
+        let columns = site.decode_keys(self.inquiry.keys.iter())?;
         let mut streams = Vec::<(RelationId, Vec<KeyValues>)>::new();
         for path in &site.paths {
             let of_key = |(index, values): (usize, &ArrayRef)| {
-                let (column, spread) = match site.program.scalar(site.keys[index]).bucket() {
-                    Some(bucket) => (bucket.column, bucket.width_micros - 1),
-                    None => (site.copies[index]?, 0),
-                };
-                Some(KeyValues { column: path.origin(column)?, values: values.clone(), spread })
+                let (column, spread) = site.origin_of_key(path, index)?;
+                Some(KeyValues { column, values: values.clone(), spread })
             };
             match streams.iter_mut().find(|(known, _)| *known == path.stream.id) {
                 // One scan feeds both paths.

@@ -8,6 +8,7 @@
 //! every view together. Whoever stops halfway leaves only intents, which run out. A postponed write
 //! is sent again, with what a [`rescan`] has found.
 
+mod expiring;
 mod moving;
 mod reading;
 mod rescan;
@@ -28,6 +29,7 @@ use tidemark_dataflow::correct::Note;
 use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use expiring::Expirer;
 pub(crate) use moving::run as move_strays;
 pub(crate) use reading::read_note;
 
@@ -121,7 +123,7 @@ fn intents_for(
     table: RelationId,
     region: RegionId,
     rows: &RowSet,
-    deadline: Timestamp,
+    &Note { read_at, deadline, .. }: &Note,
 ) -> Vec<(RegionId, Intent)> {
     let (mut shares, mut runs) = (Vec::<RowSet>::new(), RUNS_AN_INTENT);
     for (at, ordinals) in rows {
@@ -137,7 +139,7 @@ fn intents_for(
     }
     shares
         .into_iter()
-        .map(|rows| (region, Intent { table, rows: Arc::new(rows), deadline }))
+        .map(|rows| (region, Intent { table, rows: Arc::new(rows), read_at, deadline }))
         .collect()
 }
 
@@ -179,7 +181,7 @@ impl Node {
                 self.wait_for_fills(&snapshot.catalog, started.elapsed()).await?;
             } else if rescans < MAX_RESCANS {
                 rescans += 1;
-                let mends = self.rescan(&snapshot, inquiries, &envelope.note.claims).await;
+                let mends = self.rescan(&snapshot, inquiries, &envelope.note).await;
                 envelope.note.mends = mends.map_err(not_saved)?;
             } else {
                 return Err(refusal);
@@ -203,11 +205,11 @@ impl Node {
     /// Logs a note's intents, and lists them in it.
     async fn intend(&self, note: &mut Note, rows: &BTreeMap<Place, RowSet>) -> Result<()> {
         let now = Timestamp::now().max(self.known_epoch().unwrap_or_default().1);
-        let deadline = Timestamp(now.0.saturating_add(INTENT_LIFE.as_micros() as i64));
+        note.deadline = Timestamp(now.0.saturating_add(INTENT_LIFE.as_micros() as i64));
         let intents =
-            rows.iter().flat_map(|(&(id, region), own)| intents_for(id, region, own, deadline));
+            rows.iter().flat_map(|(&(id, region), own)| intents_for(id, region, own, note));
         let intents = intents.collect();
-        (note.intents, note.deadline) = (self.log_intents(intents).await?, deadline);
+        note.intents = self.log_intents(intents).await?;
         Ok(())
     }
 

@@ -22,6 +22,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::Relation;
 use tidemark_cluster::{Cluster, Committed};
+use tidemark_dataflow::Expiry;
 use tidemark_dataflow::correct::Note;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::Setting;
@@ -180,7 +181,9 @@ impl Mover {
         let is_thorough = start == progress.all && pieces.len() == count;
 
         let deadline = Timestamp(snapshot.pinned_at.0.saturating_add(MOVE_LIFE.as_micros() as i64));
-        let mut departure = node.gather(region, stream.clone(), pieces, deadline).await?;
+        let oldest_kept = Expiry::of(&stream, snapshot.pinned_at).map(|it| it.oldest_kept);
+        let mut departure =
+            node.gather(region, (stream.clone(), oldest_kept), pieces, deadline).await?;
         let homes = departure.arrivals.len();
         if homes > SLIVERS.0 && departure.count() < homes as u64 * SLIVERS.1 {
             departure = Departure::default();
@@ -221,7 +224,7 @@ impl Node {
     async fn gather(
         &self,
         region: RegionId,
-        stream: Arc<Relation>,
+        (stream, oldest_kept): (Arc<Relation>, Option<i64>),
         pieces: Vec<Piece>,
         deadline: Timestamp,
     ) -> Result<Departure> {
@@ -232,7 +235,9 @@ impl Node {
         let max_bytes = MAX_MOVE_BYTES.min(budget.limit_bytes() / MOVES_PER_BUDGET);
         let mut memory = budget.charge(0);
         memory.try_grow(max_bytes)?;
-        let gather = move || Departure::gather(&stream, &pieces, regions, max_bytes, deadline);
+        let gather = move || {
+            Departure::gather((&stream, oldest_kept), &pieces, regions, max_bytes, deadline)
+        };
         self.replicas.watch_for_damage(GroupId::Region(region), compute_off_thread(gather).await)
     }
 
@@ -249,9 +254,8 @@ impl Node {
         note.intents = arrivals.try_collect().await?;
         // A view is filled from positions up to an epoch's ends, which must include the arrivals.
         self.snapshot(&note.intents).await?;
-        note.intents.extend(
-            self.log_intents(intents_for(stream, region, &departure.rows, note.deadline)).await?,
-        );
+        let departures = intents_for(stream, region, &departure.rows, note);
+        note.intents.extend(self.log_intents(departures).await?);
         let token = RowSet::from([(WriteAt { region, position: Position(0) }, Ordinals::all())]);
         note.claims.insert(guests_of(stream), Arc::new(token));
         let write = WriteBuilder::new().finish().with_note(codec::to_vec(&envelope).into())?;

@@ -13,15 +13,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp,
+    Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
 };
-use tidemark_catalog::Relation;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::requests;
-use tidemark_dataflow::correct::{Age, Findings, Inquiry, KeyValues, Mends, Postponement, Rescan};
+use tidemark_dataflow::correct::{
+    Age, Findings, Inquiry, KeyValues, Mends, Note, Postponement, Rescan,
+};
 use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
-use tidemark_storage::{Condition, Filter, Piece, Test, Value, homes};
+use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, homes};
 
+use super::expiring::{Omitted, given_to, read_whole};
 use crate::upkeep::num_cores;
 use crate::{Node, Snapshot};
 
@@ -48,6 +51,8 @@ struct Scan {
     regions: Vec<RegionId>,
     inquiry: Arc<Inquiry>,
     deleted: Deleted,
+    /// When the correction read those.
+    read_at: Timestamp,
 }
 
 requests! {
@@ -101,7 +106,7 @@ impl Node {
         &self,
         snapshot: &Snapshot,
         inquiries: Vec<Inquiry>,
-        deleted: &Deleted,
+        note: &Note,
     ) -> Result<Vec<Mends>> {
         let (plan, epoch) = (&self.plan(snapshot)?, snapshot.epoch);
         let mend = |inquiry: Inquiry| async move {
@@ -109,7 +114,8 @@ impl Node {
             let (inquiry, plan) = (Arc::new(inquiry), plan.clone());
             let scan = |regions| Scan {
                 epoch,
-                deleted: deleted.clone(),
+                deleted: note.claims.clone(),
+                read_at: note.read_at,
                 regions,
                 inquiry: inquiry.clone(),
             };
@@ -142,34 +148,61 @@ impl Node {
 
     async fn answer_scan(self: Arc<Self>, scan: Scan) -> Result<Vec<Findings>> {
         let snapshot = self.snapshot_held(scan.epoch).await?;
-        let (plan, mut pieces, mut has_gaps) = (self.plan(&snapshot)?, Vec::new(), false);
-        let cohort = snapshot.catalog.cohorts.get(&scan.inquiry.cohort());
-        let filled_at = cohort.and_then(|cohort| cohort.omits_expired_at);
+        let (plan, mut pieces, mut remains) = (self.plan(&snapshot)?, Vec::new(), Vec::new());
         for (id, keys) in Rescan::new(&plan, &scan.inquiry)?.streams()? {
-            let source = Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at);
-            let at_fill = filled_at.and_then(|at| Expiry::of(&source.stream, at));
-            let source = Arc::new(Source { at_fill, ..source });
+            let source =
+                Arc::new(Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at));
             let backed_up = snapshot.catalog.backed_up_without_rows(scan.inquiry.cohort(), id);
             let omitted = backed_up.and_then(|at| Expiry::of(&source.stream, at));
-            has_gaps |= omitted.is_some_and(|it| source.reaches_back_to(it.oldest_kept - 1));
+            let omitted_through = omitted.map(|it| it.oldest_kept - 1);
+            let omission = Omitted::by(&snapshot.catalog, scan.inquiry.cohort(), &source.stream);
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
-                let all = self.scan_region(&snapshot, region, &source.stream).await?.into_iter();
-                let wanted = all.filter(|piece| piece.may_match(&source.stream, &source.filter));
+                let (all, Remains { summary, gap }) =
+                    self.all_rows(&snapshot, region, &source.stream, scan.read_at).await?;
+                let wanted =
+                    all.into_iter().filter(|it| it.may_match(&source.stream, &source.filter));
                 pieces.extend(wanted.map(|piece| (source.clone(), piece.without(deleted.clone()))));
-                let gone = self.replicas.region(region)?.expired_through(&source.stream);
-                has_gaps |= gone.is_some_and(|newest| source.reaches_back_to(newest));
+                let gap = gap.filter(|(newest, last)| {
+                    omission
+                        .is_none_or(|it| !it.covers(*newest, WriteAt { region, position: *last }))
+                });
+                let gap = gap.map(|(newest, _)| newest).max(omitted_through);
+                remains.push((summary, gap.is_some_and(|newest| source.reaches_back_to(newest))));
             }
         }
         let threads = (num_cores() / CORES_PER_THREAD).clamp(1, pieces.len().max(1));
         let tally = |thread| {
             let share: Vec<_> = pieces.iter().skip(thread).step_by(threads).cloned().collect();
-            let (plan, inquiry) = (plan.clone(), scan.inquiry.clone());
-            compute_off_thread(move || tally(&plan, &inquiry, &share))
+            let (catalog, plan, inquiry) =
+                (snapshot.catalog.clone(), plan.clone(), scan.inquiry.clone());
+            compute_off_thread(move || tally(&catalog, &plan, &inquiry, &share))
         };
-        let mut found = futures::future::try_join_all((0..threads).map(tally)).await?;
-        found[0].has_gaps = has_gaps;
-        Ok(found)
+        let found = futures::future::try_join_all((0..threads).map(tally)).await?;
+        compute_off_thread(move || {
+            let remains =
+                remains.iter().filter(|(summary, has_gaps)| *has_gaps || !summary.is_empty());
+            let recalled = remains.map(|it| Findings::in_remains(&scan.inquiry, &it.0, it.1));
+            found.into_iter().map(Ok).chain(recalled).collect()
+        })
+        .await
+    }
+
+    /// A region's stored rows, and the remains of exactly those that it no longer stores.
+    async fn all_rows(
+        &self,
+        snapshot: &Snapshot,
+        id: RegionId,
+        stream: &Relation,
+        read_at: Timestamp,
+    ) -> Result<(Vec<Piece>, Remains)> {
+        loop {
+            let remains = self.replicas.region(id)?.remains(stream, read_at);
+            let pieces = self.scan_region(snapshot, id, stream).await?;
+            if remains == self.replicas.region(id)?.remains(stream, read_at) {
+                return Ok((pieces, remains));
+            }
+        }
     }
 }
 
@@ -177,14 +210,12 @@ struct Source {
     stream: Arc<Relation>,
     filter: Filter,
     expiry: Option<Expiry>,
-    /// The rows that the view was filled without.
-    at_fill: Option<Expiry>,
 }
 
 impl Source {
     fn new(stream: &Arc<Relation>, keys: &[KeyValues], now: Timestamp) -> Self {
         let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
-        Self { stream: stream.clone(), filter, expiry: Expiry::of(stream, now), at_fill: None }
+        Self { stream: stream.clone(), filter, expiry: Expiry::of(stream, now) }
     }
 
     /// Whether a wanted row can have this time, or an earlier one.
@@ -200,36 +231,26 @@ impl Source {
     }
 
     /// The rows of each age.
-    fn split(&self, rows: RecordBatch) -> arrow::error::Result<Vec<(Age, RecordBatch)>> {
-        let Some(Expiry { column, oldest_kept }) = self.expiry else {
-            return Ok(vec![(Age::Live, rows)]);
-        };
-        let age_of = |time: Option<i64>| match time.filter(|time| *time < oldest_kept) {
-            None => Age::Live,
-            Some(time) if self.at_fill.is_some_and(|it| time < it.oldest_kept) => Age::Doubtful,
-            Some(_) => Age::Expired,
-        };
-        let times = cast(rows.column(column), &DataType::Int64)?;
-        let ages: Vec<Age> = times.as_primitive::<Int64Type>().iter().map(age_of).collect();
-        let those = |age: Age| {
-            let mask: BooleanArray = ages.iter().map(|own| Some(*own == age)).collect();
-            Ok((age, filter_record_batch(&rows, &mask)?))
-        };
-        [Age::Live, Age::Expired, Age::Doubtful]
-            .into_iter()
-            .filter(|age| ages.contains(age))
-            .map(those)
-            .collect()
+    fn split(&self, rows: RecordBatch) -> Result<Vec<(Age, RecordBatch)>> {
+        let Some(expiry) = self.expiry else { return Ok(vec![(Age::Live, rows)]) };
+        let expired = expiry.expired(rows.column(expiry.column))?;
+        let those = |mask: BooleanArray| filter_record_batch(&rows, &mask).map_err(Error::internal);
+        Ok(vec![(Age::Live, those((!&expired).into())?), (Age::Expired, those(expired.into())?)])
     }
 }
 
-fn tally(plan: &Plan, inquiry: &Inquiry, pieces: &[(Arc<Source>, Piece)]) -> Result<Findings> {
+fn tally(
+    catalog: &Catalog,
+    plan: &Plan,
+    inquiry: &Inquiry,
+    pieces: &[(Arc<Source>, Piece)],
+) -> Result<Findings> {
     let mut rescan = Rescan::new(plan, inquiry)?;
     for (source, piece) in pieces {
-        let columns: Vec<_> = (0..source.stream.columns.len()).collect();
-        for rows in piece.read(&source.stream, &columns, &source.filter) {
-            for (age, rows) in source.split(rows?).map_err(Error::internal)? {
-                rescan.push(source.stream.id, &rows, age);
+        for rows in read_whole(piece, &source.stream, &source.filter) {
+            let rows = given_to(catalog, inquiry.cohort(), &source.stream, &rows?)?;
+            for (age, rows) in source.split(rows)?.iter().filter(|it| it.1.num_rows() > 0) {
+                rescan.push(source.stream.id, rows, *age);
             }
         }
     }

@@ -35,7 +35,8 @@ fn intend(replica: &mut Replica, rows: &Rows, deadline: i64) -> Position {
     }
     let rows =
         Arc::new(ordinals.into_iter().map(|(at, own)| (at, own.into_iter().collect())).collect());
-    replica.apply(intend_entry(Intent { table: replica.table().id, rows, deadline: at(deadline) }));
+    let (table, read_at) = (replica.table().id, Timestamp(0));
+    replica.apply(intend_entry(Intent { table, rows, read_at, deadline: at(deadline) }));
     replica.applied()
 }
 

@@ -39,7 +39,7 @@ fn arrival(ids: std::ops::Range<i64>, deadline: i64) -> (Write, Rows) {
     let cut = Cut::through(Position(1));
     let pieces = source.scan(&table, &cut).unwrap();
     let departure =
-        Departure::gather(&table, &pieces, REGIONS, 1 << 20, Timestamp(deadline)).unwrap();
+        Departure::gather((&table, None), &pieces, REGIONS, 1 << 20, Timestamp(deadline)).unwrap();
     let home = |id: i64| RegionId::home_of(&(id * 31 % 17).to_string(), REGIONS);
     let (all, leaving) =
         (rows(&source, &cut, &Filter::default()), departure.rows.values().next().unwrap());
@@ -113,6 +113,7 @@ fn a_row_that_is_deleted_while_it_moves_never_appears() {
     replica.apply(intend_entry(Intent {
         table: guests_of(replica.table().id),
         rows,
+        read_at: Timestamp(0),
         deadline: Timestamp(9),
     }));
     replica.decide(&[replica.applied()], 3);

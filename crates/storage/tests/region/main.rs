@@ -4,6 +4,7 @@ mod columns;
 mod damage;
 mod deletes;
 mod encoding;
+mod expiry;
 mod guests;
 mod history;
 mod pruning;

@@ -118,18 +118,6 @@ fn a_catalog_from_before_the_table_deletes_nothing() {
 }
 
 #[test]
-fn a_segment_expires_with_its_last_row() {
-    let mut replica = Replica::new();
-    for (id, times) in [(0, [Some(0), Some(5)]), (1, [Some(0), Some(10)]), (2, [Some(0), None])] {
-        replica.save(events(times.into_iter().map(|at| (at, 0, id))), None);
-        replica.flush();
-    }
-    let oldest = Timestamp(HOUR.as_micros() as i64 + 10);
-    replica.region.maintain(Position(3), &replica.catalog, oldest).unwrap();
-    assert_eq!((replica.ids(), replica.files("parquet").len()), (vec![1, 1, 2, 2], 2));
-}
-
-#[test]
 fn an_idle_region_writes_nothing_and_pressure_flushes_a_busy_one() {
     let mut replica = Replica::new();
     let pressure = replica.budget.charge(1 << 30);

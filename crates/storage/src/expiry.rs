@@ -1,0 +1,202 @@
+//! Deleting the segments whose rows have all expired, and keeping their *remains*.
+//!
+//! Views keep what expired rows gave them, so a correction may need those rows' extremes. The caller
+//! sums a segment up as it goes. Each replica has its own remains, which together with its own
+//! segments cover every row once, or else have a known gap.
+//!
+//! The remains cannot give a row back. Corrections and moves take only rows that had not expired
+//! when they read, so a segment waits for the [`Doubt`]s about it. One that is logged too late for
+//! that turns the remains into a gap.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Cut, Epoch, Position, RelationId, Timestamp};
+use tidemark_catalog::{ColumnType, Relation};
+
+use crate::checkpoint::Segments;
+use crate::filter::{Bounds, Value};
+use crate::guests::{self, guests_of};
+use crate::region::{Contents, Region};
+use crate::scan::Piece;
+use crate::segment::Segment;
+
+const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+/// Adds some rows to a summary, which is at first empty, or gives up. It is told the greatest time
+/// of all the rows so far.
+pub type Summarize<'a> = &'a dyn Fn(&[u8], &[Piece], i64) -> Option<Bytes>;
+
+/// What a replica knows of a stream's rows that retention has deleted.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Remains {
+    pub summary: Bytes,
+    /// The greatest time, in its column's units, and position of the rows that the summary lacks.
+    pub gap: Option<(i64, Position)>,
+}
+
+/// An epoch that is pinned by `deadline` may take or bring rows that had not expired at `read_at`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    pub stream: RelationId,
+    pub read_at: Timestamp,
+    pub deadline: Timestamp,
+}
+
+/// How far some expired rows reach.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Reach {
+    /// In the time column's units.
+    newest: i64,
+    /// After this, they have all expired.
+    live_until: Timestamp,
+    last: Position,
+}
+
+/// One stream's deleted rows, its guests included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Expired {
+    summary: Option<(Bytes, Reach)>,
+    /// The epoch whose views the summary is for.
+    epoch: Epoch,
+    gap: Option<Reach>,
+}
+
+impl Reach {
+    /// Absent for rows that never expire, such as those without a time.
+    fn of(segment: &Segment, stream: &Relation) -> Option<Self> {
+        let (index, retention) = stream.time_column.zip(stream.retention)?;
+        let is_own = segment.info.table == stream.id;
+        let column =
+            &segment.info.columns[if is_own { index } else { guests::column(stream, index) }];
+        let Bounds::Between(_, Value::Int(newest)) = column.bounds else { return None };
+        let micros = match stream.columns[index].data_type {
+            ColumnType::Date => (newest + 1).saturating_mul(MICROS_PER_DAY),
+            _ => newest,
+        };
+        let live_until = Timestamp(micros.saturating_add(retention.as_micros().try_into().ok()?));
+        (!column.has_nulls).then_some(Self { newest, live_until, last: segment.info.last })
+    }
+
+    fn and(self, other: Option<Self>) -> Self {
+        let Self { newest, live_until, last } = other.unwrap_or(self);
+        Self {
+            newest: self.newest.max(newest),
+            live_until: self.live_until.max(live_until),
+            last: self.last.max(last),
+        }
+    }
+}
+
+impl Expired {
+    /// Whether a write that read at this time may name a row that is in the summary.
+    fn is_reached_from(&self, read_at: Timestamp) -> bool {
+        self.summary.as_ref().is_some_and(|(_, reach)| read_at <= reach.live_until)
+    }
+
+    fn give_up_summary(&mut self) {
+        self.gap = self.summary.take().map(|(_, reach)| reach.and(self.gap)).or(self.gap);
+    }
+
+    fn add(&mut self, pieces: &[Piece], reach: Reach, summarize: Summarize) {
+        let (so_far, earlier) = self.summary.clone().unzip();
+        let all = reach.and(earlier);
+        match summarize(&so_far.unwrap_or_default(), pieces, all.newest) {
+            Some(summary) => self.summary = Some((summary, all)),
+            None => self.gap = Some(reach.and(self.gap)),
+        }
+    }
+}
+
+impl Contents {
+    fn earliest_doubt(&self, stream: RelationId) -> Timestamp {
+        let own = self.tail.intents.doubts.iter().filter(|doubt| doubt.stream == stream);
+        own.map(|doubt| doubt.read_at).min().unwrap_or(Timestamp(i64::MAX))
+    }
+
+    /// Forgets the doubts that no readable epoch has. The caller holds the disk's lock.
+    pub(crate) fn settle_doubts(&mut self, oldest: Timestamp) {
+        for doubt in self.tail.intents.doubts.extract_if(.., |doubt| doubt.deadline < oldest) {
+            let expired = self.segments.expired.get(&doubt.stream);
+            if expired.is_some_and(|it| it.is_reached_from(doubt.read_at)) {
+                let all = &mut Arc::make_mut(&mut self.segments).expired;
+                all.entry(doubt.stream).and_modify(Expired::give_up_summary);
+            }
+        }
+    }
+}
+
+impl Segments {
+    /// A stream's segments whose rows had all expired at a time.
+    fn expired_at<'a>(
+        &'a self,
+        stream: &'a Relation,
+        time: Timestamp,
+    ) -> impl Iterator<Item = (&'a Arc<Segment>, Reach)> {
+        let own =
+            [stream.id, guests_of(stream.id)].into_iter().filter_map(|id| self.tables.get(&id));
+        let all = own.flatten().filter_map(|segment| Some((segment, Reach::of(segment, stream)?)));
+        all.filter(move |(_, reach)| reach.live_until < time)
+    }
+}
+
+impl Region {
+    /// Whether [`Self::expire`] may have something to do.
+    pub fn has_expired_rows(&self, stream: &Relation, oldest: Timestamp) -> bool {
+        self.segments().expired_at(stream, oldest).next().is_some()
+    }
+
+    /// Deletes the segments that have expired for every readable epoch. Blocks. `oldest` is when the
+    /// oldest of those was pinned, so that no node's own clock deletes rows, and `cut` is the
+    /// newest's. Without `summarize`, none of that epoch's views needs any remains.
+    pub fn expire(
+        &self,
+        stream: &Relation,
+        cut: &Cut,
+        oldest: Timestamp,
+        summarize: Option<Summarize>,
+    ) {
+        let _disk = self.disk.lock();
+        let contents = self.contents.lock();
+        let before = contents.segments.clone();
+        let mut expired = before.expired.get(&stream.id).cloned().unwrap_or_default();
+        if contents.tail.applied < cut.reach() || cut.epoch < expired.epoch {
+            return;
+        }
+        let undoubted =
+            summarize.map_or(oldest, |_| oldest.min(contents.earliest_doubt(stream.id)));
+        let decided = Cut { epoch: Epoch(u64::MAX), ..cut.clone() };
+        let (mut dead, mut pieces, mut reach) = (Vec::new(), Vec::new(), None);
+        for (segment, own) in before.expired_at(stream, undoubted).filter(|it| it.1.last <= cut.end)
+        {
+            let deleted = contents.tail.intents.deleted(self.id, segment.info.table, &decided);
+            let piece = Piece::of_segment(self.id, segment, cut.end).with_deleted(deleted);
+            pieces.extend(piece.within(stream.start_in(self.id), cut.end));
+            dead.push(Arc::as_ptr(segment));
+            reach = Some(own.and(reach));
+        }
+        drop(contents);
+        let Some(reach) = reach else { return };
+        match summarize {
+            Some(summarize) => expired.add(&pieces, reach, summarize),
+            None => expired = Expired::default(),
+        }
+        let mut segments = Segments::clone(&before);
+        segments.expired.insert(stream.id, Expired { epoch: cut.epoch, ..expired });
+        segments.remove(|segment| dead.contains(&Arc::as_ptr(segment)));
+        self.set_segments(segments);
+    }
+
+    /// The remains of a stream, as far as a correction that read at this time can trust them.
+    pub fn remains(&self, stream: &Relation, read_at: Timestamp) -> Remains {
+        let contents = self.contents.lock();
+        let mut expired = contents.segments.expired.get(&stream.id).cloned().unwrap_or_default();
+        if expired.is_reached_from(read_at.min(contents.earliest_doubt(stream.id))) {
+            expired.give_up_summary();
+        }
+        let gap = expired.gap.filter(|gap| gap.last > stream.start_in(self.id));
+        let summary = expired.summary.map(|(summary, _)| summary).unwrap_or_default();
+        Remains { summary, gap: gap.map(|gap| (gap.newest, gap.last)) }
+    }
+}
