@@ -89,11 +89,6 @@ impl ByteRows {
         self.len() as u32 - 1
     }
 
-    /// The rows' positions in ascending order of their bytes. Equal rows keep their order.
-    pub fn sorted_order(&self) -> Vec<u32> {
-        Order::of(self).rows
-    }
-
     /// The distinct rows in ascending order, and each original row's position among them.
     pub fn distinct(&self) -> (ByteRows, Vec<u32>) {
         let (order, mut places) = (Order::of(self), vec![0; self.len()]);

@@ -499,7 +499,7 @@ mod tests {
             let keys = encode_ordered(&columns, &order, rows.len() - 1);
             let sorts = columns.iter().zip(order).map(|(c, o)| SortColumn { values: c.clone(), options: Some(o) });
             let comparator = LexicographicalComparator::try_new(&sorts.collect::<Vec<_>>()).unwrap();
-            for (a, b) in keys.sorted_order().windows(2).map(|pair| (pair[0] as usize, pair[1] as usize)) {
+            for (a, b) in crate::order::Order::of(&keys).rows.windows(2).map(|pair| (pair[0] as usize, pair[1] as usize)) {
                 prop_assert!(comparator.compare(a, b).is_le());
             }
             prop_assert_eq!(decode_ordered(&types, &order, &mut keys.slices()).unwrap(), columns);

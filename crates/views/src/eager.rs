@@ -18,11 +18,14 @@ use crate::now::Comparisons;
 use crate::pushdown::take;
 use crate::tree::{Id, Ids, JoinKind, Op, Tree, Types};
 
-/// Aggregates below each `now()` filter that looks only at time buckets. It must run before
-/// predicates are pushed down, so that the lower aggregate takes in the joins.
+/// Aggregates below each `now()` filter, or calls' FILTER, that looks only at time buckets. It must
+/// run before predicates are pushed down, so that the lower aggregate takes in the joins.
 pub fn aggregate_below_now(tree: Tree, types: &mut Types) -> Result<Tree> {
     let tree = tree.map_inputs(|input| aggregate_below_now(input, types))?;
     let (Op::Aggregate { .. }, [input]) = (&tree.op, &tree.inputs[..]) else { return Ok(tree) };
+    if input.has_stream_rows() && compares_only_buckets_with_now(&tree.op) {
+        return Ok(split_at(tree.clone(), &[], types)?.unwrap_or(tree));
+    }
     let Op::Filter(predicates) = &input.op else { return Ok(tree) };
     let mut others = predicates.clone();
     let sliding = take(&mut others, |term| {
@@ -34,6 +37,17 @@ pub fn aggregate_below_now(tree: Tree, types: &mut Types) -> Result<Tree> {
     let rows = input.inputs[0].clone().filter(others);
     let split = tree.op.clone().over(Op::Filter(sliding).over(rows));
     Ok(split_at(split, &[0], types)?.unwrap_or(tree))
+}
+
+fn compares_only_buckets_with_now(aggregate: &Op) -> bool {
+    let is_sliding = |part: &Expr| Comparisons::of(part).is_some_and(|it| is_time_bucket(&it.time));
+    let rest = |expr: &Expr| {
+        replace(expr.clone(), |part| {
+            (comparison(part, uses_now).is_some() && is_sliding(part)).then(Expr::default)
+        })
+    };
+    let exprs = aggregate.exprs();
+    exprs.iter().any(|expr| uses_now(expr)) && !exprs.iter().any(|expr| uses_now(&rest(expr)))
 }
 
 /// Aggregates each stream below the joins that lie between it and an aggregate.

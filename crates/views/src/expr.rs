@@ -225,10 +225,10 @@ fn own_risk(expr: &Expr, types: &Types) -> Risk {
             ("date_trunc" | "date_trunc_in_zone", [Expr::Literal(..), _])
             | ("date_bin", [Expr::Literal(..), _, _])
             | ("now" | "extract" | "lower" | "upper" | "greatest" | "least", _)
-            | ("to_char" | "plain_zero" | "justify" | "interval_part", _)
+            | ("to_char" | "canonical" | "justify" | "interval_part", _)
             | ("interval_rank" | "interval_of_rank", _) => Risk::None,
             ("add" | "subtract" | "multiply" | "negate" | "abs" | "difference", _)
-            | ("add_interval_in_zone" | "subtract_interval_in_zone", _)
+            | ("add_interval_in_zone" | "subtract_interval_in_zone" | "add_days", _)
             | ("round" | "trunc" | "floor" | "ceil", _) => arithmetic(),
             ("divide" | "mod", [_, divisor]) => division(divisor).max(Risk::Overflow),
             ("cast" | "cast_in_zone", [from]) if is(from, DataType::is_temporal) => Risk::None,

@@ -22,6 +22,7 @@ mod now;
 mod pushdown;
 mod subquery;
 mod tree;
+mod verdicts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

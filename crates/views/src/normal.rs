@@ -10,6 +10,7 @@ use crate::expr::{as_column, comparison};
 use crate::now::{isolate_time, read_clock};
 use crate::pushdown::push_filters;
 use crate::tree::{Id, Op, Tree, Types};
+use crate::verdicts::{compute_below_joins, split_by_verdict};
 
 /// A view, ready to join a cohort's graph.
 #[derive(Debug)]
@@ -21,12 +22,16 @@ pub struct Normal {
 pub fn normalize(plan: &LogicalPlan) -> Result<Normal> {
     let mut converter = Converter::default();
     let Query { mut tree, outputs } = converter.query(plan)?;
+    let outputs = outputs.into_iter().map(isolate_time).collect();
     let mut types = converter.types;
     isolate_times(&mut tree);
+    let Query { tree, outputs } = compute_below_joins(Query { tree, outputs }, &mut types)?;
     let tree = aggregate_below_now(tree, &mut types)?;
     let tree = push_filters(tree, Vec::new());
     check_depth(tree.depth())?;
     let tree = rank_to_top(tree)?;
+    let Query { tree, outputs } = split_by_verdict(Query { tree, outputs }, &mut types)?;
+    check_depth(tree.depth())?;
     let tree = aggregate_below_joins(tree, &mut types)?;
     let query = read_clock(Query { tree, outputs }, &mut types)?;
     Ok(Normal { query, types })
@@ -34,8 +39,8 @@ pub fn normalize(plan: &LogicalPlan) -> Result<Normal> {
 
 fn isolate_times(tree: &mut Tree) {
     tree.inputs.iter_mut().for_each(isolate_times);
-    if let Op::Filter(terms) | Op::Join { on: terms, .. } = &mut tree.op {
-        *terms = terms.drain(..).map(isolate_time).collect();
+    for expr in tree.op.exprs_mut() {
+        *expr = isolate_time(std::mem::take(expr));
     }
 }
 

@@ -1,7 +1,8 @@
 //! The uses of `now()` that can be kept.
 //!
 //! A predicate that only compares it with one expression of the row becomes a filter whose state is
-//! ordered by that expression. Any other use reads the clock through a join.
+//! ordered by that expression. Any other use that [`crate::verdicts`] leaves reads
+//! the clock through a join.
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -38,7 +39,7 @@ impl Comparisons {
     }
 }
 
-fn is_bound(expr: &Expr) -> bool {
+pub fn is_bound(expr: &Expr) -> bool {
     uses_now(expr) && columns_of([expr]).is_empty()
 }
 
@@ -118,6 +119,13 @@ pub fn read_clock(query: Query, types: &mut Types) -> Result<Query> {
 
 fn within(tree: Tree, types: &mut Types) -> Result<Tree> {
     let Tree { mut op, inputs } = tree.map_inputs(|input| within(input, types))?;
+    if let Op::Union { branches, .. } = &mut op {
+        let clocked = |(input, branch): (_, &mut Vec<_>)| {
+            join_clock(input, branch.iter_mut().collect(), types)
+        };
+        let inputs = inputs.into_iter().zip(branches).map(clocked).collect::<Result<_>>()?;
+        return Ok(Tree { op, inputs });
+    }
     let is_filter = matches!(op, Op::Filter(_));
     let mut uses = op.exprs_mut();
     uses.retain(|expr| uses_now(expr) && !(is_filter && Comparisons::of(expr).is_some()));
@@ -130,14 +138,14 @@ fn within(tree: Tree, types: &mut Types) -> Result<Tree> {
         ));
     }
     let Ok([input]) = <[Tree; 1]>::try_from(inputs) else {
-        return Err(refuse("now() in a UNION's columns or across an outer join's condition"));
+        return Err(refuse("now() across an outer join's condition"));
     };
     let input = join_clock(input, uses, types)?;
     Ok(op.over(input))
 }
 
 /// Whether every row would have to be looked at again in every epoch.
-fn ticks_each_epoch(predicate: &Expr) -> bool {
+pub fn ticks_each_epoch(predicate: &Expr) -> bool {
     let is_slow = |part: &Expr| is_bound(part) && (is_time_bucket(part) || part == predicate);
     any(&replace(predicate.clone(), |part| is_slow(part).then(Expr::default)), is_now)
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::bit_and_or_xor::{bit_and_udaf, bit_or_udaf};
+use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_aggregate::{
     all_default_aggregate_functions, average, count, grouping, sum,
 };
@@ -25,7 +26,9 @@ use super::window::Over;
 use super::{Binder, Typed, refuse, visit};
 use crate::extreme;
 use crate::functions::{Kernel, ordered_set, percentile_cont, recomputed};
-use crate::types::{ANY_NUMERIC, Context, MAX_DIGITS, digits, is_float, is_integer, numeric};
+use crate::types::{
+    ANY_NUMERIC, Context, MAX_DIGITS, digits, is_float, is_integer, is_text, numeric,
+};
 
 /// DataFusion's aggregates that are taken as they are: our name, its name, parameters and result.
 const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 22] = [
@@ -52,6 +55,9 @@ const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 22] = [
     ("regr_syy", "regr_syy", &[Double, Double], Double),
     ("regr_sxy", "regr_sxy", &[Double, Double], Double),
 ];
+
+/// The name under which `(array_agg(...))[1]` is bound.
+pub(super) const FIRST_OF_LIST: &str = "array_agg[1]";
 
 pub(super) fn is_aggregate(name: &str) -> bool {
     matches!(name, "count" | "sum" | "avg" | "min" | "max" | "bit_and" | "bit_or" | "grouping")
@@ -168,7 +174,8 @@ impl Binder<'_> {
             }
         }
         let order_by = self.sort_keys(call.order_by, inside)?;
-        let order_by = if name == "string_agg" { order_by } else { Vec::new() };
+        let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
+        let order_by = if is_ordered { order_by } else { Vec::new() };
         let (mut outer, mut own) = (false, false);
         for arg in &args {
             visit(&arg.expr, |node| {
@@ -197,6 +204,19 @@ impl Binder<'_> {
                 fraction.and_then(|fraction| clauses.pick(name, value, descending, fraction))
             }
             ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),
+            (FIRST_OF_LIST, [value]) => {
+                let first = clauses.apply(first_value_udaf(), vec![value.expr.clone()]);
+                return Ok(Typed::new(first, value.type_or_text()));
+            }
+            ("array_to_string", [value, separator]) => {
+                let needs_cast = !is_text(value.type_or_text());
+                refuse(&[(
+                    needs_cast && call.distinct,
+                    "array_agg(DISTINCT ...) of anything but text",
+                )])?;
+                let text = Typed::new(self.output_text(value.clone())?, Text);
+                self.borrowed_aggregate("string_agg", &[text, separator.clone()], &clauses)?
+            }
             _ => self.aggregate(name, &args, &clauses)?,
         };
         let value = value.ok_or_else(|| no_function(name, &args))?;
@@ -330,7 +350,9 @@ impl Binder<'_> {
         ascending: bool,
         clauses: &Clauses,
     ) -> Result<Option<Typed>> {
-        refuse(&[(value.data_type == Some(Interval), "percentile_cont of intervals")])?;
+        if value.data_type == Some(Interval) {
+            return self.percentile_of_intervals(fraction, value, ascending, clauses);
+        }
         let Some(args) = self.arguments(&[value.clone(), fraction.clone()], &[Double, Double])?
         else {
             return Ok(None);
@@ -340,6 +362,25 @@ impl Binder<'_> {
         };
         let args = vec![signed(args[0].clone()), args[1].clone()];
         Ok(Some(Typed::new(signed(clauses.apply(percentile_cont(), args)), Double)))
+    }
+
+    /// Interpolates their lengths, which a double holds to the microsecond.
+    fn percentile_of_intervals(
+        &mut self,
+        fraction: &Typed,
+        value: &Typed,
+        ascending: bool,
+        clauses: &Clauses,
+    ) -> Result<Option<Typed>> {
+        let justified = Typed::call(Kernel::Justify, vec![value.expr.clone()], Interval);
+        let seconds =
+            self.scalar("date_part", vec![Typed::untyped(Some("epoch".into())), justified])?;
+        let Some(seconds) = self.percentile(fraction, &seconds, ascending, clauses)? else {
+            return Ok(None);
+        };
+        let second = self.convert(Typed::untyped(Some("1 s".into())), Interval)?;
+        let length = self.arithmetic(Typed::new(second, Interval), Operator::Multiply, seconds)?;
+        Ok(Some(Typed::call(Kernel::Justify, vec![length.expr], Interval)))
     }
 
     fn borrowed_aggregate(

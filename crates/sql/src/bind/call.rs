@@ -1,6 +1,6 @@
 //! The syntax of calls, for scalar, aggregate and window functions alike.
 
-use datafusion::logical_expr::lit;
+use datafusion::logical_expr::{Operator, lit};
 use datafusion::sql::sqlparser::ast::{
     self, CeilFloorKind, DateTimeField, Expr as Sql, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArguments, TrimWhereField,
@@ -10,6 +10,7 @@ use tidemark_catalog::ColumnType;
 
 use super::scope::Place;
 use super::{Binder, Typed, aggregate, excerpt, name_parts, refuse, window};
+use crate::identifier;
 
 /// A call, taken apart.
 pub(super) struct Call<'a> {
@@ -22,7 +23,7 @@ pub(super) struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    fn new(syntax: &'a ast::Function) -> Result<Self> {
+    pub(super) fn new(syntax: &'a ast::Function) -> Result<Self> {
         refuse(&[
             (syntax.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
             (
@@ -86,7 +87,13 @@ pub(super) fn plain_arguments(args: &[FunctionArg]) -> Result<Vec<&Sql>> {
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, syntax: &ast::Function, at: Place) -> Result<Typed> {
+        if function_name(&syntax.name)? == "make_interval" {
+            return self.make_interval(syntax, at);
+        }
         let call = Call::new(syntax)?;
+        if let Some(value) = self.of_aggregated_list(&call, at)? {
+            return Ok(value);
+        }
         if aggregate::is_aggregate(&call.name) {
             return self.aggregate_call(&call, at);
         }
@@ -107,6 +114,43 @@ impl Binder<'_> {
         Ok(value)
     }
 
+    /// The one function whose arguments are usually given by name.
+    fn make_interval(&mut self, syntax: &ast::Function, at: Place) -> Result<Typed> {
+        const UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let wrong = || {
+            Code::UNDEFINED_FUNCTION.error(format!("function {} does not exist", excerpt(syntax)))
+        };
+        let FunctionArguments::List(list) = &syntax.args else { return Err(wrong()) };
+        let (mut sum, mut left) = (Typed::untyped(Some("0".into())), UNITS.to_vec());
+        sum = Typed::new(self.convert(sum, ColumnType::Interval)?, ColumnType::Interval);
+        for arg in &list.args {
+            let (name, value) = match arg {
+                FunctionArg::Unnamed(value) => (None, value),
+                FunctionArg::Named { name, arg, .. }
+                | FunctionArg::ExprNamed { name: Sql::Identifier(name), arg, .. } => {
+                    (Some(identifier(name)), arg)
+                }
+                _ => return Err(wrong()),
+            };
+            let place = left.iter().position(|unit| name.as_ref().is_none_or(|name| name == unit));
+            let (Some(place), FunctionArgExpr::Expr(value)) = (place, value) else {
+                return Err(wrong());
+            };
+            let (unit, value) = (left.remove(place), self.expr(value, at)?);
+            let parameter = if unit == "secs" { ColumnType::Double } else { ColumnType::Int };
+            let count = self.arguments(&[value], &[parameter])?.ok_or_else(wrong)?.remove(0);
+            let one =
+                self.convert(Typed::untyped(Some(format!("1 {unit}"))), ColumnType::Interval)?;
+            let part = self.arithmetic(
+                Typed::new(one, ColumnType::Interval),
+                Operator::Multiply,
+                Typed::new(count, parameter),
+            )?;
+            sum = self.arithmetic(sum, Operator::Plus, part)?;
+        }
+        Ok(sum)
+    }
+
     /// The functions that have a syntax of their own.
     pub(super) fn special_call(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
         const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
@@ -125,15 +169,19 @@ impl Binder<'_> {
                 let args = vec![Typed::untyped(Some(unit)), self.expr(expr, at)?];
                 return self.scalar("extract", args);
             }
-            Sql::Substring { expr, substring_from, substring_for, .. } => {
+            Sql::Substring { expr, substring_from, substring_for, shorthand, .. } => {
                 let mut args =
                     self.exprs([&**expr].into_iter().chain(substring_from.as_deref()), at)?;
                 if substring_from.is_none() {
                     args.push(Typed::new(lit(1), ColumnType::Int));
                 }
-                refuse(&[(args[1].constant_text().is_some(), "substring by a pattern")])?;
                 args.extend(self.exprs(substring_for.as_deref(), at)?);
-                return self.scalar("substr", args);
+                let is_similar = args.len() == 3 && args[1].constant_text().is_some();
+                refuse(&[(is_similar && !shorthand, "substring by a pattern of SIMILAR TO")])?;
+                return self.scalar(if *shorthand { "substr" } else { "substring" }, args);
+            }
+            Sql::CompoundFieldAccess { root, access_chain } => {
+                return self.element(root, access_chain, at);
             }
             Sql::Tuple(_) => return Err(Error::unsupported("a row constructor")),
             Sql::Array(_) => return Err(Error::unsupported("an array")),

@@ -148,6 +148,11 @@ impl Binder<'_> {
                 let ignore_case = matches!(sql, Sql::ILike { .. });
                 (self.like(text, pattern, escape.flatten(), ignore_case)?, *negated)
             }
+            Sql::Like { negated, any: true, expr, pattern, escape_char: None }
+            | Sql::ILike { negated, any: true, expr, pattern, escape_char: None } => {
+                let manner = (*negated, matches!(sql, Sql::ILike { .. }));
+                (self.like_any(expr, pattern, manner, at)?, false)
+            }
             Sql::Exists { subquery, negated } => {
                 let subquery = as_subquery(self.subquery(subquery, at)?.plan);
                 (Typed::new(Expr::Exists(Exists::new(subquery, *negated)), Boolean), false)
@@ -352,6 +357,7 @@ fn own_name(mut sql: &Sql) -> Option<String> {
     let name = loop {
         sql = match sql {
             Sql::Nested(inner)
+            | Sql::CompoundFieldAccess { root: inner, .. }
             | Sql::Cast { expr: inner, .. }
             | Sql::Collate { expr: inner, .. } => inner,
             Sql::Case { else_result: Some(inner), .. } => inner,

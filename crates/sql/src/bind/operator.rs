@@ -347,7 +347,7 @@ fn narrowed(value: Typed, to: ColumnType) -> Typed {
 
 /// A pattern of PostgreSQL's as the `regex` crate spells it: a dot also matches a newline, and
 /// the escapes for the edges of words differ.
-fn regular_expression(pattern: &str) -> String {
+pub(super) fn regular_expression(pattern: &str) -> String {
     let (mut rewritten, mut chars) = (String::from("(?s)"), pattern.chars());
     while let Some(c) = chars.next() {
         match (c, if c == '\\' { chars.next() } else { None }) {

@@ -17,25 +17,24 @@ use super::expr::choose;
 use super::{Binder, Typed, refuse};
 use crate::functions::{IntervalPart, Kernel, Math, Rounding, Unit, check_template};
 use crate::types::{
-    ANY_NUMERIC, Context, MAX_DIGITS, can_cast, digits, is_float, is_integer, is_number, is_time,
-    numeric,
+    ANY_NUMERIC, Context, MAX_DIGITS, can_cast, common_type, digits, is_float, is_integer,
+    is_number, is_time, numeric,
 };
 use crate::{Zone, error};
 
 /// PostgreSQL's functions that are refused by name. Any other unknown name does not exist.
 const NOT_BUILT: &str = "\
-    acosh age any_value array_agg array_length array_to_string asinh atanh bit_length bit_xor \
+    acosh any_value array_agg array_length array_to_string asinh atanh bit_length bit_xor \
     cardinality clock_timestamp convert_from convert_to cosd cosh cot current_setting \
-    current_time date_add date_subtract decode div encode factorial format gcd gen_random_uuid \
-    generate_series initcap isfinite json_agg json_build_array json_build_object json_object_agg \
+    current_time date_add date_subtract decode div encode factorial gcd gen_random_uuid \
+    generate_series isfinite json_agg json_build_array json_build_object json_object_agg \
     jsonb_agg jsonb_build_object jsonb_object_agg justify_days justify_hours justify_interval lcm \
-    localtime make_interval make_time make_timestamp make_timestamptz md5 min_scale mode \
-    normalize num_nonnulls num_nulls percentile_disc pg_sleep quote_ident quote_literal \
-    quote_nullable range_agg regexp_count regexp_instr regexp_like regexp_match regexp_matches \
-    regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr row row_to_json \
-    scale sha224 sha256 sha384 sha512 sind sinh string_to_array string_to_table tand tanh \
-    timeofday to_date to_hex to_json to_jsonb to_number to_tsquery to_tsvector trim_scale unnest \
-    width_bucket xmlagg";
+    localtime make_time make_timestamp make_timestamptz min_scale normalize \
+    num_nonnulls num_nulls pg_sleep quote_ident quote_literal quote_nullable range_agg \
+    regexp_count regexp_instr regexp_match regexp_matches regexp_replace regexp_split_to_array \
+    regexp_split_to_table regexp_substr row row_to_json scale sha224 sha256 sha384 sha512 sind \
+    sinh string_to_array string_to_table tand tanh timeofday to_date to_hex to_json to_jsonb \
+    to_number to_tsquery to_tsvector trim_scale unnest xmlagg";
 
 /// A function of DataFusion's: its parameters, how many of them are required, and its result.
 type Borrowed = (Arc<ScalarUDF>, &'static [ColumnType], usize, ColumnType);
@@ -67,8 +66,14 @@ fn borrowed(name: &str) -> Option<Borrowed> {
 impl Binder<'_> {
     pub(super) fn scalar(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
         let missing = no_function(name, &args);
-        let families =
-            [Self::of_session, Self::conditional, Self::of_numbers, Self::of_text, Self::of_time];
+        let families = [
+            Self::of_session,
+            Self::conditional,
+            Self::of_numbers,
+            Self::of_patterns,
+            Self::of_text,
+            Self::of_time,
+        ];
         for family in families {
             if let Some(value) = family(self, name, &args)? {
                 return Ok(value);
@@ -201,7 +206,8 @@ impl Binder<'_> {
                 self.ours(Kernel::Math(Math::Round(rounding)), args, &[Double], Double)?
             }
             ("power" | "pow", ..) => self.ours(Kernel::Power, args, &[Double, Double], Double)?,
-            ("log", ..) if args.len() == 2 => return Err(Error::unsupported("log with a base")),
+            ("log", ..) if args.len() == 2 => return self.logarithm(args),
+            ("width_bucket", ..) if args.len() == 4 => return self.width_bucket(args),
             ("atan2", ..) => self.ours(Kernel::Atan2, args, &[Double, Double], Double)?,
             (.., Some(function)) => self.ours(Kernel::Math(function), args, &[Double], Double)?,
             _ => None,
@@ -215,6 +221,26 @@ impl Binder<'_> {
             _ => Double,
         };
         inexact.map(|value| Ok(Typed::new(self.convert(value, returns)?, returns))).transpose()
+    }
+
+    /// `log(base, value)`, which is only for exact numbers.
+    fn logarithm(&mut self, args: &[Typed]) -> Result<Option<Typed>> {
+        let is_exact = !args.iter().filter_map(|arg| arg.data_type).any(is_float);
+        let Some(args) = self.arguments(args, &[Double; 2])?.filter(|_| is_exact) else {
+            return Ok(None);
+        };
+        let mut ln =
+            |index: usize| self.scalar("ln", vec![Typed::new(args[index].clone(), Double)]);
+        let (base, value) = (ln(0)?, ln(1)?);
+        let quotient = self.arithmetic(value, Operator::Divide, base)?;
+        Ok(Some(Typed::new(self.convert(quotient, ANY_NUMERIC)?, ANY_NUMERIC)))
+    }
+
+    fn width_bucket(&mut self, args: &[Typed]) -> Result<Option<Typed>> {
+        let mut types = args[..3].iter().filter_map(|arg| arg.data_type);
+        let common = types.try_fold(SmallInt, common_type);
+        let common = common.filter(|it| matches!(it, Numeric { .. })).unwrap_or(Double);
+        self.ours(Kernel::WidthBucket, args, &[common, common, common, Int], Int)
     }
 
     fn round_numeric(&mut self, rounding: Rounding, args: &[Typed]) -> Result<Option<Typed>> {
@@ -239,6 +265,8 @@ impl Binder<'_> {
             ("to_char", 2) => return self.formatted(&args[0], &args[1]),
             ("lower", _) => return self.ours(Kernel::Lower, args, &[Text], Text),
             ("upper", _) => return self.ours(Kernel::Upper, args, &[Text], Text),
+            ("initcap", _) => return self.ours(Kernel::InitCap, args, &[Text], Text),
+            ("md5", _) => return self.ours(Kernel::Md5, args, &[Text], Text),
             ("repeat", _) => return self.ours(Kernel::Repeat, args, &[Text, Int], Text),
             ("lpad" | "rpad", 2 | 3) => {
                 let args: Vec<_> = args
@@ -309,7 +337,7 @@ impl Binder<'_> {
     }
 
     /// A value as a client would see it. Only a boolean's cast differs from that.
-    fn output_text(&mut self, value: Typed) -> Result<Expr> {
+    pub(super) fn output_text(&mut self, value: Typed) -> Result<Expr> {
         let is_boolean = value.data_type == Some(Boolean);
         let text = Typed::new(self.convert(value, Text)?, Text);
         Ok(if is_boolean {
@@ -333,6 +361,16 @@ impl Binder<'_> {
                     _ => (time, self.zone),
                 };
                 self.ours(Kernel::DateTrunc(zone), &args[..2], &[Text, time], time)
+            }
+            ("age", [since]) => {
+                let today = self.scalar("current_date", Vec::new())?;
+                self.of_time(name, &[today, since.clone()])
+            }
+            ("age", _) => {
+                let Some(times) = self.arguments(args, &[time; 2])? else { return Ok(None) };
+                let local = |it| self.cast(Typed::new(it, time), Timestamp, Context::Explicit);
+                let local = times.into_iter().map(local).collect::<Result<_>>()?;
+                Ok(Some(Typed::call(Kernel::Age, local, Interval)))
             }
             ("date_bin", _) => self.ours(Kernel::DateBin, args, &[Interval, time, time], time),
             ("extract", [unit, value]) => self.extract(unit, value),

@@ -6,11 +6,13 @@
 mod arithmetic;
 mod cast;
 mod extremes;
+mod histogram;
 mod interval;
 mod math;
 mod moving;
 pub(crate) mod numeric;
 mod ordered_set;
+pub(crate) mod patterns;
 mod percentile;
 mod ranking;
 mod strings;
@@ -49,7 +51,7 @@ pub(crate) use to_char::check_template;
 
 use crate::{Zone, error, external};
 
-/// A scalar function of ours. It is NULL exactly where an argument is.
+/// A scalar function of ours. It is NULL exactly where an argument is, or a pattern has no match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Function {
     pub(crate) kernel: Kernel,
@@ -117,6 +119,14 @@ pub(crate) enum Kernel {
     /// not finite.
     NoOverflow,
     ToChar(Zone),
+    Age,
+    WidthBucket,
+    InitCap,
+    Md5,
+    RegexSubstring,
+    RegexReplace {
+        all: bool,
+    },
 }
 
 impl Function {
@@ -186,6 +196,12 @@ impl Function {
             Kernel::IntervalRank => interval::rank(&args.array(0)?, returns),
             Kernel::IntervalOfRank => interval::of_rank(&args.array(0)?),
             Kernel::ToChar(zone) => to_char::to_char(args, zone),
+            Kernel::Age => time::age(args),
+            Kernel::WidthBucket => histogram::width_bucket(args),
+            Kernel::InitCap => Ok(strings::initcap(&args.array(0)?)),
+            Kernel::Md5 => Ok(strings::md5(&args.array(0)?)),
+            Kernel::RegexSubstring => patterns::substring(args),
+            Kernel::RegexReplace { all } => patterns::replace(args, all),
             Kernel::NotFinite => Ok(arithmetic::not_finite(&args.array(0)?)),
             Kernel::NoOverflow => args.zip(arithmetic::no_overflow).map(finish::<Float64Type>),
         }
@@ -235,6 +251,13 @@ impl ScalarUDFImpl for Function {
             Kernel::IntervalRank => "interval_rank",
             Kernel::IntervalOfRank => "interval_of_rank",
             Kernel::ToChar(_) => "to_char",
+            Kernel::Age => "age",
+            Kernel::WidthBucket => "width_bucket",
+            Kernel::InitCap => "initcap",
+            Kernel::Md5 => "md5",
+            Kernel::RegexSubstring => "regex_substring",
+            Kernel::RegexReplace { all: false } => "regex_replace",
+            Kernel::RegexReplace { all: true } => "regex_replace_all",
             Kernel::NotFinite => "not_finite",
             Kernel::NoOverflow => "no_overflow",
         }
@@ -263,7 +286,8 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> datafusion::error::Result<FieldRef> {
-        let nullable = args.arg_fields.iter().any(|field| field.is_nullable());
+        let nullable = self.kernel == Kernel::RegexSubstring
+            || args.arg_fields.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name(), self.returns.arrow(), nullable)))
     }
 

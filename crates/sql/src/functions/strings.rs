@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::Int32Type;
+use md5::{Digest, Md5};
 use tidemark_base::{Code, Result};
 
 use super::Args;
 
-/// The most text that `repeat`, `lpad` or `rpad` makes for one batch of rows.
-const MAX_BATCH_BYTES: usize = 64 << 20;
+/// The most text that a function such as `repeat` makes for one batch of rows.
+pub(super) const MAX_BATCH_BYTES: usize = 64 << 20;
 
 /// Changes ASCII letters only.
 pub(super) fn change_case(array: &ArrayRef, change: fn(&mut [u8])) -> ArrayRef {
@@ -17,6 +18,24 @@ pub(super) fn change_case(array: &ArrayRef, change: fn(&mut [u8])) -> ArrayRef {
     let mut bytes = bytes.to_vec();
     change(&mut bytes);
     Arc::new(StringArray::new(offsets, bytes.into(), nulls))
+}
+
+fn map(texts: &ArrayRef, change: impl Fn(&str) -> String) -> ArrayRef {
+    Arc::new(texts.as_string::<i32>().iter().map(|it| it.map(&change)).collect::<StringArray>())
+}
+
+pub(super) fn initcap(texts: &ArrayRef) -> ArrayRef {
+    map(texts, |text| {
+        let cased = text.chars().scan(false, |is_in_word, c| {
+            let continues = std::mem::replace(is_in_word, c.is_ascii_alphanumeric());
+            Some(if continues { c.to_ascii_lowercase() } else { c.to_ascii_uppercase() })
+        });
+        cased.collect()
+    })
+}
+
+pub(super) fn md5(texts: &ArrayRef) -> ArrayRef {
+    map(texts, |text| format!("{:032x}", u128::from_be_bytes(Md5::digest(text).into())))
 }
 
 pub(super) fn with_backslash_escapes(patterns: &ArrayRef, escape: Option<char>) -> ArrayRef {
@@ -33,10 +52,10 @@ pub(super) fn with_backslash_escapes(patterns: &ArrayRef, escape: Option<char>) 
         }
         rewritten
     };
-    Arc::new(patterns.as_string::<i32>().iter().map(|it| it.map(rewrite)).collect::<StringArray>())
+    map(patterns, rewrite)
 }
 
-fn spend(left_bytes: &mut usize, bytes: usize) -> Result<()> {
+pub(super) fn spend(left_bytes: &mut usize, bytes: usize) -> Result<()> {
     let rest = left_bytes.checked_sub(bytes);
     *left_bytes = rest.ok_or_else(|| Code::LIMIT_EXCEEDED.error("requested length too large"))?;
     Ok(())

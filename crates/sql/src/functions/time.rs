@@ -318,6 +318,26 @@ pub(super) fn difference(args: &Args, returns: ColumnType) -> Result<ArrayRef> {
     between.map(finish::<IntervalMonthDayNanoType>)
 }
 
+/// The years, months and days between two readings of a clock. A borrowed month is the earlier one's.
+pub(super) fn age(args: &Args) -> Result<ArrayRef> {
+    let ages = args.zip(|a: i64, b: i64| {
+        let (early, late) = (calendar(a.min(b))?, calendar(a.max(b))?);
+        let month = |time: NaiveDateTime| i64::from(time.year()) * 12 + i64::from(time.month());
+        let within_month = |time: NaiveDateTime| {
+            i64::from(time.day()) * MICROS_PER_DAY + micros(time).rem_euclid(MICROS_PER_DAY)
+        };
+        let (mut months, mut rest) =
+            (month(late) - month(early), within_month(late) - within_month(early));
+        if rest < 0 {
+            (months, rest) =
+                (months - 1, rest + i64::from(early.num_days_in_month()) * MICROS_PER_DAY);
+        }
+        let sign = if a < b { -1 } else { 1 };
+        interval::new(sign * months, sign * (rest / MICROS_PER_DAY), sign * (rest % MICROS_PER_DAY))
+    });
+    ages.map(finish::<IntervalMonthDayNanoType>)
+}
+
 pub(super) fn add_days(args: &Args) -> Result<ArrayRef> {
     let dates = args.zip(|date: i32, days: i32| {
         let date =

@@ -1,5 +1,7 @@
 //! Views that are filled, replaced, truncated and cancelled under load, and while nodes die.
 
+use std::path::Path;
+
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, NoTls};
 
@@ -226,4 +228,54 @@ async fn epochs_that_outlast_their_interval_widen_and_do_not_queue() {
     .await;
     let then = format!("SET read_epoch = {}; SELECT * FROM slow", saved_by + 3);
     assert_eq!(rows(&other, &then).await.unwrap(), ["101"]);
+}
+
+fn has_segments(dir: &Path) -> bool {
+    let paths = dir.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    paths
+        .into_iter()
+        .any(|it| it.extension().is_some_and(|it| it == "parquet") || has_segments(&it))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deleted_extreme_gives_way_to_one_that_has_left_the_disk() {
+    let mut cluster = Cluster::start(&["--memory", "256MiB", "--regions", "1"]).await;
+    let (client, holder) = (cluster.connect(0).await, cluster.connect(1).await);
+    // The open read keeps the rows on the disk until every replica has been seen to flush them.
+    let setup = "ALTER SYSTEM SET epoch_history = '1s';
+        CREATE TABLE s (ts timestamptz, k int, n int, padding text)
+          WITH (time_column = 'ts', retention = '1 hour');
+        CREATE MATERIALIZED VIEW most AS SELECT k, max(n) FROM s GROUP BY k;
+        CREATE MATERIALIZED VIEW top AS SELECT n FROM s ORDER BY n DESC LIMIT 3;
+        CREATE MATERIALIZED VIEW weekly AS
+          SELECT date_bin('1000 weeks', ts, '2020-01-01'), max(n) FROM s GROUP BY 1";
+    for statement in setup.split(';') {
+        client.batch_execute(statement).await.unwrap();
+    }
+    holder
+        .batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM most")
+        .await
+        .unwrap();
+    let insert = "INSERT INTO s SELECT now() - interval '3599 s', i % 2, i, md5(random()::text)
+                  FROM generate_series(1, 20000) i";
+    client
+        .batch_execute("INSERT INTO s VALUES (now() - interval '3599 s', 0, 30000)")
+        .await
+        .unwrap();
+    while !cluster.nodes.iter().all(|node| has_segments(&node.dir)) {
+        let _may_be_refused = client.batch_execute(&format!("{insert}; FLUSH")).await;
+    }
+    holder.batch_execute("COMMIT").await.unwrap();
+    let are_gone = async || cluster.nodes.iter().all(|it| !has_segments(&it.dir)).then_some(());
+    eventually("the segments have expired", are_gone).await;
+    cluster.kill(&[0, 1, 2]).await;
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.await_ready().await;
+
+    ask(&cluster, "SET write_id = 'spike:1'; INSERT INTO s VALUES (now(), 0, 99999)").await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("DELETE FROM s WHERE n = 99999").await.unwrap();
+    let all =
+        "SELECT max, (SELECT sum(n) FROM top), (SELECT max FROM weekly) FROM most WHERE k = 0";
+    assert_eq!(rows(&client, all).await.unwrap(), ["30000 70000 30000"]);
 }

@@ -179,7 +179,6 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("WITH RECURSIVE r AS (SELECT 1 AS n) SELECT n FROM r", "RECURSIVE"),
         ("SELECT sum(n) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM t", "EXCLUDE"),
         ("SELECT rank(3) WITHIN GROUP (ORDER BY n) FROM t", "hypothetical-set aggregate rank"),
-        ("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY ts - ts) FROM s", "of intervals"),
         ("SELECT (SELECT count(*) FROM s WHERE s.n < max(t.n)) FROM t", "outer query"),
         ("SELECT (SELECT 1 FROM s WHERE k = t.n) AS x FROM t GROUP BY ROLLUP (n)", "grouping sets"),
         ("SELECT n FROM t GROUP BY DISTINCT ROLLUP (n), ROLLUP (n)", "GROUP BY DISTINCT"),
@@ -189,7 +188,7 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("SELECT to_char(n, '999PR') FROM t", "PR"),
         ("SELECT now() - ts AS age FROM s", "now()"),
         ("SELECT id FROM t WHERE now() + n * interval '1s' > to_timestamp(f)", "now()"),
-        ("SELECT k FROM s LEFT JOIN t ON s.ts < now()", "now()"),
+        ("SELECT k FROM s LEFT JOIN t ON s.ts + t.n * interval '1s' < now()", "now()"),
         ("SELECT k FROM s LEFT JOIN t ON k + t.n IN (SELECT n FROM t)", "both sides"),
         (
             "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM s WHERE ts + t.n * interval '1s' > now())",

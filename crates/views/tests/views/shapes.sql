@@ -203,6 +203,12 @@ CREATE MATERIALIZED VIEW lately_padded AS SELECT a.id, count(e.ts) AS n FROM a L
 CREATE MATERIALIZED VIEW ages AS SELECT id, now() - at AS age, current_date AS today FROM a;
 CREATE MATERIALIZED VIEW ages_of_groups AS SELECT g, now() - max(ts) AS age FROM e GROUP BY g;
 CREATE MATERIALIZED VIEW by_recency AS SELECT at < now() AS is_past, count(*) AS n FROM a GROUP BY 1;
+CREATE MATERIALIZED VIEW several_spans AS SELECT g, count(*) FILTER (WHERE ts > now() - interval '20 seconds') AS new, max(x) FILTER (WHERE ts > now() - interval '1 minute') AS most, sum(CASE WHEN now() - ts > interval '40 seconds' THEN x END) AS old FROM e GROUP BY g;
+CREATE MATERIALIZED VIEW bucket_spans AS SELECT count(*) FILTER (WHERE date_trunc('minute', ts) = date_trunc('minute', now())) AS new, sum(x) FILTER (WHERE date_trunc('minute', ts) < now() - interval '1 minute') AS old FROM e;
+CREATE MATERIALIZED VIEW joined_spans AS SELECT a.t, e.ts > now() - interval '30 seconds' AS is_new, count(*) AS n, count(*) FILTER (WHERE a.at < now()) AS due FROM e JOIN a ON a.id = e.k GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW padded_spans AS SELECT a.id, e.ts > now() - interval '30 seconds' AS is_new FROM a LEFT JOIN e ON a.id = e.k AND a.at < now();
+CREATE MATERIALIZED VIEW last_minutes AS SELECT date_trunc('minute', now()) - n * interval '1 minute' AS minute, count(e.ts) AS rows FROM (VALUES (0), (1), (2)) v (n) LEFT JOIN e ON date_trunc('minute', e.ts) = date_trunc('minute', now()) - n * interval '1 minute' GROUP BY 1;
+CREATE MATERIALIZED VIEW dated_branches AS SELECT date_trunc('minute', now()) AS minute, count(*) AS n FROM e UNION ALL SELECT at, x FROM a;
 CREATE MATERIALIZED VIEW from_a_date AS SELECT id FROM a WHERE now() > timestamptz '2026-03-01 23:52:00+00';
 
 -- Views on views, and errors

@@ -1,0 +1,81 @@
+//! The uses of arrays that never need one as a value, since no column can hold it.
+
+use datafusion::logical_expr::{Operator, lit};
+use datafusion::sql::sqlparser::ast::{AccessExpr, Expr as Sql, Subscript};
+use tidemark_base::{Error, Result};
+use tidemark_catalog::ColumnType::Text;
+
+use super::aggregate::FIRST_OF_LIST;
+use super::call::Call;
+use super::expr::choose;
+use super::scope::Place;
+use super::{Binder, Typed, refuse};
+
+fn unnested(sql: &Sql) -> &Sql {
+    if let Sql::Nested(inner) = sql { unnested(inner) } else { sql }
+}
+
+/// The call, if the expression is `array_agg` of one value.
+fn aggregated_list(sql: &Sql) -> Result<Option<Call<'_>>> {
+    let Sql::Function(function) = unnested(sql) else { return Ok(None) };
+    let call = Call::new(function)?;
+    Ok(Some(call).filter(|call| call.name == "array_agg" && call.args.len() == 1))
+}
+
+impl Binder<'_> {
+    /// `(array_agg(...))[1]`.
+    pub(super) fn element(&mut self, list: &Sql, path: &[AccessExpr], at: Place) -> Result<Typed> {
+        let is_first = matches!(path, [AccessExpr::Subscript(Subscript::Index { index })]
+            if index.to_string() == "1");
+        let call = aggregated_list(list)?.filter(|call| is_first && call.syntax.over.is_none());
+        let call =
+            call.ok_or_else(|| Error::unsupported("a subscript but for (array_agg(...))[1]"))?;
+        refuse(&[(call.distinct, "a subscript of array_agg(DISTINCT ...)")])?;
+        self.aggregate_call(&Call { name: FIRST_OF_LIST.into(), ..call }, at)
+    }
+
+    /// `array_to_string(array_agg(...), separator)`.
+    pub(super) fn of_aggregated_list(&mut self, call: &Call, at: Place) -> Result<Option<Typed>> {
+        let ("array_to_string", &[list, separator]) = (call.name.as_str(), &call.args[..]) else {
+            return Ok(None);
+        };
+        let Some(list) = aggregated_list(list)? else { return Ok(None) };
+        call.check_not_aggregate()?;
+        let is_constant = self.expr(separator, at)?.constant_text().is_some();
+        refuse(&[(!is_constant, "array_to_string with a separator that is not a constant")])?;
+        let counted = Call {
+            name: "count".into(),
+            args: Vec::new(),
+            star: true,
+            distinct: false,
+            order_by: &[],
+            ..list
+        };
+        let rows = self.aggregate_call(&counted, at)?;
+        let joined = Call { name: call.name.clone(), args: vec![list.args[0], separator], ..list };
+        let joined = self.aggregate_call(&joined, at)?;
+        // A list of only NULLs is empty text, and only no list at all is NULL.
+        let empty = choose(vec![rows.expr.gt(lit(0i64))], vec![lit("")], Text);
+        self.scalar("coalesce", vec![joined, empty]).map(Some)
+    }
+
+    /// `text LIKE ANY (ARRAY[...])`.
+    pub(super) fn like_any(
+        &mut self,
+        text: &Sql,
+        patterns: &Sql,
+        (negated, ignore_case): (bool, bool),
+        at: Place,
+    ) -> Result<Typed> {
+        let Sql::Array(patterns) = unnested(patterns) else {
+            return Err(Error::unsupported("LIKE ANY of anything but ARRAY[...]"));
+        };
+        let (text, mut tests) = (self.expr(text, at)?, Vec::new());
+        for pattern in self.exprs(&patterns.elem, at)? {
+            let text = self.copy(&text)?;
+            let test = self.like(text, pattern, None, ignore_case)?.expr;
+            tests.push(if negated { !test } else { test });
+        }
+        self.connect(Operator::Or, tests)
+    }
+}
