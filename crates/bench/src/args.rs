@@ -15,6 +15,7 @@ use crate::workload::SUBSTATIONS;
 
 /// To see what freshness is normal before an outage, and that it comes back.
 const SECONDS_AROUND_OUTAGE: u32 = 12;
+const THINK_S: u16 = 60;
 
 /// The size of the cluster and of the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -145,6 +146,9 @@ pub struct Args {
     /// Analysts, in place of the profile's.
     #[arg(long, value_parser = clap::value_parser!(u32).range(0..=10_000))]
     pub analysts: Option<u32>,
+    /// How long an analyst thinks between queries, on average.
+    #[arg(long, value_name = "SECONDS", default_value_t = THINK_S)]
+    pub think: u16,
     /// Puts the cluster's data and logs here and keeps them. The default is a temporary folder.
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -201,6 +205,7 @@ pub(crate) struct Settings {
     pub producers: u32,
     pub writes_per_producer_per_s: f64,
     pub analysts: u32,
+    pub think_s: u16,
     pub mixed: bool,
     pub corrections: bool,
     pub preload_s: u64,
@@ -236,6 +241,7 @@ impl Settings {
             producers,
             writes_per_producer_per_s,
             analysts,
+            think_s: THINK_S,
             mixed: false,
             corrections: false,
             preload_s: 0,
@@ -293,6 +299,7 @@ impl Args {
             } else {
                 self.analysts.unwrap_or(self.scaled(profile.analysts))
             },
+            think_s: self.think,
             mixed: self.mixed,
             corrections: self.corrections,
             preload_s: self.preload.map_or(0, |preload| preload.as_secs()),

@@ -11,10 +11,9 @@ use tokio_postgres::types::Type;
 
 use super::{Bench, Load};
 use crate::client::{Client, Failure, Table};
-use crate::clock::{self, MINUTE, Micros};
+use crate::clock::{self, MINUTE, Micros, SECOND};
 use crate::workload::{DISTRICTS, Purpose, Query, Question, SUBSTATIONS, random};
 
-const MEAN_THINK_TIME: Micros = MINUTE;
 const LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,8 +35,8 @@ pub(super) async fn run(load: Arc<Load>, number: u32) {
     let bench = &load.bench;
     let mut client = bench.reader(number as usize, LIMIT);
     let mut rng = random(bench.settings.seed, Purpose::Analyst, &[number.into()]);
-    let after =
-        |time: Micros, think_times: f64| time + (think_times * MEAN_THINK_TIME as f64) as Micros;
+    let think = f64::from(bench.settings.think_s) * SECOND as f64;
+    let after = |time: Micros, think_times: f64| time + (think_times * think) as Micros;
     // The first queries are spread evenly, so that a short run with few analysts has some.
     let turn = (f64::from(number) + 0.5) / f64::from(bench.settings.analysts);
     let mut asks_at = after(load.start, turn);

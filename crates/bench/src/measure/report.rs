@@ -64,6 +64,7 @@ pub struct Report {
     stored_bytes_per_row: Option<f64>,
     analyst_queries: usize,
     analyst_p95_s: BTreeMap<&'static str, Option<f64>>,
+    analyst_max_s: Option<f64>,
     analyst_error_rate: Option<f64>,
     faults_seen: bool,
     fault: Option<Recovery>,
@@ -147,6 +148,11 @@ impl Report {
             stored_bytes_per_row,
             analyst_queries: asked.len(),
             analyst_p95_s: analyst_p95_s(asked),
+            analyst_max_s: asked
+                .iter()
+                .map(|a| a.finished - a.began)
+                .collect::<Spread>()
+                .percentile(100),
             analyst_error_rate: error_rate(asked.iter()),
             faults_seen: !record.faults.is_empty(),
             fault: dealt
