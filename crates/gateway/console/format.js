@@ -16,7 +16,7 @@ export function duration(seconds) {
   if (seconds >= 7200) return `${compact(seconds / 3600)} h`;
   if (seconds >= 120) return `${compact(seconds / 60)} min`;
   if (seconds >= 0.9995) return `${compact(seconds)} s`;
-  return `${seconds < 0.01 ? Number((seconds * 1000).toFixed(1)) : count(seconds * 1000)} ms`;
+  return `${seconds < 0.01 ? Number((seconds * 1000).toPrecision(2)) : count(seconds * 1000)} ms`;
 }
 
 /** @param {number} size */

@@ -88,7 +88,7 @@ events.addEventListener("trouble", () => {
   const message = trouble();
   banner.hidden = message === undefined;
   epoch.classList.toggle("bad", !banner.hidden);
-  fill(banner, `${message} What is shown may be old.`);
+  fill(banner, `${message?.replace(/\.?$/, ".")} What is shown may be old.`);
 });
 addEventListener("hashchange", show);
 

@@ -66,7 +66,7 @@ export async function result(sql, signal) {
   const { error, results } = await send(sql, limited, ALL_ROWS).catch((cause) => {
     throw new Error("The node does not answer.", { cause });
   });
-  if (error || !results[0]) throw new Error(error?.message);
+  if (error || !results[0]) throw new Error(error?.message, { cause: error?.code });
   return results[0];
 }
 

@@ -94,6 +94,16 @@ function liveChart(name, columns, signal) {
 }
 
 /**
+ * Gives `null` to a role that may not read the view.
+ * @param {string} name
+ * @param {AbortSignal} signal
+ */
+const someRows = (name, signal) =>
+  result(`SELECT * FROM ${quoted(name)} LIMIT ${SHOWN_ROWS}`, signal).catch((error) =>
+    error.cause === "42501" ? null : Promise.reject(error),
+  );
+
+/**
  * @param {AbortSignal} signal
  * @param {string} name
  */
@@ -122,11 +132,15 @@ export function viewPage(signal, name) {
       ["CPU, last epoch", duration(view.lastCpu), ""],
       ["CPU, in all", duration(view.cpu), ""],
     ]);
-    if (view.error || view.state === "backfilling") {
+    const isReadable = !view.error && view.state !== "backfilling";
+    const some = isReadable && (await someRows(name, signal));
+    if (!some) {
+      const why = isReadable ? "This role may not read the view." : "It has no rows to read now.";
+      fill(live, card("Live", null, h("p", { class: "empty" }, why)));
+      fill(rows);
       liveColumns = "";
       return charting.abort();
     }
-    const some = await result(`SELECT * FROM ${quoted(name)} LIMIT ${SHOWN_ROWS}`, signal);
     fill(rows, resultTable(some));
     if (liveColumns === JSON.stringify(some.columns)) return;
     liveColumns = JSON.stringify(some.columns);

@@ -20,7 +20,7 @@ after(() => Promise.all([chrome.close(), stop()]));
  * @param {import("node:test").TestContext} context
  * @param {string} address
  */
-async function open(context, address, login = password) {
+async function open(context, address, login = password, user = "tidemark") {
   const page = await chrome.newPage();
   /** @type {string[]} */
   const faults = [];
@@ -34,6 +34,7 @@ async function open(context, address, login = password) {
     assert.deepEqual(faults, []);
   });
   await page.goto(address);
+  await page.getByLabel("User").fill(user);
   await page.getByLabel("Password").fill(login);
   await page.keyboard.press("Enter");
   return page;
@@ -117,6 +118,16 @@ test("a view has its cost, its lineage and a chart that moves", async (context) 
   await follow(page, "total");
   await card(page, "Some rows").getByText("7007").waitFor();
   await card(page, "Live").locator("circle").waitFor();
+});
+
+test("a role sees a view's rows only once it may read them", async (context) => {
+  const admin = await open(context, `${url}/#/sql`);
+  await run(admin, "CREATE USER ann PASSWORD 'for a test'");
+  const page = await open(context, `${url}/#/views`, "for a test", "ann");
+  await follow(page, "total");
+  await card(page, "Live").getByText("may not read").waitFor();
+  await run(admin, "GRANT SELECT ON total TO ann");
+  await card(page, "Some rows").getByText("7007").waitFor();
 });
 
 test("the overview draws epochs and freshness", async (context) => {
