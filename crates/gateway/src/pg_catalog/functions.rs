@@ -83,7 +83,6 @@ impl Expander<'_> {
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
         Ok(Some(match (name, arguments) {
             ("pg_table_is_visible" | "pg_type_is_visible", [_]) => "true".into(),
-            ("pg_get_userbyid", [_]) => "current_user".into(),
             ("pg_encoding_to_char", [_]) => "'UTF8'::text".into(),
             ("pg_is_in_recovery", []) => "false".into(),
             ("obj_description" | "col_description" | "shobj_description", [_, ..])
@@ -172,7 +171,7 @@ fn index(table: &str) -> String {
     format!("CREATE UNIQUE INDEX {name} ON public.{} USING btree", shown(table))
 }
 
-fn texts<K: ToString>(key: &str, entries: impl IntoIterator<Item = (K, String)>) -> String {
+pub fn texts<K: ToString>(key: &str, entries: impl IntoIterator<Item = (K, String)>) -> String {
     look_up(key, entries.into_iter().map(|(key, text)| (key, literal(&text))), "text")
 }
 

@@ -7,10 +7,12 @@
 //! |---|---|
 //! | `tables` | the rows of the catalog's tables |
 //! | `functions` | its functions and casts |
+//! | `roles` | roles, owners and grants |
 //! | `arrays` | its arrays, which the engine does not have |
 
 mod arrays;
 mod functions;
+mod roles;
 mod tables;
 
 use std::ops::ControlFlow;
@@ -123,10 +125,13 @@ impl Expander<'_> {
         {
             self.skip_if_empty(query)?;
         }
-        let template = match self.of_arrays(expr)? {
-            Some(template) => Some(template),
-            None => self.of_functions(expr)?,
-        };
+        let mut template = self.of_roles(expr);
+        if template.is_none() {
+            template = self.of_arrays(expr)?;
+        }
+        if template.is_none() {
+            template = self.of_functions(expr)?;
+        }
         if let Some(template) = template {
             *expr = self.fill(template)?;
         }

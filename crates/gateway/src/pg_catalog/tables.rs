@@ -6,6 +6,7 @@
 use pgwire::api::Type;
 use tidemark_catalog::{Catalog, Kind, Relation};
 
+use super::roles::{self, OWNER_OID};
 use super::{Expander, literal};
 use crate::connection::Settings;
 use crate::postgres::{array_of, describe};
@@ -14,7 +15,6 @@ use crate::postgres::{array_of, describe};
 const FIRST_OID: u64 = 16_384;
 const PUBLIC_OID: u64 = 2200;
 const CATALOG_OID: u64 = 11;
-const OWNER_OID: u64 = 10;
 const BTREE_OID: u64 = 403;
 
 /// The types that `pg_type` lists, with their names in SQL and their sizes.
@@ -85,13 +85,16 @@ fn numbers(key: &[usize], separator: &str) -> String {
 
 impl Expander<'_> {
     pub(super) fn rows_of(&self, table: &str) -> Option<String> {
-        let catalog = self.catalog;
+        let (catalog, access) = (self.catalog, &*self.catalog.access);
         let schemas =
             [(PUBLIC_OID, "public"), (CATALOG_OID, "pg_catalog"), (12, "information_schema")];
         Some(match table {
             "pg_namespace" => values(
-                &format!("oid nspname:text nspowner={OWNER_OID} nspacl=NULL::text"),
-                schemas.map(|(oid, name)| format!("{oid}, '{name}'")),
+                &format!("oid nspname:text nspacl:text nspowner={OWNER_OID}"),
+                schemas.map(|(oid, name)| match oid {
+                    PUBLIC_OID => format!("{oid}, '{name}', {}", roles::schema_list(access)),
+                    _ => format!("{oid}, '{name}', NULL"),
+                }),
             ),
             "schemata" => values(
                 "schema_name:text catalog_name=current_database()",
@@ -107,6 +110,9 @@ impl Expander<'_> {
             ),
             "pg_am" => values("oid amname='btree'", [BTREE_OID.to_string()]),
             "pg_settings" => values("name:text setting:text", self.setting_rows()),
+            "pg_roles" => roles::roles(access),
+            "pg_user" => roles::users(access),
+            "pg_auth_members" => roles::memberships(access),
             "pg_type" => types(),
             "pg_class" => classes(catalog),
             "pg_attribute" => attributes(catalog),
@@ -147,17 +153,20 @@ fn classes(catalog: &Catalog) -> String {
     let relations = catalog.live().map(|relation| {
         let kind = if relation.is_view() { 'm' } else { 'r' };
         let is_keyed = matches!(relation.kind, Kind::Keyed { .. });
-        format!("{}, {}, '{kind}', {is_keyed}, 0", oid(relation), literal(&relation.name))
+        let (owner, list) = roles::owner_and_list(&catalog.access, relation);
+        let name = literal(&relation.name);
+        format!("{}, {name}, '{kind}', {is_keyed}, 0, {owner}, {list}", oid(relation))
     });
     let keys = keyed(catalog).map(|(table, _)| {
-        format!("{}, {}, 'i', false, {BTREE_OID}", oid(table) + 1, key_name(table))
+        let (owner, _) = roles::owner_and_list(&catalog.access, table);
+        format!("{}, {}, 'i', false, {BTREE_OID}, {owner}, NULL", oid(table) + 1, key_name(table))
     });
     let columns = format!(
-        "oid relname:text relkind:text relhasindex:bool relam relnamespace={PUBLIC_OID} \
-         relowner={OWNER_OID} relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
+        "oid relname:text relkind:text relhasindex:bool relam relowner relacl:text \
+         relnamespace={PUBLIC_OID} relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
          reltuples=-1 relpages=0 relpersistence='p' relreplident='d' relhasrules=false \
          relhastriggers=false relhassubclass=false relrowsecurity=false \
-         relforcerowsecurity=false relispartition=false reloptions=NULL::text relacl=NULL::text"
+         relforcerowsecurity=false relispartition=false reloptions=NULL::text"
     );
     values(&columns, relations.chain(keys))
 }

@@ -1,0 +1,134 @@
+//! Roles, owners and grants, as psql's `\du` and `\dp` ask for them. No verifier is shown.
+
+use std::collections::BTreeMap;
+
+use tidemark_catalog::Relation;
+use tidemark_catalog::access::{Access, Grants, Privilege, Role, RoleId};
+use tidemark_sql::sqlparser::ast::Expr;
+
+use super::functions::texts;
+use super::tables::values;
+use super::{Expander, Template, call_of, column_of, literal};
+use crate::statement::quote;
+
+/// That of `tidemark`, which is that of PostgreSQL's first superuser.
+pub const OWNER_OID: u64 = 10;
+const NO_LIST: &str = "NULL::text";
+
+/// The entries of an access list, such as `ann=ar/tidemark`.
+type List = Vec<String>;
+
+fn oid(role: RoleId) -> u64 {
+    OWNER_OID + u64::from(role.0)
+}
+
+fn listed(access: &Access) -> impl Iterator<Item = (u64, &Role)> {
+    let roles = access.roles.iter().filter(|(id, _)| **id != RoleId::PUBLIC);
+    roles.map(|(id, role)| (oid(*id), role))
+}
+
+pub fn roles(access: &Access) -> String {
+    let row = |(oid, role): (u64, &Role)| {
+        let (name, is_superuser) = (literal(&role.name), role.is_superuser);
+        format!("{oid}, {name}, {is_superuser}, {is_superuser}, {}", role.can_login)
+    };
+    let columns = "oid rolname:text rolsuper:bool rolcreaterole:bool rolcanlogin:bool \
+        rolinherit=true rolcreatedb=false rolreplication=false rolbypassrls=false \
+        rolconnlimit=-1 rolpassword='********' rolvaliduntil=NULL::timestamptz";
+    values(columns, listed(access).map(row))
+}
+
+pub fn users(access: &Access) -> String {
+    let users = listed(access).filter(|(_, role)| role.can_login);
+    let rows = users.map(|(oid, it)| format!("{}, {oid}, {}", literal(&it.name), it.is_superuser));
+    let columns = "usename:text usesysid usesuper:bool usecreatedb=false userepl=false \
+        usebypassrls=false passwd='********' valuntil=NULL::timestamptz";
+    values(columns, rows)
+}
+
+pub fn memberships(access: &Access) -> String {
+    let rows = listed(access).flat_map(|(member, role)| {
+        role.member_of.iter().map(move |group| format!("{}, {member}", oid(*group)))
+    });
+    let columns = format!(
+        "roleid member grantor={OWNER_OID} admin_option=false inherit_option=true set_option=false"
+    );
+    values(&columns, rows)
+}
+
+/// SQL for a relation's `relowner` and `relacl`.
+pub fn owner_and_list(access: &Access, relation: &Relation) -> (u64, String) {
+    match access.grants.get(&relation.name) {
+        Some(grants) => (oid(grants.owner), column(&of_relation(access, grants))),
+        None => (OWNER_OID, NO_LIST.into()),
+    }
+}
+
+/// SQL for the `nspacl` of `public`.
+pub fn schema_list(access: &Access) -> String {
+    column(&of_schema(access))
+}
+
+/// As in PostgreSQL, a relation on which nothing is granted has no list.
+fn of_relation(access: &Access, grants: &Grants) -> List {
+    if grants.privileges.is_empty() {
+        return List::new();
+    }
+    let all = Privilege::ALL.into();
+    let others = grants.privileges.iter().filter(|(role, _)| **role != grants.owner);
+    let entries = [(&grants.owner, &all)].into_iter().chain(others).map(|(role, held)| {
+        let letters: String = held.iter().map(|privilege| privilege.names().1).collect();
+        entry(access, *role, &letters, grants.owner)
+    });
+    entries.collect()
+}
+
+fn of_schema(access: &Access) -> List {
+    let mut held: BTreeMap<_, _> = access.creators.iter().map(|role| (*role, "C")).collect();
+    let of_all = if held.contains_key(&RoleId::PUBLIC) { "UC" } else { "U" };
+    held.extend([(RoleId::TIDEMARK, "UC"), (RoleId::PUBLIC, of_all)]);
+    held.into_iter().map(|(role, letters)| entry(access, role, letters, RoleId::TIDEMARK)).collect()
+}
+
+fn entry(access: &Access, role: RoleId, letters: &str, grantor: RoleId) -> String {
+    let name = |id| match access.roles.get(&id).filter(|_| id != RoleId::PUBLIC) {
+        Some(role) if role.name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_') => {
+            role.name.clone()
+        }
+        Some(role) => quote(&role.name),
+        None => String::new(),
+    };
+    format!("{}={letters}/{}", name(role), name(grantor))
+}
+
+/// SQL for a list as clients read it: the text of an array.
+fn column(list: &List) -> String {
+    let element = |entry: &String| match entry.contains('"') {
+        true => format!("\"{}\"", entry.replace('\\', "\\\\").replace('"', "\\\"")),
+        false => entry.clone(),
+    };
+    match list.iter().map(element).collect::<Vec<_>>().join(",") {
+        elements if elements.is_empty() => NO_LIST.into(),
+        elements => literal(&format!("{{{elements}}}")),
+    }
+}
+
+impl Expander<'_> {
+    pub(super) fn of_roles(&self, expr: &Expr) -> Option<Template> {
+        let (access, (name, arguments)) = (&*self.catalog.access, call_of(expr)?);
+        let sql = match (&*name, &arguments[..]) {
+            ("pg_get_userbyid", [_]) => {
+                texts("$1", listed(access).map(|(oid, role)| (oid, role.name.clone())))
+            }
+            // A role's name can hold any separator, so a list is looked up rather than split.
+            ("array_to_string", [list, _]) if matches!(&*column_of(list)?, "relacl" | "nspacl") => {
+                let lists = access.grants.values().map(|grants| of_relation(access, grants));
+                let lists = lists.chain([of_schema(access)]).filter(|list| !list.is_empty());
+                let lines: BTreeMap<_, _> = lists.map(|it| (column(&it), it.join("\n"))).collect();
+                format!("replace({}, chr(10), $2)", texts("$1", lines))
+            }
+            _ => return None,
+        };
+        Some(Template::new(sql, arguments))
+    }
+}
