@@ -4,6 +4,9 @@
 //! A gateway trusts that catalog's roles only for [`TERM`] after it last asked the meta group for
 //! the current one. Whoever takes a right away waits until every node has heard of it, or else for
 //! that long. So once `REVOKE` has returned no node honours the right, not even one that is cut off.
+//!
+//! A grant need not wait so, because a gateway asks for the current catalog before it refuses a
+//! statement. A new role does: to ask only about unknown names would show which names are known.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};

@@ -96,6 +96,35 @@ async fn a_node_that_missed_a_revoke_does_not_honour_the_right() {
 }
 
 #[tokio::test]
+async fn a_node_that_missed_a_grant_or_a_new_role_does_not_refuse_it() {
+    let (cluster, _) = with_ann("3").await;
+    let coordinator = cluster.coordinator().await;
+    let (admin, away) = (cluster.connect(coordinator).await, &cluster.nodes[(coordinator + 1) % 3]);
+    admin.batch_execute("REVOKE INSERT ON t FROM ann").await.unwrap();
+    let (writer, newcomer) = (ann(away).await, away.url_for("bo", "b"));
+    let write = async || writer.batch_execute("INSERT INTO t VALUES (1)").await;
+    let miss = async |change: &str| {
+        away.signal(Signal::SIGSTOP);
+        let down = "SELECT 1 FROM system.nodes WHERE state = 'down'";
+        eventually("it is down", async || rows(&admin, down).await.ok()?.pop()).await;
+        admin.batch_execute(change).await.unwrap();
+    };
+    let wake = async || {
+        tokio::task::yield_now().await;
+        away.signal(Signal::SIGCONT);
+    };
+    let assert_not_refused = |error: Option<tokio_postgres::Error>| {
+        let code = error.as_ref().and_then(|error| error.code()).map(|code| code.code());
+        assert!(!matches!(code, Some("42501" | "28P01")), "{error:?}");
+    };
+    miss("GRANT INSERT ON t TO ann").await;
+    assert_not_refused(tokio::join!(write(), wake()).0.err());
+    eventually("it is back", async || write().await.ok()).await;
+    miss("CREATE USER bo PASSWORD 'b'").await;
+    assert_not_refused(tokio::join!(connect(&newcomer), wake()).0.err());
+}
+
+#[tokio::test]
 async fn taking_a_dropped_tables_name_does_not_open_its_history() {
     let (cluster, admin) = with_ann("1").await;
     let setup = "GRANT CREATE ON SCHEMA public TO ann; CREATE TABLE pay (a int)";

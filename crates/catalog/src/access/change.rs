@@ -70,13 +70,6 @@ pub struct RoleOptions {
     pub verifier: Option<Option<Verifier>>,
 }
 
-impl AccessChange {
-    /// Whether it can leave someone unable to do what they could before.
-    pub fn can_restrict(&self) -> bool {
-        !matches!(self, Self::CreateRole { .. } | Self::Grant(..))
-    }
-}
-
 impl RoleOptions {
     fn apply(self, role: &mut Role) {
         role.can_login = self.can_login.unwrap_or(role.can_login);

@@ -129,8 +129,8 @@ impl Connection {
             }
             CreateTable { .. } | CreateView { .. } | Access(_) => {}
         }
-        let mut real = owned.iter().filter(|it| !is_provisional(it.id));
-        self.authorize(|rights| real.try_for_each(|it| rights.check_owner(it))).await?;
+        let real = || owned.iter().filter(|it| !is_provisional(it.id));
+        self.authorize(|rights| real().try_for_each(|it| rights.check_owner(it))).await?;
         ids.extend(owned.iter().map(|relation| relation.id));
         let unsaved = self.transaction.unsaved.as_ref();
         if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {

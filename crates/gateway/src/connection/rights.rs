@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tidemark_base::Result;
-use tidemark_catalog::Relation;
 use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_query::{Action, Prepared as Plan};
 use tidemark_sql::sqlparser::ast;
 
@@ -23,17 +23,22 @@ impl Shared {
     pub async fn authorize(
         &self,
         user: &User,
-        check: impl FnOnce(&Rights) -> Result<()>,
+        check: impl Fn(&Rights) -> Result<()>,
     ) -> Result<()> {
         if user.is_tidemark() {
             return Ok(());
         }
-        check(&self.lease.catalog(&self.node).await?.rights(user.role)?)
+        let check = |catalog: Arc<Catalog>| check(&catalog.rights(user.role)?);
+        match check(self.lease.catalog(&self.node).await?) {
+            // This node may have missed a grant.
+            Err(_) => check(self.node.catalog().await?),
+            allowed => allowed,
+        }
     }
 }
 
 impl Connection {
-    pub(super) async fn authorize(&self, check: impl FnOnce(&Rights) -> Result<()>) -> Result<()> {
+    pub(super) async fn authorize(&self, check: impl Fn(&Rights) -> Result<()>) -> Result<()> {
         self.shared.authorize(&self.user, check).await
     }
 
@@ -57,8 +62,9 @@ impl Connection {
     }
 
     pub(super) async fn authorize_commit(&self) -> Result<()> {
-        let mut used = self.transaction.needed_privileges();
-        self.authorize(|rights| used.try_for_each(|(table, used)| rights.check(table, *used))).await
+        let used = || self.transaction.needed_privileges();
+        self.authorize(|rights| used().try_for_each(|(table, used)| rights.check(table, *used)))
+            .await
     }
 
     pub(super) async fn authorize_plan(&mut self, prepared: &Prepared, plan: &Plan) -> Result<()> {
@@ -75,9 +81,11 @@ impl Connection {
         if prepared.statement.query().is_some_and(is_blind) {
             return Ok(());
         }
-        let mut reads = plan.reads.iter();
-        self.authorize(|rights| reads.try_for_each(|read| rights.check(read, Privilege::Select)))
-            .await
+        let reads = &plan.reads;
+        self.authorize(|rights| {
+            reads.iter().try_for_each(|read| rights.check(read, Privilege::Select))
+        })
+        .await
     }
 
     /// Each role has names of its own, so that none can suppress another's write by using its name.
@@ -115,11 +123,11 @@ impl Connection {
     /// Returns once the change holds on every node.
     pub(super) async fn change_access(&mut self, command: &AccessCommand) -> Result<()> {
         let change = self.access_change(command).await?;
-        let (node, can_restrict) = (&self.shared.node, change.can_restrict());
+        let (node, is_grant) = (&self.shared.node, matches!(change, AccessChange::Grant(..)));
         node.change_access(self.user.role, change).await?;
-        match can_restrict {
-            true => lease::outlast(node).await,
-            false => _ = lease::announce(node, lease::TERM).await,
+        match is_grant {
+            true => _ = lease::announce(node, lease::TERM).await,
+            false => lease::outlast(node).await,
         }
         Ok(())
     }
