@@ -14,6 +14,7 @@ mod lease;
 mod login;
 mod metrics;
 mod pg_catalog;
+mod places;
 mod postgres;
 mod statement;
 mod subscription;
@@ -61,6 +62,7 @@ struct Shared {
     tls: Option<Tls>,
     logins: login::Logins,
     lease: Arc<lease::Lease>,
+    places: places::Ports,
     clients: postgres::Registry,
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
@@ -84,6 +86,7 @@ impl Gateway {
             tls: config.tls,
             logins: login::Logins::new(config.password.as_deref())?,
             lease: lease::Lease::new(),
+            places: places::Ports::of_process(),
             clients: Default::default(),
             metrics: Default::default(),
             feeds: Default::default(),

@@ -2,6 +2,8 @@
 
 #[path = "commands/files.rs"]
 mod files;
+#[path = "commands/guards.rs"]
+mod guards;
 mod harness;
 #[path = "commands/settings.rs"]
 mod settings;

@@ -18,9 +18,7 @@ use super::session::Session;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket, tls_required};
 use crate::idle::{Deadline, Impatient};
-
-/// The most Flight connections to one node.
-const MAX_SOCKETS: usize = 5000;
+use crate::places::Place;
 
 /// The client at the other end of a socket, which may not have logged in.
 #[derive(Clone)]
@@ -30,7 +28,7 @@ pub struct Caller {
     /// For its first login.
     deadline: Deadline,
     /// The first user to log in has the socket for good.
-    login: Arc<OnceLock<(User, Peer)>>,
+    login: Arc<OnceLock<(User, Peer, Place)>>,
 }
 
 /// A client that has logged in.
@@ -47,7 +45,8 @@ pub fn accept(
     listener: TcpListener,
     shared: Arc<Shared>,
 ) -> impl Stream<Item = io::Result<Impatient<Socket<Caller>>>> {
-    let acceptor = Acceptor::new(listener, MAX_SOCKETS, Protocol::Grpc, shared.tls.clone());
+    let max_sockets = shared.places.flight.max_sockets;
+    let acceptor = Acceptor::new(listener, max_sockets, Protocol::Grpc, shared.tls.clone());
     stream::unfold((acceptor, shared), async |(mut acceptor, shared)| {
         let socket = acceptor.next().await;
         let (lacks_tls, deadline) = (socket.lacks_tls(), Deadline::new());
@@ -76,16 +75,20 @@ impl Caller {
         let refuse = |message| Err(Code(*b"28000").error(message));
         let header = call.headers.get("authorization").and_then(|value| value.to_str().ok());
         if let Some(token) = header.and_then(|header| header.strip_prefix("Bearer ")) {
-            let Some((user, peer)) = login.get().filter(|(_, peer)| token == &*peer.token) else {
+            let Some((user, peer, _)) = login.get().filter(|it| token == &*it.1.token) else {
                 return refuse("the token belongs to another connection; connect again");
             };
             shared.authorize(user, |_| Ok(())).await?;
             return Ok(Peer { has_token: true, ..peer.clone() });
         }
         let user = shared.log_in(header).await?;
-        deadline.lift();
-        match login.get_or_init(|| (user.clone(), Peer::new(shared, user.clone()))) {
-            (first, peer) if *first == user => Ok(peer.clone()),
+        if login.get().is_none() {
+            let place = shared.places.flight.take()?;
+            login.get_or_init(|| (user.clone(), Peer::new(shared, user.clone()), place));
+            deadline.lift();
+        }
+        match login.get() {
+            Some((first, peer, _)) if *first == user => Ok(peer.clone()),
             _ => refuse("another user has logged in on this connection; connect again"),
         }
     }

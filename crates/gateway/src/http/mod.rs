@@ -24,12 +24,11 @@ use crate::accept::{Acceptor, Socket, tls_required};
 use crate::idle::{Deadline, Impatient};
 use crate::{Shared, metrics};
 
-const MAX_SOCKETS: usize = 1000;
-
 /// Serves requests until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let closing = shared.closing.clone().cancelled_owned();
-    let acceptor = Acceptor::new(listener, MAX_SOCKETS, Protocol::Http, shared.tls.clone());
+    let max_sockets = shared.places.http.max_sockets;
+    let acceptor = Acceptor::new(listener, max_sockets, Protocol::Http, shared.tls.clone());
     let routes = console::routes()
         .route("/sql", post(sql::post))
         .route("/status", get(status))

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::guard::{self, Refusal};
 use crate::Shared;
 use crate::connection::{Block, Connection, Output, Reply, Settings, timed_out};
+use crate::places::Place;
 use crate::statement::Statement;
 use crate::value::{ColumnWriter, Format};
 
@@ -78,7 +79,7 @@ pub async fn post(
     request: Request,
 ) -> (StatusCode, Json<Answer>) {
     let (status, mut answer) = match question(&shared, request).await {
-        Ok((user, question)) => (StatusCode::OK, answer(shared, user, question).await),
+        Ok((user, _place, question)) => (StatusCode::OK, answer(shared, user, question).await),
         Err((status, error)) => (status, Answer { error: Some(error.into()), ..Answer::default() }),
     };
     answer.unix_s = Timestamp::now().0 as f64 / 1e6;
@@ -86,10 +87,12 @@ pub async fn post(
 }
 
 /// The body is read only once the sender is known.
-async fn question(shared: &Shared, request: Request) -> Result<(User, Question), Refusal> {
+async fn question(shared: &Shared, request: Request) -> Result<(User, Place, Question), Refusal> {
     let (head, body) = request.into_parts();
     let user = guard::admit(shared, &head.headers).await?;
     guard::check_json(&head.headers)?;
+    let place = shared.places.http.take();
+    let place = place.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
     let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(body, MAX_REQUEST_BYTES)).await else {
         let message =
             format!("a request must come whole, and in at most {MAX_REQUEST_BYTES} bytes");
@@ -97,7 +100,7 @@ async fn question(shared: &Shared, request: Request) -> Result<(User, Question),
     };
     let malformed = |error| Code::PROTOCOL_VIOLATION.error(format!("malformed request: {error}"));
     let question = serde_json::from_slice(&body);
-    Ok((user, question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?))
+    Ok((user, place, question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?))
 }
 
 async fn answer(shared: Arc<Shared>, user: User, question: Question) -> Answer {

@@ -11,8 +11,7 @@ use tidemark_base::{Code, Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-/// The most PostgreSQL connections to one node.
-pub const MAX_CONNECTIONS: usize = 5000;
+use crate::places::Place;
 
 /// Names a connection to whoever may cancel its statements.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -37,6 +36,7 @@ pub struct Interrupt {
     registry: Registry,
     signal: Arc<Signal>,
     deadline: Option<Instant>,
+    _place: Place,
 }
 
 impl Registry {
@@ -44,17 +44,12 @@ impl Registry {
         self.0.lock().len()
     }
 
-    pub fn admit(&self) -> Result<Interrupt> {
+    pub fn admit(&self, _place: Place) -> Result<Interrupt> {
         let random = ring::rand::generate(&SystemRandom::new()).map_err(Error::internal)?;
         let random = i64::from_ne_bytes(random.expose());
         let key = Key { id: (random >> 32) as i32 & i32::MAX, secret: random as i32 };
-        let mut open = self.0.lock();
-        if open.len() >= MAX_CONNECTIONS {
-            let message = format!("too many connections: a node takes {MAX_CONNECTIONS}");
-            return Err(Code::TOO_MANY_CONNECTIONS.error(message));
-        }
-        let signal = open.entry(key).or_default().clone();
-        Ok(Interrupt { key, registry: self.clone(), signal, deadline: None })
+        let signal = self.0.lock().entry(key).or_default().clone();
+        Ok(Interrupt { key, registry: self.clone(), signal, deadline: None, _place })
     }
 
     pub fn cancel(&self, key: Key) {

@@ -32,8 +32,8 @@ use crate::accept::{Acceptor, Socket};
 use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
 use crate::statement::Statement;
 pub use arrays::array_of;
+use cancel::Interrupt;
 pub use cancel::Registry;
-use cancel::{Interrupt, MAX_CONNECTIONS};
 use extended::{Named, Portal};
 use login::Request;
 use reply::Cursor;
@@ -41,8 +41,6 @@ use types::Formats;
 pub use types::describe;
 use wire::{Body, Wire, violation};
 
-/// How many sockets beyond the connections may be logging in, cancelling or closing.
-const MAX_SPARE_SOCKETS: usize = 1000;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a client has to read the error that closes its connection.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -70,7 +68,7 @@ enum State {
 
 /// Accepts connections until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
-    let max_sockets = MAX_CONNECTIONS + MAX_SPARE_SOCKETS;
+    let max_sockets = shared.places.postgres.max_sockets;
     let mut acceptor = Acceptor::new(listener, max_sockets, Protocol::Postgres, shared.tls.clone());
     while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next()).await {
         shared.spawn(Box::pin(serve(socket, shared.clone())));
@@ -82,7 +80,8 @@ async fn serve(socket: Socket, shared: Arc<Shared>) {
     let greeting = timeout(LOGIN_TIMEOUT, login::greet(&mut wire, &shared));
     let admitted = match shared.closing.run_until_cancelled(greeting).await {
         Some(Ok(Ok(Request::Connect(user, settings)))) => {
-            shared.clients.admit().map(|entry| (user, settings, entry))
+            let place = shared.places.postgres.take();
+            place.and_then(|place| shared.clients.admit(place)).map(|entry| (user, settings, entry))
         }
         Some(Ok(Ok(Request::Cancel(key)))) => return shared.clients.cancel(key),
         Some(Ok(Err(error))) => Err(error),

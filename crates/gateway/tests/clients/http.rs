@@ -26,6 +26,12 @@ impl Server {
     pub async fn sql(&self, sql: &str) -> Value {
         self.post(OWN, json!({"sql": sql})).await.1
     }
+
+    /// With the password `own`.
+    pub async fn sql_as_ann(&self, sql: &str) -> Value {
+        let headers = format!("{OWN}\r\nAuthorization: Basic YW5uOm93bg==");
+        self.post(&headers, json!({"sql": sql})).await.1
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,6 +5,7 @@ mod flight;
 mod http;
 mod limits;
 mod messages;
+mod rights;
 mod subscribe;
 
 use std::sync::Arc;
@@ -58,8 +59,12 @@ impl Server {
     }
 
     async fn connect(&self, options: &str) -> Result<Client, tokio_postgres::Error> {
+        self.connect_as("tidemark", options).await
+    }
+
+    async fn connect_as(&self, user: &str, options: &str) -> Result<Client, tokio_postgres::Error> {
         let config =
-            format!("host=127.0.0.1 port={} user=tidemark {options}", self.gateway.sql.port());
+            format!("host=127.0.0.1 port={} user={user} {options}", self.gateway.sql.port());
         let (client, connection) = tokio_postgres::connect(&config, NoTls).await?;
         tokio::spawn(connection);
         Ok(client)
