@@ -75,11 +75,6 @@ impl ByteRows {
         joined
     }
 
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.ends.clear();
-    }
-
     /// Adds a row, unless it is the same as the last. Returns its position.
     #[inline(always)]
     pub fn push_distinct(&mut self, row: &[u8]) -> u32 {

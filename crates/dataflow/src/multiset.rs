@@ -35,11 +35,6 @@ impl RowLayout {
         &self.keys
     }
 
-    /// The columns that are stored after the key.
-    pub fn rest(&self) -> &[usize] {
-        &self.rest
-    }
-
     pub fn encode_keys(&self, rows: &Batch) -> ByteRows {
         codec::encode_keys(&rows.select(&self.keys), rows.len())
     }

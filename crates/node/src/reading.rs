@@ -102,7 +102,7 @@ impl Dataflow {
     fn pin(&self, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
         let pin = |id, start, max_bytes| {
             let region = self.replicas.region(id)?;
-            let (applied, range) = (region.stats().applied, region.pin(start, max_bytes)?);
+            let (applied, range) = (region.applied(), region.pin(start, max_bytes)?);
             Ok(Pinned { id, start, is_cut: range.end < applied, range })
         };
         let share = |regions: usize| self.budgets.read_bytes / 2 / regions.max(1);

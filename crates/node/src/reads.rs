@@ -45,10 +45,6 @@ impl Snapshot {
         &self.committed.record
     }
 
-    pub fn covers(&self, write: WriteAt) -> bool {
-        self.committed.record.covers(write)
-    }
-
     /// The regions that may hold rows of a stream away from their home, ascending.
     pub fn strays(&self, table: RelationId) -> impl Iterator<Item = RegionId> {
         self.committed.record.strays.regions(table)

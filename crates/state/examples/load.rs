@@ -41,7 +41,7 @@ fn changes(
         let run = timed(building, || {
             let mut run = RunBuilder::new();
             for (entity, value) in entities.iter().zip(values.chunks(value_bytes)) {
-                run.put(&key(*entity, bucket(arrangement, epoch)), value);
+                run.push(&key(*entity, bucket(arrangement, epoch)), Some(value));
             }
             run.finish()
         });

@@ -91,6 +91,10 @@ impl Region {
         self.contents.lock().tail.pin(start, max_bytes)
     }
 
+    pub fn applied(&self) -> Position {
+        self.contents.lock().tail.applied
+    }
+
     /// Whether a guarded write at or before `pinned` has no verdict in the log yet.
     pub fn needs_settling(&self, pinned: Position) -> bool {
         self.contents.lock().tail.first_unsettled().is_some_and(|first| first <= pinned)
@@ -150,6 +154,7 @@ impl Region {
         Ok(())
     }
 
+    /// Visits every segment.
     pub fn stats(&self) -> Stats {
         let contents = self.contents.lock();
         let (Tail { applied, flushed, .. }, segments) = (&contents.tail, contents.segments.clone());

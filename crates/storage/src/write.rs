@@ -87,14 +87,6 @@ impl WriteBuilder {
         self.summary = summary;
     }
 
-    pub fn rows(&self) -> u64 {
-        self.summary.rows
-    }
-
-    pub fn encoded_bytes(&self) -> usize {
-        self.parts.len()
-    }
-
     /// What to reserve until the write is answered. An epoch holds the rows of keyed tables whole
     /// and decoded, and cannot refuse them, so their writer pays for that.
     pub fn memory_bytes(&self) -> usize {

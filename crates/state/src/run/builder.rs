@@ -50,10 +50,6 @@ impl RunBuilder {
         Self { open, ..Self::default() }
     }
 
-    pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.push(key, Some(value));
-    }
-
     pub fn delete(&mut self, key: &[u8]) {
         self.push(key, None);
     }
