@@ -47,8 +47,8 @@ on a busy 32-core machine:
 | 4 | 72 | 120,000 | 600 s | 12 | all right | 1.3 GiB |
 
 No node panicked. The first run is invalid by the benchmark's rule, with 284 leader moves a minute of the
-300 asked for. It also proved less than we meant it to: a region's minute to its checkpoint starts again
-at each opening, so nodes that restarted every 40 s never purged. The second went through about 320 log
+300 asked for. It also proved less than we meant it to: nodes that restarted every 40 s never purged,
+which is [now fixed](replication.md#a-node-that-keeps-restarting). The second went through about 320 log
 files and 30 of rewrites on the node we looked at.
 
 **Torn or damaged.** The engine's default recovery cuts the last file at its first bad batch, empties it

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every later decision is judged by this benchmark, and it is written by the same people as the engine.
+Every later decision is judged by this benchmark, and it comes from the same project as the engine.
 It must not be able to flatter the engine, by design or by accident. It also shares the machine with
 the cluster, so it has to make 3 million rows a second on a core or so, and check a billion rows
 without storing them.

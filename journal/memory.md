@@ -77,8 +77,8 @@ The `dense` runs are not valid as benchmarks, because the backlog grows, but the
 The 70 s run had one stall of several seconds in its writes, whose cause was not found. Other tests were
 writing to the same disk.
 
-Still unbounded: one write's effect on views, a new view's first fill, state indexes, and connections'
-buffers (70 MiB at the largest node in `dense`). The cost of the new bounds with ample memory was not
+Still unbounded: one write's effect on views, state indexes, and connections' buffers (70 MiB at the
+largest node in `dense`). A new view's first fill was too, until it went [in slices](backfill.md). The cost of the new bounds with ample memory was not
 measured. From 48 GiB up they equal the old constants.
 
 ## Damage
@@ -102,8 +102,8 @@ node had lost its vote, and called itself ready as soon as it was in the *joint*
 vote back. The kill came within the 100 ms before the joint was left, and the outgoing half, of two, had
 lost its majority. A vote now counts for readiness, and in the status, only when it is in both halves.
 
-One gap stays. A node that has just thawed has not yet heard that it lost its votes, and the benchmark
-saw it call itself ready after 13 ms.
+A node that has just thawed has not yet heard that it lost its votes, and the benchmark saw it call
+itself ready after 13 ms. After a silence it now makes ten reports first.
 
 ## A full disk
 

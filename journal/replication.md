@@ -93,14 +93,6 @@ sent the same checkpoint 224 times to an empty follower, while the third replica
 hand over. A damaged replica is not emptied at that point: with another already empty, that would
 be a second forgetful disk.
 
-## Not done
-
-- A write that fails for want of space is tried again, but no test here reaches that.
-- The bounds on memory are constants, in `Limits`.
-- Only regions' checkpoints are [paced](ingest-cost.md#stalls). Those of view state are limited in number alone.
-- Every pair of nodes with a group in common exchanges pulses. With scattered placement at 600
-  nodes that is up to 120 peers a node.
-
 ## The last byte
 
 Regions refuse writes while a tenth of a small disk is still free, and we thought that slack enough. But
@@ -111,3 +103,40 @@ the cluster had no leader for as long as we watched.
 Stopping flushes early would keep the very log files that they free. Instead a node whose disk is
 filling sets a file aside, and deletes it when a write to the log finds no room. We did not catch the
 same state again to see it recover.
+
+## A node that keeps restarting
+
+In [a rolling restart](assumptions.md#the-log-library) that came round every 40 s, a node's log grew to
+8 GiB. Regions and partitions checkpoint by size or after a minute, and the minute began anew at each start.
+
+| option | verdict |
+|---|---|
+| Count the minute from the manifest's modification time | Not built. Groups would checkpoint in different lives. But after a start the log does not know where entries lie, and gives up files only when nearly all groups have dropped all that they had, in that one life. |
+| Flush each region soon after a start | Not built. It encodes rows while the node is catching up, makes small segments, and puts a follower out of step with its leader's shipments. Partitions would need a rule of their own. |
+| **Each replica saves a checkpoint once it has replayed its log** | Chosen. It is one rule for all three kinds of machine, the simulator runs it, and a region only copies its tail to a file. A node saves one at a time. |
+
+Two development builds ran side by side on a shared 32-core machine, with their folders in memory. Both
+runs were valid, with 46 restarts each:
+
+```sh
+tidemark bench --profile small --fault rolling-restart --nodes 5 --regions 90 --leader-moves 300 \
+  --rate 250000 --seconds 300 --views work_by_state --analysts 0 --memory 2GiB
+```
+
+| | before | after |
+|---|---|---|
+| The largest log after 1, 3 and 5 minutes | 119, 359 and 598 MiB | 65, 68 and 45 MiB |
+| CPU-seconds for a million rows | 3.61 | 3.68 |
+| Write acknowledged, p99 | 47 ms | 47 ms |
+| Freshness of the one dashboard, p99 and worst | 0.42 and 1.22 s | 1.22 and 1.23 s |
+
+That p99 rests on about three samples. The cost of a restart under the `dense` load was not compared.
+
+Reading for this showed a race. A checkpoint that was still being saved when its replica was deleted made
+the replica's folder again, and the next start could open that in place of its successor's. Only opening
+a region makes its folder now.
+
+## Not done
+
+- Only regions' checkpoints are [paced](ingest-cost.md#stalls). Those of view state are limited in number alone.
+- The log that is kept for a dead follower is counted from the keeper's own start.

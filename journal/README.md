@@ -1,0 +1,54 @@
+# Journal
+
+Why the design is as it is: each problem, the options with their numbers, and what we guessed wrong.
+Figures here are of the code at the time. [The manual](../README.md#documentation) has the current ones.
+
+| writes and storage | the decision |
+|---|---|
+| [write-path](write-path.md) | How rows are encoded, and how a retry is told from a new write |
+| [ingest-cost](ingest-cost.md) | Sharing packets and syncs, and encoding a segment once for three replicas |
+| [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |
+| [corrections](corrections.md) | Deleting rows from many regions and every view in one epoch |
+| [moves](moves.md) | Sending rows to their home regions, unseen |
+
+| the cluster | the decision |
+|---|---|
+| [replication](replication.md) | Many Raft groups on one log, with elections that need no ticks |
+| [rejoining](rejoining.md) | Probation, for a disk that comes back empty, damaged or old |
+| [healing](healing.md) | A node's identity, placement, and going on without a majority |
+| [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |
+| [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
+| [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
+| [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
+| [memory](memory.md) | Keeping a node within its cap, and repairing damage |
+
+| views | the decision |
+|---|---|
+| [view-sharing](view-sharing.md) | Planning many views as one graph |
+| [cohorts](cohorts.md) | Sharing state among views that are created one at a time |
+| [backfill](backfill.md) | Filling a view inside ordinary epochs |
+| [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |
+| [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |
+| [readers](readers.md) | What a row costs before the exchange |
+| [owners](owners.md) | What an epoch costs after it |
+| [state-store](state-store.md) | Versions of view state as lists of layers |
+| [view-sql](view-sql.md) | Finding the SQL that views lacked, and judging their answers |
+| [subscribe](subscribe.md) | Subscribers pull, so epochs pay nothing |
+
+| queries and clients | the decision |
+|---|---|
+| [postgres-semantics](postgres-semantics.md) | Our own binder on DataFusion |
+| [queries](queries.md) | Where to cut a plan, and keeping analysts away from epochs |
+| [query-stages](query-stages.md) | Holding each stage in place of pipelining |
+| [gateway](gateway.md) | PostgreSQL's protocol and transactions in front of one write |
+| [encryption](encryption.md) | TLS without certificates to manage |
+| [console](console.md) | One endpoint, and it is SQL |
+
+| checking and measuring | the decision |
+|---|---|
+| [simulator](simulator.md) | The shipped protocols under seeded faults, and the bugs planted to test it |
+| [history-check](history-check.md) | Checking the promises from what clients saw |
+| [assumptions](assumptions.md) | The code against the libraries and protocols that it rests on |
+| [measuring](measuring.md) | A benchmark that cannot flatter the engine |
+| [baseline](baseline.md) | The first valid run, which later versions are measured against |
+| [clickhouse](clickhouse.md) | Making the rival as cheap as we could |
