@@ -50,6 +50,10 @@ impl Connection {
             self.authorize_write(table, Privilege::Truncate).await?;
             streams.extend(table.is_stream().then_some(table.id));
         }
+        if !streams.is_empty() && self.settings.write_id.is_some() {
+            // No write carries the name, so a repeat would empty the stream again.
+            return Err(Error::unsupported("a write_id for TRUNCATE of a stream"));
+        }
         if streams.len() == names.len() {
             self.define(&Definition::Truncate(streams)).await?;
         } else if streams.is_empty() {

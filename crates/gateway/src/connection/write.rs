@@ -182,6 +182,8 @@ impl Connection {
         }
         let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };
         let (write, name) = (unsaved.finish()?, self.write_name());
+        // Left set, a name that is saved would drop the next write, whatever brought these rows.
+        self.note_write(name.is_some());
         let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
         if rows == 0 && name.is_none() {
             self.contention.conclude(false);

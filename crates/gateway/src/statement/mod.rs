@@ -135,7 +135,7 @@ impl Statement {
         use ast::Statement::{Delete, Insert, Update};
         match self {
             Self::Planned(statement, _) => matches!(**statement, Insert(_) | Update(_) | Delete(_)),
-            other => matches!(other, Self::CopyFrom { .. }),
+            other => matches!(other, Self::CopyFrom { .. } | Self::Truncate(_)),
         }
     }
 
@@ -211,7 +211,7 @@ pub fn attempts_write(sql: &str) -> bool {
             let _ = (relation_name(&mut lexer), column_list(&mut lexer));
             return lexer.words("from");
         }
-        ["insert", "update", "delete"].iter().any(|verb| lexer.words(verb))
+        ["insert", "update", "delete", "truncate"].iter().any(|verb| lexer.words(verb))
     })
 }
 
