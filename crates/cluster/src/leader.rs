@@ -29,7 +29,7 @@ pub enum Urgency {
     None,
     /// A reader, a writer or a `FLUSH` waits.
     Client,
-    /// The catalog has changed, or a fill is under way.
+    /// The catalog has changed, or a fill or a restore is under way.
     Catalog,
 }
 
@@ -63,7 +63,8 @@ impl Leader {
         if current.catalog != state.catalog().version || state.has_fill_work() {
             Urgency::Catalog
         } else if self.waiters.lock().needs.values().any(|need| !need.is_met_by(current)) {
-            Urgency::Client
+            // During a restore there are no other clients to leave time for.
+            if state.catalog().is_restoring() { Urgency::Catalog } else { Urgency::Client }
         } else {
             Urgency::None
         }

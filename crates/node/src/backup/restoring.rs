@@ -24,6 +24,8 @@ use crate::Node;
 
 /// A restore can be taken up again for this long, whatever `write_id_retention` is.
 const NAME_RETENTION: Duration = Duration::from_secs(366 * 86_400);
+/// Keyed rows and view state wait for an epoch, which would otherwise take one group of each file.
+const GROUPS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 32;
 /// A region that is busy flushing refuses writes for a while.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
@@ -114,7 +116,7 @@ impl Node {
         }
         let (decoder, regions, budget) =
             (Decoder::new(parquet)?, self.regions(), &self.budgets.queries);
-        for group in 0..decoder.groups() {
+        let load_group = async |group: usize| {
             let _memory = budget.reserve(GROUP_MEMORY_BYTES.min(budget.limit_bytes())).await?;
             let (decoder, catalog) = (decoder.clone(), catalog.clone());
             let anywhere = RegionId(((number as usize + group) % regions as usize) as u32);
@@ -131,9 +133,10 @@ impl Node {
             let name = &format!("restore-{backup}-{number}:{group}");
             let save = |(region, write)| self.save_restored(region, write, name);
             let writes = stream::iter(writes.await?).map(Ok);
-            writes.try_for_each_concurrent(WRITES_AT_ONCE, save).await?;
-        }
-        Ok(())
+            writes.try_for_each_concurrent(WRITES_AT_ONCE, save).await
+        };
+        let groups = stream::iter(0..decoder.groups()).map(Ok);
+        groups.try_for_each_concurrent(GROUPS_AT_ONCE, load_group).await
     }
 
     async fn save_restored(&self, region: RegionId, write: Write, name: &str) -> Result<()> {
