@@ -6,19 +6,25 @@ use std::fs::{File, Permissions};
 use std::future::ready;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tidemark_base::env;
+use tokio::time::sleep;
+
+use crate::process::warn;
 
 /// Many files share the link at once, so the library's 30 s would need a fast one.
 const REQUEST_PATIENCE: &str = "10min";
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
+const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct PlaceArgs {
@@ -67,7 +73,7 @@ impl Place {
         let place = Self::open(args)?;
         // A folder that was made in a store's console is an object with the prefix's own name.
         let is_inside = |file: &ObjectMeta| ready(!file.location.as_ref().is_empty());
-        let first = place.store.list(None).try_filter(is_inside).try_next().await;
+        let first = place.store.list(None).try_filter(is_inside).try_next().await.map_err(once);
         let first = first.with_context(|| format!("cannot list {place}"))?;
         ensure!(first.is_none(), "{place} is not empty; each backup needs a place of its own");
         Ok(place)
@@ -77,8 +83,8 @@ impl Place {
     pub async fn put(&self, path: &str, contents: Bytes) -> anyhow::Result<()> {
         let put = async {
             let path = Path::parse(path)?;
-            self.store.put(&path, contents.into()).await?;
-            let Some(files) = &self.folder else { return anyhow::Ok(()) };
+            let Some(files) = &self.folder else { return self.upload(&path, contents).await };
+            files.put(&path, contents.into()).await.map_err(once)?;
             let (file, depth) = (files.path_to_filesystem(&path)?, path.parts().count());
             let sync = |path: &std::path::Path| File::open(path)?.sync_all();
             Ok(env::blocking(move || file.ancestors().take(depth + 1).try_for_each(sync)).await?)
@@ -86,25 +92,49 @@ impl Place {
         put.await.with_context(|| format!("cannot write {path} in {self}"))
     }
 
+    /// The library retries for seconds, which finds a wrong address soon. But by now the store has
+    /// answered, and a backup that fails must begin again.
+    async fn upload(&self, path: &Path, contents: Bytes) -> anyhow::Result<()> {
+        let started = Instant::now();
+        loop {
+            match self.store.put(path, contents.clone().into()).await {
+                Err(error @ Error::Generic { .. }) if started.elapsed() < OUTAGE_PATIENCE => {
+                    warn(format_args!("writing {path} again: {}", once(error)));
+                    sleep(OUTAGE_PAUSE).await;
+                }
+                outcome => return outcome.map(drop).map_err(once),
+            }
+        }
+    }
+
     /// A file's contents, or `None` if it is missing.
     pub async fn get(&self, path: &str) -> anyhow::Result<Option<Bytes>> {
         let get = async { self.store.get(&Path::parse(path)?).await?.bytes().await };
         match get.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            got => got.map(Some).with_context(|| format!("cannot read {path} in {self}")),
+            Err(Error::NotFound { .. }) => Ok(None),
+            got => {
+                got.map(Some).map_err(once).with_context(|| format!("cannot read {path} in {self}"))
+            }
         }
     }
 
     pub async fn delete(&self, path: &str) -> anyhow::Result<()> {
         let deleted = self.store.delete(&Path::parse(path)?).await;
-        deleted.with_context(|| format!("cannot delete {path} in {self}"))
+        deleted.map_err(once).with_context(|| format!("cannot delete {path} in {self}"))
     }
 
     /// The size of every file.
     pub async fn sizes(&self) -> anyhow::Result<BTreeMap<String, u64>> {
         let sizes = self.store.list(None).map_ok(|file| (file.location.into(), file.size));
-        sizes.try_collect().await.with_context(|| format!("cannot list {self}"))
+        sizes.try_collect().await.map_err(once).with_context(|| format!("cannot list {self}"))
     }
+}
+
+/// Each of the library's errors repeats those beneath it, but for the last.
+fn once(error: Error) -> anyhow::Error {
+    let error = anyhow::Error::from(error);
+    let (text, cause) = (error.to_string(), error.root_cause().to_string());
+    if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
 }
 
 fn create_folder(path: &std::path::Path) -> std::io::Result<()> {
