@@ -8,6 +8,8 @@
 //! by one and a closing zero. Arrow's own row format may change between releases, and this is
 //! stored.
 
+mod varint;
+
 use std::sync::Arc;
 
 use arrow::array::{
@@ -19,7 +21,7 @@ use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalMonthDayNano, IntervalUnit};
 use tidemark_base::{Code, Error, PartitionId, Result, stable_hash};
 
-use crate::byte_rows::append;
+pub use self::varint::{put_bytes, put_varint, take_bytes, take_varint};
 pub use crate::byte_rows::{ByteRows, compare, same};
 
 const NULL_FIRST: u8 = 0;
@@ -143,55 +145,6 @@ pub(crate) fn map_time_key(mut key: [u8; 9], change: impl FnOnce(i64) -> i64) ->
         *time = (change(i64::from_be_bytes(*time) ^ i64::MIN) ^ i64::MIN).to_be_bytes();
     }
     key
-}
-
-/// Appends a signed number, in fewer bytes the nearer it is to zero.
-#[inline]
-pub fn put_varint(bytes: &mut Vec<u8>, value: i64) {
-    let mut rest = ((value << 1) ^ (value >> 63)) as u64;
-    while rest >= 0x80 {
-        bytes.push(rest as u8 | 0x80);
-        rest >>= 7;
-    }
-    bytes.push(rest as u8);
-}
-
-/// Reads what [`put_varint`] wrote from the front of `bytes`.
-#[inline]
-pub fn take_varint(bytes: &mut &[u8]) -> Result<i64> {
-    match **bytes {
-        [byte @ ..0x80, ref rest @ ..] => {
-            *bytes = rest;
-            Ok(i64::from(byte >> 1) ^ -i64::from(byte & 1))
-        }
-        _ => take_long_varint(bytes),
-    }
-}
-
-fn take_long_varint(bytes: &mut &[u8]) -> Result<i64> {
-    let mut value = 0u64;
-    for (index, &byte) in bytes.iter().enumerate().take(10) {
-        value |= u64::from(byte & 0x7f) << (7 * index);
-        if byte < 0x80 {
-            *bytes = &bytes[index + 1..];
-            return Ok((value >> 1) as i64 ^ -((value & 1) as i64));
-        }
-    }
-    Err(malformed())
-}
-
-/// Appends a byte string with its length.
-#[inline]
-pub fn put_bytes(bytes: &mut Vec<u8>, string: &[u8]) {
-    put_varint(bytes, string.len() as i64);
-    append(bytes, string);
-}
-
-/// Reads what [`put_bytes`] wrote from the front of `bytes`.
-#[inline]
-pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
-    let length = take_varint(bytes)? as usize;
-    bytes.split_off(..length).ok_or_else(malformed)
 }
 
 #[cold]
@@ -453,74 +406,4 @@ fn decode_text(rows: &mut [&[u8]], invert: u8) -> Result<ArrayRef> {
 }
 
 #[cfg(test)]
-mod tests {
-    use arrow::array::*;
-    use arrow::compute::LexicographicalComparator;
-    use arrow::compute::SortColumn;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    type Values =
-        (Option<i16>, Option<String>, Option<bool>, Option<i128>, Option<u64>, Option<f32>);
-
-    fn values() -> impl Strategy<Value = Values> {
-        use prop::option::of;
-        (
-            of(-2i16..2),
-            of("[\\x00aé]{0,2}"),
-            any::<Option<bool>>(),
-            of(-1i128..1),
-            any::<Option<u64>>(),
-            of(-9f32..9.0),
-        )
-    }
-
-    fn columns(rows: &[Values]) -> Vec<ArrayRef> {
-        vec![
-            Arc::new(Int16Array::from_iter(rows.iter().map(|row| row.0))),
-            Arc::new(StringViewArray::from_iter(rows.iter().map(|row| row.1.clone()))),
-            Arc::new(BooleanArray::from_iter(rows.iter().map(|row| row.2))),
-            Arc::new(Decimal128Array::from_iter(rows.iter().map(|row| row.3))),
-            Arc::new(UInt64Array::from_iter(rows.iter().map(|row| row.4))),
-            Arc::new(Float32Array::from_iter(rows.iter().map(|row| row.5))),
-        ]
-    }
-
-    proptest! {
-        #[test]
-        fn keys_sort_as_their_rows_and_come_back(
-            rows in prop::collection::vec(values(), 2..12),
-            order in any::<[(bool, bool); 6]>(),
-        ) {
-            let order = order.map(|(descending, nulls_first)| SortOptions { descending, nulls_first });
-            let columns: Vec<_> = columns(&rows).iter().map(|c| c.slice(1, rows.len() - 1)).collect();
-            let types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
-            let keys = encode_ordered(&columns, &order, rows.len() - 1);
-            let sorts = columns.iter().zip(order).map(|(c, o)| SortColumn { values: c.clone(), options: Some(o) });
-            let comparator = LexicographicalComparator::try_new(&sorts.collect::<Vec<_>>()).unwrap();
-            for (a, b) in crate::order::Order::of(&keys).rows.windows(2).map(|pair| (pair[0] as usize, pair[1] as usize)) {
-                prop_assert!(comparator.compare(a, b).is_le());
-            }
-            prop_assert_eq!(decode_ordered(&types, &order, &mut keys.slices()).unwrap(), columns);
-            let cut = &keys.get(0)[..keys.get(0).len() - 1];
-            prop_assert_eq!(decode_ordered(&types, &order, &mut [cut]), Err(malformed()));
-        }
-
-        #[test]
-        fn varints_come_back(value: i64, shift in 0..64) {
-            let mut bytes = Vec::new();
-            put_varint(&mut bytes, value >> shift);
-            prop_assert_eq!(take_varint(&mut &bytes[..]), Ok(value >> shift));
-        }
-    }
-
-    #[test]
-    fn keys_merge_equal_floats_and_values_do_not() {
-        let floats = [f64::NEG_INFINITY, -0.0, 0.0, f64::INFINITY, -f64::NAN, f64::NAN];
-        let column = [Arc::new(Float64Array::from(floats.to_vec())) as ArrayRef];
-        assert_eq!(encode_keys(&column, 6).distinct().1, [0, 1, 1, 2, 3, 3]);
-        let values = encode_values(&column, 6);
-        assert_eq!(decode_values(&[DataType::Float64], &mut values.slices()).unwrap(), column);
-    }
-}
+mod tests;

@@ -9,7 +9,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
 use tidemark_base::Timestamp;
-use tidemark_node::{Files, Traffic};
+use tidemark_node::{Files, Node, Traffic};
 
 use crate::Shared;
 use crate::freshness::Freshness;
@@ -67,90 +67,140 @@ fn files(shared: &Arc<Shared>) -> (Option<Files>, Option<usize>) {
 
 /// Every metric, in Prometheus's text format.
 pub fn render(shared: &Arc<Shared>) -> String {
-    let mut page = String::new();
-    let mut put = |name: &str, help: &str, value: f64| {
+    let mut page = Page::default();
+    page.put_clients(shared);
+    page.put_epoch(&shared.node);
+    page.put_resources(shared);
+    shared.metrics.freshness.render(&mut page.0).expect("a string grows");
+    page.0
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn put(&mut self, name: &str, help: &str, value: f64) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        writeln!(page, "# HELP {name} {help}.\n# TYPE {name} {kind}\n{name} {value}")
+        writeln!(self.0, "# HELP {name} {help}.\n# TYPE {name} {kind}\n{name} {value}")
             .expect("a string grows");
-    };
-    let (node, metrics) = (&shared.node, &shared.metrics);
-    let counters = [
-        ("tidemark_statements_total", "Statements run", &metrics.statements),
-        ("tidemark_errors_total", "Errors sent to clients", &metrics.errors),
-        ("tidemark_writes_total", "Writes acknowledged, repeats included", &metrics.writes),
-        ("tidemark_rows_written_total", "Rows in those writes", &metrics.rows_written),
-        ("tidemark_rows_returned_total", "Rows sent to clients", &metrics.rows_returned),
-        (
-            "tidemark_conflict_retries_total",
-            "Statements run again after a conflict",
-            &metrics.conflict_retries,
-        ),
-    ];
-    for (name, help, counter) in counters {
-        put(name, help, counter.0.load(Relaxed) as f64);
     }
-    put("tidemark_moved_rows_total", "Rows moved to their home regions", node.moved_rows() as f64);
-    put("tidemark_ready", "Whether this node has caught up", shared.is_ready().into());
-    put("tidemark_connections", "Open PostgreSQL connections", shared.clients.count() as f64);
-    put(
-        "tidemark_unsaved_write_bytes",
-        "Memory held by writes in progress",
-        node.write_budget().used_bytes() as f64,
-    );
-    put("tidemark_query_bytes", "Memory held by queries", node.query_budget().used_bytes() as f64);
-    if let Some(record) = node.known_record() {
-        let since_pin = |time: Timestamp| time.since(record.pinned_at).as_secs_f64();
-        put(
-            "tidemark_epoch",
-            "The newest committed epoch that this node knows",
-            record.epoch.0 as f64,
+
+    fn put_clients(&mut self, shared: &Shared) {
+        let (node, metrics) = (&shared.node, &shared.metrics);
+        let counters = [
+            ("tidemark_statements_total", "Statements run", &metrics.statements),
+            ("tidemark_errors_total", "Errors sent to clients", &metrics.errors),
+            ("tidemark_writes_total", "Writes acknowledged, repeats included", &metrics.writes),
+            ("tidemark_rows_written_total", "Rows in those writes", &metrics.rows_written),
+            ("tidemark_rows_returned_total", "Rows sent to clients", &metrics.rows_returned),
+            (
+                "tidemark_conflict_retries_total",
+                "Statements run again after a conflict",
+                &metrics.conflict_retries,
+            ),
+        ];
+        for (name, help, counter) in counters {
+            self.put(name, help, counter.0.load(Relaxed) as f64);
+        }
+        self.put(
+            "tidemark_moved_rows_total",
+            "Rows moved to their home regions",
+            node.moved_rows() as f64,
         );
-        put(
-            "tidemark_epoch_age_seconds",
-            "Time since that epoch was pinned",
-            since_pin(Timestamp::now()),
+        self.put("tidemark_ready", "Whether this node has caught up", shared.is_ready().into());
+        self.put(
+            "tidemark_connections",
+            "Open PostgreSQL connections",
+            shared.clients.count() as f64,
         );
-        put(
-            "tidemark_epoch_duration_seconds",
-            "From its pin to its commit",
-            since_pin(record.committed_at),
+        self.put(
+            "tidemark_unsaved_write_bytes",
+            "Memory held by writes in progress",
+            node.write_budget().used_bytes() as f64,
         );
-        put("tidemark_epoch_attempts", "The attempts that it took", record.attempts.into());
-        put(
-            "tidemark_lagging_regions",
-            "Regions that it left behind",
-            record.lagging_regions.into(),
-        );
-        put(
-            "tidemark_failed_views",
-            "Views whose query fails in it",
-            record.view_errors.len() as f64,
+        self.put(
+            "tidemark_query_bytes",
+            "Memory held by queries",
+            node.query_budget().used_bytes() as f64,
         );
     }
-    put(
-        "tidemark_coordinator",
-        "Whether this node drives the epochs",
-        node.is_coordinator().into(),
-    );
-    let Traffic { sent_bytes, received_bytes, connections } = Traffic::of_process();
-    put("tidemark_peer_sent_bytes_total", "Sent to other nodes", sent_bytes as f64);
-    put("tidemark_peer_received_bytes_total", "Received from other nodes", received_bytes as f64);
-    put("tidemark_peer_connections", "Open connections with other nodes", connections as f64);
-    let (stored, open) = files(shared);
-    if let Some(Files { count, bytes }) = stored {
-        put("tidemark_data_files", "Files in the node's folder", count as f64);
-        put("tidemark_data_bytes", "The size of those files", bytes as f64);
+
+    fn put_epoch(&mut self, node: &Node) {
+        if let Some(record) = node.known_record() {
+            let since_pin = |time: Timestamp| time.since(record.pinned_at).as_secs_f64();
+            self.put(
+                "tidemark_epoch",
+                "The newest committed epoch that this node knows",
+                record.epoch.0 as f64,
+            );
+            self.put(
+                "tidemark_epoch_age_seconds",
+                "Time since that epoch was pinned",
+                since_pin(Timestamp::now()),
+            );
+            self.put(
+                "tidemark_epoch_duration_seconds",
+                "From its pin to its commit",
+                since_pin(record.committed_at),
+            );
+            self.put(
+                "tidemark_epoch_attempts",
+                "The attempts that it took",
+                record.attempts.into(),
+            );
+            self.put(
+                "tidemark_lagging_regions",
+                "Regions that it left behind",
+                record.lagging_regions.into(),
+            );
+            self.put(
+                "tidemark_failed_views",
+                "Views whose query fails in it",
+                record.view_errors.len() as f64,
+            );
+        }
+        self.put(
+            "tidemark_coordinator",
+            "Whether this node drives the epochs",
+            node.is_coordinator().into(),
+        );
     }
-    if let Some(open) = open {
-        put("process_open_fds", "Open files and sockets", open as f64);
+
+    fn put_resources(&mut self, shared: &Arc<Shared>) {
+        let Traffic { sent_bytes, received_bytes, connections } = Traffic::of_process();
+        self.put("tidemark_peer_sent_bytes_total", "Sent to other nodes", sent_bytes as f64);
+        self.put(
+            "tidemark_peer_received_bytes_total",
+            "Received from other nodes",
+            received_bytes as f64,
+        );
+        self.put(
+            "tidemark_peer_connections",
+            "Open connections with other nodes",
+            connections as f64,
+        );
+        let (stored, open) = files(shared);
+        if let Some(Files { count, bytes }) = stored {
+            self.put("tidemark_data_files", "Files in the node's folder", count as f64);
+            self.put("tidemark_data_bytes", "The size of those files", bytes as f64);
+        }
+        if let Some(open) = open {
+            self.put("process_open_fds", "Open files and sockets", open as f64);
+        }
+        if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+            let micros = (usage.user_time() + usage.system_time()).num_microseconds();
+            self.put("process_cpu_seconds_total", "User and system CPU time", micros as f64 / 1e6);
+            let peak_bytes = usage.max_rss() as f64 * PEAK_UNIT_BYTES;
+            self.put(
+                "process_peak_resident_memory_bytes",
+                "The most resident memory so far",
+                peak_bytes,
+            );
+        }
+        self.put(
+            "process_resident_memory_bytes",
+            "Resident memory",
+            tidemark_node::resident_bytes() as f64,
+        );
     }
-    if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
-        let micros = (usage.user_time() + usage.system_time()).num_microseconds();
-        put("process_cpu_seconds_total", "User and system CPU time", micros as f64 / 1e6);
-        let peak_bytes = usage.max_rss() as f64 * PEAK_UNIT_BYTES;
-        put("process_peak_resident_memory_bytes", "The most resident memory so far", peak_bytes);
-    }
-    put("process_resident_memory_bytes", "Resident memory", tidemark_node::resident_bytes() as f64);
-    metrics.freshness.render(&mut page).expect("a string grows");
-    page
 }

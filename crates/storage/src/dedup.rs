@@ -58,7 +58,7 @@ impl Dedup {
     }
 }
 
-/// Time that has surely passed, from the readings of many gateways' wall clocks.
+/// Time that has surely passed, from many gateways' readings of the cluster's clock.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Clock {
     elapsed_us: u64,

@@ -69,6 +69,22 @@ fn is_ordered_set(name: &str) -> bool {
     name == "percentile_cont" || ordered_set(name).is_some()
 }
 
+/// Refuses the clauses that do not go together, or with the call's aggregate.
+fn check_clauses(call: &Call, is_window: bool) -> Result<()> {
+    let (name, within_group) = (call.name.as_str(), &call.syntax.within_group);
+    refuse(&[
+        (is_window && call.distinct, "DISTINCT in a window function"),
+        (is_window && !call.order_by.is_empty(), "ORDER BY among a window function's arguments"),
+        (call.distinct && !within_group.is_empty(), "DISTINCT in an ordered-set aggregate"),
+        (is_window && !within_group.is_empty(), "OVER with an ordered-set aggregate"),
+    ])?;
+    if within_group.len() != usize::from(is_ordered_set(name)) {
+        let message = format!("WITHIN GROUP does not fit the aggregate {name}");
+        return Err(Code::WRONG_OBJECT_TYPE.error(message));
+    }
+    Ok(())
+}
+
 /// The clauses of one call, which apply to every aggregate that it is made of.
 struct Clauses {
     distinct: bool,
@@ -139,19 +155,7 @@ impl Binder<'_> {
     pub(super) fn aggregate_call(&mut self, call: &Call, at: Place) -> Result<Typed> {
         let over = call.syntax.over.as_ref().map(|over| self.over(over, at)).transpose()?;
         let (name, within_group) = (call.name.as_str(), &call.syntax.within_group);
-        refuse(&[
-            (over.is_some() && call.distinct, "DISTINCT in a window function"),
-            (
-                over.is_some() && !call.order_by.is_empty(),
-                "ORDER BY among a window function's arguments",
-            ),
-            (call.distinct && !within_group.is_empty(), "DISTINCT in an ordered-set aggregate"),
-            (over.is_some() && !within_group.is_empty(), "OVER with an ordered-set aggregate"),
-        ])?;
-        if within_group.len() != usize::from(is_ordered_set(name)) {
-            let message = format!("WITHIN GROUP does not fit the aggregate {name}");
-            return Err(Code::WRONG_OBJECT_TYPE.error(message));
-        }
+        check_clauses(call, over.is_some())?;
         let clause = "the arguments of an aggregate or window function";
         let inside = Place { clause, allows_aggregates: over.is_some(), windows: None, ..at };
         let mut args = match (name, &call.args[..]) {
@@ -176,49 +180,17 @@ impl Binder<'_> {
         let order_by = self.sort_keys(call.order_by, inside)?;
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
         let order_by = if is_ordered { order_by } else { Vec::new() };
-        let (mut outer, mut own) = (false, false);
-        for arg in &args {
-            visit(&arg.expr, |node| {
-                outer |= matches!(node, Expr::OuterReferenceColumn(..));
-                own |= matches!(node, Expr::Column(_));
-            });
-        }
-        // With no column of its own query, an aggregate would belong to the outer one.
-        refuse(&[(
-            outer && !(own && self.for_view),
-            "an aggregate over a column of an outer query",
-        )])?;
+        self.check_own_columns(&args)?;
         if over.is_none() && !at.allows_aggregates {
             let message = format!("aggregate functions are not allowed in {}", at.clause);
             return Err(Code::GROUPING_ERROR.error(message));
         }
-        let descending = within_group.first().is_some_and(|key| key.options.asc == Some(false));
         let clauses = Clauses { distinct: call.distinct, filter, order_by, over };
-        let value = match (name, args.as_slice()) {
-            ("count", []) if call.star => Some(clauses.count(lit(1i64))),
-            ("percentile_cont", [fraction, value]) => {
-                self.percentile(fraction, value, !descending, &clauses)?
-            }
-            ("percentile_disc", [fraction, value]) => {
-                let fraction = self.arguments(std::slice::from_ref(fraction), &[Double])?;
-                fraction.and_then(|fraction| clauses.pick(name, value, descending, fraction))
-            }
-            ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),
-            (FIRST_OF_LIST, [value]) => {
-                let first = clauses.apply(first_value_udaf(), vec![value.expr.clone()]);
-                return Ok(Typed::new(first, value.type_or_text()));
-            }
-            ("array_to_string", [value, separator]) => {
-                let needs_cast = !is_text(value.type_or_text());
-                refuse(&[(
-                    needs_cast && call.distinct,
-                    "array_agg(DISTINCT ...) of anything but text",
-                )])?;
-                let text = Typed::new(self.output_text(value.clone())?, Text);
-                self.borrowed_aggregate("string_agg", &[text, separator.clone()], &clauses)?
-            }
-            _ => self.aggregate(name, &args, &clauses)?,
-        };
+        if let (FIRST_OF_LIST, [value]) = (name, args.as_slice()) {
+            let first = clauses.apply(first_value_udaf(), vec![value.expr.clone()]);
+            return Ok(Typed::new(first, value.type_or_text()));
+        }
+        let value = self.named_aggregate(call, &args, &clauses)?;
         let value = value.ok_or_else(|| no_function(name, &args))?;
         // Opposite infinities add up to a NaN whose sign would sort it first.
         Ok(match value.data_type {
@@ -232,6 +204,53 @@ impl Binder<'_> {
                 Typed::new(distinct_key(value), Double)
             }
             _ => value,
+        })
+    }
+
+    fn check_own_columns(&self, args: &[Typed]) -> Result<()> {
+        let (mut outer, mut own) = (false, false);
+        for arg in args {
+            visit(&arg.expr, |node| {
+                outer |= matches!(node, Expr::OuterReferenceColumn(..));
+                own |= matches!(node, Expr::Column(_));
+            });
+        }
+        // With no column of its own query, an aggregate would belong to the outer one.
+        refuse(&[(
+            outer && !(own && self.for_view),
+            "an aggregate over a column of an outer query",
+        )])
+    }
+
+    /// Absent if no aggregate of the call's name takes such arguments.
+    fn named_aggregate(
+        &mut self,
+        call: &Call,
+        args: &[Typed],
+        clauses: &Clauses,
+    ) -> Result<Option<Typed>> {
+        let (name, within_group) = (call.name.as_str(), &call.syntax.within_group);
+        let descending = within_group.first().is_some_and(|key| key.options.asc == Some(false));
+        Ok(match (name, args) {
+            ("count", []) if call.star => Some(clauses.count(lit(1i64))),
+            ("percentile_cont", [fraction, value]) => {
+                self.percentile(fraction, value, !descending, clauses)?
+            }
+            ("percentile_disc", [fraction, value]) => {
+                let fraction = self.arguments(std::slice::from_ref(fraction), &[Double])?;
+                fraction.and_then(|fraction| clauses.pick(name, value, descending, fraction))
+            }
+            ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),
+            ("array_to_string", [value, separator]) => {
+                let needs_cast = !is_text(value.type_or_text());
+                refuse(&[(
+                    needs_cast && call.distinct,
+                    "array_agg(DISTINCT ...) of anything but text",
+                )])?;
+                let text = Typed::new(self.output_text(value.clone())?, Text);
+                self.borrowed_aggregate("string_agg", &[text, separator.clone()], clauses)?
+            }
+            _ => self.aggregate(name, args, clauses)?,
         })
     }
 
