@@ -162,7 +162,7 @@ impl Client {
             6..12 => Style::Impatient(Duration::from_millis(1 << self.random.u32(..7))),
             12..35 => Style::Commit,
             35..45 => Style::Savepoints,
-            45..55 => Style::Repeatable(Duration::from_millis(self.random.u64(..100))),
+            45..55 => Style::Repeatable(Duration::from_millis(self.random.u64(..600))),
             _ => Style::Plain,
         }
     }
