@@ -54,8 +54,21 @@ No other design was built or measured.
 
 Unit tests doctor a good record for each check. For a real test, all three nodes of a loaded cluster
 were put back on copies that were 3 s old, which nothing can survive. Fourteen checks fired, among them
-`ExactlyOnce` (299 times), `EpochsAdvance` (101) and `ViewsEqualQueries` (519). No bug was planted in the
-engine for this check.
+`ExactlyOnce` (299 times), `EpochsAdvance` (101) and `ViewsEqualQueries` (519).
+
+That shows that the judge works, but not that the clients ever reach a fault. So five bugs were planted in
+the engine, one for each run, and never committed:
+
+| planted bug | faults | caught by |
+|---|---|---|
+| The gateway accepts a scan without checking that each traded lot was read once | 33 kills and pauses in 80 s | `CompleteResults` and `Corrections`, in 4 answers |
+| `load` ignores what another command has saved | 20 kills in 25 s | `Loads`, 7 times |
+| `REVOKE` waits 0.3 s for a silent node, and not for its lease | 11 pauses in 35 s | `Rights`, first by a use that was allowed after the `REVOKE` |
+| Views are filled again although rows have expired | 18 kills in 25 s | `Retention`, 152 times |
+| A write in `REPEATABLE READ` conflicts only with those of its own epoch | 17 kills in 20 s | **Nothing** at first, then `NoLostUpdate`, 21 times |
+
+The last was missed because clients held their epoch for at most 0.1 s, which is about one epoch of this
+load. They now hold it for up to 0.6 s.
 
 ## What it found
 
@@ -128,4 +141,30 @@ here writes to an added column, or corrects the stream that is truncated.
 Five runs were then made at `508fce6`, which has those fixes, on eight cores: four of 3 to 5 nodes and
 one of 52, each 62 to 84 s. They had 67 faults, 33,080 acknowledged writes, 1,967 corrections, 24,659
 epochs sent to subscribers, 83 replacements, 53 truncations and 4 million moved rows. Every promise held.
-The new checks have not been run on separate machines, so not under power cuts or partitions.
+
+## The promises listed again
+
+Before the first release the manual was read again, page by page, for whatever it guarantees, and that list
+was compared with `docs/promises.md` and with the checks. The page lacked names, order, held epochs, retention,
+definitions, rights, loads and backups, which other pages promised. It has them now. These had no check:
+
+| gap | choice |
+|---|---|
+| Replicas trade a scan's work, and windows and unequal joins have plans of their own. | The analyst draws among six queries whose answers follow from each key's count and sum. Now and then it explains one, and the report counts the traded lots. |
+| Every read was a union with `current_epoch()`, so none took a dashboard's short path. | One client prepares a filter of one view, and asks `last_read_epoch` after each run. |
+| Retention and `now()` depend on the time. | `pinned_at` is published, so the model knows exactly which rows have expired at each epoch. The retention is 6 s, and some rows arrive expired. |
+| Whether a `DELETE` finds a row that expires depends on an epoch that nobody is told. | The rows that are deleted are dated a minute ahead. Each is its group's extreme, and the next is mostly one that has expired. |
+| `load` has no position to look up. | A file's rows are numbered, so the table must hold a beginning of it: count, distinct count and maximum are equal. |
+| A gateway checks writes against the catalog that it knows. | Rights are revoked, and tables dropped and created again, beside open connections to every node. |
+| The blind side above. | An added column is written and read, and an `UPDATE` races each `TRUNCATE`. |
+
+| found by | what happened | outcome |
+|---|---|---|
+| Any run | After `ROLLBACK TO SAVEPOINT`, the same `UPDATE` was refused as a second change of its row (`0A000`). | Fixed. |
+| A partition; a pause | After `CREATE ROLE` and `GRANT` had returned, a node that had been out of touch refused the role for good, with `28P01` or `42501`. Its lease covered rights that are taken away, but not those that are given. | A node asks the meta group before it refuses, and `CREATE ROLE` waits out the lease. |
+| Any run at 1 GiB | About one read in a thousand failed with `53200`, most of them small ones beside a large query or `INSERT`. | Small operators may overdraw the pool. Large queries can still fail so, which no promise forbids. |
+| Trying each kind of statement under a `write_id`, by hand | `TRUNCATE` did not use its name up. The next, unnamed `INSERT` was then taken for a repeat: **acknowledged, and dropped**. No recorded client names a `TRUNCATE`. | Any save uses its name up, and a named `TRUNCATE` of a stream is refused. |
+
+Two failures were the tester's own. A run that was started in the background got SIGHUP again. And the script that
+restarted nodes on separate machines took a dying process for a live one, so one node stayed down for five minutes
+after another had restarted. The cluster waited and said why, as it must, and lost nothing. That run failed `Service`.

@@ -190,7 +190,8 @@ impl Restored<'_> {
             let connection = self.connect().await?;
             let scans = [Shape::EventRows, Shape::BulkRows, Shape::Paired, Shape::BulkKey(1)];
             let queries = Shape::VIEWED.into_iter().chain(scans).map(Source::query);
-            let expired = (!self.is_filled).then_some(Shape::StampTotals);
+            let expired =
+                [Shape::StampTotals, Shape::StampExtremes].into_iter().filter(|_| !self.is_filled);
             let views = Shape::VIEWED.into_iter().chain(expired).map(Source::view);
             for source in queries.chain(views).chain(CHANGING.map(Source::changing)) {
                 connection.read(When::Restored(self.backup.epoch), vec![source]).await?;

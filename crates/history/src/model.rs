@@ -66,7 +66,8 @@ impl Model {
         match write.change {
             Some(Change::Sample { rows }) => self.samples.append(id, rows, place),
             Some(Change::Correct(how)) => return Some(self.samples.correct(id, &how, place)),
-            Some(Change::Stamp { at_us }) => self.stamps.append(id, at_us),
+            Some(Change::Stamp { at_us, value }) => self.stamps.append(id, at_us, value),
+            Some(Change::Unstamp { write }) => return Some(self.stamps.remove(write as i64)),
             Some(Change::Transfer { from, to, amount }) => {
                 for (account, amount) in [(from, -amount), (to, amount)] {
                     let (balance, hits) = &mut self.accounts[account as usize];

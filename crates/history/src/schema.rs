@@ -64,7 +64,8 @@ pub enum Change {
     Sample { rows: u32 },
     Correct(Correction),
     Jot,
-    Stamp { at_us: i64 },
+    Stamp { at_us: i64, value: i64 },
+    Unstamp { write: u64 },
     Increment { counter: i64 },
     Store { register: i64 },
     Claim { ticket: i64 },
@@ -119,7 +120,8 @@ impl Write {
             Change::Sample { rows } => samples::insert_sql(self.id, rows),
             Change::Correct(correction) => correction.sql(self.id),
             Change::Jot => format!("INSERT INTO history_jottings VALUES ({})", self.id),
-            Change::Stamp { at_us } => stamps::insert_sql(self.id, at_us),
+            Change::Stamp { at_us, value } => stamps::insert_sql(self.id, at_us, value),
+            Change::Unstamp { write } => format!("DELETE FROM history_stamps WHERE w = {write}"),
             Change::Increment { counter } => {
                 format!("UPDATE {} SET n = n + 1 WHERE id = {counter}", counter_table(counter))
             }

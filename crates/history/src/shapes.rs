@@ -53,8 +53,9 @@ pub enum Shape {
     Distincts,
     /// The rows of a stream with a retention.
     Stamps,
-    /// A view of that stream, which keeps what expired rows gave it.
+    /// Views of that stream, which keep what expired rows gave them.
     StampTotals,
+    StampExtremes,
     /// A filter by `now()`.
     Recent,
     /// A view with a retention of its own.
@@ -114,7 +115,8 @@ impl Shape {
         Self::Distincts,
     ];
     /// The views that tell the time.
-    pub const TIMED: [Self; 4] = [Self::Clock, Self::StampTotals, Self::Recent, Self::Fading];
+    pub const TIMED: [Self; 5] =
+        [Self::Clock, Self::StampTotals, Self::StampExtremes, Self::Recent, Self::Fading];
 
     pub fn sql(self) -> String {
         let by_key = |stream| format!("SELECT k a, count(*) b, sum(v) c FROM {stream} GROUP BY k");
@@ -189,6 +191,7 @@ impl Shape {
             ),
             Self::Stamps => "SELECT w a, k b, v c FROM history_stamps".into(),
             Self::StampTotals => by_key("history_stamps"),
+            Self::StampExtremes => extremes("history_stamps"),
             Self::Recent => {
                 by_key(&format!("history_stamps WHERE ts > now() - interval '{RECENT_S} seconds'"))
             }

@@ -1,36 +1,51 @@
 //! The stream whose rows expire, and what it and its views must hold at a `pinned_at`.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use fastrand::Rng;
-
-use crate::record::Answer;
+use crate::record::{Answer, Change, Failure};
 use crate::schema::{GROUPS, Row};
 use crate::shapes::Shape;
+use crate::workload::Client;
 
 pub const RETENTION_S: i64 = 6;
 /// The window of the view that filters by `now()`.
 pub const RECENT_S: i64 = 3;
 /// The retention of the view that has its own.
 pub const FADING_S: i64 = 4;
+/// A row that is to be deleted is dated so far ahead that it has not expired when the DELETE reads.
+const PEAK_AHEAD_S: i64 = 60;
+const VALUES: i64 = 1_000_000;
 const SECOND_US: i64 = 1_000_000;
 
-/// Near the present. Some rows have expired when they arrive, and some are yet to come.
-pub fn any_time_us(random: &mut Rng) -> i64 {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    now.as_micros() as i64 + random.i64(-(RETENTION_S + 1) * SECOND_US..2 * SECOND_US)
+impl Client {
+    /// Most rows are near the present, and some have expired when they arrive. The others are a
+    /// group's extreme until they are deleted, which leaves the view to find an expired one again.
+    pub(crate) async fn stamp(&mut self) -> Result<(), Failure> {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (now_us, began, random) = (now.as_micros() as i64, Instant::now(), &mut self.random);
+        let (is_named, is_peak) = (random.bool(), random.u32(..10) == 0);
+        if !is_peak {
+            let at_us = now_us + random.i64(-(RETENTION_S + 1) * SECOND_US..2 * SECOND_US);
+            let stamp = Change::Stamp { at_us, value: random.i64(-VALUES..VALUES) };
+            return self.change(stamp, is_named).await.map(drop);
+        }
+        // Each outdoes any earlier one that has stayed.
+        let value = (VALUES + self.shared.next_id() as i64) * if random.bool() { 1 } else { -1 };
+        let stamp = Change::Stamp { at_us: now_us + PEAK_AHEAD_S * SECOND_US, value };
+        let write = self.change(stamp, true).await?;
+        if began.elapsed().as_secs() as i64 > RETENTION_S {
+            return Ok(());
+        }
+        self.change(Change::Unstamp { write }, false).await.map(drop)
+    }
 }
 
-fn row(id: i64) -> Row {
-    [id, id % GROUPS, id * 7 % 1000]
-}
-
-pub fn insert_sql(id: u64, at_us: i64) -> String {
-    let ([w, k, v], seconds, micros) = (row(id as i64), at_us / SECOND_US, at_us % SECOND_US);
+pub fn insert_sql(id: u64, at_us: i64, value: i64) -> String {
+    let (key, seconds, micros) = (id as i64 % GROUPS, at_us / SECOND_US, at_us % SECOND_US);
     format!(
         "INSERT INTO history_stamps VALUES \
-         ({w}, {k}, {v}, to_timestamp({seconds}) + interval '{micros} microseconds')"
+         ({id}, {key}, {value}, to_timestamp({seconds}) + interval '{micros} microseconds')"
     )
 }
 
@@ -39,8 +54,13 @@ pub fn insert_sql(id: u64, at_us: i64) -> String {
 pub struct Stamps(Vec<(i64, Row)>);
 
 impl Stamps {
-    pub fn append(&mut self, id: i64, at_us: i64) {
-        self.0.push((at_us, row(id)));
+    pub fn append(&mut self, id: i64, at_us: i64, value: i64) {
+        self.0.push((at_us, [id, id % GROUPS, value]));
+    }
+
+    /// Returns how many rows it deletes.
+    pub fn remove(&mut self, id: i64) -> u64 {
+        self.0.extract_if(.., |(_, row)| row[0] == id).count() as u64
     }
 
     /// None for a shape that does not read this stream.
@@ -52,6 +72,13 @@ impl Stamps {
                 live.map(|&(_, row)| row).collect()
             }
             Shape::StampTotals => self.totals(|_| Some(0)),
+            Shape::StampExtremes => {
+                let extremes = |key| {
+                    let values = || self.0.iter().filter(|it| it.1[1] == key).map(|it| it.1[2]);
+                    Some([key, values().min()?, values().max()?])
+                };
+                (0..GROUPS).filter_map(extremes).collect()
+            }
             Shape::Recent => self.totals(|at_us| (at_us > ago_us(RECENT_S)).then_some(0)),
             Shape::Fading => self.totals(|at_us| {
                 Some(at_us - at_us % SECOND_US).filter(|&tick_us| tick_us >= ago_us(FADING_S))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::check::{Violation, check};
-use crate::record::{Action, Change, Event, Failure, Shape, When};
+use crate::record::{Action, Change, Event, Failure, Shape, When, Write};
 
 const SHOWN_VIOLATIONS: usize = 3;
 const SHOWN_CHARACTERS: usize = 700;
@@ -90,6 +90,9 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
     Some(match action {
         Action::Write(write, Ok(saved)) if matches!(write.change, Some(Change::Correct(_))) => {
             ("corrections that matched rows", saved.count.min(1))
+        }
+        Action::Write(Write { change: Some(Change::Unstamp { .. }), .. }, Ok(_)) => {
+            ("extremes deleted beside expired rows", 1)
         }
         Action::Read(When::After(_), _, Ok(_)) => ("epochs sent to subscribers", 1),
         Action::Read(_, sources, Ok(_))

@@ -14,7 +14,6 @@ use crate::record::{Action, Failure, When};
 use crate::samples::{self, Correction};
 use crate::schema::{self, Change, Write};
 use crate::shapes::{CHANGING, Shape, Source};
-use crate::stamps;
 use crate::subscribing::Mirror;
 use crate::writing::Style;
 
@@ -263,15 +262,10 @@ impl Client {
     }
 
     /// Returns the id of the write.
-    async fn change(&mut self, change: Change, is_named: bool) -> Result<u64, Failure> {
+    pub async fn change(&mut self, change: Change, is_named: bool) -> Result<u64, Failure> {
         let write = self.new_write([0, change.is_witnessed().into(), 0], Some(change), is_named);
         let id = write.id;
         self.save(write).await.map(|()| id)
-    }
-
-    async fn stamp(&mut self) -> Result<(), Failure> {
-        let (at_us, is_named) = (stamps::any_time_us(&mut self.random), self.random.bool());
-        self.change(Change::Stamp { at_us }, is_named).await.map(drop)
     }
 
     fn correction(&mut self) -> Option<Correction> {

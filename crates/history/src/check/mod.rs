@@ -16,7 +16,7 @@ mod writes;
 
 use std::collections::BTreeMap;
 
-use crate::record::{Action, Event, Failure, Reading, Saved, Source, When, Write};
+use crate::record::{Action, Change, Event, Failure, Reading, Saved, Source, When, Write};
 
 /// The SQLSTATEs that a fault or load may cause. `72000` is judged with the reads.
 const PASSING_CODES: [&str; 9] =
@@ -229,6 +229,9 @@ fn check_outcome(event: &Event, events: &[Event], verdict: &mut Verdict) {
         }
         _ if reads::divided_by_zero(event).is_some() || definitions::met_a_rival(event, events) => {
         }
+        // The next extreme may be among rows that have left the disk.
+        (Action::Write(write, _), Some(Failure::Error(code, _)))
+            if code == "55000" && matches!(write.change, Some(Change::Unstamp { .. })) => {}
         _ if rights::is_denied(event) => {}
         (_, Some(Failure::Error(code, message))) if !PASSING_CODES.contains(&code.as_str()) => {
             verdict.broken(Promise::DocumentedErrors, format!("{code} {at}: {message}"));

@@ -211,8 +211,10 @@ fn an_expired_row_that_shows_or_leaves_its_view() {
     let (old, new, both) = ([10, 0, 70], [15, 0, 105], [0, 2, 175]);
     let gives = |source: Source, rows: &[Row]| {
         broken(|script| {
-            script.write(10, None, NOTE, Some(Change::Stamp { at_us: -7_000_000 }));
-            script.write(15, None, NOTE, Some(Change::Stamp { at_us: 0 }));
+            script.write(10, None, NOTE, Some(Change::Stamp { at_us: -7_000_000, value: 70 }));
+            script.write(15, None, NOTE, Some(Change::Stamp { at_us: 0, value: 105 }));
+            script.write(20, None, NOTE, Some(Change::Stamp { at_us: 0, value: -1 }));
+            script.write(21, None, NOTE, Some(Change::Unstamp { write: 20 }));
             add_read(script, When::Latest, script.epoch, source, rows.iter().copied().collect());
         })
     };
@@ -220,6 +222,7 @@ fn an_expired_row_that_shows_or_leaves_its_view() {
     for (source, right, wrong, promise) in [
         (Source::query(Shape::Stamps), new, &[old, new][..], Retention),
         (Source::view(Shape::StampTotals), both, &[alone], Retention),
+        (Source::view(Shape::StampExtremes), [0, 70, 105], &[[0, 105, 105]], Retention),
         (Source::view(Shape::Fading), alone, &[alone, [0, 1, 70]], Retention),
         (Source::view(Shape::Recent), alone, &[both], ViewsEqualQueries),
     ] {
