@@ -46,9 +46,31 @@ writers on one row for 10 s, on a busy machine:
    The writer scans them at that epoch, and sends what it found. A later epoch joins that with what
    the watch saw in between, and accepts the write. This was built.
 
-The design has views keep the extremes of what has expired. We left that out, because it means
-running every view over every row a second time as it expires. Counts and ages prove in most cases
-that no expired row can matter. Where they cannot, the correction is refused with `55000`.
+## A next maximum that has expired
+
+At first nothing was kept of expired rows. Counts and ages proved in many cases that none could matter,
+and otherwise the correction was refused. But the commonest correction of all, deleting one absurd
+reading under an all-time maximum, was refused for good as soon as one segment had expired.
+
+1. **A second extreme in view state, for each generation of time.** Exact at any rate, but every row of
+   the main job pays for it, and storage must keep rows until a whole generation has expired. Not built.
+2. **Bounds from the segments' statistics.** Free, but they prove nothing when the live rows are like
+   the expired ones, which is the usual case. Not built.
+3. **Each replica tallies a segment as it expires.** No coordination is needed, since a replica's tallies
+   and its segments always add up to the region. This was built.
+
+The third passes every row through every extreme again, on each replica. A `DELETE` of a million rows
+under 150 views, which does that and more, took 100 CPU-seconds, so the main job could not bear it. It
+has 5% of a core, and beyond that leaves a gap, where the earlier proofs and the refusal still apply.
+
+A tally cannot give a row back. So a segment waits for the corrections and moves that read it while it
+was live, moves now leave expired rows alone, and an intent that comes too late turns the tallies into
+a gap. A view made after some rows had expired also could not tell which of them it had. Its cohort now
+records where its history ended in each region, which removed a third class of rows from the proofs.
+
+For five minutes on three nodes, with a retention of 8 s, moves at once and late rows, we deleted a
+group's minimum and maximum after every write: 315 corrections, none refused, while 103 segments went
+from the first node. Twelve views equalled their queries over an unexpiring copy in all 504 comparisons.
 
 ## Measured
 

@@ -28,6 +28,17 @@ built four more of those. Most of the rest are scalar functions that queries lac
 Building `LATERAL` showed one fault by reading: a column that only copied an outer query's was not
 made NULL where a left join found no row. `lateral_padding` in `shapes.sql` holds the case.
 
+A second list had 115 queries of shops and web sites, with `now()` where a dashboard has it. Each was a
+view on three nodes and was compared with PostgreSQL 15 after inserts, updates and deletes. None differed,
+but of the first 98, 40 were refused. Now 20 of the 115 are, most for arrays, JSON or a rare function.
+
+| was refused | how |
+|---|---|
+| `FILTER (WHERE ts > now() - ...)` and `CASE` over a stream | The input becomes a union of two sliding filters, each with its verdict as a column. Over a keyed table this had been accepted, but read every row in every epoch. |
+| The last seven days, with their gaps | A series whose bounds move together has a constant length, and its values are computed below the join, where they are a key. |
+| `(array_agg(...))[1]`, `array_to_string(array_agg(...))` | Bound as the first value and as `string_agg`. A column of arrays would have touched every format and protocol, and one of text in their place would deceive drivers. |
+| `width_bucket`, `regexp_replace`, `age` and others | Kernels, for queries too. |
+
 ## The generator
 
 It now makes its own tables: keyed or not, with or without `shard_by`, with eleven types, and with

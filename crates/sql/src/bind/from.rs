@@ -1,26 +1,22 @@
-//! FROM: tables, subqueries, `generate_series` and joins.
+//! FROM: tables, subqueries and joins.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use datafusion::common::{DFSchema, NullEquality, ScalarValue, TableReference};
+use datafusion::common::{DFSchema, NullEquality, TableReference};
 use datafusion::logical_expr::{
-    EmptyRelation, Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, LogicalPlanBuilder,
-    Operator, TableSource, lit,
+    EmptyRelation, Expr, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    TableSource,
 };
-use datafusion::sql::sqlparser::ast::{self, JoinOperator, SelectItem, TableFactor};
+use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::ColumnType::{self, *};
+use tidemark_catalog::ColumnType;
 
-use super::call::{function_name, no_function, plain_arguments};
+use super::call::function_name;
 use super::scope::{Scope, ScopeColumn, Visibility};
 use super::subquery::as_subquery;
 use super::{Binder, Output, Rows, Table, Typed, excerpt, name_parts, refuse};
-use crate::functions::Kernel;
-use crate::types::{digits, is_time};
-use crate::{Zone, error, identifier};
-
-const MAX_VIEW_SERIES: i64 = 20_000;
+use crate::{error, identifier};
 
 pub(super) type Source = (LogicalPlan, Scope);
 
@@ -207,7 +203,7 @@ impl Binder<'_> {
         Ok(Rows { plan, outputs: outputs.collect() })
     }
 
-    fn scan_source(
+    pub(super) fn scan_source(
         &mut self,
         source: Arc<dyn TableSource>,
         hint: &str,
@@ -222,148 +218,6 @@ impl Binder<'_> {
         let columns = plan.schema().columns();
         self.scans.insert(qualifier, key.iter().map(|&index| columns[index].clone()).collect());
         Ok(plan)
-    }
-
-    /// For `SELECT generate_series(..), ..` without FROM: the series, and the list that reads it.
-    pub(super) fn listed_series(
-        &mut self,
-        select: &ast::Select,
-    ) -> Result<Option<(Source, Vec<SelectItem>)>> {
-        const NAME: &str = "generate_series";
-        let is_plain = select.having.is_none()
-            && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
-        for (index, item) in select.projection.iter().enumerate() {
-            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-                && let ast::Expr::Function(call @ ast::Function { over: None, filter: None, .. }) =
-                    expr
-                && let ast::FunctionArguments::List(arguments) = &call.args
-                && select.from.is_empty()
-                && is_plain
-                && function_name(&call.name)? == NAME
-            {
-                let (rows, mut list) =
-                    (self.table_function(NAME, &arguments.args, None)?, select.projection.clone());
-                let expr = ast::Expr::Identifier(NAME.into());
-                list[index] = match item {
-                    SelectItem::ExprWithAlias { alias, .. } => {
-                        SelectItem::ExprWithAlias { expr, alias: alias.clone() }
-                    }
-                    _ => SelectItem::UnnamedExpr(expr),
-                };
-                return Ok(Some((aliased(rows, None, None)?, list)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// `generate_series`, as the first ordinals, each times the step, plus the start.
-    fn table_function(
-        &mut self,
-        name: &str,
-        args: &[ast::FunctionArg],
-        alias: Option<&ast::TableAlias>,
-    ) -> Result<Rows> {
-        refuse(&[(name != "generate_series", &format!("the table function {name}"))])?;
-        let args = self.exprs(plain_arguments(args)?, Scope::default().at("functions in FROM"))?;
-        let [start, step, length] = self.series(&args)?.ok_or_else(|| no_function(name, &args))?;
-        let data_type = start.type_or_text();
-        let plan = self.ordinals(length)?;
-        let ordinal = Typed::new(Expr::Column(plan.schema().columns().remove(0)), BigInt);
-        let distance = self.arithmetic(step, Operator::Multiply, ordinal)?;
-        let value = self.arithmetic(start, Operator::Plus, distance)?;
-        let value = self.convert(value, data_type)?;
-        let name = alias.map_or(name.into(), |alias| identifier(&alias.name));
-        Ok(Rows {
-            plan: self.project(plan, vec![(&name, value)])?,
-            outputs: vec![Output { name, data_type, untyped: None }],
-        })
-    }
-
-    /// The first `length` numbers from zero. A view lists them in its plan.
-    fn ordinals(&mut self, length: Typed) -> Result<LogicalPlan> {
-        if !self.for_view {
-            let ordinals = self.tables.ordinals()?;
-            let input = Arc::new(self.scan_source(ordinals, "series", &[])?);
-            return Ok(LogicalPlan::Limit(Limit {
-                skip: None,
-                fetch: Some(Box::new(length.expr)),
-                input,
-            }));
-        }
-        let Some(&ScalarValue::Int64(length)) = length.constant() else {
-            return Err(Error::unsupported("generate_series with bounds that vary, in a view"));
-        };
-        let length = length.unwrap_or(0);
-        if length > MAX_VIEW_SERIES {
-            let message =
-                format!("generate_series in a view may have at most {MAX_VIEW_SERIES} rows");
-            return Err(Code::LIMIT_EXCEEDED.error(message));
-        }
-        // Each row counts as copied nodes, so that repeating a series cannot make a plan huge.
-        let rows =
-            (0..length).map(|ordinal| Ok(vec![self.copy(&Typed::new(lit(ordinal), BigInt))?.expr]));
-        let rows = rows.collect::<Result<_>>()?;
-        let output = Output { name: "ordinal".into(), data_type: BigInt, untyped: None };
-        Ok(self.constant_rows(rows, vec![output])?.plan)
-    }
-
-    /// The start, step and length of a series.
-    fn series(&mut self, args: &[Typed]) -> Result<Option<[Typed; 3]>> {
-        let step = match args {
-            [_, _] => Typed::new(lit(1), Int),
-            [_, _, step] => step.clone(),
-            _ => return Ok(None),
-        };
-        let of_time = step.data_type == Some(Interval)
-            || args.iter().any(|arg| arg.data_type.is_some_and(is_time));
-        let (bounds, step) = if of_time {
-            let time = if args.iter().any(|arg| arg.data_type == Some(Timestamp)) {
-                Timestamp
-            } else {
-                TimestampTz
-            };
-            let Some(mut exprs) = self.arguments(args, &[time, time, Interval])? else {
-                return Ok(None);
-            };
-            let step = Typed::new(exprs.remove(2), Interval);
-            let uneven = matches!(step.constant(), Some(ScalarValue::IntervalMonthDayNano(Some(it)))
-                if it.months != 0 || (it.days != 0 && self.zone != Zone::UTC));
-            refuse(&[(
-                uneven || step.constant().is_none(),
-                "generate_series with a step whose length varies",
-            )])?;
-            ((exprs, time), step)
-        } else {
-            let step = self.adopt(step, Int)?;
-            let (mut exprs, data_type) =
-                self.unify(vec![args[0].clone(), args[1].clone(), step], "generate_series")?;
-            if digits(data_type).is_none() {
-                return Ok(None);
-            }
-            let step = Typed::new(exprs.remove(2), data_type);
-            ((exprs, data_type), step)
-        };
-        let [start, end] = [0, 1].map(|index| Typed::new(bounds.0[index].clone(), bounds.1));
-        let mut measures = Vec::new();
-        for value in [&start, &end, &step] {
-            let number = if of_time {
-                self.scalar("extract", vec![Typed::untyped(Some("epoch".into())), value.clone()])?
-            } else {
-                value.clone()
-            };
-            measures.push(self.numeric_of(number, crate::types::Context::Implicit)?);
-        }
-        let span = self.arithmetic(measures[1].clone(), Operator::Minus, measures[0].clone())?;
-        let steps = self.arithmetic(span, Operator::Divide, measures[2].clone())?;
-        let steps = self.scalar("floor", vec![steps])?;
-        let length = self.arithmetic(steps, Operator::Plus, Typed::new(lit(1), Int))?;
-        let length = self.scalar("greatest", vec![length, Typed::new(lit(0), Int)])?;
-        let length = Typed::call(
-            Kernel::Cast { zone: Zone::UTC, explicit: false },
-            vec![length.expr],
-            BigInt,
-        );
-        Ok(Some([start, step, length]))
     }
 
     pub(super) fn join(

@@ -20,6 +20,7 @@ mod query;
 mod scalar;
 mod scope;
 mod select;
+mod series;
 mod sets;
 mod subquery;
 mod window;

@@ -208,6 +208,8 @@ CREATE MATERIALIZED VIEW bucket_spans AS SELECT count(*) FILTER (WHERE date_trun
 CREATE MATERIALIZED VIEW joined_spans AS SELECT a.t, e.ts > now() - interval '30 seconds' AS is_new, count(*) AS n, count(*) FILTER (WHERE a.at < now()) AS due FROM e JOIN a ON a.id = e.k GROUP BY 1, 2;
 CREATE MATERIALIZED VIEW padded_spans AS SELECT a.id, e.ts > now() - interval '30 seconds' AS is_new FROM a LEFT JOIN e ON a.id = e.k AND a.at < now();
 CREATE MATERIALIZED VIEW last_minutes AS SELECT date_trunc('minute', now()) - n * interval '1 minute' AS minute, count(e.ts) AS rows FROM (VALUES (0), (1), (2)) v (n) LEFT JOIN e ON date_trunc('minute', e.ts) = date_trunc('minute', now()) - n * interval '1 minute' GROUP BY 1;
+CREATE MATERIALIZED VIEW moving_series AS SELECT m, count(e.ts) AS n FROM generate_series(date_trunc('minute', now()) - interval '2 minutes', date_trunc('minute', now()), '1 minute') m LEFT JOIN e ON date_trunc('minute', e.ts) = m GROUP BY 1;
+-- Means: SELECT m, count(e.ts) AS n FROM (SELECT date_trunc('minute', now()) - n * interval '1 minute' AS m FROM (VALUES (0), (1), (2)) v (n)) w LEFT JOIN e ON date_trunc('minute', e.ts) = m GROUP BY 1
 CREATE MATERIALIZED VIEW dated_branches AS SELECT date_trunc('minute', now()) AS minute, count(*) AS n FROM e UNION ALL SELECT at, x FROM a;
 CREATE MATERIALIZED VIEW from_a_date AS SELECT id FROM a WHERE now() > timestamptz '2026-03-01 23:52:00+00';
 
