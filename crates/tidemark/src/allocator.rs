@@ -1,13 +1,15 @@
 //! Which allocator a process uses, and how it is tuned.
 //!
 //! mimalloc is the fastest, but keeps several times the live bytes resident. So a node with little
-//! memory uses the system's. Both read their options only when a program starts, so a node chooses
-//! by starting the program again, in the same process. `journal/memory.md` has the figures.
+//! memory uses the system's, and any other uses it for the sizes that mimalloc packs worst. Both read
+//! their options only when a program starts, so a node chooses by starting the program again, in the
+//! same process. `journal/memory.md` has the figures.
 
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::CStr;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::LazyLock;
@@ -20,8 +22,19 @@ use crate::process::warn;
 
 /// Below this, what mimalloc holds in reserve would be much of a node's resident memory.
 const AMPLE_MEMORY_BYTES: u64 = 8 << 30;
-/// `system` or `mimalloc`. A node sets it for itself, unless it is set.
+/// `system`, `mimalloc` or `both`. A node sets it for itself, unless it is set.
 const CHOICE: &CStr = c"TIDEMARK_ALLOCATOR";
+/// mimalloc gives each thread 4 MiB for each of a dozen classes of these sizes, which an epoch's
+/// columns have. With `both` they go to the system's allocator, which packs them together.
+const MIDDLING_SIZES: Range<usize> = (64 << 10) + 1..(512 << 10) + 1;
+/// For those: few arenas, which grow by huge pages and keep what is freed.
+const MIDDLING_TUNABLES: [&str; 5] = [
+    "glibc.malloc.arena_max=16",
+    "glibc.malloc.hugetlb=1",
+    "glibc.malloc.top_pad=0x4000000",
+    "glibc.malloc.mmap_threshold=0x100000",
+    "glibc.malloc.trim_threshold=0x40000000",
+];
 /// Each arena keeps free space of its own, so there is one for this much of the cap.
 const BYTES_PER_ARENA: u64 = 128 << 20;
 /// An allocation over this fraction of the cap is mapped apart, and so is returned when it is freed.
@@ -36,36 +49,61 @@ unsafe extern "C" {
     safe fn mi_collect(force: bool);
 }
 
-/// Decided at the first allocation, so this must not allocate.
-static IS_SYSTEM: LazyLock<bool> = LazyLock::new(|| {
+/// The sizes that go to the system. Decided at the first allocation, so this must not allocate.
+static SYSTEM_SIZES: LazyLock<Range<usize>> = LazyLock::new(|| {
     // SAFETY: the name ends in a NUL, as does a value, and nothing changes the environment.
-    unsafe {
-        let value = libc::getenv(CHOICE.as_ptr());
-        !value.is_null() && CStr::from_ptr(value) == c"system"
+    let choice = unsafe { libc::getenv(CHOICE.as_ptr()).as_ref().map(|it| CStr::from_ptr(it)) };
+    match choice.map(CStr::to_bytes) {
+        Some(b"system") => 0..usize::MAX,
+        Some(b"both") => MIDDLING_SIZES,
+        _ => 0..0,
     }
 });
 
 pub struct Chosen;
 
-macro_rules! forward {
-    ($($name:ident($($argument:ident: $type:ty),*) -> $output:ty;)*) => {$(
-        #[inline]
-        unsafe fn $name(&self, $($argument: $type),*) -> $output {
-            // SAFETY: the caller keeps this same contract.
-            unsafe {
-                if *IS_SYSTEM { System.$name($($argument),*) } else { MiMalloc.$name($($argument),*) }
-            }
-        }
-    )*};
+#[inline]
+fn is_system(bytes: usize) -> bool {
+    SYSTEM_SIZES.contains(&bytes)
 }
 
-// SAFETY: every call in a process's life goes to the same one of two allocators.
+macro_rules! by_size {
+    ($layout:ident, $($call:tt)*) => {
+        // SAFETY: the caller keeps this same contract.
+        unsafe { if is_system($layout.size()) { System.$($call)* } else { MiMalloc.$($call)* } }
+    };
+}
+
+// SAFETY: for a process's whole life, a block's size alone says which allocator has it.
 unsafe impl GlobalAlloc for Chosen {
-    forward! {
-        alloc(layout: Layout) -> *mut u8;
-        alloc_zeroed(layout: Layout) -> *mut u8;
-        realloc(block: *mut u8, layout: Layout, bytes: usize) -> *mut u8;
-        dealloc(block: *mut u8, layout: Layout) -> ();
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        by_size!(layout, alloc(layout))
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        by_size!(layout, alloc_zeroed(layout))
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        by_size!(layout, dealloc(block, layout))
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        if is_system(layout.size()) == is_system(bytes) {
+            return by_size!(layout, realloc(block, layout, bytes));
+        }
+        // SAFETY: the caller promises a live block of `layout`, and that `bytes` suits its alignment.
+        unsafe {
+            let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
     }
 }
 
@@ -76,7 +114,11 @@ pub fn tune(memory_bytes: u64) {
     let _ = nix::sys::prctl::set_thp_disable(!is_ample);
     let choice = CHOICE.to_str().expect("it is ASCII");
     let options = match is_ample {
-        true => vec![(choice, "mimalloc".into()), ("MIMALLOC_PURGE_DELAY", PURGE_EVERY_MS.into())],
+        true => vec![
+            (choice, "both".into()),
+            ("MIMALLOC_PURGE_DELAY", PURGE_EVERY_MS.into()),
+            ("GLIBC_TUNABLES", MIDDLING_TUNABLES.join(":")),
+        ],
         false => vec![
             (choice, "system".into()),
             ("MALLOC_ARENA_MAX", (memory_bytes / BYTES_PER_ARENA).to_string()),
@@ -96,10 +138,14 @@ pub fn tune(memory_bytes: u64) {
 
 /// Returns the free pages in the middle of the arenas, whenever the node nears its cap.
 fn keep_trimming(memory_bytes: u64) {
+    let has_mimalloc = !is_system(1);
     loop {
-        std::thread::sleep(if *IS_SYSTEM { TRIM_SYSTEM_EVERY } else { TRIM_MIMALLOC_EVERY });
+        std::thread::sleep(if has_mimalloc { TRIM_MIMALLOC_EVERY } else { TRIM_SYSTEM_EVERY });
         if tidemark_node::resident_bytes() > memory_bytes / 3 * 2 {
-            if *IS_SYSTEM { trim_system() } else { mi_collect(true) }
+            trim_system();
+            if has_mimalloc {
+                mi_collect(true);
+            }
         }
     }
 }
