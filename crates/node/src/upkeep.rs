@@ -31,7 +31,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
     let [for_regions, for_state] =
         [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), workers));
     shipping::serve(&cluster, replicas.clone());
-    let (mut updates, mut maintained) = (cluster.known(), Instant::now());
+    let (mut updates, mut maintained, mut last_epoch) = (cluster.known(), Instant::now(), None);
     loop {
         let is_full = dataflow.budgets.tails.is_exceeded() || dataflow.budgets.state.is_exceeded();
         let period = if is_full { MAINTAIN_WHEN_FULL_EVERY } else { MAINTAIN_EVERY };
@@ -39,7 +39,9 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
         let known = updates.borrow_and_update().clone();
         let Some((current, _)) = known.current else { continue };
         settle(&cluster, &replicas, &current.record);
-        if maintained.elapsed() < period {
+        // A commit is what makes work due, and work that begins at once is over before the next epoch.
+        let is_after_commit = last_epoch.replace(current.record.epoch) < Some(current.record.epoch);
+        if maintained.elapsed() < if is_after_commit { period / 2 } else { period } {
             continue;
         }
         maintained = Instant::now();
