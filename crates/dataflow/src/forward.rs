@@ -15,12 +15,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::array::{RecordBatch, new_null_array};
 use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use tidemark_base::{Error, PartitionId, Result};
+use tidemark_sql::batch::columns_bytes;
 
 use crate::aggregate::Combine;
 use crate::grouper::Grouper;
@@ -83,13 +84,9 @@ impl<'a> Needs<'a> {
             (bytes.sum::<usize>(), key)
         };
         let (bytes, key) = keys.into_iter().map(saved_bytes).max()?;
-        let raw_bytes = bytes_of(&sample.select(&self.reads));
+        let raw_bytes = columns_bytes(&sample.select(&self.reads));
         (bytes as f64 > MIN_GAIN * raw_bytes as f64).then_some(key)
     }
-}
-
-pub(crate) fn bytes_of(columns: &[ArrayRef]) -> usize {
-    columns.iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum()
 }
 
 /// One stream's rows at one reader.
@@ -122,7 +119,7 @@ impl Forwarder {
             return vec![rows];
         }
         self.chunk_rows += rows.len();
-        self.chunk_bytes += bytes_of(&rows.columns);
+        self.chunk_bytes += columns_bytes(&rows.columns);
         self.chunk.push(rows);
         match self.chunk_rows >= CHUNK_ROWS || self.chunk_bytes >= CHUNK_BYTES {
             true => self.flush(plan, route, outbox),
@@ -144,7 +141,9 @@ impl Forwarder {
         }
         match &self.choice {
             // A few very wide rows could make a letter that no block of the exchange holds.
-            Choice::Forward(key) if bytes_of(&rows.select(&needs.reads)) <= 2 * CHUNK_BYTES => {
+            Choice::Forward(key)
+                if columns_bytes(&rows.select(&needs.reads)) <= 2 * CHUNK_BYTES =>
+            {
                 post(&rows, key, &needs, Address::new(route[0], 0), outbox)
             }
             _ => vec![rows],

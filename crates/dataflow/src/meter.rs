@@ -12,9 +12,9 @@ use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Error, Result};
 use tidemark_catalog::{MAX_SLOW_EPOCHS, SUSPENDED};
+use tidemark_sql::batch::columns_bytes;
 
 use crate::batch::joined;
-use crate::forward::bytes_of;
 use crate::frame::ExprId;
 use crate::task::TaskId;
 use crate::{Evaluated, Scalar};
@@ -163,8 +163,8 @@ impl Gauge {
             parts.push(values?);
             if scalar.handles_text() {
                 let read = scalar.reads().iter().map(|&it| columns[it].slice(start, count));
-                let made_bytes = bytes_of(&parts[parts.len() - 1..]);
-                growth.read_bytes += bytes_of(&read.collect::<Vec<_>>());
+                let made_bytes = columns_bytes(&parts[parts.len() - 1..]);
+                growth.read_bytes += columns_bytes(&read.collect::<Vec<_>>());
                 growth.made_bytes += made_bytes;
                 growth.rows += count;
                 self.pace(count, took < QUICK_STRIDE && made_bytes < SMALL_STRIDE_BYTES);

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use itertools::Itertools;
 use tidemark_base::{ArrangementId, Error, PartitionId, Result};
+use tidemark_sql::batch::batch_of;
 use tidemark_state::{KeyRange, StateRead};
 
 use crate::aggregate::{Groups, Schema};
@@ -181,9 +182,8 @@ impl Read {
     }
 
     fn record_batch(&self, rows: Batch) -> Result<RecordBatch> {
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        RecordBatch::try_new_with_options(Arc::clone(&self.schema), rows.columns, &options)
-            .map_err(Error::internal)
+        let count = rows.len();
+        batch_of(&self.schema, rows.columns, count)
     }
 }
 

@@ -11,6 +11,7 @@ use tidemark_base::{
     CohortId, Error, Parcel, PartitionId, RelationId, Result, WriteAt, codec as stored,
 };
 use tidemark_catalog::Op;
+use tidemark_sql::batch::columns_bytes;
 
 use crate::forward::{self, Forwarder};
 use crate::mail::{Address, Inbox, Outbox, Port};
@@ -146,8 +147,8 @@ impl Account {
     /// Whether it may go on to send `made`, which come from `read` of a stream.
     fn may_send(&mut self, read: &Batch, made: &Batch) -> bool {
         self.growth.rows += read.len();
-        self.growth.read_bytes += forward::bytes_of(&read.columns);
-        self.growth.made_bytes += forward::bytes_of(&made.columns);
+        self.growth.read_bytes += columns_bytes(&read.columns);
+        self.growth.made_bytes += columns_bytes(&made.columns);
         self.stop = self.stop.take().or(self.growth.check().err());
         self.stop.is_none()
     }
@@ -192,7 +193,7 @@ impl Lane {
     fn keep(&mut self, desk: &mut Desk, stream: RelationId, rows: Batch) {
         let (batches, waiting_rows, waiting_bytes) = self.waiting.entry(stream).or_default();
         *waiting_rows += rows.len();
-        *waiting_bytes += forward::bytes_of(&rows.columns);
+        *waiting_bytes += columns_bytes(&rows.columns);
         batches.push(rows);
         if *waiting_rows >= BATCH_ROWS * 3 / 4 || *waiting_bytes >= MAX_WAITING_BYTES {
             self.flush(desk, stream);

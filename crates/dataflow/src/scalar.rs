@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
@@ -10,6 +10,7 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::physical_expr::PhysicalExpr;
 use tidemark_base::{Error, Result, Timestamp, env};
+use tidemark_sql::batch::batch_of;
 
 use crate::batch::joined;
 use crate::bucket::Bucket;
@@ -161,9 +162,7 @@ impl Scalar {
             return Ok(comparison.evaluate(&part(comparison.column)));
         }
         let columns = self.reads.iter().map(|&column| part(column)).collect();
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch = RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options)
-            .map_err(Error::internal)?;
+        let batch = batch_of(&self.schema, columns, rows)?;
         // A kernel that panics must fail its rows, and not every attempt at the epoch.
         let values = env::contain(|| {
             let values = self.physical.evaluate(&batch).and_then(|values| values.into_array(rows));

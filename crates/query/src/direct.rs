@@ -3,14 +3,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, TableScan, Values};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result};
+use tidemark_sql::batch::batch_of;
 use tidemark_sql::{compile, error, evaluate_constant};
 
 use crate::Rows;
@@ -111,7 +111,7 @@ fn rows_of(
     Ok(Some(match plan {
         LogicalPlan::Values(values) => (stream::iter([constants(values)]).boxed(), schema),
         LogicalPlan::EmptyRelation(empty) => {
-            let rows = batch(schema.inner(), Vec::new(), empty.produce_one_row.into());
+            let rows = batch_of(schema.inner(), Vec::new(), empty.produce_one_row.into());
             (stream::iter([rows]).boxed(), schema)
         }
         LogicalPlan::TableScan(scan) => {
@@ -158,7 +158,11 @@ fn rows_of(
             let project = move |rows: RecordBatch| {
                 let columns =
                     exprs.iter().map(|expr| expr.evaluate(&rows)?.into_array(rows.num_rows()));
-                batch(&labels, columns.collect::<Result<_, _>>().map_err(error)?, rows.num_rows())
+                batch_of(
+                    &labels,
+                    columns.collect::<Result<_, _>>().map_err(error)?,
+                    rows.num_rows(),
+                )
             };
             (rows.map(move |rows| project(rows?)).boxed(), schema)
         }
@@ -203,14 +207,5 @@ pub(crate) fn constants(values: &Values) -> Result<RecordBatch> {
         ScalarValue::iter_to_array(column.collect::<Result<Vec<_>>>()?).map_err(error)
     };
     let columns = (0..values.schema.fields().len()).map(column).collect::<Result<_>>()?;
-    batch(values.schema.inner(), columns, values.values.len())
-}
-
-fn batch(
-    schema: &SchemaRef,
-    columns: Vec<arrow::array::ArrayRef>,
-    rows: usize,
-) -> Result<RecordBatch> {
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+    batch_of(values.schema.inner(), columns, values.values.len())
 }

@@ -10,13 +10,13 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::{Column, ColumnType};
+use tidemark_sql::batch::size_bytes;
 use tidemark_sql::sqlparser::ast::Statement;
 use tidemark_sql::{Action, Bound};
 
 use crate::Rows;
 use crate::run::Context;
 use crate::task::Tally;
-use crate::task::blocks::size_bytes;
 
 /// A longer line of a plan, such as one with many keys, is cut.
 const MAX_LINE_BYTES: usize = 400;

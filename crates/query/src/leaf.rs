@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
@@ -23,6 +23,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result};
+use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_sql::{error, external};
 
 use crate::Rows;
@@ -112,7 +113,7 @@ impl Collected {
     pub(crate) async fn of(lane: &Lane, mut rows: Rows) -> Result<Arc<Self>> {
         let (mut batches, memory) = (Vec::new(), lane.reservation("a small result"));
         while let Some(batch) = rows.try_next().await? {
-            memory.try_grow(crate::task::blocks::size_bytes(&batch)).map_err(error)?;
+            memory.try_grow(size_bytes(&batch)).map_err(error)?;
             batches.push(batch);
         }
         Ok(Arc::new(Self { batches, _memory: memory }))
@@ -166,8 +167,7 @@ pub(crate) fn positional(schema: &DFSchema) -> SchemaRef {
 /// The same arrays under other names.
 pub(crate) fn relabel(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let (_, columns, rows) = batch.into_parts();
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+    batch_of(schema, columns, rows)
 }
 
 impl fmt::Debug for Leaf {

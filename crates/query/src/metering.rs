@@ -13,10 +13,10 @@ use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tidemark_sql::batch::size_bytes;
 use tidemark_sql::error;
 
 use crate::leaf::Leaf;
-use crate::task::blocks::size_bytes;
 
 /// A window copies the rows that it keeps into one batch.
 const COPIES: usize = 2;

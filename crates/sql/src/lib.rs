@@ -4,6 +4,7 @@
 //! accepts only what it lists, with PostgreSQL's names and types, and refuses the rest with `0A000`.
 //! It knows no files, so SQL cannot reach the server's.
 
+pub mod batch;
 mod bind;
 mod error;
 mod functions;

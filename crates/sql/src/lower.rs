@@ -5,7 +5,6 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
@@ -58,9 +57,8 @@ pub fn evaluate_constant(expr: &Expr) -> Result<ScalarValue> {
         return Ok(value.clone());
     }
     let schema = DFSchema::empty();
-    let one_row = RecordBatchOptions::new().with_row_count(Some(1));
-    let row = RecordBatch::try_new_with_options(schema.inner().clone(), vec![], &one_row);
-    match compile(expr, &schema)?.evaluate(&row.map_err(Error::internal)?).map_err(error)? {
+    let row = crate::batch::batch_of(schema.inner(), vec![], 1)?;
+    match compile(expr, &schema)?.evaluate(&row).map_err(error)? {
         ColumnarValue::Scalar(value) => Ok(value),
         ColumnarValue::Array(array) => ScalarValue::try_from_array(&array, 0).map_err(error),
     }

@@ -19,11 +19,11 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 use tidemark_base::Result;
+use tidemark_sql::batch::columns_bytes;
 use tidemark_state::{KeyRange, Next};
 
 use super::{Describe, passing, reweighted};
 use crate::byte_rows::{append, same};
-use crate::forward::bytes_of;
 use crate::order::Order;
 use crate::{
     Arrangement, Batch, ByteRows, Context, Edits, Entries, Need, Operator, RowLayout, Rows, Scalar,
@@ -219,7 +219,7 @@ impl Joiner {
         if tests > held + MAX_EXTRA_TESTS {
             return Ok(Turn::TooLarge);
         }
-        let mean_bytes = |rows: &Batch| bytes_of(&rows.columns) / rows.len().max(1);
+        let mean_bytes = |rows: &Batch| columns_bytes(&rows.columns) / rows.len().max(1);
         let width = (mean_bytes(&changed.rows) + mean_bytes(&stored.rows)) / USUAL_PAIR_BYTES + 1;
         let (mut room, chunk) = (held + MAX_EXTRA_PAIRS / width, PAIRS_PER_CHUNK.div_ceil(width));
         let mut candidates = key_of_change.iter().zip(0..).flat_map(|(&key, changed)| {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{SortOptions, cast, concat};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{DFSchema, internal_err};
@@ -15,6 +15,7 @@ use datafusion::physical_plan::filter::batch_filter;
 use datafusion::physical_planner::create_window_expr_with_name;
 use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
+use tidemark_sql::batch::batch_of;
 
 use super::Describe;
 use super::frames::Frames;
@@ -140,10 +141,7 @@ impl Windower {
         sign: i64,
     ) -> Result<Results> {
         let places = copies(context, revision, weights, sign);
-        let options = RecordBatchOptions::new().with_row_count(Some(places.len()));
-        let columns = take_rows(&revision.columns, &places);
-        let rows = RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options)
-            .map_err(Error::internal)?;
+        let rows = batch_of(&self.schema, take_rows(&revision.columns, &places), places.len())?;
         let mut results = vec![Batch::empty(&self.types[rows.num_columns()..]).columns];
         let (mut start, mut kept) = (0, Vec::new());
         let group = |row: &u32| revision.groups[*row as usize];

@@ -49,7 +49,6 @@ pub use plan::Prepared;
 pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
 pub use transaction::Block;
 use transaction::Transaction;
-pub use unsaved::size_bytes;
 
 /// Longer SQL is parsed off the threads that serve sockets.
 const MAX_INLINE_SQL_BYTES: usize = 4096;

@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::row::{RowConverter, SortField};
 use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_node::Deletions;
+use tidemark_sql::batch::size_bytes;
 use tidemark_storage::{Write, WriteBuilder, WriteMark};
 
 /// A batch up to this size joins the run, and the run ends with this many of them.
@@ -57,15 +58,6 @@ pub struct Mark {
     drafted: usize,
     keys: usize,
     unlisted: BTreeSet<RelationId>,
-}
-
-/// The size of a batch's own rows, whatever buffers they share with others.
-pub fn size_bytes(rows: &RecordBatch) -> usize {
-    let bytes = |array: &ArrayRef| match array.data_type().primitive_width() {
-        Some(width) => width * array.len(),
-        None => array.to_data().get_slice_memory_size().unwrap_or(0),
-    };
-    rows.columns().iter().map(bytes).sum()
 }
 
 impl Unsaved {

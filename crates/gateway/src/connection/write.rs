@@ -11,12 +11,13 @@ use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::Action;
+use tidemark_sql::batch::size_bytes;
 use tidemark_storage::IDENTITY_COLUMNS;
 use tokio::time::Instant;
 
 use super::own_rows::is_by_key;
 use super::plan::Running;
-use super::unsaved::{Target, Unsaved, size_bytes};
+use super::unsaved::{Target, Unsaved};
 use super::{Block, Connection, Prepared, Reply, WARNING, offload};
 use crate::copy::Decoder;
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Schema};
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
@@ -13,6 +13,7 @@ use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Op, Relation};
+use tidemark_sql::batch::batch_of;
 
 use super::batches::Incoming;
 use super::session::Call;
@@ -98,9 +99,7 @@ pub fn normalize(batch: &RecordBatch) -> Result<RecordBatch> {
         fields.push(Field::new(field.name(), array.data_type().clone(), true));
         arrays.push(array);
     }
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(Schema::new(fields).into(), arrays, &options)
-        .map_err(Error::internal)
+    batch_of(&Schema::new(fields).into(), arrays, batch.num_rows())
 }
 
 /// Arrow's types have more NaNs and more years than the column types do.

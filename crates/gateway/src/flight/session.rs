@@ -13,6 +13,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::User;
 use tidemark_catalog::{Column, ColumnType};
 use tidemark_query::Rows;
+use tidemark_sql::batch::size_bytes;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
@@ -85,9 +86,7 @@ impl Session {
     }
 
     fn replace_parameters(&mut self, handle: &Bytes, new: Vec<RecordBatch>) -> Result<()> {
-        let size = |batches: &[RecordBatch]| {
-            batches.iter().map(crate::connection::size_bytes).sum::<usize>()
-        };
+        let size = |batches: &[RecordBatch]| batches.iter().map(size_bytes).sum::<usize>();
         let added = size(&new);
         let old = std::mem::replace(&mut self.stored(handle)?.parameters, new);
         self.parameter_bytes = self.parameter_bytes + added - size(&old);
@@ -275,7 +274,7 @@ impl Call {
         let (mut bound, mut bytes) = (Vec::new(), self.session.parameter_bytes);
         while let Some(batch) = batches.try_next().await? {
             let batch = normalize(&batch)?;
-            bytes += crate::connection::size_bytes(&batch);
+            bytes += size_bytes(&batch);
             if bytes > MAX_PARAMETER_BYTES {
                 let message = format!(
                     "the parameters take more than {MAX_PARAMETER_BYTES} bytes; use bulk ingest"

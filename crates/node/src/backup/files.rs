@@ -21,6 +21,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use tidemark_base::{ArrangementId, Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
+use tidemark_sql::batch::size_bytes;
 
 use super::File;
 
@@ -49,8 +50,7 @@ impl<S: FnMut(File) -> Result<()>> Encoder<S> {
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let (rows, bytes): (_, usize) =
-            (batch.num_rows(), batch.columns().iter().map(plain_bytes).sum());
+        let (rows, bytes): (_, usize) = (batch.num_rows(), size_bytes(batch));
         if rows == 0 {
             return Ok(());
         }
@@ -81,10 +81,6 @@ impl<S: FnMut(File) -> Result<()>> Encoder<S> {
         let parquet = writer.into_inner().map_err(Error::internal)?.into();
         (self.send)(File { rows: std::mem::take(&mut self.rows), parquet })
     }
-}
-
-fn plain_bytes(column: &ArrayRef) -> usize {
-    column.to_data().get_slice_memory_size().unwrap_or_default()
 }
 
 fn start_file(rows: &RecordBatch) -> Result<ArrowWriter<Vec<u8>>> {

@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Projection, TableScan, TableSo
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Result, env};
+use tidemark_sql::batch::size_bytes;
 use tidemark_sql::error;
 
 use super::estimate::Estimate;
@@ -158,7 +159,7 @@ impl Held {
         }
         let here = here.iter().map(|block| blocks::decode(block)).collect::<Result<Vec<_>>>()?;
         let rows = self.rows + here.iter().map(|it| it.num_rows() as u64).sum::<u64>();
-        let bytes = self.bytes + here.iter().map(|it| blocks::size_bytes(it) as u64).sum::<u64>();
+        let bytes = self.bytes + here.iter().map(|it| size_bytes(it) as u64).sum::<u64>();
         stage.gave(rows, bytes);
         let here = stream::iter(blocks::coalesce(here.into_iter().map(Ok))).boxed();
         if bytes <= context.small_bytes() as u64 && rows <= SMALL_ROWS {

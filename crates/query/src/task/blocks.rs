@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result};
 use tidemark_exchange::{Event, Flow, Input, Output};
+use tidemark_sql::batch::size_bytes;
 
 use crate::Rows;
 
@@ -16,11 +17,6 @@ pub(crate) const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 512 << 10;
 /// About what a block takes beside its values.
 const HEADER_BYTES: usize = 2048;
-
-/// The size of a batch's own rows, even if it is a slice of a larger one.
-pub(crate) fn size_bytes(batch: &RecordBatch) -> usize {
-    batch.columns().iter().map(|it| it.to_data().get_slice_memory_size().unwrap_or(0)).sum()
-}
 
 /// Sends a batch in blocks of about `block_bytes`.
 pub(crate) async fn send(

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, NodeId, Result, codec, env};
 use tidemark_exchange::{ExchangeId, Flow, Output, Pool};
 use tidemark_net::{Lane, Request, Service};
+use tidemark_sql::batch::size_bytes;
 use tokio_util::sync::CancellationToken;
 
 use super::hash::BUCKETS;
@@ -303,7 +304,7 @@ impl Context {
             tally.fetch_wait += began.elapsed();
             if let Some(Ok(batch)) = &batch {
                 tally.fetched_rows += batch.num_rows() as u64;
-                tally.fetched_bytes += blocks::size_bytes(batch) as u64;
+                tally.fetched_bytes += size_bytes(batch) as u64;
             }
             std::task::Poll::Ready(batch)
         });

@@ -9,9 +9,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use tidemark_base::{Code, Error, Reservation, Result, codec, env};
+use tidemark_sql::batch::{batch_of, size_bytes};
 
 use super::hash::{BUCKETS, bucket, hash_rows};
 use super::{Stripe, blocks};
@@ -111,7 +112,7 @@ impl Writer {
     }
 
     pub(crate) fn push(&mut self, rows: RecordBatch) -> Result<()> {
-        let bytes = self.pending_memory.bytes() + blocks::size_bytes(&rows);
+        let bytes = self.pending_memory.bytes() + size_bytes(&rows);
         self.pending_memory.resize(bytes);
         self.pending_rows += rows.num_rows();
         self.pending.extend((rows.num_rows() > 0).then_some(rows));
@@ -139,7 +140,7 @@ impl Writer {
         let (rows, starts) = self.in_bucket_order(&blocks::concat(&self.pending)?)?;
         (self.pending, self.pending_rows) = (Vec::new(), 0);
         self.pending_memory.resize(0);
-        let (budget, bytes) = (self.engine.node.query_budget(), blocks::size_bytes(&rows));
+        let (budget, bytes) = (self.engine.node.query_budget(), size_bytes(&rows));
         let (body, _room) =
             match budget.used_bytes() + bytes <= budget.limit_bytes() / MEMORY_DIVISOR {
                 true => (Body::Memory(rows), budget.charge(bytes)),
@@ -168,12 +169,8 @@ impl Writer {
             order[*place as usize] = row;
             *place += 1;
         }
-        let options = RecordBatchOptions::new().with_row_count(Some(count));
-        let sorted =
-            take_arrays(rows.columns(), &UInt32Array::from(order), None).and_then(|columns| {
-                RecordBatch::try_new_with_options(rows.schema(), columns, &options)
-            });
-        Ok((sorted.map_err(Error::internal)?, starts))
+        let sorted = take_arrays(rows.columns(), &UInt32Array::from(order), None);
+        Ok((batch_of(rows.schema_ref(), sorted.map_err(Error::internal)?, count)?, starts))
     }
 
     fn spill(&mut self, rows: &RecordBatch, starts: &[u32]) -> Result<(Body, Reservation)> {

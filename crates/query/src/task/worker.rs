@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_net::{Lane, Request, Service};
+use tidemark_sql::batch::size_bytes;
 use tidemark_sql::{error, external};
 use tokio_util::sync::CancellationToken;
 
@@ -119,7 +120,7 @@ type Output = (Vec<RecordBatch>, Option<Contents>);
 async fn gather(mut rows: Rows, reply_bytes: usize, tasks: usize) -> Result<Output> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
-        bytes += blocks::size_bytes(&batch) + batch.num_rows().div_ceil(8);
+        bytes += size_bytes(&batch) + batch.num_rows().div_ceil(8);
         if bytes > reply_bytes {
             let rest = stream::iter([Ok(batch)]).chain(rows).boxed();
             return Ok((taken, Some(Contents::Parked(Some(rest), tasks))));

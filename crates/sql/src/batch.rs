@@ -1,0 +1,26 @@
+//! Making and measuring Arrow's batches.
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use tidemark_base::{Error, Result};
+
+/// A batch that keeps its row count even without columns.
+pub fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+}
+
+/// The size of a batch's own rows, even if it is a slice of a larger one.
+pub fn size_bytes(batch: &RecordBatch) -> usize {
+    columns_bytes(batch.columns())
+}
+
+/// As [`size_bytes`], for bare columns.
+pub fn columns_bytes(columns: &[ArrayRef]) -> usize {
+    let bytes = |array: &ArrayRef| match array.data_type().primitive_width() {
+        // Arrow's own way gives the same, but allocates.
+        Some(width) => width * array.len() + array.nulls().map_or(0, |it| it.len().div_ceil(8)),
+        None => array.to_data().get_slice_memory_size().unwrap_or(0),
+    };
+    columns.iter().map(bytes).sum()
+}
