@@ -105,5 +105,5 @@ So the next real gain is to change fewer stored rows, or to replicate them less 
   group of three values costs one entry and not three.
 - **Materialize** (`src/compute/src/render/reduce.rs`) keeps only the extreme where it can, as a
   monoid, and keeps a count of all rows beside each sum so that a group of NULLs still exists.
-- **ClickHouse**, as the design reports it: users cascade their aggregates by hand. The two levels of
+- **ClickHouse**, as reported, not read: users cascade their aggregates by hand. The two levels of
   sharing above are that cascade, derived from the SQL.

@@ -13,7 +13,7 @@ Only the last of each group was built.
 
 **Where the fill runs.**
 
-1. *Off the live path, at a pinned epoch, then catching up.* This was the starting design. It needs a
+1. *Off the live path, at a pinned epoch, then catching up.* This was the first plan. It needs a
    second kind of attempt with its own staging, versions and failures, logs that are kept until it
    has caught up, and a proof that it ever does. RisingWave is reported to have shipped a backfill
    that never did.

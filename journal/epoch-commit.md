@@ -21,7 +21,7 @@ calls it pending. The next attempt's changes name their base, which promotes the
 drops it, in the partition's own log and so alike on every replica. A partition with no changes
 writes nothing.
 
-**Owners are told which readers count.** The design has owners hold each reader's parcels apart so
+**Owners are told which readers count.** The first plan had owners hold each reader's parcels apart so
 that a silent reader can be replaced. Our first sketch sent owners a "drop this reader, add those"
 message. It has a race: one owner has the old reader's End and starts computing while another does
 not. The commit rule would catch that, at the price of the attempt. So owners now wait for an `Own`
@@ -32,9 +32,9 @@ confirm their leadership before pinning. Instead the gateway asks each region fo
 then waits for an epoch that covers those positions, exactly as read-your-writes and keyed writes
 do. The coordinator knows one kind of waiter.
 
-## Where we left the starting design
+## Where we left the first plan
 
-| the design said | we do | why |
+| the plan said | we do | why |
 |---|---|---|
 | A region without a leader is waited for as long as an election takes. | No wait. Any replica pins what it has applied, and the region counts as lagging. | While there is no leader, nothing new is saved there, so waiting makes every other region late for nothing. |
 | State is owned by its group's leader. | The leader is preferred, but any replica may own it and forward its changes. | With A cut from B and both in touch with C, Raft is content and moves nothing, yet A and B can never exchange. The coordinator passes both over for 15 s. |

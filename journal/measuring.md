@@ -23,7 +23,7 @@ The figures below are from one 32-core AMD EPYC machine that other builds were u
 | Any fault excuses all the analysts' errors. | Only those within 10 s of a failed probe are excused, and the report says that a fault was seen. |
 | A statement that is applied twice changes nothing. | Work orders' updates add to the cost. |
 
-The description leaves two things open, and we took the costlier reading of each. A backlog's rows are
+The description of the workload left two things open, and we took the costlier reading of each. A backlog's rows are
 spread over all six hours, where one shift of the whole write would touch a single minute. Each of
 the five statements a second changes 40 work orders, not 8.
 

@@ -25,7 +25,7 @@ Probation ends by winning a unanimous election, or by the leader's release. A vo
 it holds all that the leader had on first hearing of its new life, and **every** voter has confirmed
 a round begun since.
 
-## Where this differs from the starting design
+## Where this differs from the first plan
 
 **Release needs every voter, not a majority without the replica.** For up to four voters these are
 the same. With five they are not: R votes for C in term 6 and forgets; the leader of term 5 is

@@ -84,8 +84,8 @@ encoded and replicated, not in the planner.
   neither restriction: `last_ts IS NULL OR last_ts < now() - interval '30 seconds'` and
   `extract(second FROM now())` both work. A rising bound is only an optimization, which lets passed rows
   be forgotten, as in RisingWave.
-- **DBSP**, as the design reports it: weighted rows give each operator one rule. The join is its rule for
+- **DBSP**, as reported, not read: weighted rows give each operator one rule. The join is its rule for
   a product, in two turns; each outer row also carries its number of matches, so that outer, semi and anti
   joins with any condition read only the pairs that change.
-- **RisingWave**, as the design reports it: one bad view stalls all. So a join that explodes suspends
+- **RisingWave**, as reported, not read: one bad view stalls all. So a join that explodes suspends
   itself with an error that reaches only its own views.
