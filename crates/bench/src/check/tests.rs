@@ -125,12 +125,12 @@ fn the_shares_of_a_model_give_the_same_views_as_the_whole() {
     });
 }
 
-/// Run with `TIDEMARK_TEST_POSTGRES=postgresql://... cargo test -p tidemark-bench -- --ignored`.
-/// It works in temporary tables and takes a few minutes.
+/// Run with `scripts/with-postgres --tcp cargo test -p tidemark-bench -- --ignored`.
+/// It works in temporary tables and takes about a minute.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs a PostgreSQL server"]
 async fn the_model_agrees_with_postgresql() {
-    let bench = bench(15_000, 100, &std::env::var("TIDEMARK_TEST_POSTGRES").unwrap());
+    let bench = bench(15_000, 100, &std::env::var("TIDEMARK_POSTGRES").unwrap());
     let client = &mut bench.nodes.client(0, Duration::from_secs(600));
     let ledger = Ledger::live(&bench, START);
     let mut entries: Vec<_> = ledger.entries().collect();
