@@ -1,4 +1,4 @@
-//! The cluster's secret and the clients' password. Both come from a file or the environment,
+//! The cluster's secret and the password of `tidemark`. Both come from a file or the environment,
 //! because anyone on the machine can read a process's arguments.
 
 use std::fs::{self, File};

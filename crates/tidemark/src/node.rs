@@ -67,7 +67,7 @@ pub struct Args {
     flight: String,
     #[command(flatten)]
     secret: SecretArgs,
-    /// A file with the clients' password [default: the variable TIDEMARK_PASSWORD]
+    /// A file with the password of the user tidemark [default: the variable TIDEMARK_PASSWORD]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
     #[command(flatten)]
