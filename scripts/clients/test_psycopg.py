@@ -66,6 +66,9 @@ def test_a_list_is_a_parameter(db: Connection, mark: str) -> None:
     for wanted in [[1, 3], [2], [1, 2, 3], [3, 1]]:
         assert ids("id = ANY(?)", wanted) == sorted(wanted)
     assert ids("id = ANY(%t)", []) == []
+    assert ids("id = ANY('{1, 3, NULL}') AND id <> ALL('{}')") == [1, 3]
+    assert ids(r"""word = ANY('{"b,\"",x}'::text[]) OR id > ALL(ARRAY['2']::int[])""") == [2, 3]
+    assert db.execute("SELECT count(*) = ANY('{}') FROM t").fetchall() == [(False,)]
     assert ids("id <> ALL(%t)", []) == [1, 2, 3]
     assert ids("id <> ALL(?)", [1, None]) == []
     assert ids("word = ANY(?::text[])", ['b,"', "x"]) == [2]

@@ -40,6 +40,8 @@ public final class Checks {
   }
 
   private static void metadata(DatabaseMetaData meta) throws SQLException {
+    expect("true", List.of(meta.getSQLKeywords().split(",")).contains("ilike"));
+    expect("[]", rows(meta.getUDTs(null, "public", "%", new int[] {Types.DISTINCT}), "TYPE_NAME"));
     String[] kinds = {"TABLE", "MATERIALIZED VIEW"};
     expect(
         "[takings MATERIALIZED VIEW, Shops TABLE, sales TABLE]",

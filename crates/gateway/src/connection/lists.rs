@@ -100,14 +100,8 @@ pub fn write_out(statement: &mut Statement, lists: &[(usize, usize)], count: usi
         let later = count - from_here.sum::<usize>()..;
         let elem = [index].into_iter().chain(later).take(lists[at].1);
         let elem: Vec<_> = elem.map(|index| placeholder(index, cast.clone())).collect();
-        match expr {
-            _ if elem.is_empty() => {
-                *expr = Expr::value(Value::Boolean(matches!(expr, Expr::AllOp { .. })))
-            }
-            Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
-                **right = Expr::Array(Array { elem, named: true })
-            }
-            _ => {}
+        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr {
+            **right = Expr::Array(Array { elem, named: true });
         }
         ControlFlow::Continue(())
     });

@@ -13,7 +13,7 @@ use crate::postgres::describe;
 use crate::statement::quote;
 
 /// The words that PostgreSQL takes as a name only in quotes, at least in some places.
-const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between \
+pub const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between \
     bigint binary bit boolean both case cast char character check coalesce collate collation \
     column concurrently constraint create cross current_catalog current_date current_role \
     current_schema current_time current_timestamp current_user dec decimal default deferrable desc \

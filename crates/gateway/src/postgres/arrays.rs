@@ -3,11 +3,11 @@
 use bytes::Buf;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Result};
 use tidemark_catalog::ColumnType;
 
 use crate::connection::list;
-use crate::value::{Format, Zone, excerpt, read_parameter, utf8};
+use crate::value::{Format, Zone, check_array_length, read_parameter, split_array, utf8};
 
 /// Each type, and the type of its arrays.
 const ARRAYS: [(Type, Type); 14] = [
@@ -51,55 +51,14 @@ pub fn read_list(
 ) -> Result<ScalarValue> {
     let elements = match (bytes, format) {
         (None, _) => vec![None],
-        (Some(bytes), Format::Text) => {
-            let text = utf8(bytes)?;
-            let malformed = format!("malformed array literal: {}", excerpt(text));
-            split_text(text).ok_or_else(|| Code(*b"22P02").error(malformed))?
-        }
+        (Some(bytes), Format::Text) => split_array(utf8(bytes)?)?,
         (Some(bytes), Format::Binary) => split_binary(bytes).ok_or_else(|| {
             Code::INVALID_BINARY.error("a binary array is malformed, or has several dimensions")
         })?,
     };
-    if elements.len() > usize::from(u16::MAX) {
-        return Err(Error::unsupported(format!("an array of {} values", elements.len())));
-    }
+    check_array_length(elements.len())?;
     let values = elements.iter().map(|bytes| read_parameter(bytes.as_deref(), format, of, zone));
     list(values.collect::<Result<_>>()?, of)
-}
-
-/// Splits `{1,"a \"b\"",NULL}`, as far as one element more than a list may have.
-fn split_text(text: &str) -> Option<Elements> {
-    let mut rest = text.trim_ascii().strip_prefix('{')?.strip_suffix('}')?.trim_ascii();
-    let mut elements = Vec::new();
-    while !rest.is_empty() && elements.len() <= usize::from(u16::MAX) {
-        let (element, after) = match rest.strip_prefix('"') {
-            Some(quoted) => unquote(quoted).map(|(element, after)| (Some(element), after))?,
-            None => {
-                let (word, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
-                let word = Some(word.trim_ascii())
-                    .filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
-                ((!word.eq_ignore_ascii_case("null")).then(|| word.into()), after)
-            }
-        };
-        elements.push(element);
-        rest = match after.trim_ascii() {
-            "" => "",
-            more => Some(more.strip_prefix(',')?.trim_ascii()).filter(|it| !it.is_empty())?,
-        };
-    }
-    Some(elements)
-}
-
-/// The text up to the closing quote, and what follows that.
-fn unquote(text: &str) -> Option<(Vec<u8>, &str)> {
-    let (mut element, mut bytes) = (Vec::new(), text.bytes().enumerate());
-    loop {
-        match bytes.next()? {
-            (at, b'"') => return Some((element, &text[at + 1..])),
-            (_, b'\\') => element.push(bytes.next()?.1),
-            (_, byte) => element.push(byte),
-        }
-    }
 }
 
 fn split_binary(mut bytes: &[u8]) -> Option<Elements> {
@@ -114,20 +73,4 @@ fn split_binary(mut bytes: &[u8]) -> Option<Elements> {
         length => Some(Some(bytes.split_off(..usize::try_from(length).ok()?)?.to_vec())),
     };
     (0..count.min(i32::from(u16::MAX) + 1)).map(element).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn texts_are_split_as_postgres_splits_them() {
-        let some = |text: &str| Some(text.as_bytes().to_vec());
-        let split = split_text(r#" { a b ,"c,\"\\}", NULL,"null","" } "#);
-        assert_eq!(split, Some(vec![some("a b"), some("c,\"\\}"), None, some("null"), some("")]));
-        assert_eq!(split_text("{}"), Some(Vec::new()));
-        for wrong in ["", "1", "{1,}", "{,1}", "{{1}}", "{\"a}", "{\"a\"b}"] {
-            assert_eq!(split_text(wrong), None, "{wrong}");
-        }
-    }
 }

@@ -15,6 +15,7 @@ use super::scope::{Place, seen_from};
 use super::subquery::{as_subquery, exists, first_column};
 use super::{Binder, Rows, Typed, filter, refuse, visit};
 use crate::extreme;
+use crate::value::{split_array, utf8};
 
 pub(super) fn comparison(op: &BinaryOperator) -> Option<Operator> {
     Some(match op {
@@ -156,8 +157,12 @@ impl Binder<'_> {
         match (any.ok_or_else(|| Error::unsupported(name()))?, set) {
             (Operator::Eq, Sql::Subquery(query)) => self.in_subquery(value, query, all, at),
             (any, Sql::Subquery(query)) => Ok(negated_if(all, self.any_of(value, any, query, at)?)),
-            (any, Sql::Array(array)) if !array.elem.is_empty() => {
-                let (value, list) = (self.expr(value, at)?, self.exprs(&array.elem, at)?);
+            (any, set) => {
+                let (value, list) = (self.expr(value, at)?, self.exprs(&elements(set)?, at)?);
+                if list.is_empty() {
+                    // The value stays, as it may be what makes the query an aggregate.
+                    return Ok(negated_if(all, value.expr.is_null().and(lit(false))));
+                }
                 if any == Operator::Eq {
                     return self.in_list(value, list, all);
                 }
@@ -168,7 +173,6 @@ impl Binder<'_> {
                 }
                 Ok(negated_if(all, self.connect(Operator::Or, tests)?.expr))
             }
-            _ => Err(Error::unsupported("ANY or ALL over an array value")),
         }
     }
 
@@ -192,5 +196,31 @@ impl Binder<'_> {
         let nulls = filter(plan, member.is_null())?;
         let has_nulls = self.aggregated(&nulls, count(lit(1i64)))?.gt(lit(0i64));
         Ok(has_rows.and(three_valued(self.connect(Operator::Or, passes)?.expr, has_nulls)))
+    }
+}
+
+/// The elements of `ARRAY[1, 2]` or `'{1,2}'`, either of which may be cast.
+fn elements(array: &Sql) -> Result<Vec<Sql>> {
+    use ast::{ArrayElemTypeDef::SquareBracket, CastKind, DataType, Value};
+    match array {
+        Sql::Array(array) => Ok(array.elem.clone()),
+        Sql::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
+            let constant = |bytes: Option<Vec<u8>>| match bytes {
+                Some(bytes) => Ok(Sql::value(Value::SingleQuotedString(utf8(&bytes)?.into()))),
+                None => Ok(Sql::value(Value::Null)),
+            };
+            split_array(text)?.into_iter().map(constant).collect()
+        }
+        Sql::Cast { expr, data_type: DataType::Array(SquareBracket(of, _)), .. } => {
+            let cast = |element| Sql::Cast {
+                kind: CastKind::Cast,
+                expr: Box::new(element),
+                data_type: DataType::clone(of),
+                array: false,
+                format: None,
+            };
+            Ok(elements(expr)?.into_iter().map(cast).collect())
+        }
+        _ => Err(Error::unsupported("ANY or ALL over an array value")),
     }
 }

@@ -3,6 +3,7 @@
 //! Nothing here allocates for each value, and no input makes it panic. Values that Arrow cannot
 //! hold (infinite times, a numeric NaN) are refused by name.
 
+mod array;
 mod interval;
 mod numeric;
 mod read;
@@ -12,6 +13,7 @@ mod zone;
 
 use tidemark_base::{Code, Error, Result};
 
+pub use array::{check_array_length, split_array};
 pub use interval::parse_duration;
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub(crate) use time::{MICROS_PER_DAY, MICROS_PER_SECOND, out_of_range as timestamp_out_of_range};
