@@ -66,7 +66,12 @@ checkpoint. A leader now commits up to its own checkpoint when it is elected.
 replica is off probation.** Within that, 100,000 simulated runs lost nothing. With a second
 forgetful disk allowed, the 35th seed lost a committed entry. In detail:
 
-- Two replicas that both forget can be unanimous with a third that never had the write.
+- Two replicas that both forget can be unanimous with a third that never had the write. We first left it
+  at that. But starting two lost nodes on empty folders is the obvious thing for an operator to do, and
+  the cluster then went on at once and called itself healthy, free to reuse positions that were pinned. An empty
+  replica, unlike an old one, knows what it is. It now says so with its vote, and no election is won
+  while most voters are empty. A group that is known to have committed nothing is exempt, because a slow
+  founder is empty too.
 - An old copy remembers an old membership. If the other members of that one have all left the group
   *and* lost their tombstones since, they answer as empty replicas, and a second group forms. That
   takes another disk forgetting after the copy was made. A copy from when the group had one member

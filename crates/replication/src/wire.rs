@@ -102,6 +102,8 @@ pub(crate) enum Body {
     Vote {
         is_trial: bool,
         is_granted: bool,
+        /// The voter has no log at all.
+        is_empty: bool,
         commit: Mark,
     },
     /// The leader hands over: campaign now.

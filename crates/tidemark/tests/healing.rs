@@ -54,9 +54,10 @@ async fn a_node_is_drained_and_removed_under_load() {
     load.finish().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lone_survivor_waits_until_an_operator_accepts_the_risk() {
-    const AGREE: &str = "SELECT (SELECT count(*) FROM t), n FROM v";
+const AGREE: &str = "SELECT (SELECT count(*) FROM t), n FROM v";
+
+/// Kills two nodes that alone have a write. Returns a query of whether epochs have passed its place.
+async fn lose_a_write() -> (Cluster, String) {
     let mut cluster = Cluster::start(&[]).await;
     let client = cluster.connect(0).await;
     let run = async |sql: &str| client.batch_execute(sql).await.unwrap();
@@ -72,7 +73,35 @@ async fn a_lone_survivor_waits_until_an_operator_accepts_the_risk() {
     let (region, position) = lost[0].split_once(' ').unwrap();
     cluster.kill(&[1, 2]).await;
     cluster.restart(0);
+    let passed = format!(
+        "SELECT max(end_position) > {position} FROM system.epoch_pins WHERE region_id = {region}"
+    );
+    (cluster, passed)
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_empty_disks_do_not_stand_in_for_an_operators_word() {
+    let (mut cluster, passed) = lose_a_write().await;
+    for index in [1, 2] {
+        std::fs::remove_dir_all(&cluster.nodes[index].dir).unwrap();
+        cluster.restart(index);
+    }
+    eventually("the survivor says why it waits", async || {
+        let status = cluster.status().await;
+        assert_ne!(status["healthy"], true);
+        status.to_string().contains("come back empty").then_some(())
+    })
+    .await;
+    let recovery = cluster.command(&["recover", "--accept-data-loss"]);
+    assert!(recovery.status.success(), "{recovery:?}");
+    await_answer(&cluster, AGREE, "3 3").await;
+    await_answer(&cluster, &passed, "t").await;
+    await_answer(&cluster, "SELECT min(caught_up_replicas) FROM system.regions", "3").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_survivor_waits_until_an_operator_accepts_the_risk() {
+    let (mut cluster, passed) = lose_a_write().await;
     let client = eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok());
     let refusal = rows(&client.await, AGREE).await.unwrap_err();
     assert!(refusal.as_db_error().unwrap().message().contains("has no leader"), "{refusal:?}");
@@ -80,9 +109,6 @@ async fn a_lone_survivor_waits_until_an_operator_accepts_the_risk() {
     let recovery = cluster.command(&["recover", "--accept-data-loss"]);
     assert!(recovery.status.success(), "{recovery:?}");
     await_answer(&cluster, AGREE, "3 3").await;
-    let passed = format!(
-        "SELECT max(end_position) > {position} FROM system.epoch_pins WHERE region_id = {region}"
-    );
     await_answer(&cluster, &passed, "t").await;
 
     cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (5)").await.unwrap();

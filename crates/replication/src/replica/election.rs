@@ -4,7 +4,8 @@
 //! others, and campaigns after a delay that goes by its rank, so that votes rarely split. Every
 //! campaign begins with a trial, which a replica with a live leader ignores.
 //!
-//! Granted votes are held back from the library until the rule of probation is met.
+//! Granted votes are held back from the library until the rule of probation is met. Even a
+//! unanimous vote fails if most voters are empty, since all that saved some write may be among them.
 
 use raft::StateRole;
 use tidemark_base::env;
@@ -33,6 +34,9 @@ const DOUBTFUL_TICKS: u32 = DEAD_TICKS - 3;
 pub(super) const AUDIT_TICKS: u32 = 300;
 /// A replica that is not in its target suspects its removal after this long without a word.
 const UNWANTED_TICKS: u32 = 30;
+const FOUNDING_POSITION: u64 = 1;
+const LOST_MAJORITY: &str = "most of its replicas have come back empty, so saved writes may be \
+    lost; `tidemark recover --accept-data-loss` goes on with what is left";
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -43,8 +47,16 @@ pub(super) struct Election {
     pub quiet_ticks: u32,
     /// The term that `grants` are for, and whether it is a trial.
     ballot: (u64, bool),
-    /// Who granted a vote, and whether it was off probation.
-    grants: Vec<(ReplicaId, bool)>,
+    grants: Vec<Grant>,
+    /// A count has found most voters empty, since this replica began to wait.
+    has_lost_majority: bool,
+}
+
+struct Grant {
+    from: ReplicaId,
+    /// The voter is off probation.
+    is_trusted: bool,
+    is_empty: bool,
 }
 
 impl Replica {
@@ -63,7 +75,7 @@ impl Replica {
         let is_reluctant = self.shuns_lead(context) || context.links.own.space != Space::Plenty;
         let reluctance = if is_reluctant { RELUCTANT_TICKS } else { 0 };
         self.election.countdown = Some(rank * RANK_TICKS + reluctance);
-        self.election.failures = 0;
+        (self.election.failures, self.election.has_lost_majority) = (0, false);
         self.hail(context);
         if self.membership.is_alone(self.id) {
             self.campaign(context);
@@ -157,8 +169,7 @@ impl Replica {
         if is_trial && term <= self.term() {
             // The library would grant this to the replica that it voted for. But that one may have
             // led in this term and forgotten it, and a term must never be led twice.
-            let refusal = Body::Vote { is_trial, is_granted: false, commit: Mark::default() };
-            return self.send(from, refusal, context);
+            return self.send(from, self.vote(is_trial, false, Mark::default()), context);
         }
         let keeps_leader = self.known_leader().is_some_and(|leader| {
             leader == self.id
@@ -173,12 +184,16 @@ impl Replica {
         }
     }
 
+    pub(super) fn vote(&self, is_trial: bool, is_granted: bool, commit: Mark) -> Body {
+        Body::Vote { is_trial, is_granted, is_empty: self.last_position() == 0, commit }
+    }
+
     fn allow_for_ballot(&mut self) {
         self.election.countdown = Some(BALLOT_TICKS + env::random() as u32 % BALLOT_TICKS);
     }
 
     pub(super) fn on_vote(&mut self, envelope: Envelope) {
-        let Body::Vote { is_trial, is_granted: true, commit } = envelope.body else {
+        let Body::Vote { is_trial, is_granted: true, is_empty, commit } = envelope.body else {
             return self.step(envelope);
         };
         let ballot = match self.raft().state {
@@ -189,24 +204,42 @@ impl Replica {
         if (envelope.term, is_trial) != ballot {
             return;
         }
-        let grants = &mut self.election.grants;
+        let (from, grants) = (envelope.from, &mut self.election.grants);
         if std::mem::replace(&mut self.election.ballot, ballot) != ballot {
             grants.clear();
         }
-        grants.retain(|&(id, _)| id != envelope.from);
-        grants.push((envelope.from, !envelope.on_probation));
-        // Winning ends a candidate's probation, so while on it, it needs every voter.
-        let has_won = self.membership.agrees(|id| {
-            let grant = grants.iter().find(|grant| grant.0 == id);
-            let is_trusted = !self.life.on_probation && grant.is_none_or(|grant| grant.1);
-            (id == self.id || grant.is_some(), is_trusted)
-        });
-        if has_won {
-            for (id, _) in std::mem::take(grants) {
-                self.step_body(id, ballot.0, Body::Vote { is_trial, is_granted: true, commit });
+        grants.retain(|grant| grant.from != from);
+        grants.push(Grant { from, is_trusted: !envelope.on_probation, is_empty });
+        if self.has_lost_majority() {
+            self.election.has_lost_majority = true;
+        } else if self.has_enough_grants() {
+            for Grant { from, is_empty, .. } in std::mem::take(&mut self.election.grants) {
+                let vote = Body::Vote { is_trial, is_granted: true, is_empty, commit };
+                self.step_body(from, ballot.0, vote);
             }
             self.allow_for_ballot();
         }
+    }
+
+    fn grant_of(&self, id: ReplicaId) -> Option<&Grant> {
+        self.election.grants.iter().find(|grant| grant.from == id)
+    }
+
+    /// Winning ends a candidate's probation, so while on it, it needs every voter.
+    fn has_enough_grants(&self) -> bool {
+        self.membership.agrees(|id| {
+            let grant = self.grant_of(id);
+            let is_trusted = !self.life.on_probation && grant.is_none_or(|it| it.is_trusted);
+            (id == self.id || grant.is_some(), is_trusted)
+        })
+    }
+
+    /// Founders may be empty because they are slow. Once more than the founding entry has been
+    /// committed, a majority has had a log.
+    fn has_lost_majority(&self) -> bool {
+        let is_empty = |id| self.grant_of(id).is_some_and(|grant| grant.is_empty);
+        self.committed().max(self.machine_opened_at) > FOUNDING_POSITION
+            && self.membership.agrees(|id| (is_empty(id), true))
     }
 
     /// Follows the library into and out of leadership.
@@ -227,6 +260,9 @@ impl Replica {
         }
         if !self.membership.is_voter(self.id) {
             return Some("this replica has no vote, and no leader has reached it".into());
+        }
+        if self.election.has_lost_majority {
+            return Some(LOST_MAJORITY.into());
         }
         let voters = self.membership.all_voters().map(|id| id.node);
         let absent: Vec<_> =

@@ -128,7 +128,7 @@ impl Replica {
                 (m.commit, m.commit_term) = (commit.position, commit.term);
                 if is_trial { MsgRequestPreVote } else { MsgRequestVote }
             }
-            Body::Vote { is_trial, is_granted, commit } => {
+            Body::Vote { is_trial, is_granted, commit, .. } => {
                 (m.reject, m.commit, m.commit_term) = (!is_granted, commit.position, commit.term);
                 if is_trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
             }
@@ -160,7 +160,7 @@ impl Replica {
                 Body::Campaign { is_trial, last: logged, commit: committed }
             }
             MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
-                Body::Vote { is_trial, is_granted: !m.reject, commit: committed }
+                self.vote(is_trial, !m.reject, committed)
             }
             MsgTimeoutNow => Body::TakeOver,
             _ => return None,

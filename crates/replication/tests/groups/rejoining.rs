@@ -159,6 +159,35 @@ async fn two_die_and_an_operator_accepts_the_risk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_return_empty_and_the_third_waits_for_an_operator() {
+    for restarts in [false, true] {
+        let mut rig = Rig::found(3).await;
+        write_past_node_3(&mut rig).await;
+        let lost = rig.status(1).applied;
+        for node in [1, 2] {
+            rig.kill(node).await;
+            rig.start_with(node, Disk::empty()).await;
+        }
+        if restarts {
+            rig.kill(3).await;
+            rig.start(3).await;
+        }
+        rig.network.heal();
+        pass(20.0).await;
+        assert_eq!(rig.leaders(), []);
+        let is_explained = |why: String| why.contains("come back empty");
+        rig.until("explained", |rig| rig.status(3).waiting.is_some_and(is_explained)).await;
+
+        rig.hosts[&3].accept_risk(GROUP, lost).await.unwrap();
+        rig.saved.pop();
+        rig.set_target(&[1, 2, 3]);
+        rig.until("whole", |rig| rig.voters(3) == [1, 2, 3]).await;
+        rig.write(1).await;
+        rig.settle().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_only_copy_is_never_destroyed() {
     let mut rig = Rig::found(1).await;
     rig.kill(1).await;
