@@ -43,6 +43,8 @@ const BACKGROUND_NICENESS: i32 = 15;
 const MAX_PARTITIONS: usize = 16;
 /// What one partition of a scan should be able to count on.
 const PARTITION_BYTES: usize = 32 << 20;
+/// A query on trial has a quarter of a scan's threads, and mostly waits between its short stages.
+const TRIALS_PER_SCAN: usize = 4;
 /// How many late tasks of a class a node has repeated elsewhere at a time.
 const MAX_REPEATS: usize = 16;
 /// A join's left side is built once for all threads if it is known to be at most this large.
@@ -171,7 +173,7 @@ impl Lanes {
             cheap: Lane::new(&foreground, &for_cheap, 1, Semaphore::MAX_PERMITS),
             lookups: Lane::new(&background, &environment, partitions.min(4), 2 * cores),
             scans: Lane::new(&background, &environment, partitions, scans),
-            trials: Arc::new(Semaphore::new(scans)),
+            trials: Arc::new(Semaphore::new(scans * TRIALS_PER_SCAN)),
             runtimes: vec![foreground, background],
         })
     }
