@@ -40,6 +40,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [postgres-semantics](postgres-semantics.md) | Our own binder on DataFusion |
 | [queries](queries.md) | Where to cut a plan, and keeping analysts away from epochs |
 | [query-stages](query-stages.md) | Holding each stage in place of pipelining |
+| [query-balance](query-balance.md) | Trading a scan's work, windows in ranges, and small queries beside large ones |
 | [gateway](gateway.md) | PostgreSQL's protocol and transactions in front of one write |
 | [encryption](encryption.md) | TLS without certificates to manage |
 | [console](console.md) | One endpoint, and it is SQL |

@@ -12,7 +12,7 @@ free. But its shape is chosen for one process before we see it, and a join's bui
 nodes is a known way to lose rows. We did not build it.
 
 We cut the optimized logical plan. A fragment grows upwards from one scan while each operator's result
-is the union of its results on any split of the rows; that rule is two small tables in `broadcast.rs`.
+is the union of its results on any split of the rows; that rule is in `plan/mod.rs` and `plan/joins.rs`.
 Each node plans its fragment for its own cores, and combines its groups before it sends them. The cost
 is that each aggregate must be split by hand. Two that we had left out showed up in the timings:
 

@@ -1,7 +1,8 @@
 # Stages and tasks
 
 Figures are from release builds on one busy 32-core machine unless they say otherwise, so decisions rest
-on CPU time. [The manual](../docs/queries.md) has the current ones.
+on CPU time. [The manual](../docs/queries.md) has the current ones. [Even work](query-balance.md) goes on
+from here.
 
 ## The problem
 
@@ -107,5 +108,5 @@ checked decimal arithmetic, which aligned scales in 256 bits. It now tries 64 fi
 - Statistics of columns. The guesses ordered TPC-H well enough; correlated filters will mislead them.
 - Reading a filter's columns first and the others only for the rows that pass.
 - Rerunning only the lost part of a held stage. The whole query starts again.
-- A queue of their own for queries like the district's. The gateway takes them for scans, because their
-  keys are not known until they run. With 400 busy analysts they waited 10 s for 0.1 s of work.
+- `INSERT ... SELECT` on the nodes. A write is atomic because it is one entry of one region's log, and
+  several regions' writes would need a commit of their own.
