@@ -28,8 +28,10 @@ impl<'a> Explainer<'a> {
     pub fn new(draft: &'a Draft) -> Self {
         let mut explainer = Self { draft, names: Vec::new() };
         for vertex in draft.ids() {
+            // A union's columns are named after its first branch, which for a verdict is a constant.
+            let is_union = matches!(draft.node(vertex), Node::Union(_));
             let short = |(at, name): (usize, String)| match name.len() {
-                ..=MAX_NAME_BYTES => name,
+                ..=MAX_NAME_BYTES if !(is_union && name == "true") => name,
                 _ => format!("#{}.{}", vertex.0, at + 1),
             };
             let names = explainer.columns(vertex).into_iter().enumerate().map(short).collect();

@@ -166,7 +166,7 @@ impl Binder<'_> {
             };
             let step = Typed::new(exprs.remove(2), Interval);
             let uneven = matches!(step.constant(), Some(ScalarValue::IntervalMonthDayNano(Some(it)))
-                if it.months != 0 || (it.days != 0 && self.zone != Zone::UTC));
+                if it.months != 0 || (it.days != 0 && time == TimestampTz && self.zone != Zone::UTC));
             refuse(&[(
                 uneven || step.constant().is_none(),
                 "generate_series with a step whose length varies",
