@@ -64,11 +64,17 @@ an aggregate whose input is unique already, and then the copy's columns stood in
 The copy now has its own names, and `lateral_over_joined_stream` holds the case. CI runs eight seeds in
 one process and six on clusters, so a change to the planner deserves a few thousand by hand.
 
+A later round of 500 seeds in one process and 25 on each size of cluster found nothing. Thirty seeds of
+corrections under Halvard's views stopped at one difference, which was PostgreSQL's: its inexact mean of
+229.89999999999995 fell outside a `BETWEEN 229.9 AND 230.1` that the view's exact one passed.
+
 The generator does not make queries that fail, large values, or concurrent writers. Fixed cases and the
 history check cover those.
 
 ## Not built
 
+- An overflow in a stream's row that an outer join drops still fails the view. Computing such a sum above
+  the join would be right, but would keep the stream's rows for every `sum(qty * price)`.
 - `sum(r.kwh * t.price)` over a stream and a table still keeps the stream's rows. Summing below the
   join and multiplying above rounds differently for floats.
 - Variances of integers and decimals are exact sums of doubles, shown to 15 digits.

@@ -25,7 +25,7 @@ use tidemark_base::{
     WriteAt, codec, env, stable_hash,
 };
 use tidemark_catalog::{Catalog, Change, Relation};
-use tidemark_dataflow::correct::Note;
+use tidemark_dataflow::correct::{LONGEST_CORRECTION, Note};
 use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry};
 use tokio::time::{Instant, sleep};
 
@@ -205,7 +205,11 @@ impl Node {
     /// Logs a note's intents, and lists them in it.
     async fn intend(&self, note: &mut Note, rows: &BTreeMap<Place, RowSet>) -> Result<()> {
         let now = Timestamp::now().max(self.known_epoch().unwrap_or_default().1);
-        note.deadline = Timestamp(now.0.saturating_add(INTENT_LIFE.as_micros() as i64));
+        let after = |time: Timestamp, span: Duration| {
+            Timestamp(time.0.saturating_add(span.as_micros() as i64))
+        };
+        // Expired segments wait for the deadline, so a clock that is far ahead must not set it.
+        note.deadline = after(now, INTENT_LIFE).min(after(note.read_at, LONGEST_CORRECTION));
         let intents =
             rows.iter().flat_map(|(&(id, region), own)| intents_for(id, region, own, note));
         let intents = intents.collect();
