@@ -17,13 +17,14 @@ use crate::statement::Needless;
 const ANNOUNCE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Connection {
-    pub(super) async fn define(&mut self, definition: &Definition) -> Result<()> {
+    pub(super) async fn define(&mut self, definition: &Definition, is_last: bool) -> Result<()> {
         let tag = definition.tag();
         if self.transaction.read_only {
             let message = format!("cannot execute {tag} in a read-only transaction");
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
-        if self.transaction.is_drafting {
+        // If a later statement fails, the rows must still be there.
+        if self.transaction.is_drafting || !is_last && definition.removes_rows() {
             return self.draft(definition).await;
         }
         self.carry_out(definition).await
@@ -146,7 +147,8 @@ impl Connection {
         self.transaction.must_flush |= self.has_unsaved_writes();
         let snapshot = self.shared.node.flush().await?;
         let Some(view) = view else { return Ok(()) };
-        check_kind(snapshot.catalog.find(view)?, true).map(|_| ())
+        let catalog = self.transaction.draft.over(snapshot.catalog.clone());
+        check_kind(catalog.find(view)?, true).map(|_| ())
     }
 }
 

@@ -96,7 +96,7 @@ impl Draft {
             other => {
                 return Err(Code::NOT_SUPPORTED.error(format!(
                     "this {} inside a transaction block is not supported; \
-                     run it with autocommit on",
+                     send it by itself, with autocommit on",
                     other.tag()
                 )));
             }
@@ -170,16 +170,16 @@ impl Connection {
         let outcome = outcome.await;
         if let Some(draft) = self.unless_skipped(definition, outcome)? {
             self.transaction.draft = draft;
+            self.draft_definitions();
         }
         Ok(())
     }
 
     pub(super) async fn commit_draft(&mut self) -> Result<()> {
         let draft = std::mem::take(&mut self.transaction.draft);
-        let removes_rows = |step: &Arc<Step>| matches!(step.definition, Drop { .. } | Truncate(_));
         // Sent again, it would remove the rows of its first try, and its name would skip the new.
         let is_named = self.settings.write_id.is_some() && self.has_unsaved_writes();
-        if is_named && draft.steps.iter().any(removes_rows) {
+        if is_named && draft.steps.iter().any(|step| step.definition.removes_rows()) {
             return Err(Error::unsupported("a write_id for a transaction with DROP or TRUNCATE"));
         }
         let (catalog, steps) = (self.shared.node.catalog().await?, draft.steps.clone());

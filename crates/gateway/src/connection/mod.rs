@@ -6,7 +6,8 @@
 //!
 //! - A transaction's rows stay in this process until it commits, and then are one write.
 //! - A statement that would have to see those rows is refused.
-//! - The definitions in a block wait for its commit too.
+//! - The definitions in a block wait for its commit too. So do those of an implicit transaction,
+//!   from the first that removes rows, if other statements follow it.
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
@@ -234,7 +235,7 @@ impl Connection {
             Statement::Fetch { cursor, count } => self.fetch(cursor, *count).map(Reply::Rows),
             Statement::Close(name) => self.close(name.as_deref()).map(done("CLOSE CURSOR")),
             Statement::Define(definition) => {
-                self.define(definition).await.map(done(definition.tag()))
+                self.define(definition, is_last).await.map(done(definition.tag()))
             }
         }
     }

@@ -42,7 +42,7 @@ impl Connection {
             query.columns.filter(|_| query.parameters.is_empty()).ok_or_else(not_a_query)?;
         let table = command.table(&columns)?;
         let name = table.name.clone();
-        match self.define(&Definition::CreateTable { table, if_not_exists: false }).await {
+        match self.define(&Definition::CreateTable { table, if_not_exists: false }, false).await {
             Err(error) if command.if_not_exists && error.code == Code::DUPLICATE_TABLE => {
                 self.skip(error);
                 return Ok(Reply::Done("CREATE TABLE AS"));

@@ -114,6 +114,10 @@ impl Connection {
     }
 
     /// Whether the transaction has something to commit.
+    pub fn has_changes(&self) -> bool {
+        self.has_unsaved_writes() || !self.transaction.draft.is_empty()
+    }
+
     pub fn has_unsaved_writes(&self) -> bool {
         self.transaction.unsaved.is_some()
     }

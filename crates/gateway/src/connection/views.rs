@@ -55,7 +55,7 @@ impl Connection {
             return Err(Error::unsupported("a write_id for TRUNCATE of a stream"));
         }
         if streams.len() == names.len() {
-            self.define(&Definition::Truncate(streams)).await?;
+            self.define(&Definition::Truncate(streams), is_last).await?;
         } else if streams.is_empty() {
             for name in names {
                 let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);

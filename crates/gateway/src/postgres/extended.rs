@@ -169,7 +169,7 @@ impl Client {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
         let completion =
             self.advance(&mut portal, if limit > 0 { limit as u64 } else { u64::MAX }).await?;
-        if self.connection.has_unsaved_writes() && self.transaction_ends_next().await? {
+        if self.connection.has_changes() && self.transaction_ends_next().await? {
             self.sync().await?;
         }
         self.portals.insert(name, portal);
@@ -180,8 +180,11 @@ impl Client {
     async fn advance(&mut self, portal: &mut Portal, limit: u64) -> Result<Completion> {
         if let Some(parameters) = portal.parameters.take() {
             let prepared = &portal.statement.prepared;
-            let may_retry = prepared.statement.is_write() && prepared.statement.query().is_some();
-            let is_last = may_retry && self.transaction_ends_next().await?;
+            let may_commit = match &*prepared.statement {
+                Statement::CopyFrom { .. } => false,
+                statement => statement.is_write() || matches!(statement, Statement::Define(_)),
+            };
+            let is_last = may_commit && self.transaction_ends_next().await?;
             let execute = self.connection.execute(prepared, parameters, is_last);
             let output = match wait(&mut self.wire, &self.interrupt, execute).await? {
                 Reply::Rows(output) => output,

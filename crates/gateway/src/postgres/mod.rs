@@ -122,7 +122,7 @@ impl Client {
         // A token of its own spares every connection's waits from sharing one lock.
         let closing = self.shared.closing.child_token();
         while !self.wire.is_broken {
-            let is_idle = self.state == State::Ready && !self.connection.has_unsaved_writes();
+            let is_idle = self.state == State::Ready && !self.connection.has_changes();
             let (tag, body) = tokio::select! {
                 biased;
                 () = closing.cancelled(), if is_idle => return Err(crate::shutting_down()),

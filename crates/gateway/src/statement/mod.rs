@@ -151,6 +151,10 @@ impl Statement {
 }
 
 impl Definition {
+    pub fn removes_rows(&self) -> bool {
+        matches!(self, Self::Drop { .. } | Self::Truncate(_))
+    }
+
     pub fn tag(&self) -> &'static str {
         match self {
             Self::CreateTable { .. } => "CREATE TABLE",
