@@ -217,10 +217,15 @@ impl Catalog {
                 self.relations[&source.unwrap_or(view.id)].name, view.name
             )));
         }
-        for &id in &doomed {
-            self.replacement_of(id).into_iter().chain([id]).for_each(|id| self.withdraw(id));
+        let replacements: Vec<_> =
+            doomed.iter().filter_map(|id| self.replacement_of(*id)).collect();
+        for id in replacements.into_iter().chain(doomed) {
+            // A replacement goes on without the copy of a reader that is dropped.
+            if self.unfilled.get(&id).and_then(Purpose::statement) == Some(id) {
+                self.withdraw(id);
+            }
+            self.remove(id);
         }
-        doomed.into_iter().for_each(|id| self.remove(id));
         Ok(())
     }
 

@@ -134,6 +134,24 @@ fn a_replacement_and_its_readers_change_places_together_or_not_at_all() {
 }
 
 #[test]
+fn a_replacement_outlives_a_reader_but_not_its_view() {
+    let mut script = Script::new();
+    for (name, source) in [("a", "t"), ("b", "a"), ("c", "b")] {
+        script.create(name, &[source], Refill::Cheap);
+    }
+    script.alter(Change::Replace(script.view("a", &["u"]))).unwrap();
+    let cohort = script.start(Refill::Dear).unwrap();
+    script.drop("c", false).unwrap();
+    script.0.finish_fill(cohort, Timestamp(0));
+    assert_eq!(script.cohorts(), "ab");
+    assert_eq!(script.0.find("a").unwrap().sources(), [script.id("u")]);
+
+    script.alter(Change::Replace(script.view("a", &["t"]))).unwrap();
+    script.drop("a", true).unwrap();
+    assert_eq!(script.0.defined().count(), 2);
+}
+
+#[test]
 fn a_suspended_view_leaves_its_cohort_with_its_readers_and_resumes_in_another() {
     let mut script = Script::new();
     for (name, source) in [("a", "t"), ("b", "a"), ("c", "t")] {

@@ -21,6 +21,7 @@ use crate::writes::in_doubt;
 
 /// How many regions are told of a dropped table at a time.
 const FENCES_AT_ONCE: usize = 256;
+const MAX_BINDINGS: u32 = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct ViewOptions {
@@ -69,10 +70,20 @@ impl Node {
         zone: Zone,
         options: ViewOptions,
     ) -> Result<NewView> {
-        let (catalog, plans) = (self.catalog().await?, self.plans.clone());
-        let (name, query, known) = (name.to_owned(), query.to_owned(), catalog.clone());
-        let mut view =
-            compute_off_thread(move || plans.planner.define(&known, &name, &query, zone)).await?;
+        for _ in 0..MAX_BINDINGS {
+            let (catalog, plans) = (self.catalog().await?, self.plans.clone());
+            let (name, query) = (name.to_owned(), query.to_owned());
+            let define = move || plans.planner.define(&catalog, &name, &query, zone);
+            match self.add_view(compute_off_thread(define).await?, options.clone()).await {
+                // A source was replaced or dropped meanwhile, and the next binding tells which.
+                Err(error) if error.code == Code::UNDEFINED_TABLE => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Code::RETRY.error("the view's sources keep being replaced"))
+    }
+
+    async fn add_view(&self, mut view: Relation, options: ViewOptions) -> Result<NewView> {
         let change = if options.replaces { Change::Replace } else { Change::Create };
         options.apply(&mut view)?;
         let cluster = self.cluster()?;
