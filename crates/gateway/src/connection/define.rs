@@ -31,7 +31,26 @@ impl Connection {
     }
 
     pub(super) async fn carry_out(&mut self, definition: &Definition) -> Result<()> {
-        let targets = self.find_targets(definition).await?;
+        let mut targets = self.find_targets(definition).await?;
+        loop {
+            let outcome = self.carry_out_on(definition, targets.clone()).await;
+            let is_gone = outcome.as_ref().is_err_and(|error| error.code == Code::UNDEFINED_TABLE);
+            if !is_gone || targets.is_empty() {
+                return outcome;
+            }
+            // A view that is replaced, or reads one that is, keeps its name under a new id.
+            self.shared.node.flush().await?;
+            if std::mem::replace(&mut targets, self.find_targets(definition).await?) == targets {
+                return outcome;
+            }
+        }
+    }
+
+    async fn carry_out_on(
+        &mut self,
+        definition: &Definition,
+        targets: Vec<RelationId>,
+    ) -> Result<()> {
         let node = &self.shared.node.clone();
         self.awaits_outcome = true;
         let outcome = match definition {
