@@ -20,6 +20,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
 | [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
+| [backup](backup.md) | What a backup holds, and how it is restored into another cluster |
+| [format](format.md) | Holding stored format 1 still |
 | [memory](memory.md) | Keeping a node within its cap, and repairing damage |
 
 | views | the decision |
@@ -43,6 +45,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [query-balance](query-balance.md) | Trading a scan's work, windows in ranges, and small queries beside large ones |
 | [gateway](gateway.md) | PostgreSQL's protocol and transactions in front of one write |
 | [encryption](encryption.md) | TLS without certificates to manage |
+| [roles](roles.md) | When a `REVOKE` holds on every node |
 | [console](console.md) | One endpoint, and it is SQL |
 
 | checking and measuring | the decision |

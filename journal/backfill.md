@@ -111,4 +111,3 @@ is traced down through maps, buckets and rollups, since the aggregate below a jo
   not been given would be a retraction of nothing.
 - A slice that ends inside a segment decodes all of it, and all its columns.
 - Until the merge, separate cohorts each do their own work on the live rows.
-- The readers' time is not laid on any view, so only a view that is slow at the owners is suspended.

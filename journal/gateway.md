@@ -17,7 +17,7 @@ The plan was pgwire's handler traits. Reading version 0.41.2 changed that; they 
 - It buffers a whole message, up to 1 GiB, before a handler sees it.
 
 So the gateway reads frames itself (`postgres/wire.rs`) and runs each connection as straight-line
-code. It keeps pgwire for SCRAM, the type OIDs and the server's messages. COPY data is handed on as
+code. It keeps pgwire for SCRAM's hashing, the type OIDs and the server's messages. COPY data is handed on as
 it arrives, so its messages need no size limit.
 
 ## What a row costs
@@ -100,7 +100,7 @@ silently whenever the types allow, so it now gives a warning with the column lis
 
 With 24 connections on three nodes each adding 1 to the same row five times, all 120 updates counted.
 In two runs the slowest statement took 5.4 s of 5.8 and 1.4 s of 1.5: an epoch admits one writer of a
-key, and retries are not queued, so they are not fair.
+key, and retries were not fair. They now [queue for a turn](corrections.md#conflicts).
 
 ## Flight SQL
 

@@ -16,8 +16,8 @@ value and compares with `partial_cmp`.
 2. **Our own binder, from `sqlparser`'s tree to DataFusion's logical plan.** Chosen. It lists what
    it accepts, so the rest is refused by construction. It also gives the SQLSTATEs, hidden columns,
    parameter types and assignment casts, and it has no notion of a file. DataFusion still optimizes
-   and executes. The price is that each construct must be added by hand: recursion, `LATERAL` and
-   arrays are missing.
+   and executes. The price is that each construct must be added by hand: recursion and array
+   columns are missing, and only [views](view-sql.md) have `LATERAL`.
 
 Two rules keep it small. Every computed column gets a name that is unique in the plan, and users'
 names live only in scopes. And a time zone is a property of a function, never of an array, so a plan
@@ -69,8 +69,8 @@ compare one form and return another. The length, the months and the whole days o
 windows and views alike.
 
 **Views and the session's zone.** Honouring it would put a zone into the catalog, and the planner
-nests time buckets only in UTC. We bind the query in both zones and refuse it if the plans differ,
-which needs no list of the functions that read the zone.
+nests time buckets only in UTC. So we first bound the query in both zones, and refused it if the plans
+differed. A view now keeps its creator's zone, and one whose buckets are not in UTC shares less.
 
 ## Limits that the parser needs
 

@@ -117,5 +117,4 @@ ended with all of its 91 million rows, once each, on every node.
 
 ## Known gaps
 
-- Damage is found only when it is read. Nothing scrubs cold segments.
 - Every checkpoint rewrites the manifest, which lists all of the region's segments.
