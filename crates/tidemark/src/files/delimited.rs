@@ -166,7 +166,9 @@ fn read_row(
             Field::Column(place) => *place,
             Field::Unnamed if !value.trim_ascii().is_empty() => {
                 let value = String::from_utf8_lossy(value);
-                bail!("field {} belongs to no column, and holds {value:?}", index + 1)
+                let advice =
+                    if index < named { "; --skip-extra-columns leaves it out" } else { "" };
+                bail!("field {} belongs to no column, and holds {value:?}{advice}", index + 1)
             }
             _ => continue,
         };

@@ -41,19 +41,27 @@ struct Server {
 
 impl Server {
     async fn connect(&self) -> anyhow::Result<Client> {
-        let url = match &self.dir {
-            Some(dir) => Layout::existing(dir)?.url()?,
-            None => self.connect.clone(),
-        };
-        let server = tidemark_client::parse(&url).context("--connect")?;
-        let failure = match server.password() {
-            Some(_) => "cannot connect",
-            None => "cannot connect without a password (give the --dir of `tidemark up`)",
-        };
-        let (client, driver) = server.connect().await.map_err(explain).context(failure)?;
-        tokio::spawn(driver);
-        Ok(client)
+        let Some(dir) = &self.dir else { return connect(&self.connect).await };
+        let mut outcome = Err(anyhow!("the cluster has no nodes"));
+        for url in Layout::existing(dir)?.urls()? {
+            outcome = connect(&url).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
     }
+}
+
+async fn connect(url: &str) -> anyhow::Result<Client> {
+    let server = tidemark_client::parse(url).context("--connect")?;
+    let failure = match server.password() {
+        Some(_) => "cannot connect",
+        None => "cannot connect without a password (give the --dir of `tidemark up`)",
+    };
+    let (client, driver) = server.connect().await.map_err(explain).context(failure)?;
+    tokio::spawn(driver);
+    Ok(client)
 }
 
 /// The driver's own message for a refusal is only "db error".

@@ -148,9 +148,10 @@ impl Layout {
         credentials::write_private(&self.dir.join(PASSFILE), &line)
     }
 
-    /// The first node's URL, with the password.
-    pub fn url(&self) -> anyhow::Result<String> {
-        Ok(url_with_password(&address(self.nodes[0].sql), &self.password()?))
+    /// Each node's URL, with the password.
+    pub fn urls(&self) -> anyhow::Result<Vec<String>> {
+        let password = self.password()?;
+        Ok(self.nodes.iter().map(|node| url_with_password(&address(node.sql), &password)).collect())
     }
 
     /// Where the nodes listen for each other. Founding numbers them in this order.

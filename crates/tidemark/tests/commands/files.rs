@@ -228,6 +228,23 @@ async fn a_role_that_may_only_insert_is_told_what_else_a_load_needs() {
 }
 
 #[tokio::test]
+async fn a_load_by_folder_finds_a_node_that_is_up() {
+    let cluster = Cluster::start(&[]).await;
+    let desk = Desk { client: cluster.connect(1).await, cluster };
+    desk.client.batch_execute("CREATE TABLE t (n int)").await.unwrap();
+    desk.cluster.nodes[0].signal(Signal::SIGKILL);
+    let is_down = "SELECT 1 FROM system.nodes WHERE state = 'down'";
+    eventually("the loss", async || rows(&desk.client, is_down).await.ok()?.pop()).await;
+
+    // As pandas saves a frame with its index.
+    desk.write("t.csv", ",n\n0,7\n");
+    let refusal = desk.run(&["load", "t", "t.csv", "--dir", "."]).unwrap_err();
+    assert!(refusal.contains("--skip-extra-columns"), "{refusal}");
+    desk.run(&["load", "t", "t.csv", "--dir", ".", "--skip-extra-columns"]).unwrap();
+    assert_eq!(desk.rows("SELECT n FROM t").await, ["7"]);
+}
+
+#[tokio::test]
 async fn an_export_loads_back_unchanged() {
     let columns = "(a boolean, b smallint, c bigint, d real, e double precision, f numeric(38,4), \
         g text, h date, i timestamp, j timestamptz, k interval)";
