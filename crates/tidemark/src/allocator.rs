@@ -24,9 +24,9 @@ use crate::process::warn;
 const AMPLE_MEMORY_BYTES: u64 = 8 << 30;
 /// `system`, `mimalloc` or `both`. A node sets it for itself, unless it is set.
 const CHOICE: &CStr = c"TIDEMARK_ALLOCATOR";
-/// mimalloc gives each thread 4 MiB for each of a dozen classes of these sizes, which an epoch's
-/// columns have. With `both` they go to the system's allocator, which packs them together.
-const MIDDLING_SIZES: Range<usize> = (64 << 10) + 1..(512 << 10) + 1;
+/// mimalloc gives each thread 4 MiB for each class of these sizes, which many of an epoch's
+/// buffers have. With `both` they go to the system's allocator, which packs them together.
+const MIDDLING_SIZES: Range<usize> = (80 << 10) + 1..(512 << 10) + 1;
 /// For those: few arenas, which grow by huge pages and keep what is freed.
 const MIDDLING_TUNABLES: [&str; 5] = [
     "glibc.malloc.arena_max=16",
