@@ -16,7 +16,7 @@ use tidemark_meta::Fed;
 use tidemark_storage::{Amount, Filter, Piece, slice_start};
 
 use crate::compute::Dataflow;
-use crate::reading::divide;
+use crate::reading::ROWS_PER_THREAD;
 use crate::replicas::Replicas;
 
 /// A slice decodes to at most this many times the encoded bytes that an epoch may read, which for
@@ -133,4 +133,21 @@ fn feed(
         }
     }
     Ok((count, reader.finish()?))
+}
+
+/// Deals shares out to threads, the largest first and each to the least loaded.
+fn divide<T>(shares: Vec<T>, rows: fn(&T) -> u64, max_threads: usize) -> Vec<Vec<T>> {
+    let mut sized: Vec<_> = shares.into_iter().map(|share| (rows(&share), share)).collect();
+    sized.retain(|(rows, _)| *rows > 0);
+    sized.sort_by_key(|(rows, _)| std::cmp::Reverse(*rows));
+    let wanted = sized.iter().map(|(rows, _)| rows).sum::<u64>().div_ceil(ROWS_PER_THREAD) as usize;
+    let count = wanted.min(max_threads).min(sized.len());
+    let mut threads: Vec<(u64, Vec<_>)> = (0..count).map(|_| Default::default()).collect();
+    for (rows, share) in sized {
+        if let Some((load, shares)) = threads.iter_mut().min_by_key(|(load, _)| *load) {
+            *load += rows;
+            shares.push(share);
+        }
+    }
+    threads.into_iter().map(|(_, shares)| shares).collect()
 }

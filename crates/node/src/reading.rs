@@ -1,12 +1,14 @@
 //! Pinning this node's regions for an epoch, and passing their rows to the dataflow's readers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{cast, min};
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tidemark_base::{
     Error, GroupId, Parcel, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
 };
@@ -22,9 +24,11 @@ use crate::corrections::read_note;
 use crate::replicas::Replicas;
 
 /// Each thread combines on its own, so another is started only for this many more rows.
-const ROWS_PER_THREAD: u64 = 50_000;
-/// A region's rows are cut up for several threads only into pieces of at least this many.
-const PIECE_ROWS: u64 = 75_000;
+pub(crate) const ROWS_PER_THREAD: u64 = 50_000;
+/// The same for threads beyond one for each region.
+const ROWS_PER_FURTHER_THREAD: u64 = 90_000;
+/// Threads take rows in pieces of about this many, and so end together however they are delayed.
+const PIECE_ROWS: u64 = 2 * BATCH_ROWS as u64;
 /// Small writes to a stream are decoded together, into batches of about this many rows.
 const BATCH_ROWS: u32 = 8192;
 /// Wide rows make a batch at this size instead.
@@ -53,22 +57,16 @@ impl Share {
 
     /// Orders the writes by producer, which keeps their groups in cache, and cuts a large share
     /// between producers. Those tend to have keys of their own, so the pieces combine as well apart.
-    fn into_pieces(mut self, max_pieces: usize) -> Vec<Self> {
+    fn into_pieces(mut self) -> Vec<Self> {
         self.writes.sort_by_key(|write| write.producer);
-        let (region, all_rows) = (self.region, self.rows());
-        let count = (all_rows / PIECE_ROWS).min(max_pieces as u64).max(1);
         let (mut pieces, mut rows) = (Vec::<Self>::new(), 0);
         for write in self.writes {
-            // Every piece must have rows, or no thread would take it.
-            let (own_rows, is_full) =
-                (rows_of(&write), rows * count >= all_rows * pieces.len() as u64);
             let last = pieces.last().and_then(|open| open.writes.last());
-            let is_cut =
-                is_full && own_rows > 0 && last.is_some_and(|it| it.producer != write.producer);
-            rows += own_rows;
-            match pieces.last_mut().filter(|_| !is_cut) {
+            let goes_on = rows < PIECE_ROWS || last.is_some_and(|it| it.producer == write.producer);
+            rows = if goes_on { rows } else { 0 } + rows_of(&write);
+            match pieces.last_mut().filter(|_| goes_on) {
                 Some(open) => open.writes.push(write),
-                None => pieces.push(Self { region, writes: vec![write] }),
+                None => pieces.push(Self { region: self.region, writes: vec![write] }),
             }
         }
         pieces
@@ -136,12 +134,20 @@ impl Dataflow {
     ) -> Result<(Reading, Vec<Parcel>)> {
         let (planned, regions) = (self.plan(job).await?, self.cluster.topology().regions);
         let max_threads = self.budgets.threads;
-        let max_pieces = max_threads / shares.len().max(1);
-        let shares = shares.into_iter().flat_map(|share| share.into_pieces(max_pieces)).collect();
-        let threads = divide(shares, Share::rows, max_threads).into_iter().map(|shares| {
-            let (replicas, planned) = (self.replicas.clone(), planned.clone());
+        let rows: u64 = shares.iter().map(Share::rows).sum();
+        let wanted = rows.div_ceil(ROWS_PER_THREAD).min(shares.len() as u64);
+        let wanted = wanted.max(rows / ROWS_PER_FURTHER_THREAD).max(1) as usize;
+        let mut pieces: Vec<_> = shares.into_iter().flat_map(Share::into_pieces).collect();
+        // The largest are taken first, from the end.
+        pieces.sort_by_cached_key(Share::rows);
+        let count = wanted.min(max_threads).min(pieces.len());
+        let pieces = Arc::new(Mutex::new(pieces));
+        let threads = (0..count).map(|_| {
+            let (replicas, planned, pieces) =
+                (self.replicas.clone(), planned.clone(), pieces.clone());
             compute_off_thread(move || {
-                Feed::new(planned, regions, max_threads).run(&replicas, shares)
+                let taken = std::iter::from_fn(|| pieces.lock().pop());
+                Feed::new(planned, regions, max_threads).run(&replicas, taken)
             })
         });
         let mut parcels = Vec::new();
@@ -164,23 +170,6 @@ fn uncombined(shares: &mut [Share]) -> Option<Vec<Parcel>> {
         written.map(|share| (share.region, std::mem::take(&mut share.writes))).collect();
     let parcel = || Parcel { partition: Parcel::UNCOMBINED, bytes: codec::to_vec(&ranges).into() };
     Some((!ranges.is_empty()).then(parcel).into_iter().collect())
-}
-
-/// Deals shares out to threads, the largest first and each to the least loaded.
-pub(crate) fn divide<T>(shares: Vec<T>, rows: fn(&T) -> u64, max_threads: usize) -> Vec<Vec<T>> {
-    let mut sized: Vec<_> = shares.into_iter().map(|share| (rows(&share), share)).collect();
-    sized.retain(|(rows, _)| *rows > 0);
-    sized.sort_by_key(|(rows, _)| std::cmp::Reverse(*rows));
-    let wanted = sized.iter().map(|(rows, _)| rows).sum::<u64>().div_ceil(ROWS_PER_THREAD) as usize;
-    let count = wanted.min(max_threads).min(sized.len());
-    let mut threads: Vec<(u64, Vec<_>)> = (0..count).map(|_| Default::default()).collect();
-    for (rows, share) in sized {
-        if let Some((load, shares)) = threads.iter_mut().min_by_key(|(load, _)| *load) {
-            *load += rows;
-            shares.push(share);
-        }
-    }
-    threads.into_iter().map(|(_, shares)| shares).collect()
 }
 
 /// One thread's reader, and the tally of what it was given.
@@ -211,11 +200,11 @@ impl Feed {
     fn run(
         mut self,
         replicas: &Replicas,
-        shares: Vec<Share>,
+        shares: impl Iterator<Item = Share>,
     ) -> Result<(BTreeMap<RelationId, Intake>, Vec<Parcel>)> {
-        for Share { region, writes } in &shares {
-            let fed = self.writes(*region, writes);
-            replicas.watch_for_damage(GroupId::Region(*region), fed)?;
+        for Share { region, writes } in shares {
+            let fed = self.writes(region, &writes);
+            replicas.watch_for_damage(GroupId::Region(region), fed)?;
         }
         Ok((self.intake, [self.reader.finish()?, self.noted].concat()))
     }
