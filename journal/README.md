@@ -33,6 +33,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |
 | [readers](readers.md) | What a row costs before the exchange |
 | [owners](owners.md) | What an epoch costs after it |
+| [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
 | [view-sql](view-sql.md) | Finding the SQL that views lacked, and judging their answers |
 | [subscribe](subscribe.md) | Subscribers pull, so epochs pay nothing |

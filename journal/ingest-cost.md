@@ -108,7 +108,7 @@ shipped. That line is reasoned, and was not measured on such machines.
 
 ## Smaller and cheaper segments
 
-ClickHouse stores these rows in 8.9 bytes with its best codecs. We took 11.8, and **now take 9.4**.
+ClickHouse stores these rows in 8.9 bytes with its best codecs. We took 11.8, then 9.4, and **now take 8.8**.
 
 | | before | after |
 |---|---|---|
@@ -125,7 +125,10 @@ Parquet has no plain bit packing, but a dictionary of every integer in a column'
 needs no hash table. PyArrow 27 reads the files.
 
 The last half byte needs an entropy coder for time, current and power, which are 6.25 bytes together.
-It was not tried, because it would cost CPU on every flush and every scan.
+We first left it out, because it costs CPU on every flush and every scan. It came later, and only for
+columns where packing wastes much: packing gives every value the width of the widest, and Zstandard's quickest
+level, with a code for each byte of the values, does not. That took 9.41 bytes to 8.79. Its three largest symbols are
+0.6% of a profile of `dense`. The table below is from before it.
 
 | `examples/costs.rs`, side by side | before | after |
 |---|---|---|
@@ -163,7 +166,7 @@ seconds. We did not reproduce that, but the first runs here showed a likely caus
 the log threads spent 247 ns a row copying into the page cache, against 11 and 12 in the next two, and write p99
 was 121 ms against 88 and 84. In the very first run, clearing new pages took 48 ns a row against 3. A
 virtual machine's memory is slow the first time that it is touched, and a growing page cache touches all
-of it. A log written with `O_DIRECT` would avoid that, and was not built. A sync of over a second is now
+of it. The log's older files now leave the page cache. `O_DIRECT` would avoid it wholly, and was not built. A sync of over a second is now
 logged, so that the next stall says where it was.
 
 A replica's move could also delay the log, by taking the whole network and by syncing a large file at

@@ -19,6 +19,7 @@ The figures below are from one 32-core AMD EPYC machine that other builds were u
 | The server names a newer epoch than it read, or pins that it did not read. | Every result that counts all readings must equal the rows of the writes under that epoch's pins. |
 | An empty result has no row to carry `current_epoch()`. | `SHOW last_read_epoch` is sent right behind the query. |
 | The server says that a view is large, and is asked for less. | A dashboard finds the size itself, with `LIMIT 10001`. `system.views` is not used. |
+| A few producers fall steadily behind, or a short run is 3% overloaded. Counting unsaved rows let both pass. | A backlog is judged by the age of its oldest write, against 1% of the run's length. |
 | Writes are acknowledged while epochs fall behind for ever. | Growing freshness is a growing backlog too. |
 | Any fault excuses all the analysts' errors. | Only those within 10 s of a failed probe are excused, and the report says that a fault was seen. |
 | A statement that is applied twice changes nothing. | Work orders' updates add to the cost. |

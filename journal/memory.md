@@ -40,6 +40,19 @@ pin pages that an epoch's short-lived buffers have dirtied. That was not confirm
 So the binary has both, and a node below 8 GiB starts itself again with glibc's. The line was first at
 4 GiB, which the table shows to be too close. Above two thirds of the cap, a thread calls `malloc_trim`.
 
+The likely cause was later confirmed, on large nodes, where fresh pages were a fifth of the first minute's CPU.
+Release builds under `dense`, the largest node's resident MiB at the fourth epoch and about 10 s later, single runs:
+
+| allocator | at first | later |
+|---|---|---|
+| mimalloc | 2,468 | 3,778 |
+| mimalloc compiled without its 4 MiB pages | 1,307 | 2,127 |
+| glibc alone, with somewhat more user time | 1,327 | 2,126 |
+| **mimalloc, and glibc for blocks of 80 to 512 KiB** (after 8 s) | 1,520 | 2,238 |
+
+Each of 170 threads keeps such a page for each class of those sizes. The crate has no switch for that, and
+`CFLAGS` would reach every C dependency and be lost on whoever sets their own, so the sizes are routed instead.
+
 ## Then the real bytes
 
 | what | how it showed | bound |

@@ -95,8 +95,8 @@ planner already knew the key. That took those views from 74 ms to 18.
 
 On a virtual machine the largest single symbol was the kernel clearing fresh pages: 12% to 16% of all
 samples half a minute into a run. History is part of that, since it grows for its first minute, by
-about 2 GB a node. A partition's first stage runs on one thread, and took about 190 ms of a 450 ms epoch on the
-busy machine together with the later stages. Its families are independent and could run side by side.
+about 2 GB a node. A partition's first stage ran on one thread, and took about 190 ms of a 450 ms epoch on the
+busy machine together with the later stages. Its tasks [now run side by side](freshness.md).
 
 The table above leaves out such costs of a running node. On a quiet machine a second epoch each second
 added 2.0 CPU-seconds in all, the readers' work for each group included ([replay.md](replay.md)).
@@ -119,4 +119,6 @@ stopped it after 40 minutes, when its files reached the room that we had, so **i
 
 Memory rose by about 25 MiB from the tenth minute to the thirtieth, and then not at all. About 2.4 GB of
 the files is history and what it pins, so the state itself reached only about twice the cap. Parquet
-files stayed at under 2 MiB each: their number for each GB did not fall.
+files stayed at under 2 MiB each: their number for each GB did not fall. Only three flushes fit in a segment
+on such a node, and a merge had to triple its largest input, which takes three equal ones. A merge that fills a segment
+is the last for its rows, so it may now gain less. [Performance](../docs/performance.md#an-hour) has the checked hour that followed.
