@@ -18,7 +18,7 @@ pub use bind::{Action, Bound, Table, Tables, bind, undefined_table};
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
-    Function, counted_set, extreme, interpolate, is_recomputed, opaque, ordered_set,
+    Function, canonical, counted_set, extreme, interpolate, is_recomputed, opaque, ordered_set,
     percentile_cont, ranking, recomputed,
 };
 pub use lower::{Arguments, compile, evaluate_constant, physical_expr};

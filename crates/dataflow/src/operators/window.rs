@@ -8,7 +8,7 @@ use arrow::compute::{SortOptions, cast, concat};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{DFSchema, internal_err};
 use datafusion::error::DataFusionError;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::filter::batch_filter;
@@ -183,6 +183,13 @@ impl Call {
                 .build()?,
             ),
             Expr::WindowFunction(function) => {
+                // The rows come sorted by value, and their peers must be found in the same way.
+                let mut by_value = function.clone();
+                for key in &mut by_value.params.order_by {
+                    key.expr =
+                        tidemark_sql::canonical(key.expr.clone(), &key.expr.get_type(schema)?);
+                }
+                let call = &Expr::WindowFunction(by_value);
                 let each =
                     create_window_expr_with_name(call, "call", schema, &properties, &planning)?;
                 let frames = Frames::of(function, each.field()?.data_type().is_string());

@@ -217,7 +217,7 @@ impl Phases {
         named(&mut self.second, "whole", combine.call(vec![part]))
     }
 
-    /// DISTINCT ON. Each node also gives the sort keys of its first row.
+    /// DISTINCT ON, and `(array_agg(...))[1]`. Each node also gives the sort keys of its first row.
     fn first_of_firsts(&mut self, call: AggregateFunction) -> Expr {
         let mut first_of = |value: &Expr| {
             let mut part = call.clone();
@@ -228,6 +228,11 @@ impl Phases {
         whole.params.args = call.params.args.iter().map(&mut first_of).collect();
         whole.params.order_by =
             call.params.order_by.iter().map(|key| key.with_expr(first_of(&key.expr))).collect();
+        if self.groups == 0 {
+            // A task without rows still gives one, whose NULL keys might come first.
+            let rows = named(&mut self.first, "part", count_udaf().call(vec![lit(1i64)]));
+            whole.params.filter = Some(Box::new(rows.gt(lit(0i64))));
+        }
         named(&mut self.second, "whole", Expr::AggregateFunction(whole))
     }
 }

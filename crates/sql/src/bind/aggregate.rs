@@ -136,8 +136,8 @@ impl Clauses {
     /// An ordered-set aggregate whose result is one of its values.
     fn pick(&self, name: &str, value: &Typed, descending: bool, more: Vec<Expr>) -> Option<Typed> {
         let (function, data_type) = (ordered_set(name)?, value.type_or_text());
-        let value =
-            if is_float(data_type) { distinct_key(value.clone()) } else { value.expr.clone() };
+        let needs_key = is_float(data_type) || name == "mode";
+        let value = if needs_key { distinct_key(value.clone()) } else { value.expr.clone() };
         let call = |value| self.apply(function, [value, vec![lit(descending)], more].concat());
         Some(picked(vec![value], data_type, call))
     }
@@ -179,7 +179,15 @@ impl Binder<'_> {
         }
         let order_by = self.sort_keys(call.order_by, inside)?;
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
-        let order_by = if is_ordered { order_by } else { Vec::new() };
+        let order_by = match args.first() {
+            _ if !is_ordered => Vec::new(),
+            // PostgreSQL sorts to find the distinct values, and people rely on that. A query's
+            // aggregates can have only one order among them, so there it must be asked for.
+            Some(value) if self.for_view && call.distinct && order_by.is_empty() => {
+                vec![self.convert(value.clone(), value.type_or_text())?.sort(true, false)]
+            }
+            _ => order_by,
+        };
         self.check_own_columns(&args)?;
         if over.is_none() && !at.allows_aggregates {
             let message = format!("aggregate functions are not allowed in {}", at.clause);

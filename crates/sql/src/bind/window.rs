@@ -65,7 +65,7 @@ impl Binder<'_> {
         at: Place,
     ) -> Result<Vec<SortExpr>> {
         keys.iter()
-            .map(|key| Ok(sort_key(self.expr(&key.expr, at)?.comparable(), &key.options)))
+            .map(|key| Ok(sort_key(distinct_key(self.expr(&key.expr, at)?), &key.options)))
             .collect()
     }
 

@@ -315,6 +315,14 @@ impl ScalarUDFImpl for Function {
     }
 }
 
+/// A value in which floats have one zero and one NaN, for operators that compare their bits.
+pub fn canonical(value: Expr, data_type: &DataType) -> Expr {
+    match ColumnType::holding(data_type).filter(|_| data_type.is_floating()) {
+        Some(returns) => Function { kernel: Kernel::Canonical, returns }.call(vec![value]),
+        None => value,
+    }
+}
+
 /// A value that DataFusion cannot tell is constant.
 pub fn opaque(value: Expr, returns: ColumnType) -> Expr {
     // It takes any call whose arguments are all constant for constant, but no call without any.
