@@ -163,8 +163,14 @@ definitions, rights, loads and backups, which other pages promised. It has them 
 | Any run | After `ROLLBACK TO SAVEPOINT`, the same `UPDATE` was refused as a second change of its row (`0A000`). | Fixed. |
 | A partition; a pause | After `CREATE ROLE` and `GRANT` had returned, a node that had been out of touch refused the role for good, with `28P01` or `42501`. Its lease covered rights that are taken away, but not those that are given. | A node asks the meta group before it refuses, and `CREATE ROLE` waits out the lease. |
 | Any run at 1 GiB | About one read in a thousand failed with `53200`, most of them small ones beside a large query or `INSERT`. | Small operators may overdraw the pool. Large queries can still fail so, which no promise forbids. |
+| One run in about twenty | Creating a view failed with `42P01` while the view that it reads was replaced. A loop of the two showed that dropping such a reader also cancelled the replacement. | Both are fixed. |
 | Trying each kind of statement under a `write_id`, by hand | `TRUNCATE` did not use its name up. The next, unnamed `INSERT` was then taken for a repeat: **acknowledged, and dropped**. No recorded client names a `TRUNCATE`. | Any save uses its name up, and a named `TRUNCATE` of a stream is refused. |
 
-Two failures were the tester's own. A run that was started in the background got SIGHUP again. And the script that
+`damage-files` and then `empty` on another node once left a region down for good. The first node had just deleted its damaged
+replica, so two disks had forgotten, and a group no longer elects a leader then. That is more than is promised, so the
+injector was wrong. Waiting until every damaged file was gone took 68 s in one run, probably for a file that only old epochs
+read. It now waits for one pass of the scrub, and while damage remains no other node's disk forgets.
+
+Two more failures were the tester's own. A run that was started in the background got SIGHUP again. And the script that
 restarted nodes on separate machines took a dying process for a live one, so one node stayed down for five minutes
 after another had restarted. The cluster waited and said why, as it must, and lost nothing. That run failed `Service`.

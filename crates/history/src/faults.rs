@@ -4,8 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +16,8 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Node};
-use crate::connection::{Connection, Shared};
+use crate::connection::{Connection, RETRY_PAUSE, Shared};
+use crate::disk::{Damage, copy_folder, damage, files_under};
 use crate::record::{Action, Failure, Write};
 use crate::run::{PATIENCE, demand_service};
 use crate::writing::Style;
@@ -26,6 +26,8 @@ use crate::writing::Style;
 const A_WHILE: Duration = Duration::from_secs(8);
 /// Lets the last threads of a stopped process come to rest.
 const FREEZE_DELAY: Duration = Duration::from_millis(100);
+/// Lets a node find its damage. That in a file which only old epochs read may stay for minutes.
+const SCRUB_TIME: Duration = Duration::from_secs(13);
 const STORM_STEPS: usize = 16;
 /// Together more than a region holds before it writes a segment.
 const SEGMENT_WRITES: usize = 6;
@@ -72,6 +74,14 @@ pub enum Fault {
     ReplaceInStorm,
 }
 
+impl Fault {
+    fn is_forgetful(self) -> bool {
+        use Fault::*;
+        [Empty, Older, DamageLog, DamageFiles, AllOneEmpty, AllOneOlder, OlderInStorm]
+            .contains(&self)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {
     Intact,
@@ -85,8 +95,9 @@ pub(crate) struct Injector<'a> {
     shared: &'a Arc<Shared>,
     cluster: &'a mut Cluster,
     random: Rng,
-    /// Damage to a file lies hidden until it is read, so only ever one node's files are damaged.
-    damaged: Option<usize>,
+    /// Damage lies hidden until it is read, and its replica is then deleted and fetched again. So
+    /// while any remains, no other node's disk forgets.
+    damaged: Option<(usize, Vec<Damage>)>,
     /// What each node last said it had moved.
     moved_rows: BTreeMap<usize, u64>,
 }
@@ -121,10 +132,15 @@ impl<'a> Injector<'a> {
     }
 
     async fn inject(&mut self, fault: Fault) -> anyhow::Result<()> {
+        // Damage that is gone may have gone just now, with its replica.
+        let damaged = self.damaged_node();
+        if damaged.is_none() && self.damaged.take().is_some() {
+            self.await_ready().await?;
+        }
         let all = self.shared.nodes();
-        let node = match (fault, self.damaged) {
+        let node = match (fault, damaged) {
             (Fault::KillCoordinator | Fault::PauseCoordinator, _) => self.coordinator().await?,
-            (Fault::DamageFiles, Some(node)) if all.contains(&node) => node,
+            (_, Some(node)) if fault.is_forgetful() => node,
             _ => all[self.random.usize(..all.len())],
         };
         let others: Vec<_> = all.iter().copied().filter(|&other| other != node).collect();
@@ -327,13 +343,29 @@ impl<'a> Injector<'a> {
             Disk::Intact => {}
             Disk::Empty => fs::remove_dir_all(&dir).and_then(|()| fs::create_dir(&dir))?,
             Disk::Older => fs::remove_dir_all(&dir).and_then(|()| fs::rename(&copy, &dir))?,
-            Disk::DamagedLog => ensure!(self.damage(&dir.join("log"), 1)? > 0, "there is no log"),
+            Disk::DamagedLog => {
+                ensure!(!self.damage(&dir.join("log"), 1)?.is_empty(), "there is no log")
+            }
             Disk::DamagedFiles => {
-                self.damaged = Some(victim);
-                self.damage(&dir.join("replicas"), 3)?;
+                let earlier = self.damaged.take().into_iter().flat_map(|(_, all)| all);
+                let all = earlier.chain(self.damage(&dir.join("replicas"), 3)?).collect();
+                self.damaged = Some((victim, all));
             }
         }
-        self.start(nodes)
+        self.start(nodes)?;
+        let deadline = Instant::now() + SCRUB_TIME;
+        while disk == Disk::DamagedFiles
+            && self.damaged_node().is_some()
+            && Instant::now() < deadline
+        {
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    fn damaged_node(&self) -> Option<usize> {
+        let (node, all) = self.damaged.as_ref()?;
+        all.iter().any(Damage::remains).then_some(*node)
     }
 
     /// Makes sure that a node has a segment, which takes a million rows in a region or a minute.
@@ -355,24 +387,12 @@ impl<'a> Injector<'a> {
         self.shared.demand("a node has a segment", PATIENCE, attempt).await
     }
 
-    /// Inverts bytes in up to `most` files, the largest first, and returns in how many.
-    fn damage(&mut self, dir: &Path, most: usize) -> anyhow::Result<usize> {
-        let mut files = files_under(dir)?;
-        files.retain(|(bytes, _)| *bytes > 0);
-        files.sort_unstable_by(|a, b| b.cmp(a));
-        // The rest are any, so that manifests and small runs have their turn.
-        self.random.shuffle(files.get_mut(1..).unwrap_or_default());
-        files.truncate(most);
-        for (_, path) in &files {
-            let contents = fs::read(path)?;
-            // Zeros at the end are room for entries to come.
-            let written = contents.iter().rposition(|&byte| byte != 0).unwrap_or(0);
-            let offset = self.random.usize(..=written);
-            let inverted: Vec<_> = contents[offset..].iter().take(8).map(|byte| !byte).collect();
-            fs::File::options().write(true).open(path)?.write_all_at(&inverted, offset as u64)?;
-            self.note(format!("{} is damaged at byte {offset} of {written}", path.display()));
+    fn damage(&mut self, dir: &Path, most: usize) -> anyhow::Result<Vec<Damage>> {
+        let all = damage(dir, most, &mut self.random)?;
+        for Damage { path, offset, .. } in &all {
+            self.note(format!("{} is damaged at byte {offset}", path.display()));
         }
-        Ok(files.len())
+        Ok(all)
     }
 
     async fn down_then_restart(&mut self, node: usize, second: usize) -> anyhow::Result<()> {
@@ -431,30 +451,4 @@ impl<'a> Injector<'a> {
 
 fn listed<'a>(status: &'a Value, address: &str) -> Option<&'a Value> {
     status["nodes"].as_array()?.iter().find(|node| node["address"] == address)
-}
-
-/// Each file's size and path.
-fn files_under(dir: &Path) -> std::io::Result<Vec<(u64, PathBuf)>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
-        match path.metadata()? {
-            metadata if metadata.is_dir() => files.extend(files_under(&path)?),
-            metadata => files.push((metadata.len(), path)),
-        }
-    }
-    Ok(files)
-}
-
-fn copy_folder(from: &Path, to: &Path) -> std::io::Result<()> {
-    fs::create_dir(to)?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            copy_folder(&entry.path(), &to.join(entry.file_name()))?;
-        } else {
-            fs::copy(entry.path(), to.join(entry.file_name()))?;
-        }
-    }
-    Ok(())
 }

@@ -13,6 +13,7 @@ mod cluster;
 mod connection;
 mod dashboard;
 mod defining;
+mod disk;
 mod faults;
 mod guarding;
 mod ingesting;
