@@ -58,9 +58,11 @@ second purge is due.
 | suspect | test | outcome |
 |---|---|---|
 | Deleting 7 GB at once, on a file system that discards | Deleted 3.6 GB of new files, and 6.7 GB of older ones, beside a writer that synced | No sync took over 30 ms, so deletions are not paced. |
-| Copying forward what is still alive | Watched the log's folders each second | A purge copied up to 100 MB on a node, read back from the disk, for a partition whose checkpoint was seconds away. |
+| Copying forward what is still alive | Watched the log's folders each second | In four seconds the three nodes read 1.4 GB back from the disk and rewrote over 400 MB, for partitions whose checkpoints were seconds away. |
 
-A purge now waits for such a partition while the disk has room. The stall did not show on the busy machine, so
+A purge now copies at most 1 part in 128 of young files, while the disk has room. Our first try asked that only of
+a run's last file, and changed nothing: a file holds a third of an epoch, so many have none of a given partition.
+The stall did not show on the busy machine, so
 **this is a likely cause and not a proven one.**
 
 ## Weighed, and not built

@@ -6,6 +6,8 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use super::disk::file_path;
+
 /// This many of the newest files stay, for a follower that is a few seconds behind.
 const CACHED_FILES: u64 = 8;
 
@@ -19,7 +21,7 @@ impl PageCache {
     pub fn trim(&self, dir: &Path, (first, active): (u64, u64)) {
         let end = active.saturating_sub(CACHED_FILES);
         for file in self.first_cached.fetch_max(end, Relaxed).max(first)..end {
-            forget(&dir.join(format!("{file:016}.raftlog")));
+            forget(&file_path(dir, file));
         }
     }
 }

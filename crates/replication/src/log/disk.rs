@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -29,9 +30,11 @@ const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 const APPEND_BATCH_BYTES: usize = 1 << 20;
 /// Files are given up once no more than one part in this many is alive.
 const GARBAGE_RATIO: u64 = 8;
-/// The same for the last of them, while there is room to wait. More than this is the share of a busy
-/// group whose checkpoint is the last to come, and copying that would delay syncs to save seconds.
-const PATIENT_GARBAGE_RATIO: u64 = 32;
+/// The same while there is room to wait, and the oldest file is young. A busy group's entries die at
+/// its next checkpoint, and copying them seconds before that would only delay the log's syncs.
+const PATIENT_GARBAGE_RATIO: u64 = 128;
+/// By this age, every group has had a checkpoint.
+const YOUNG_FOR: Duration = Duration::from_secs(150);
 /// Space is low below this, or below a tenth of a smaller disk. It is exhausted at a quarter of it.
 const SLACK_BYTES: u64 = 1 << 30;
 const RECORD_KEY: &[u8] = b"record";
@@ -130,6 +133,10 @@ impl DiskLog {
             .await
         })
     }
+}
+
+pub(super) fn file_path(dir: &Path, file: u64) -> PathBuf {
+    dir.join(format!("{file:016}.raftlog"))
 }
 
 fn open_engine(dir: &Path) -> Result<Engine> {
@@ -279,22 +286,27 @@ impl Inner {
         for extent in self.extents.lock().values().flatten() {
             *live.entry(extent.file).or_default() += extent.bytes;
         }
-        let can_wait = free_bytes > SLACK_BYTES + (active - first) * FILE_BYTES;
-        let last_ratio = if can_wait { PATIENT_GARBAGE_RATIO } else { GARBAGE_RATIO };
+        let has_room = free_bytes > SLACK_BYTES + (active - first) * FILE_BYTES;
+        let can_wait = has_room && self.age_of(first).is_some_and(|age| age < YOUNG_FOR);
+        let ratio = if can_wait { PATIENT_GARBAGE_RATIO } else { GARBAGE_RATIO };
         let (mut live_bytes, mut last) = (0, None);
         for file in first..active {
             let here = live.get(&file).copied().unwrap_or(0);
             live_bytes += here;
             let run_bytes = (file - first + 1) * FILE_BYTES;
             // The run ends in a dead file, or each purge would nibble at entries about to die.
-            if here * last_ratio <= FILE_BYTES
-                && live_bytes * GARBAGE_RATIO <= run_bytes
+            if here * GARBAGE_RATIO <= FILE_BYTES
+                && live_bytes * ratio <= run_bytes
                 && live_bytes < free_bytes
             {
                 last = Some(file);
             }
         }
         last
+    }
+
+    fn age_of(&self, file: u64) -> Option<Duration> {
+        file_path(&self.dir, file).metadata().ok()?.modified().ok()?.elapsed().ok()
     }
 
     fn purge(&self, free_bytes: u64) {

@@ -124,3 +124,31 @@ fn every_log_survives_purges_and_restarts() {
         }
     }
 }
+
+#[test]
+fn young_entries_are_copied_only_when_room_is_short() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap().inner;
+    let write = |index, at, bytes, truncates_through| {
+        let entries =
+            vec![Entry { index: at, term: 1, data: vec![0; bytes].into(), ..<_>::default() }];
+        let record = Bytes::new();
+        log.write(&[Write {
+            group: group(index),
+            wipes: false,
+            entries,
+            truncates_through,
+            record,
+        }])
+        .unwrap();
+    };
+    for at in 1..=20 {
+        write(0, at, FILE_BYTES as usize / 20, None);
+        write(1, at, FILE_BYTES as usize, Some(at));
+    }
+    let (ample, short) = (2 * SLACK_BYTES, SLACK_BYTES);
+    assert_eq!(log.last_dead_file(ample), None);
+    assert!(log.last_dead_file(short).is_some());
+    write(0, 21, 1, Some(20));
+    assert_eq!(log.last_dead_file(ample), log.last_dead_file(short));
+}
