@@ -124,6 +124,7 @@ def test_definitions_wait_for_the_commit(url: str, db: Connection) -> None:
     db.rollback()
     assert committed(db, "SELECT * FROM t, v") == [(1, "old", 1)]
     db.execute("CREATE TABLE copied AS SELECT word FROM t")
+    db.commit()
     db.execute(replace)
     assert committed(db, "SELECT * FROM t, copied") == [("new", "old")]
 

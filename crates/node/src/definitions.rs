@@ -14,6 +14,7 @@ use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting};
 use tidemark_sql::Zone;
 use tidemark_storage::drop_tables_entry;
+use tidemark_views::Planner;
 
 use crate::Node;
 use crate::reads::EPOCH_PATIENCE;
@@ -41,6 +42,18 @@ pub struct NewView {
 }
 
 impl ViewOptions {
+    /// The view that these options and a query make, if it can be kept.
+    pub fn describe(
+        self,
+        catalog: &Catalog,
+        name: &str,
+        query: &str,
+        zone: Zone,
+    ) -> Result<Relation> {
+        let mut view = Planner::default().define(catalog, name, query, zone)?;
+        self.apply(&mut view).map(|()| view)
+    }
+
     fn apply(self, view: &mut Relation) -> Result<()> {
         view.creator = self.creator;
         (view.retention, view.state_limit_bytes) = (self.retention, self.state_limit_bytes);
@@ -71,10 +84,10 @@ impl Node {
         options: ViewOptions,
     ) -> Result<NewView> {
         for _ in 0..MAX_BINDINGS {
-            let (catalog, plans) = (self.catalog().await?, self.plans.clone());
+            let (catalog, own) = (self.catalog().await?, options.clone());
             let (name, query) = (name.to_owned(), query.to_owned());
-            let define = move || plans.planner.define(&catalog, &name, &query, zone);
-            match self.add_view(compute_off_thread(define).await?, options.clone()).await {
+            let describe = move || own.describe(&catalog, &name, &query, zone);
+            match self.add_view(compute_off_thread(describe).await?, options.replaces).await {
                 // A source was replaced or dropped meanwhile, and the next binding tells which.
                 Err(error) if error.code == Code::UNDEFINED_TABLE => {}
                 outcome => return outcome,
@@ -83,9 +96,8 @@ impl Node {
         Err(Code::RETRY.error("the view's sources keep being replaced"))
     }
 
-    async fn add_view(&self, mut view: Relation, options: ViewOptions) -> Result<NewView> {
-        let change = if options.replaces { Change::Replace } else { Change::Create };
-        options.apply(&mut view)?;
+    async fn add_view(&self, view: Relation, replaces: bool) -> Result<NewView> {
+        let change = if replaces { Change::Replace } else { Change::Create };
         let cluster = self.cluster()?;
         // The saved rows must be history, which is paced and shows its progress. As new rows they
         // would all come at once, and those that have expired would count.

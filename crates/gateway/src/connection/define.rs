@@ -23,8 +23,9 @@ impl Connection {
             let message = format!("cannot execute {tag} in a read-only transaction");
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
-        // If a later statement fails, the rows must still be there.
-        if self.transaction.is_drafting || !is_last && definition.removes_rows() {
+        // If a later statement or the write fails, the rows must still be there.
+        let is_alone = is_last && !self.has_unsaved_writes();
+        if self.transaction.is_drafting || !is_alone && definition.removes_rows() {
             return self.draft(definition).await;
         }
         self.carry_out(definition).await

@@ -1,17 +1,15 @@
 //! The definitions of a transaction block, which no one else sees until it commits.
 //!
 //! Each is checked against the catalog as the earlier ones leave it, and the block's statements are
-//! bound against that. A rollback has nothing to undo. The commit checks them all again, with the
-//! rights that they and the write need, carries them out in order and then saves the write. So only
-//! a fault or a race can stop it halfway.
+//! bound against that. A rollback has nothing to undo. The commit checks them all again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, RelationId, Result, env};
+use tidemark_base::{Code, RelationId, Result, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
-use tidemark_catalog::{Catalog, Change, Kind, Relation};
-use tidemark_sql::{Zone, plan_view};
+use tidemark_catalog::{Catalog, Change, Relation};
+use tidemark_sql::Zone;
 
 use super::{Connection, offload};
 use crate::statement::Definition::{self, *};
@@ -19,6 +17,11 @@ use crate::statement::Definition::{self, *};
 const MAX_DEFINITIONS: usize = 10_000;
 /// Real ids count up from 1, and may be given out while the block lasts.
 const FIRST_PROVISIONAL_ID: u32 = u32::MAX - MAX_DEFINITIONS as u32;
+
+/// The id of the relation that a draft's step creates.
+pub fn provisional_id(step: usize) -> RelationId {
+    RelationId(FIRST_PROVISIONAL_ID + step as u32)
+}
 
 /// Whether a relation exists only in a draft.
 pub fn is_provisional(relation: RelationId) -> bool {
@@ -35,11 +38,11 @@ pub struct Draft {
     version: u64,
 }
 
-struct Step {
-    definition: Definition,
+pub struct Step {
+    pub definition: Definition,
     author: RoleId,
-    zone: Zone,
-    targets: Vec<RelationId>,
+    pub zone: Zone,
+    pub targets: Vec<RelationId>,
 }
 
 impl Step {
@@ -56,6 +59,10 @@ impl Step {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty()
+    }
+
+    pub fn steps(&self) -> &[Arc<Step>] {
+        &self.steps
     }
 
     /// Differs between any two drafts that differ. An empty one's is 0.
@@ -85,9 +92,7 @@ impl Draft {
         let mut change = match &step.definition {
             CreateTable { table, .. } => Change::Create(table.clone()),
             CreateView { name, query, options, .. } if !options.replaces => {
-                let view = plan_view(&catalog, query, None, step.zone)?;
-                let kind = Kind::View { query: query.clone(), sources: view.sources };
-                Change::Create(Relation::new(name, view.columns, kind))
+                Change::Create(options.clone().describe(&catalog, name, query, step.zone)?)
             }
             Drop { cascade, .. } => Change::Drop { ids, cascade: *cascade },
             AddColumn { column, .. } => Change::AddColumn(ids[0], column.clone()),
@@ -102,7 +107,7 @@ impl Draft {
             }
         };
         if let Change::Create(relation) = &mut change {
-            relation.id = RelationId(FIRST_PROVISIONAL_ID + self.steps.len() as u32);
+            relation.id = provisional_id(self.steps.len());
             relation.creator = step.author;
             self.relations.insert(relation.id, Arc::new(relation.clone()));
         }
@@ -120,7 +125,7 @@ impl Draft {
     }
 
     /// The same steps over a newer catalog, if they still do what the block saw them do.
-    fn repeated(&self, catalog: &Arc<Catalog>) -> Result<Self> {
+    pub fn repeated(&self, catalog: &Arc<Catalog>) -> Result<Self> {
         let mut steps = self.steps.iter().cloned();
         let again =
             steps.try_fold(Self::default(), |draft, step| draft.with(step, catalog.clone()));
@@ -173,42 +178,5 @@ impl Connection {
             self.draft_definitions();
         }
         Ok(())
-    }
-
-    pub(super) async fn commit_draft(&mut self) -> Result<()> {
-        let draft = std::mem::take(&mut self.transaction.draft);
-        // Sent again, it would remove the rows of its first try, and its name would skip the new.
-        let is_named = self.settings.write_id.is_some() && self.has_unsaved_writes();
-        if is_named && draft.steps.iter().any(|step| step.definition.removes_rows()) {
-            return Err(Error::unsupported("a write_id for a transaction with DROP or TRUNCATE"));
-        }
-        let (catalog, steps) = (self.shared.node.catalog().await?, draft.steps.clone());
-        let after = offload(move || Ok(draft.repeated(&catalog)?.over(catalog))).await?;
-        for (table, privilege) in self.transaction.needed_privileges() {
-            after.rights(self.user.role)?.check(table, *privilege)?;
-        }
-        self.carry_out_and_save(&steps).await.map_err(|error| match self.transaction.has_defined {
-            true => Code::OUTCOME_UNKNOWN.error(format!("the commit stopped halfway: {error}")),
-            false => error,
-        })
-    }
-
-    async fn carry_out_and_save(&mut self, steps: &[Arc<Step>]) -> Result<()> {
-        let (unsaved, zone) = (self.transaction.unsaved.take(), self.settings.zone);
-        let notices = self.take_notices();
-        for step in steps {
-            self.settings.zone = step.zone;
-            self.carry_out(&step.definition).await?;
-        }
-        (self.settings.zone, self.notices) = (zone, notices);
-        let Some(mut unsaved) = unsaved else { return Ok(()) };
-        let catalog = self.shared.node.catalog().await?;
-        let place = move || unsaved.place_drafted(&catalog).map(|tables| (unsaved, tables));
-        let (unsaved, tables) = offload(place).await?;
-        self.transaction.unsaved = Some(unsaved);
-        for table in tables {
-            self.authorize_write(&table, Privilege::Insert).await?;
-        }
-        self.save().await
     }
 }

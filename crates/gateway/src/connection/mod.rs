@@ -11,6 +11,7 @@
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
+mod commit;
 mod contention;
 mod cursor;
 mod define;
@@ -243,6 +244,7 @@ impl Connection {
     /// Fails the transaction, and returns the error as the client should see it.
     pub fn fail(&mut self, error: Error) -> Error {
         self.shared.metrics.errors.add(1);
+        let is_half_committed = self.transaction.is_half_committed;
         self.abort();
         self.unfilled_view = None;
         if std::mem::take(&mut self.awaits_outcome) {
@@ -250,6 +252,7 @@ impl Connection {
                 .error(format!("{error}; the statement may yet take effect"));
         }
         match error.code {
+            _ if is_half_committed => commit::stopped_halfway(error),
             // Drivers take this code to mean that their own connection is broken.
             Code::CONNECTION_FAILURE => Code::RETRY.error(error.message),
             _ => error,

@@ -8,6 +8,7 @@ use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
 use tidemark_node::Snapshot;
 
+use super::commit::Basis;
 use super::cursor::Cursor;
 use super::draft::Draft;
 use super::savepoint::Savepoint;
@@ -47,6 +48,9 @@ pub struct Transaction {
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
     pub has_defined: bool,
+    pub basis: Basis,
+    /// Whether its commit has done something that cannot be undone.
+    pub is_half_committed: bool,
     settings_at_start: Settings,
     /// The settings without the effects of SET LOCAL, if it was used.
     pub lasting_settings: Option<Settings>,
@@ -69,6 +73,8 @@ impl Transaction {
             cursors: HashMap::new(),
             must_flush: false,
             has_defined: false,
+            basis: Basis::default(),
+            is_half_committed: false,
             settings_at_start: settings.clone(),
             lasting_settings: None,
         }

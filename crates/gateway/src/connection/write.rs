@@ -130,6 +130,8 @@ impl Connection {
             (Action::Delete(table), Some(read_at)) => ("DELETE", table, Op::Delete { read_at }),
             _ => return Err(Error::internal("a write was planned as a read")),
         };
+        self.transaction.basis.reads.extend(plan.reads.iter().map(|read| read.id));
+        self.transaction.basis.is_guarded |= op != Op::Insert;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
         let mut count = 0;
         while let Some(batch) = rows.try_next().await? {

@@ -28,9 +28,15 @@ impl Fingerprint {
         Self { beginnings, sampled, ..Self::default() }
     }
 
-    pub fn add(&mut self, row: &[u8]) {
+    /// Takes a line of COPY's text. Its last NULLs do not count, as a table can gain columns.
+    pub fn add(&mut self, line: &[u8]) {
+        let mut row = line.strip_suffix(b"\n").unwrap_or(line);
+        while let Some(shorter) = row.strip_suffix(b"\t\\N") {
+            row = shorter;
+        }
         self.rows += 1;
         self.digest.update(row);
+        self.digest.update(b"\n");
         if self.beginnings.contains_key(&self.rows) {
             self.beginnings.insert(self.rows, Some(self.digest()));
         }

@@ -207,6 +207,10 @@ async fn a_changed_file_adds_no_row_twice() {
         assert!(message.contains(expected), "{message} lacks {expected}");
         assert_eq!(desk.rows(&format!("SELECT n FROM {table} ORDER BY n")).await.join(" "), after);
     }
+
+    desk.client.batch_execute("ALTER TABLE t ADD later text").await.unwrap();
+    desk.write("n.csv", "n\n7");
+    assert!(desk.run(&["load", "t", "n.csv"]).unwrap().contains("are in t already"));
 }
 
 #[tokio::test]
