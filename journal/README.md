@@ -10,6 +10,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |
 | [corrections](corrections.md) | Deleting rows from many regions and every view in one epoch |
 | [moves](moves.md) | Sending rows to their home regions, unseen |
+| [backup](backup.md) | Rows as Parquet and views' state as stored; why restoring slept |
+| [format](format.md) | Holding the stored format still |
 
 | the cluster | the decision |
 |---|---|

@@ -12,7 +12,7 @@ of ordinary work, eight more stored or sent types changed. The compiler notices 
 |---|---|---|
 | A postcard type | As damage, or as another variant | A list of all declarations |
 | Hand-written encodings, filters, `raft-engine`'s files, Parquet | As damage, or as a lookup that misses | The archive, whose answers include lookups by key |
-| A view's graph. It is planned from SQL at each start, and columns are even ordered by DataFusion's text for an expression. | Silently, as one operator reading another's state | Recorded graphs of 337 views |
+| A view's graph. It is planned from SQL at each start, and columns are even ordered by DataFusion's text for an expression. | Silently, as one operator reading another's state | Recorded graphs of 344 views |
 | A row's home, which for dates, floats and numerics hashes Arrow's text for the value | Silently, as rows in a region that a query skips | A test of the hash and of each type's text |
 
 ## Options

@@ -2,6 +2,8 @@
 
 mod backups;
 mod buckets;
+mod format;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod sampler;
+mod types;

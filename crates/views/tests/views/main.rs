@@ -10,6 +10,7 @@ mod corrections;
 mod engine;
 mod generator;
 mod halvard;
+mod layout;
 mod life;
 mod postgres;
 mod random;

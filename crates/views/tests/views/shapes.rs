@@ -12,7 +12,7 @@ use crate::halvard::time;
 use crate::schema;
 use crate::world::World;
 
-const SCRIPT: &str = include_str!("shapes.sql");
+pub const SCRIPT: &str = include_str!("shapes.sql");
 
 fn value(random: &mut Rng, column: &Column, now: Timestamp) -> ScalarValue {
     match column.data_type {

@@ -14,7 +14,7 @@ use crate::world::{Row, World};
 
 const SCALE: f64 = 0.002;
 
-const TABLES: &str = "
+pub const TABLES: &str = "
 CREATE TABLE region (r_regionkey int PRIMARY KEY, r_name text, r_comment text);
 CREATE TABLE nation (n_nationkey int PRIMARY KEY, n_name text, n_regionkey int, n_comment text);
 CREATE TABLE supplier (s_suppkey int PRIMARY KEY, s_name text, s_address text, s_nationkey int,
@@ -60,7 +60,7 @@ const PARAMETERS: [&str; 22] = [
     "13|31|23|29|30|18|17",
 ];
 
-fn query(number: usize) -> String {
+pub fn query(number: usize) -> String {
     let mut text =
         tpchgen::q_and_a::queries::query(number as i32).unwrap().replace(" day (3)", " day");
     for (index, value) in PARAMETERS[number - 1].split('|').collect_vec().iter().enumerate().rev() {
