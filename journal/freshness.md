@@ -37,13 +37,16 @@ Freshness comes first, so we kept the threads.
 
 ## What that run showed next
 
-These four were found on a machine at a load of 60 to 100, where times mean little. Only their sum was
-measured on a quiet one, in [Performance](../docs/performance.md).
+These were found on a machine at a load of 60 to 100, where times mean little. Only their sum, with
+[a third less memory to fault in](memory.md#the-allocator), was measured on a quiet one, in
+[Performance](../docs/performance.md). At a load of about 25, two alternating pairs of 9 s took reading from 179 and 213 ms
+to 111 and 101, and the owners' stages from 213 and 282 ms to 101 and 93.
 
-**Staging had become the longest step.** Each node syncs 60 MiB, and did so 4 MiB at a time, so that a commit
-record never waits long. Three writers of 60 MiB took 138 to 271 ms that way, and 78 to 141 ms with 16 MiB.
-A fixed 16 MiB would hold up small writes for 160 ms on a slow disk, so a batch is now what the disk
-lately saved in 20 ms, between those two sizes. Starting the write-back early made no clear difference.
+**Staging had become the longest step, and still is.** Each node syncs 60 MiB, 4 MiB at a time, so that a commit
+record never waits long. On the busy machine three writers of 60 MiB took 138 to 271 ms that way, and 78 to 141 ms
+with 16 MiB, so we sized batches by the disk's recent speed. **That was a wrong guess, and was taken out.** At a load
+of 17 the medians were 107 and 90 ms, real staging was no quicker, and the commit record waited about 15 ms longer. Three
+nodes on one disk are bound by its 1.8 GB/s, and only fewer bytes would help.
 
 **Readers' threads used about 25 ms of CPU each, and the step took 100.** Rows were dealt out beforehand, so the
 epoch waited for whichever thread had a backlog's rows, a page fault or no core. Threads now take pieces of about
@@ -60,7 +63,8 @@ second purge is due.
 | Deleting 7 GB at once, on a file system that discards | Deleted 3.6 GB of new files, and 6.7 GB of older ones, beside a writer that synced | No sync took over 30 ms, so deletions are not paced. |
 | Copying forward what is still alive | Watched the log's folders each second | In four seconds the three nodes read 1.4 GB back from the disk and rewrote over 400 MB, for partitions whose checkpoints were seconds away. |
 
-A purge now copies at most 1 part in 128 of young files, while the disk has room. Our first try asked that only of
+A purge now copies at most 1 part in 128 of young files, while the disk has room, and the same minute
+rewrote 48 MB. Our first try asked that only of
 a run's last file, and changed nothing: a file holds a third of an epoch, so many have none of a given partition.
 The stall did not show on the busy machine, so
 **this is a likely cause and not a proven one.**

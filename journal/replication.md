@@ -40,7 +40,7 @@ rest. A turn now takes all that is queued, and the next tick is counted from the
 ## Small writes beside large ones
 
 State groups' appends use the bulk connection. On the disk, small writes overtake large ones, and a
-sync takes no more large writes once it has 4 MiB of them, or [up to 16 on a quick disk](freshness.md#what-that-run-showed-next).
+sync takes no more large writes once it has 4 MiB of them.
 
 | machine's load | meta, 500 B: p50, p99 | regions, 30 KB: p50, p99 | state, 8.3 MB: p50, p99 | cores |
 |---|---|---|---|---|

@@ -4,7 +4,6 @@
 //! Each group's writes keep their order. Between groups, small writes overtake large ones, so that
 //! a burst of view state delays a commit record by one bounded batch and not by the whole burst.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +16,8 @@ use crate::log::{Log, Write};
 
 /// A write of at most this size is small.
 const SMALL_BYTES: usize = 256 << 10;
-/// A batch takes no more large writes once it has as much as the disk saves in this time...
-const LARGE_BATCH_TIME: Duration = Duration::from_millis(20);
-/// ...within these bounds. Each sync has a fixed cost, so a quick disk is quicker still with more.
-const LARGE_BATCH_BYTES: RangeInclusive<usize> = 4 << 20..=16 << 20;
+/// A batch takes no more large writes once it has this much of them.
+const LARGE_BATCH_BYTES: usize = 4 << 20;
 /// A batch takes nothing more once it has this much.
 const BATCH_BYTES: usize = 32 << 20;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
@@ -77,11 +74,10 @@ impl Writer {
 }
 
 async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(Synced)) {
-    let (mut queue, mut room_bytes) = (Vec::new(), *LARGE_BATCH_BYTES.start());
+    let mut queue = Vec::new();
     loop {
         queue.extend(if queue.is_empty() { incoming.take().await } else { incoming.take_now() });
-        let (writes, receipts): (Vec<_>, Vec<_>) =
-            take_batch(&mut queue, room_bytes).into_iter().unzip();
+        let (writes, receipts): (Vec<_>, Vec<_>) = take_batch(&mut queue).into_iter().unzip();
         let writes = Arc::new(writes);
         let started = Instant::now();
         while let Err(error) = log.write(writes.clone()).await {
@@ -91,11 +87,10 @@ async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(S
             // Meanwhile the disk counts as stuck, and the node as dead.
             tokio::time::sleep(FULL_DISK_RETRY).await;
         }
-        let (took, bytes) = (started.elapsed(), writes.iter().map(Write::bytes).sum());
-        if took >= SLOW_SYNC {
-            tracing::warn!(?took, bytes, "the disk is slow to sync the log");
+        if started.elapsed() >= SLOW_SYNC {
+            let bytes: usize = writes.iter().map(Write::bytes).sum();
+            tracing::warn!(took = ?started.elapsed(), bytes, "the disk is slow to sync the log");
         }
-        room_bytes = room_after(bytes, took).unwrap_or(room_bytes);
         let mut synced = Synced::default();
         for (write, receipt) in writes.iter().zip(receipts) {
             match receipt {
@@ -110,19 +105,12 @@ async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(S
     }
 }
 
-/// How much of large writes later batches may take. A small batch does not tell.
-fn room_after(bytes: usize, took: Duration) -> Option<usize> {
-    let (least, most) = LARGE_BATCH_BYTES.into_inner();
-    let in_time = bytes as f64 * LARGE_BATCH_TIME.div_duration_f64(took);
-    (bytes >= least).then(|| (in_time as usize).clamp(least, most))
-}
-
-fn take_batch(queue: &mut Vec<Queued>, room_bytes: usize) -> Vec<Queued> {
+fn take_batch(queue: &mut Vec<Queued>) -> Vec<Queued> {
     let (mut total_bytes, mut large_bytes, mut held_back) = (0, 0, Set::default());
     let goes_now = |(write, _): &mut Queued| {
         let bytes = write.bytes();
         let is_large = bytes > SMALL_BYTES;
-        let fits = total_bytes < BATCH_BYTES && (!is_large || large_bytes < room_bytes);
+        let fits = total_bytes < BATCH_BYTES && (!is_large || large_bytes < LARGE_BATCH_BYTES);
         if !fits || held_back.contains(&write.group) {
             held_back.insert(write.group);
             return false;
@@ -142,14 +130,6 @@ mod tests {
     use crate::wire::{Mark, new_entry};
 
     #[test]
-    fn batches_follow_the_speed_of_the_disk() {
-        let room_mib =
-            |mib: usize, ms| Some(room_after(mib << 20, Duration::from_millis(ms))? >> 20);
-        assert_eq!([room_mib(4, 10), room_mib(4, 0), room_mib(16, 500)], [8, 16, 4].map(Some));
-        assert_eq!(room_mib(1, 500), None);
-    }
-
-    #[test]
     fn small_writes_overtake_only_other_groups() {
         let queued = |(region, bytes): (u32, usize)| {
             let write = Write {
@@ -163,10 +143,7 @@ mod tests {
         };
         let mut queue = Vec::from([(1, 5 << 20), (2, 6 << 20), (2, 10), (3, 20)].map(queued));
         let mut next_sizes = || -> Vec<_> {
-            take_batch(&mut queue, 4 << 20)
-                .iter()
-                .map(|(write, _)| write.entries[0].data.len())
-                .collect()
+            take_batch(&mut queue).iter().map(|(write, _)| write.entries[0].data.len()).collect()
         };
         assert_eq!(next_sizes(), [5 << 20, 20]);
         assert_eq!(next_sizes(), [6 << 20, 10]);
