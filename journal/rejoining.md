@@ -70,8 +70,9 @@ forgetful disk allowed, the 35th seed lost a committed entry. In detail:
   at that. But starting two lost nodes on empty folders is the obvious thing for an operator to do, and
   the cluster then went on at once and called itself healthy, free to reuse positions that were pinned. An empty
   replica, unlike an old one, knows what it is. It now says so with its vote, and no election is won
-  while most voters are empty. A group that is known to have committed nothing is exempt, because a slow
-  founder is empty too.
+  while most voters are empty. A group that has never had a leader is exempt, because a slow
+  founder is empty too. We first judged that by the commit position, which an idle replica never stores,
+  so an idle region still went on by itself.
 - An old copy remembers an old membership. If the other members of that one have all left the group
   *and* lost their tombstones since, they answer as empty replicas, and a second group forms. That
   takes another disk forgetting after the copy was made. A copy from when the group had one member

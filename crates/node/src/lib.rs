@@ -214,7 +214,9 @@ impl Node {
     /// Whether it has joined and caught up, so that the next node may be restarted.
     pub fn is_ready(&self) -> bool {
         *self.phase.borrow() == Phase::Joined
-            && self.cluster().is_ok_and(|cluster| cluster.is_caught_up())
+            && self.cluster().is_ok_and(|cluster| {
+                cluster.is_caught_up() && !repair::is_due(cluster, &self.replicas)
+            })
     }
 
     /// Hands over leaderships, and stops.

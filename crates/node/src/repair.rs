@@ -15,9 +15,11 @@ use tidemark_base::{GroupId, env};
 use tidemark_cluster::{Cluster, requests};
 use tokio::time::{Instant, sleep};
 
-use crate::replicas::{Machine, Replica, Replicas};
+use crate::replicas::{Life, Machine, Replica, Replicas};
 
 const POLL: Duration = Duration::from_secs(1);
+/// A replica is discarded only beside this many sound ones.
+const LEAST_OTHERS: usize = 2;
 const SCRUB_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// After a pass, the scrub rests this long, and this many times as long as the pass took.
 const SCRUB_REST: Duration = Duration::from_secs(10);
@@ -42,6 +44,19 @@ pub(crate) fn start(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {
     });
     tokio::spawn(keep_scrubbing(replicas.clone()));
     tokio::spawn(keep_repairing(cluster, replicas));
+}
+
+/// Whether a replica is known to be damaged, and has others enough to be rebuilt from.
+pub(crate) fn is_due(cluster: &Cluster, replicas: &Replicas) -> bool {
+    let topology = cluster.topology();
+    replicas.all().into_iter().any(|(group, Replica { life, .. })| {
+        topology.replicas(group).len() > LEAST_OTHERS && is_damaged(cluster, group, &life)
+    })
+}
+
+/// The host also knows of damage that another node found in this one's checkpoint.
+fn is_damaged(cluster: &Cluster, group: GroupId, life: &Life) -> bool {
+    life.is_damaged.load(SeqCst) || cluster.host().status(group).is_some_and(|it| it.is_damaged)
 }
 
 async fn keep_scrubbing(replicas: Arc<Replicas>) {
@@ -82,10 +97,7 @@ async fn keep_repairing(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {
         // Two that keep meeting each other must come apart.
         sleep(POLL + Duration::from_millis(env::random() % 100)).await;
         for (group, Replica { life, .. }) in replicas.all() {
-            // The host also knows of damage that another node found in this one's checkpoint.
-            let is_damaged = life.is_damaged.load(SeqCst)
-                || cluster.host().status(group).is_some_and(|status| status.is_damaged);
-            if !is_damaged || life.is_leaving.swap(true, SeqCst) {
+            if !is_damaged(&cluster, group, &life) || life.is_leaving.swap(true, SeqCst) {
                 continue;
             }
             let is_the_same =
@@ -111,5 +123,5 @@ async fn are_others_staying(cluster: &Cluster, group: GroupId) -> bool {
     }
     let others = members.filter(|member| member.node != cluster.id());
     let answers = join_all(others.map(|it| cluster.net().call(it.node, IsStaying(group)))).await;
-    answers.len() >= 2 && answers.into_iter().all(|answer| answer == Ok(true))
+    answers.len() >= LEAST_OTHERS && answers.into_iter().all(|answer| answer == Ok(true))
 }

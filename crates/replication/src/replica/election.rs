@@ -234,11 +234,11 @@ impl Replica {
         })
     }
 
-    /// Founders may be empty because they are slow. Once more than the founding entry has been
-    /// committed, a majority has had a log.
+    /// Before a group's first leader, founders may be empty because they are slow. The commit
+    /// position cannot tell that time apart, since an idle replica never stores it.
     fn has_lost_majority(&self) -> bool {
         let is_empty = |id| self.grant_of(id).is_some_and(|grant| grant.is_empty);
-        self.committed().max(self.machine_opened_at) > FOUNDING_POSITION
+        self.last_position() > FOUNDING_POSITION
             && self.membership.agrees(|id| (is_empty(id), true))
     }
 
@@ -259,7 +259,8 @@ impl Replica {
             return None;
         }
         if !self.membership.is_voter(self.id) {
-            return Some("this replica has no vote, and no leader has reached it".into());
+            let state = if self.last_position() == 0 { "is empty" } else { "has no vote" };
+            return Some(format!("this replica {state}, and no leader has reached it"));
         }
         if self.election.has_lost_majority {
             return Some(LOST_MAJORITY.into());

@@ -188,6 +188,22 @@ async fn two_return_empty_and_the_third_waits_for_an_operator() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_survivor_that_has_stored_no_commit_waits_too() {
+    let mut rig = Rig::found_idle(3).await;
+    write_past_node_3(&mut rig).await;
+    for node in 1..=3 {
+        rig.kill(node).await;
+    }
+    rig.network.heal();
+    for node in [1, 2] {
+        rig.start_with(node, Disk::empty()).await;
+    }
+    rig.start(3).await;
+    pass(20.0).await;
+    assert_eq!(rig.leaders(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_only_copy_is_never_destroyed() {
     let mut rig = Rig::found(1).await;
     rig.kill(1).await;

@@ -118,6 +118,14 @@ pub async fn pass(seconds: f64) {
 impl Rig {
     /// Starts `count` nodes, and founds the group on the first three.
     pub async fn found(count: u32) -> Self {
+        let mut rig = Self::found_idle(count).await;
+        rig.write(5).await;
+        rig.settle().await;
+        rig
+    }
+
+    /// The same, without a first few writes.
+    pub async fn found_idle(count: u32) -> Self {
         env::simulate(<_>::default());
         env::seed_random(1);
         let (hosts, disks, saved) = <_>::default();
@@ -128,7 +136,6 @@ impl Rig {
             rig.hosts[&node].found(vec![(GROUP, founders.clone())]).await.unwrap();
         }
         assert_eq!(rig.leader().await, 1);
-        rig.write(5).await;
         rig.settle().await;
         rig
     }
