@@ -66,3 +66,8 @@ A district's query reads a hundredth of the stream, but its keys are known only 
 busy analysts it waited among the scans, 10 s for 0.1 s of work. So it now runs on trial until it comes to
 a wide stage. With as many trials as scans at a time, the wait only moved to the trials' queue: a p95 of
 12 and 13 s. With four times as many it was 8 s. Those are single runs of 15 s on a machine at load 80.
+
+On a quiet machine, over 120 s at the full rate, district queries then had a p95 of 2 s. The analysts
+gathered in the scans' queue instead, for up to 118 s, and freshness missed its aim with a p99 of 5.5 s.
+Before trials existed it had been 1.8 s, but over 30 s and far fewer rows. We did not run the two side
+by side, so more queries at a time may be part of the cause. Niceness has not been enough.
