@@ -5,6 +5,7 @@
 Halvard's dense profile sends 2,400 writes a second, each `SET write_id`, a binary COPY of 1,250
 rows and `SHOW last_write`, and the whole system has 900 ns of CPU for a row. Drivers meanwhile
 expect PostgreSQL's transactions, although a transaction here is one entry in one region's log.
+[Drivers](drivers.md) has what their defaults then asked for.
 
 ## How much of pgwire to use
 
@@ -66,13 +67,6 @@ a client must send Flush or Sync before it may expect a reply.
 
 A cancel or timeout while the node has the write cannot say `57014`, which promises that nothing was
 saved. One flag, set around that call, turns any error into `40003`.
-
-## Definitions inside transactions
-
-They cannot be rolled back. Running them anyway makes ROLLBACK lie. Dropping the new table at
-ROLLBACK would destroy what other connections wrote to it meanwhile. So a block refuses them, at the
-price that psycopg needs autocommit for DDL. Several statements sent together may define, since every
-schema script does, and a failure then warns of what stays.
 
 ## Wrong guesses
 
