@@ -33,6 +33,10 @@ The history check found two more. `ROLLBACK TO` kept the keys that an `UPDATE` h
 refused an ORM's retry. And a named `TRUNCATE` saved its name without using it up, so the next write
 was dropped as a repeat. The name is now used up where it is saved, whatever statement led there.
 
+A review found that `INSERT INTO done SELECT * FROM inbox; DELETE FROM inbox` lost another
+connection's last second of rows, every time: the query read the current epoch, and the `DELETE`
+every saved write. Any write that reads a stream or a view now flushes first, which costs an epoch.
+
 ## The worst gap
 
 `scripts/time-clients` put each driver beside PostgreSQL 15. Bulk loads and long reads were level or

@@ -278,11 +278,12 @@ pub(super) fn is_guarded(plan: &Plan) -> bool {
     matches!(plan.action, Action::Update(_) | Action::Delete(_))
 }
 
-/// UPDATE and DELETE act on every saved write. Those to keyed tables are acknowledged only once an
-/// epoch has them, so the current epoch is enough unless the statement reads something else.
+/// UPDATE and DELETE act on every saved write. So does INSERT's query, or a DELETE after it would
+/// remove rows that it had not copied. Writes to keyed tables are acknowledged only once an epoch
+/// has them, so the current epoch is enough unless the statement reads something else.
 fn needs_flush(plan: &Plan) -> bool {
     let is_keyed = |relation: &Arc<Relation>| matches!(relation.kind, Kind::Keyed { .. });
-    is_guarded(plan) && !plan.reads.iter().all(is_keyed)
+    !matches!(plan.action, Action::Read) && !plan.reads.iter().all(is_keyed)
 }
 
 /// The types that a plan needs for these values. A numeric is never rounded to fit a plan.
