@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, within};
 use crate::record::{Action, Failure, When};
 use crate::run::MOST_WATCHED_NODES;
 use crate::schema::{DRAFTED_ROWS, EVENTS, STREAMS};
@@ -18,7 +18,7 @@ impl Client {
         let (connection, id) = (self.connect().await?, self.shared.next_id());
         let index = self.random.usize(..Shape::VIEWED.len());
         let shape = Shape::VIEWED[index];
-        let sql = match self.random.u32(..195) {
+        let sql = match self.random.u32(..225) {
             0..30 => return self.define(shape).await,
             30..60 => {
                 let describe = |result| Action::Replace(id, result);
@@ -36,6 +36,7 @@ impl Client {
             // It changes no value, but would bring its rows back if it outlived a TRUNCATE.
             145..160 => "UPDATE history_jottings SET w = w".to_owned(),
             160..190 => return self.recreate(&connection, id).await,
+            190..220 => return self.archive(&connection, id).await,
             _ => format!(
                 "BEGIN; TRUNCATE history_samples; DROP TABLE {} CASCADE; ROLLBACK",
                 STREAMS[EVENTS]
@@ -113,6 +114,43 @@ impl Client {
         let describe = |rows| Ok(Action::Recreated(outcomes, rows));
         connection.observe(&format!("SELECT life, writer FROM {table}"), describe).await?;
         connection.statement(&format!("DROP TABLE IF EXISTS {table}")).await
+    }
+
+    /// Copies another connection's rows to a second table, and removes them from the first, in a block.
+    async fn archive(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
+        let [from, to] =
+            ["inbox", "done"].map(|it| format!("history_{it}_{}_{id}", self.shared.run_name));
+        for table in [&from, &to] {
+            connection.statement(&format!("CREATE TABLE {table} (n bigint)")).await?;
+        }
+        let fill = format!("INSERT INTO {from} SELECT * FROM generate_series(1, {DRAFTED_ROWS})");
+        connection.statement(&fill).await?;
+        self.move_on().await;
+
+        let (connection, truncates) = (self.connect().await?, self.random.bool());
+        let remove = if truncates { "TRUNCATE" } else { "DELETE FROM" };
+        let sql = format!("BEGIN; INSERT INTO {to} SELECT * FROM {from}; {remove} {from}; COMMIT");
+        let outcome = match self.random.u32(..4) {
+            0 => {
+                within(
+                    Duration::from_millis(self.random.u64(..300)),
+                    connection.client.batch_execute(&sql),
+                )
+                .await
+            }
+            _ => connection.statement(&sql).await,
+        };
+        connection.cut();
+        self.move_on().await;
+
+        let connection = self.connect().await?;
+        connection.flush().await?;
+        let counts = format!("SELECT (SELECT count(*) FROM {from}), (SELECT count(*) FROM {to})");
+        let describe = |rows: Vec<[i64; 2]>| {
+            Ok(Action::Archived { truncates, outcome, counts: rows.concat() })
+        };
+        connection.observe(&counts, describe).await?;
+        connection.statement(&format!("DROP TABLE IF EXISTS {from}, {to}")).await
     }
 
     /// Creates and fills a table in a block, and then looks for it from another connection.

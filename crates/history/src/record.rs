@@ -44,6 +44,12 @@ pub enum Action {
     Draft(u64, Result<(), Failure>),
     /// How many rows that table has after a later FLUSH, if it exists.
     Drafted(u64, Option<i64>),
+    /// A block has moved one table's rows to another, and each has so many after a later FLUSH.
+    Archived {
+        truncates: bool,
+        outcome: Result<(), Failure>,
+        counts: Vec<i64>,
+    },
     /// What each writer of a table was told, before and after it was dropped and created again, and
     /// the life and writer of each row that it then has.
     Recreated([Vec<Result<(), Failure>>; 2], Vec<[i64; 2]>),

@@ -102,6 +102,7 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
         }
         Action::Traded(lots) => ("lots traded in explained scans", *lots),
         Action::Recreated(..) => ("tables dropped and created again", 1),
+        Action::Archived { .. } => ("blocks that moved a table's rows", 1),
         Action::Widened(..) => ("reads of added columns", 1),
         Action::Load(_, _, Ok(())) => ("loads", 1),
         Action::Load(_, _, Err(_)) => ("loads cut short", 1),

@@ -113,7 +113,7 @@ pub fn check_truncations(history: &History, places: &Places, verdict: &mut Verdi
     }
 }
 
-/// A commit defines first and then saves the rows, so one in doubt may leave its table empty.
+/// A commit creates, then saves the rows, then truncates. One in doubt may have stopped in between.
 pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
     let mut outcomes = BTreeMap::new();
     for event in events {
@@ -128,6 +128,19 @@ pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
                 if !is_allowed {
                     let outcome = outcomes.get(table);
                     let detail = format!("table {table} has {rows:?} rows after {outcome:?}");
+                    verdict.broken(Promise::Blocks, detail);
+                }
+            }
+            Action::Archived { truncates, outcome, counts } => {
+                let is_in_doubt = outcome.as_ref().is_err_and(Failure::is_in_doubt);
+                let is_allowed = match counts[..] {
+                    [0, DRAFTED_ROWS] => outcome.is_ok() || is_in_doubt,
+                    [DRAFTED_ROWS, 0] => outcome.is_err(),
+                    [DRAFTED_ROWS, DRAFTED_ROWS] => *truncates && is_in_doubt,
+                    _ => false,
+                };
+                if !is_allowed {
+                    let detail = format!("{:?} at {} us", event.action, event.start_us);
                     verdict.broken(Promise::Blocks, detail);
                 }
             }

@@ -117,3 +117,17 @@ fn a_row_that_goes_to_a_dropped_table_or_outlives_it() {
     assert_eq!(found(Ok(()), &[[0, 0], [1, 0]]), [Recreation]);
     assert_eq!(found(error("40001"), &[[1, 0]]), [Recreation]);
 }
+
+#[test]
+fn a_block_that_loses_the_rows_that_it_moves() {
+    const ALL: i64 = DRAFTED_ROWS;
+    let found = |truncates, outcome, counts: [i64; 2]| {
+        broken(|it| it.push(4, Action::Archived { truncates, outcome, counts: counts.into() }))
+    };
+    assert_eq!(found(true, Ok(()), [0, ALL]), []);
+    assert_eq!(found(true, error("40003"), [ALL, ALL]), []);
+    assert_eq!(found(false, error("40003"), [ALL, ALL]), [Blocks]);
+    assert_eq!(found(true, error("40003"), [0, 0]), [Blocks]);
+    assert_eq!(found(true, Ok(()), [ALL, 0]), [Blocks]);
+    assert_eq!(found(true, error("40001"), [0, ALL]), [Blocks]);
+}
