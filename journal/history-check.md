@@ -166,10 +166,15 @@ definitions, rights, loads and backups, which other pages promised. It has them 
 | One run in about twenty | Creating a view failed with `42P01` while the view that it reads was replaced. A loop of the two showed that dropping such a reader also cancelled the replacement. | Both are fixed. |
 | Trying each kind of statement under a `write_id`, by hand | `TRUNCATE` did not use its name up. The next, unnamed `INSERT` was then taken for a repeat: **acknowledged, and dropped**. No recorded client names a `TRUNCATE`. | Any save uses its name up, and a named `TRUNCATE` of a stream is refused. |
 
+The worst bug of all was found by reading the code, not by this check. `INSERT ... SELECT` read the current epoch, while a
+`DELETE` or `TRUNCATE` in the same block removed every saved row, so rows that another connection had just saved were lost. A
+client now moves a table's rows in that way. Before the fix 8 of its 15 blocks broke `Blocks`, and after it none of 17.
+
 `damage-files` and then `empty` on another node once left a region down for good. The first node had just deleted its damaged
 replica, so two disks had forgotten, and a group no longer elects a leader then. That is more than is promised, so the
 injector was wrong. Waiting until every damaged file was gone took 68 s in one run, probably for a file that only old epochs
 read. It now waits for one pass of the scrub, and while damage remains no other node's disk forgets.
+The node had also answered `/readyz` between finding the damage and deleting the replica, and no longer does.
 
 Two more failures were the tester's own. A run that was started in the background got SIGHUP again. And the script that
 restarted nodes on separate machines took a dying process for a live one, so one node stayed down for five minutes
