@@ -119,6 +119,12 @@ impl Cluster {
         self.known.subscribe()
     }
 
+    /// Waits until the meta leader has answered another of this node's reports.
+    pub async fn next_report(&self) {
+        let before = self.known.borrow().heard_at;
+        let _ = self.known().wait_for(|known| known.heard_at != before).await;
+    }
+
     pub fn topology(&self) -> Arc<Topology> {
         self.known.borrow().topology.clone()
     }

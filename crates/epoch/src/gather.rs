@@ -95,7 +95,7 @@ impl Gathering {
 
 impl Participant {
     /// Fails only if this node's own reading does.
-    pub async fn gather(
+    pub(crate) async fn gather(
         &self,
         job: &Job,
         task: TaskId,
@@ -156,7 +156,7 @@ impl Participant {
     }
 
     /// A source's part: reads its regions for `reader`.
-    pub async fn supply(&self, reader: NodeId, fetch: Fetch) -> Result<ReadReply> {
+    pub(crate) async fn supply(&self, reader: NodeId, fetch: Fetch) -> Result<ReadReply> {
         let Fetch { job, task, round, starts } = fetch;
         let (reply, parcels) = self.read_here(&job, starts).await?;
         let id = Edge::Source(task, round).id(job.attempt());

@@ -29,11 +29,17 @@ mod transfer;
 use std::sync::Arc;
 
 pub use compute::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
+pub use participant::Participant;
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 
 /// Serves this node's part of every epoch, and coordinates them while it leads the meta group.
-pub fn start(cluster: Arc<Cluster>, exchange: Exchange, compute: Arc<dyn Compute>) {
-    participant::Participant::start(cluster.clone(), exchange, compute);
+pub fn start(
+    cluster: Arc<Cluster>,
+    exchange: Exchange,
+    compute: Arc<dyn Compute>,
+) -> Arc<Participant> {
+    let participant = Participant::start(cluster.clone(), exchange, compute);
     tokio::spawn(coordinator::run(cluster));
+    participant
 }

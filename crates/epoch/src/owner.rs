@@ -21,7 +21,7 @@ const LEADERLESS_FOR: Duration = Duration::from_secs(2);
 type Fragments = Vec<(PartitionId, Box<dyn Fragment>)>;
 
 impl Participant {
-    pub async fn own(&self, Own { job, tasks, bases }: Own) -> Result<OwnReply, Failure> {
+    pub(crate) async fn own(&self, Own { job, tasks, bases }: Own) -> Result<OwnReply, Failure> {
         let started = Instant::now();
         let received = self.collected(job.attempt(), &tasks).await?;
         let pins = received.trailers.iter().map(|trailer| codec::from_slice::<Vec<Pin>>(trailer));

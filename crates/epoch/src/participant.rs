@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -16,19 +17,26 @@ use crate::Compute;
 use crate::protocol::{Collect, Failure, Fetch, IsCollecting, Own, Ping, Read, TaskId};
 use crate::transfer::{Edge, Received};
 
+const IDLE_POLL: Duration = Duration::from_millis(5);
+
 /// Takes in one reader's parcels, and stops when it is dropped.
 type Collector = JoinSet<Result<Received>>;
 
 pub struct Participant {
-    pub cluster: Arc<Cluster>,
-    pub exchange: Exchange,
-    pub compute: Arc<dyn Compute>,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) exchange: Exchange,
+    pub(crate) compute: Arc<dyn Compute>,
+    /// Each piece of work under way subscribes to it.
     newest: watch::Sender<Attempt>,
     collectors: Mutex<BTreeMap<(Attempt, TaskId), Collector>>,
 }
 
 impl Participant {
-    pub fn start(cluster: Arc<Cluster>, exchange: Exchange, compute: Arc<dyn Compute>) {
+    pub(crate) fn start(
+        cluster: Arc<Cluster>,
+        exchange: Exchange,
+        compute: Arc<dyn Compute>,
+    ) -> Arc<Self> {
         let (net, mut known) = (cluster.net().clone(), cluster.known());
         let (newest, collectors) = Default::default();
         let participant = Arc::new(Self { cluster, exchange, compute, newest, collectors });
@@ -48,12 +56,24 @@ impl Participant {
             Ok(this.unless_superseded(own.job.attempt(), this.own(own)).await)
         });
         // A node that has no part in later attempts hears of them only this way.
+        let this = participant.clone();
         tokio::spawn(async move {
             while known.changed().await.is_ok() {
                 let attempt = known.borrow_and_update().news.last_attempt;
-                participant.hear_of(attempt);
+                this.hear_of(attempt);
             }
         });
+        participant
+    }
+
+    /// Waits until a node that has handed over its leaderships can stop without failing an attempt.
+    pub async fn retire(&self) {
+        // The second report is sure to have left after the handover. No later attempt chooses this node.
+        self.cluster.next_report().await;
+        self.cluster.next_report().await;
+        while self.newest.receiver_count() > 0 || !self.collectors.lock().is_empty() {
+            tokio::time::sleep(IDLE_POLL).await;
+        }
     }
 
     fn hear_of(&self, attempt: Attempt) {
@@ -89,7 +109,7 @@ impl Participant {
     }
 
     /// The parcels of these tasks. Those of the attempt's other tasks are dropped.
-    pub async fn collected(&self, attempt: Attempt, tasks: &[TaskId]) -> Result<Received> {
+    pub(crate) async fn collected(&self, attempt: Attempt, tasks: &[TaskId]) -> Result<Received> {
         let chosen: Vec<_> = {
             let mut collectors = self.collectors.lock();
             let chosen = tasks.iter().map(|task| collectors.remove(&(attempt, *task))).collect();

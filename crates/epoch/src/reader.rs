@@ -7,7 +7,10 @@ use crate::protocol::{Failure, IsCollecting, Read, ReadReply, while_reachable};
 use crate::transfer::{self, Edge};
 
 impl Participant {
-    pub async fn read(&self, Read { job, task, sources }: Read) -> Result<ReadReply, Failure> {
+    pub(crate) async fn read(
+        &self,
+        Read { job, task, sources }: Read,
+    ) -> Result<ReadReply, Failure> {
         let started = tokio::time::Instant::now();
         let (mut reply, mut parcels) = self.gather(&job, task, sources).await?;
         let gathered = started.elapsed();

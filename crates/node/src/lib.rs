@@ -28,7 +28,7 @@ mod view_list;
 mod writes;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -109,6 +109,7 @@ pub struct Node {
     paces: Paces,
     holds: backup::Holds,
     cluster: OnceLock<Arc<Cluster>>,
+    participant: OnceLock<Arc<tidemark_epoch::Participant>>,
     phase: watch::Sender<Phase>,
 }
 
@@ -148,6 +149,7 @@ impl Node {
             paces: Paces::default(),
             holds: Default::default(),
             cluster: OnceLock::new(),
+            participant: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
         });
         node.serve_status();
@@ -189,7 +191,9 @@ impl Node {
         let dataflow =
             Dataflow::new(cluster.clone(), replicas.clone(), self.plans.clone(), budgets);
         let dataflow = Arc::new(dataflow);
-        tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone());
+        self.participant.get_or_init(|| {
+            tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone())
+        });
         repair::start(cluster.clone(), replicas.clone());
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
@@ -219,11 +223,14 @@ impl Node {
             })
     }
 
-    /// Hands over leaderships, and stops.
+    /// Hands over leaderships, finishes its part of the running epoch, and stops.
     pub async fn shutdown(&self) {
         if let Ok(cluster) = self.cluster() {
+            let deadline = tokio::time::Instant::now() + HAND_OVER_WITHIN;
             if let Err(error) = cluster.hand_over(HAND_OVER_WITHIN).await {
                 tracing::warn!(%error, "stopping without a complete handover");
+            } else if let Some(participant) = self.participant.get() {
+                let _ = tokio::time::timeout_at(deadline, participant.retire()).await;
             }
             cluster.host().shutdown().await;
         }
@@ -280,9 +287,9 @@ impl Node {
     }
 
     /// Reports that reading a local replica gave `CORRUPTED`, so that it is rebuilt.
-    pub fn report_damage(&self, group: GroupId) {
+    pub fn report_damage(&self, group: GroupId, error: &tidemark_base::Error) {
         if let Some(replica) = self.replicas.get(group) {
-            replica.life.is_damaged.store(true, SeqCst);
+            replica.note_damage(error);
         }
     }
 }

@@ -65,14 +65,14 @@ async fn keep_scrubbing(replicas: Arc<Replicas>) {
         sleep(SCRUB_REST + took * SCRUB_RESTS_PER_PASS).await;
         let started = Instant::now();
         let groups: Vec<_> = replicas.all().into_iter().map(|(group, _)| group).collect();
-        for (group, replica) in groups.into_iter().filter_map(|id| Some((id, replicas.get(id)?))) {
-            env::blocking(move || scrub(group, &replica)).await;
+        for replica in groups.into_iter().filter_map(|group| replicas.get(group)) {
+            env::blocking(move || scrub(&replica)).await;
         }
         took = started.elapsed();
     }
 }
 
-fn scrub(group: GroupId, replica: &Replica) {
+fn scrub(replica: &Replica) {
     let pace = |bytes: u64| {
         std::thread::sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S));
     };
@@ -84,12 +84,7 @@ fn scrub(group: GroupId, replica: &Replica) {
         // The damaged file, if there was one, has expired or been dropped.
         replica.life.is_damaged.store(false, SeqCst);
     }
-    // A replica that has been closed meanwhile may have lost its files.
-    if let Err(error) = replica.watch_for_damage(checked)
-        && *replica.life.is_open.lock()
-    {
-        tracing::error!(%group, %error, "a replica fails its scrub, and is rebuilt once the others are sound");
-    }
+    let _ = replica.watch_for_damage(checked);
 }
 
 async fn keep_repairing(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {

@@ -48,10 +48,17 @@ impl Replica {
 
     /// Has this replica repaired if an error shows that it is damaged.
     pub fn watch_for_damage<T>(&self, outcome: Result<T>) -> Result<T> {
-        if outcome.as_ref().is_err_and(|error| error.code == Code::CORRUPTED) {
-            self.life.is_damaged.store(true, SeqCst);
+        outcome.inspect_err(|error| self.note_damage(error))
+    }
+
+    pub fn note_damage(&self, error: &Error) {
+        // One that has moved away has lost its files, which is no damage. One that is locked is open.
+        if error.code == Code::CORRUPTED
+            && !self.life.is_damaged.swap(true, SeqCst)
+            && self.life.is_open.try_lock().is_none_or(|is_open| *is_open)
+        {
+            tracing::error!(%error, "a replica is damaged, and is rebuilt once the others are sound");
         }
-        outcome
     }
 }
 

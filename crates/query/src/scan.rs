@@ -239,7 +239,7 @@ impl Context {
     /// Notes that a local replica could not be read, so that a retry asks another.
     pub(crate) fn replica_failed(&self, group: GroupId, mut error: Error) -> Error {
         if error.code == Code::CORRUPTED {
-            self.engine.node.report_damage(group);
+            self.engine.node.report_damage(group, &error);
             // If rows have been sent, the retry is the client's.
             if self.engine.node.replicas(group).len() > 1 {
                 error = Code::RETRY.error(error.message);

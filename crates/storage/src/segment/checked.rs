@@ -69,8 +69,8 @@ impl Opened {
 
 impl Segment {
     fn note(&self, error: Error) -> Error {
-        if error.code == Code::CORRUPTED && !self.is_damaged.swap(true, SeqCst) {
-            tracing::error!("{error}");
+        if error.code == Code::CORRUPTED {
+            self.is_damaged.store(true, SeqCst);
         }
         error
     }
