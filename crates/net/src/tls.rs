@@ -5,16 +5,20 @@
 //! stands between two nodes can neither pass the proofs on nor make them.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::sync::{Arc, LazyLock};
 
+use rcgen::{CertificateParams, KeyPair};
+use socket2::SockRef;
 use tidemark_base::{Error, Result};
 pub use tidemark_tls::FIRST_BYTE;
 use tidemark_tls::{PROVIDER, Trust};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 /// The same at both ends of a session, and in no other.
@@ -22,15 +26,17 @@ pub type Binding = [u8; 32];
 
 const BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 
-static ACCEPTOR: LazyLock<Result<TlsAcceptor>> = LazyLock::new(|| {
-    let made = rcgen::generate_simple_self_signed(Vec::new()).map_err(Error::internal)?;
-    let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
+static LISTENER: LazyLock<Result<Arc<ServerConfig>>> = LazyLock::new(|| {
+    // The default curve, P-384, signs too slowly for a leader that a whole fleet dials at once.
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(Error::internal)?;
+    let certificate = CertificateParams::default().self_signed(&key).map_err(Error::internal)?;
+    let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
-        .and_then(|it| it.with_no_client_auth().with_single_cert(vec![made.cert.into()], key))
+        .and_then(|it| it.with_no_client_auth().with_single_cert(vec![certificate.into()], key))
         .map_err(Error::internal)?;
     config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
+    Ok(Arc::new(config))
 });
 
 static CONNECTOR: LazyLock<Result<TlsConnector>> = LazyLock::new(|| {
@@ -42,7 +48,13 @@ static CONNECTOR: LazyLock<Result<TlsConnector>> = LazyLock::new(|| {
 });
 
 pub async fn accept(stream: TcpStream) -> io::Result<Stream> {
-    Ok(ACCEPTOR.clone().map_err(io::Error::other)?.accept(stream).await?.into())
+    let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+    // Dialers that tire of waiting dial again. A listener that worked for those who have left
+    // would keep the rest waiting just as long, and never catch up.
+    if matches!(SockRef::from(&start.io).peek(&mut [MaybeUninit::uninit()]), Ok(0)) {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(start.into_stream(LISTENER.clone().map_err(io::Error::other)?).await?.into())
 }
 
 pub async fn connect(stream: TcpStream) -> io::Result<Stream> {
@@ -65,6 +77,7 @@ mod tests {
     use tidemark_base::{ClusterId, Code, NodeId};
     use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
     use tokio::net::TcpListener;
+    use tokio_rustls::rustls::ClientConnection;
 
     use super::*;
     use crate::{Lane, Net, Request, Service};
@@ -108,6 +121,20 @@ mod tests {
             () = tap => {}
         }
         assert!(seen.len() > text.len() && !seen.windows(8).any(|bytes| bytes == b"reading "));
+    }
+
+    #[tokio::test]
+    async fn a_dialer_that_has_left_gets_no_handshake() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut dialer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (config, mut hello) = (CONNECTOR.clone().unwrap().config().clone(), Vec::new());
+        let session = ClientConnection::new(config, "node".try_into().unwrap());
+        session.unwrap().write_tls(&mut hello).unwrap();
+        dialer.write_all(&hello).await.unwrap();
+        dialer.shutdown().await.unwrap();
+
+        assert!(accept(listener.accept().await.unwrap().0).await.is_err());
+        assert_eq!(dialer.read(&mut [0]).await.unwrap_or(0), 0);
     }
 
     #[tokio::test]
