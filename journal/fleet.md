@@ -106,7 +106,9 @@ says so in its reports, and in a large cluster one grossly late epoch is enough.
 With both changes the slow machines gave 8.0 and 5.6 s, and the coordinator's return from a partition
 gave 2.4 s. The zone's return still gave 8.6 s, so stuck calls were not the whole cause. No attempt
 failed now, but two epochs each waited 3.5 s for a reader. We suspect connections whose *other* end is
-backing off, and have not shown it.
+backing off, and have not shown it. The kernel now drops a connection whose bytes go unacknowledged for
+5 s. With that, a zone of 30 nodes that came back to 60 others on six busy machines still cost one epoch
+of 3.7 s, and 5.9 s of freshness. So that was not the cause, or not the only one.
 
 A partition can also be heavy by itself, through a hot key. If it is slow on a second node too, nobody
 more is blamed.
@@ -130,6 +132,55 @@ entries when it opens ([assumptions](assumptions.md#the-log-library)).
 Our script made it worse by restarting a node every 4 s without waiting for `/readyz`, so that groups
 with a dead replica had another on probation, and waited as they must. We found no sign of lost data,
 but the run's final check could not be made.
+
+## A fleet with no slack
+
+To repeat the rolling restart cheaply, we put the 600 nodes on 40 machines instead of 150, with a
+quarter as many writes, each four times as large. A rehearsal on six machines was 45 to 85% busy and
+had a freshness of 2 s, and we guessed that fixed costs would thin out at full size. They did not, and
+the scans grew with the rate: they took a core of each machine beside two for the rest. Some machines
+were twice as slow as others, and those had no idle time. The run says little about freshness, but
+overload found four things.
+
+**A new coordinator could stay down for good.** Twenty seconds after the last restart, epochs stopped
+until the load ended, 200 s later. Writes went on, and the fleet's CPU fell by half, but the
+coordinator's rose from 0.35 cores to 1.1 while it sent almost nothing. We lost the logs of that time. We
+suspected in turn the healer, topologies sent to nodes that had given up, and a lead that bounced between
+two resting nodes. Slowing only the leader did not reproduce it, since another voter took over.
+
+Slowing all three voters did, among 597 nodes, and the leader was still stuck 110 s after we let it run
+again. A profile had half of its time in P-384. Every node dials a new leader at once. The throwaway
+certificate used `rcgen`'s default curve, which `ring` has no fast code for. We had met that default
+with [clients' certificates](encryption.md), and not looked at this one. A dialer gives up after 1.75 s
+and dials again, but its first hello stayed in the queue and was still answered. Once that queue was
+longer than 1.75 s, all of the leader's work went to dialers that had left.
+
+The curve is now P-256, and a listener looks for the end of the stream before it signs. We first
+asked Tokio whether the socket was closed, but it takes a newly accepted one to be simply readable, so we
+peek. On one idle cluster, we stopped the three voters for 4 s, and then let them run for 5% of the time
+for 10 s and 20% for 40 s:
+
+| voters | first answer to a read | epochs in those 54 s |
+|---|---|---|
+| before | none until they ran freely | none seen |
+| after | at 15 s | 34, one a second from then on |
+
+That is one trial each, and we did not try the two changes apart. That this also stopped the large
+run is an inference from the same signs.
+
+**A node that was asked to stop failed the running attempt.** It handed over its leaderships and left,
+though it still owned a partition. Nine attempts failed so in the first 36 restarts, which were of nodes
+that held partitions. It now waits, within the same 3 s, until the coordinator knows and its own part is done.
+
+**A scan that outlived its replica's move logged the files as damaged.** The node logs damage now, as
+only it knows that a replica has gone.
+
+**The benchmark called the run valid**, because freshness had come back once in the last quarter. A
+backlog of over 30 s at the end now makes a run invalid.
+
+Our script was wrong again, too. It took a probe that timed out for a node that had restarted, so at
+times several restarts overlapped. And it started two nodes while their old processes, stuck in a
+sync, still held their folders, so those stayed down and were replaced.
 
 ## Placement
 

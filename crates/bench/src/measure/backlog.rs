@@ -2,7 +2,7 @@
 //!
 //! A backlog is measured by its age and not its rows, so that one producer who falls behind shows.
 //! It has grown if all through the last quarter it stays above its least in the first, which a
-//! stall that passes does not cause.
+//! stall that passes does not cause, or if the run ends in a long stall.
 
 use std::ops::RangeInclusive;
 
@@ -10,6 +10,8 @@ use std::ops::RangeInclusive;
 const MAX_GROWTH_SHARE: f64 = 0.01;
 /// In a shorter run one stall can fill a quarter, so it gets the most that any run does.
 const MIN_STEADY_SECONDS: usize = 20;
+/// No single fault leaves a backlog this old.
+const MAX_FINAL_AGE_S: f64 = 30.0;
 
 /// The bounds of how many seconds a kind of backlog may grow by.
 pub struct Allowance(RangeInclusive<f64>);
@@ -26,7 +28,7 @@ impl Allowance {
             true => most,
             false => (seconds as f64 * MAX_GROWTH_SHARE).clamp(least, most),
         };
-        growth(ages_s) > allowed_s
+        growth(ages_s) > allowed_s || ages_s.last().is_some_and(|age_s| *age_s > MAX_FINAL_AGE_S)
     }
 }
 
@@ -46,6 +48,14 @@ mod tests {
         assert_eq!(growth(&[0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0]), 6.0);
         assert_eq!(growth(&[0.5, 0.5, 9.0, 9.0, 9.0, 9.0, 0.5, 3.0]), 0.0);
         assert_eq!(growth(&[]), 0.0);
+    }
+
+    #[test]
+    fn a_stall_that_lasts_to_the_end_shows() {
+        let stalled_from =
+            |at: f64| Vec::from_iter((0..1000).map(|s| (f64::from(s) - at).max(1.0)));
+        assert!(OF_VIEWS.is_exceeded(&stalled_from(820.0), 1000));
+        assert!(!OF_VIEWS.is_exceeded(&stalled_from(990.0), 1000));
     }
 
     #[test]
