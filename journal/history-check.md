@@ -179,3 +179,18 @@ The node had also answered `/readyz` between finding the damage and deleting the
 Two more failures were the tester's own. A run that was started in the background got SIGHUP again. And the script that
 restarted nodes on separate machines took a dying process for a live one, so one node stayed down for five minutes
 after another had restarted. The cluster waited and said why, as it must, and lost nothing. That run failed `Service`.
+
+### The runs
+
+| commit | where | runs | outcome |
+|---|---|---|---|
+| From `17fa134` to `34fd7ca` | One machine | 37, with 816 faults, 275,239 acknowledged writes and 515,032 reads | 30 passed. Five met the savepoint or the refused role, one the replaced source, and one the two forgetful disks. |
+| `17fa134` | Separate machines | 2, with 24,702 writes and 37,942 reads | Both met the savepoint and the refused role. One had the node that stayed down. |
+| `4ad9eeb`, after the last change to the engine | Both | 7, whose figures are in [the manual](../docs/testing.md#figures) | Every promise held. |
+
+None of these showed a wrong answer, or a lost or doubled row. The two bugs above that lost rows needed no fault, only a sequence of
+statements that no client sent. So the check is strong on faults, and only as wide as its clients' SQL.
+
+Two things are left open. A `load` waited for over 90 s on a node that had lost power, probably because nothing probes
+a silent connection. And two pairs that were joined through a fifth node kept their epochs in the last run, but not in
+an earlier one. That may depend on where the replicas are, so it stays a stated limit.
