@@ -62,8 +62,9 @@ so a ratio of 0.5 now means 0.5 CPU-seconds for all three replicas, not 0.9.
 |---|---|---|---|---|
 | `1379ab1` | 45 s | 1.87, 1.77, 1.55 | 1.01, 0.98, 0.96 | 1.81 |
 | `9b86f2a` | 30 s | 1.45, 1.81, 1.57 | 0.98, 1.08, 0.96 | 1.61 |
+| `34fd7ca` | 30 s | 1.82, 1.84, 1.87 | 1.12, 1.17, 0.94 | 1.64 |
 
-Both are from the quiet machine, and their ranges overlap. The aim is missed by a factor of three. Our
+All are from quiet machines. The last has [more threads to an epoch](freshness.md), and smaller files. The aim is missed by a factor of three. Our
 write path alone, with no views, was measured at 0.5 to 0.6, which is the whole allowance. Much of the
 rest belongs to the epoch and not the row: doubling `dense` to 6 million rows/s took its cost from 1.79 to
 1.17. We did not run the comparison at that rate.
@@ -92,7 +93,9 @@ same SQL over the same rows, which needs no second model. It takes freshness fro
 of rows, since one producer's writes become visible in order, so it need not trust the reported pins.
 
 The speed work carried over to it: 0.67 of the CPU, and 0.57 with a single view, against 0.60 on the
-benchmark. These are one or two runs each; [the figures](../docs/performance.md#the-second-workload) have the detail.
+benchmark. On a shared machine, `49ccb4c` took 4.80 and 4.69 CPU-seconds for a million rows and `9b86f2a` 3.15 and 3.25,
+or 3.95 and 2.25 with one view, all at a p99 freshness of 1.0 to 1.1 s. On the quiet machines some writes stall for seconds,
+which is not explained. [The current figures](../docs/performance.md#the-second-workload) are from those.
 
 ## A mistake
 

@@ -69,6 +69,10 @@ a run's last file, and changed nothing: a file holds a third of an epoch, so man
 The stall did not show on the busy machine, so
 **this is a likely cause and not a proven one.**
 
+On the quiet machine afterwards, three runs of 60 s had epochs of 330 to 360 ms, and a p99 of 1.36 to 1.55 s. That is
+less gain in the median than the busy machine had promised. Two of them still had their worst seconds from the 42nd
+to the 46th, at 1.6 and 1.8 s where it had been 2.0 and 2.8. So copying was at most a part of that stall.
+
 ## Weighed, and not built
 
 | idea | why not |
