@@ -8,6 +8,8 @@ mod security;
 mod server;
 mod session;
 
+use std::time::Duration;
+
 use anyhow::Context;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use tidemark_tls::Connector;
@@ -20,6 +22,8 @@ pub use server::{Driver, Server, Stream};
 /// For URLs without a password, which would show in a list of processes.
 pub const PASSWORD_VARIABLE: &str = "TIDEMARK_PASSWORD";
 pub const DEFAULT_USER: &str = "tidemark";
+/// A node that loses power says nothing, and by default a client would wait two hours to find out.
+const PROBE_AFTER: Duration = Duration::from_secs(10);
 
 /// Leaves a path readable, and a URL safe to paste into a shell.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
@@ -53,6 +57,8 @@ pub fn parse(url: &str) -> anyhow::Result<Server> {
     });
     let (mode, trust) = Security { mode, roots }.or_from_environment().resolve()?;
     config.ssl_mode(mode);
+    config.keepalives_idle(config.get_keepalives_idle().min(PROBE_AFTER));
+    config.keepalives_interval(config.get_keepalives_interval().unwrap_or(PROBE_AFTER));
     Ok(Server { config, connector: Connector::new(trust)? })
 }
 
