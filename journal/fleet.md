@@ -171,6 +171,8 @@ run is an inference from the same signs.
 **A node that was asked to stop failed the running attempt.** It handed over its leaderships and left,
 though it still owned a partition. Nine attempts failed so in the first 36 restarts, which were of nodes
 that held partitions. It now waits, within the same 3 s, until the coordinator knows and its own part is done.
+In a minute of `dense` on five nodes under a rolling restart, epochs then had 1 retry and not 5. The p99
+freshness was 2.0 to 2.1 s both ways, so this saves work and has not been seen to save time.
 
 **A scan that outlived its replica's move logged the files as damaged.** The node logs damage now, as
 only it knows that a replica has gone.

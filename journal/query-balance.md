@@ -71,3 +71,7 @@ On a quiet machine, over 120 s at the full rate, district queries then had a p95
 gathered in the scans' queue instead, for up to 118 s, and freshness missed its aim with a p99 of 5.5 s.
 Before trials existed it had been 1.8 s, but over 30 s and far fewer rows. We did not run the two side
 by side, so more queries at a time may be part of the cause. Niceness has not been enough.
+
+Or so we thought. Two later runs, with the same admission, gave 2.1 and 1.9 s. In the bad run writes had
+stalled too, as they sometimes do on that machine with no analysts at all, so its disk is now the likelier
+cause. The log's purge also changed in between. We have shown neither.
