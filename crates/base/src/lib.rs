@@ -12,6 +12,7 @@ pub mod machine;
 pub mod parcel;
 pub mod rows;
 pub mod shelf;
+pub mod stop;
 
 pub use budget::{Budget, Reservation};
 pub use env::Timestamp;
@@ -21,6 +22,7 @@ pub use intents::{Cut, Decision, Fate};
 pub use parcel::Parcel;
 pub use rows::{Ordinals, RowSet};
 pub use shelf::Shelf;
+pub use stop::Stop;
 
 /// A hash map whose iteration order depends only on its contents' history, so that seeds replay.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
