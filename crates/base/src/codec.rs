@@ -1,13 +1,76 @@
 //! The envelope around everything that is stored: `payload | version (1) | CRC-32 (4)`.
+//!
+//! Payloads are postcard, which stores no names. A sealed value is decoded with its own version in
+//! force, so one type reads every version: a field that came later is marked with [`since_2`], and
+//! takes no bytes in older data. What has no seal of its own has no version, and cannot gain fields.
+
+use std::cell::Cell;
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Code, Result};
 
-/// The version of the stored format.
-pub const FORMAT_VERSION: u8 = 1;
+/// The version of the stored format that is written. Every earlier one is read too.
+pub const FORMAT_VERSION: u8 = 2;
 const TRAILER_BYTES: usize = 5;
+
+thread_local! {
+    /// The version of what this thread is decoding. Serde has no other way to tell a field.
+    static DECODING: Cell<u8> = const { Cell::new(FORMAT_VERSION) };
+}
+
+/// Decodes a field that format 1 lacks, and gives its default there. The `default` is for JSON:
+///
+/// ```text
+/// #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+/// ```
+pub fn since_2<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    if DECODING.get() < 2 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
+/// The contents of a sealed value whose checksum is right.
+#[derive(Clone, Copy)]
+pub struct Payload<'a> {
+    pub bytes: &'a [u8],
+    pub version: u8,
+}
+
+impl<'a> Payload<'a> {
+    /// Checks what [`seal`] made, in this release or an earlier one.
+    pub fn of(sealed: &'a [u8]) -> Result<Self> {
+        let checked = sealed
+            .split_last_chunk()
+            .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum));
+        match checked.and_then(|(body, _)| body.last()) {
+            Some(&version @ 1..=FORMAT_VERSION) => {
+                Ok(Self { bytes: &sealed[..sealed.len() - TRAILER_BYTES], version })
+            }
+            Some(version) => Err(Code::NOT_SUPPORTED.error(format!(
+                "the data has format version {version}, and this release reads versions 1 to \
+                 {FORMAT_VERSION}"
+            ))),
+            None => Err(Code::CORRUPTED.error("the data does not match its checksum")),
+        }
+    }
+
+    /// Decodes a value from the front, and returns what follows it.
+    pub fn split<T: DeserializeOwned>(self) -> Result<(T, &'a [u8])> {
+        struct Restore(u8);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                DECODING.set(self.0);
+            }
+        }
+        let _outer = Restore(DECODING.replace(self.version));
+        split(self.bytes)
+    }
+}
 
 /// Closes a payload with its version and checksum.
 pub fn seal(mut payload: Vec<u8>) -> Bytes {
@@ -17,18 +80,14 @@ pub fn seal(mut payload: Vec<u8>) -> Bytes {
     payload.into()
 }
 
-/// Checks what [`seal`] made, and returns the payload.
+/// The version that a value was sealed in.
+pub fn version_of(sealed: &[u8]) -> Result<u8> {
+    Payload::of(sealed).map(|payload| payload.version)
+}
+
+/// Checks what [`seal`] made, and returns a payload that is the same in every version.
 pub fn unseal(sealed: &[u8]) -> Result<&[u8]> {
-    let checked = sealed
-        .split_last_chunk()
-        .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum));
-    match checked.and_then(|(body, _)| body.last()) {
-        Some(&FORMAT_VERSION) => Ok(&sealed[..sealed.len() - TRAILER_BYTES]),
-        Some(version) => Err(Code::NOT_SUPPORTED.error(format!(
-            "the data has format version {version}, and this release reads version {FORMAT_VERSION}"
-        ))),
-        None => Err(Code::CORRUPTED.error("the data does not match its checksum")),
-    }
+    Payload::of(sealed).map(|payload| payload.bytes)
 }
 
 /// Encodes a value for use inside something that has its own checksum.
@@ -54,7 +113,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// Checks and decodes what [`encode`] made.
 pub fn decode<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    from_slice(unseal(sealed)?)
+    Payload::of(sealed)?.split().map(|(value, _)| value)
 }
 
 #[cfg(test)]
@@ -73,10 +132,40 @@ mod tests {
         }
     }
 
+    fn sealed_in(version: u8, value: &impl Serialize) -> Vec<u8> {
+        let mut sealed = [to_vec(value), vec![version]].concat();
+        sealed.extend(crc32fast::hash(&sealed).to_le_bytes());
+        sealed
+    }
+
     #[test]
     fn an_unknown_version_is_named() {
-        let mut sealed = vec![7, FORMAT_VERSION + 1];
-        sealed.extend(crc32fast::hash(&sealed).to_le_bytes());
-        assert!(unseal(&sealed).unwrap_err().message.contains("format version 2"));
+        for version in [0, FORMAT_VERSION + 1] {
+            let refusal = unseal(&sealed_in(version, &7)).unwrap_err().message;
+            assert!(refusal.contains(&format!("format version {version},")));
+        }
+    }
+
+    #[test]
+    fn a_later_field_takes_its_default_in_older_data() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        enum Grown {
+            Fields {
+                first: u8,
+                #[serde(default, deserialize_with = "since_2")]
+                added: Option<String>,
+                last: u8,
+            },
+            Tuple(u8, #[serde(default, deserialize_with = "since_2")] u64),
+        }
+        let grown = |added: Option<&str>, number| {
+            let added = added.map(String::from);
+            (Grown::Fields { first: 5, added, last: 6 }, Grown::Tuple(7, number))
+        };
+        let old = sealed_in(1, &((0u8, 5u8, 6u8), (1u8, 7u8)));
+        assert_eq!(decode(&old), Ok(grown(None, 0)));
+        let new = grown(Some("tide"), 8);
+        assert_eq!(from_slice(&to_vec(&new)).as_ref(), Ok(&new), "the version ends with its value");
+        assert_eq!(decode(&encode(&new)), Ok(new));
     }
 }

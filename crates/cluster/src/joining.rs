@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ClusterId, Code, NodeId, Result, codec, env};
+use tidemark_base::{ClusterId, Code, NodeId, Result, Shelf, codec, env};
 use tidemark_meta::{Command, NodeRecord, Topology};
 use tidemark_net::Net;
 use tokio::sync::oneshot;
@@ -126,11 +126,14 @@ pub(crate) fn introduce_peers(net: &Net, topology: &Topology) {
     }
 }
 
+/// Saves who this node is and the topology, so that it can find the others after a restart.
+pub(crate) async fn save(shelf: Shelf, identity: Identity, topology: Arc<Topology>) -> Result<()> {
+    env::blocking(move || shelf.put(codec::encode(&(identity, topology)))).await
+}
+
 impl Cluster {
-    /// Saves the topology, so that this node can find the others after a restart.
     pub(crate) async fn remember(&self, topology: Arc<Topology>) -> Result<()> {
-        let (shelf, identity) = (self.shelf.clone(), self.identity);
-        env::blocking(move || shelf.put(codec::encode(&(identity, topology)))).await
+        save(self.shelf.clone(), self.identity, topology).await
     }
 
     /// An old copy of a disk can bring back an id that was removed, at an address that has joined

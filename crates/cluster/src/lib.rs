@@ -102,13 +102,19 @@ impl Cluster {
         let Config { net, seeds, log, tenant, identity: shelf, meta, .. } = config;
         net.set_identity(identity.cluster, identity.node);
         joining::introduce_peers(&net, &topology);
+        // Older releases refuse a folder by its identity, so that is the first thing written in
+        // this release's format. A founder has none until its groups exist.
+        let is_founder = admission.founding.is_some();
+        if !is_founder {
+            joining::save(shelf.clone(), identity, topology.clone()).await?;
+        }
 
         let replicas = Arc::new(Replicas::new(meta, tenant));
         // Ids rise, and the topology forgets a node only once no group has it.
         let was_removed = |node| node < identity.node && !topology.nodes.contains_key(&node);
         Host::clear_removed(&*log, replicas.clone(), was_removed).await?;
         let host = Host::open(net.clone(), log, replicas.clone(), config.scratch_dir).await?;
-        if admission.founding.is_some() {
+        if is_founder {
             let mine =
                 topology.placement.iter().filter(|(_, nodes)| nodes.contains(&identity.node));
             host.found(mine.map(|(group, nodes)| (*group, nodes.clone())).collect()).await?;
@@ -130,7 +136,9 @@ impl Cluster {
             direct_nodes: config.direct_nodes,
             fetching_topology: Default::default(),
         });
-        cluster.remember(topology).await?;
+        if is_founder {
+            cluster.remember(topology).await?;
+        }
         cluster.serve_proposals();
         cluster.serve_lookups();
         cluster.serve_fills();

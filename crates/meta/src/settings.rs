@@ -75,7 +75,30 @@ impl Setting {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSettings", into = "StoredSettings")]
 pub struct Settings([Duration; Setting::ALL.len()]);
+
+/// Values in the order of [`Setting::ALL`]. A setting that is newer than the data has its default.
+#[derive(Serialize, Deserialize)]
+struct StoredSettings {
+    first: [Duration; 6],
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    later: Vec<Duration>,
+}
+
+impl From<StoredSettings> for Settings {
+    fn from(StoredSettings { first, later }: StoredSettings) -> Self {
+        let mut stored = first.into_iter().chain(later);
+        Self(Setting::ALL.map(|setting| stored.next().unwrap_or(setting.default_value())))
+    }
+}
+
+impl From<Settings> for StoredSettings {
+    fn from(Settings(values): Settings) -> Self {
+        let (first, later) = values.split_first_chunk().expect("no setting is ever removed");
+        Self { first: *first, later: later.to_vec() }
+    }
+}
 
 impl Default for Settings {
     fn default() -> Self {

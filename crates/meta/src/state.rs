@@ -72,6 +72,9 @@ pub struct MetaState {
     pub(crate) catalogs: BTreeMap<CatalogVersion, Arc<Catalog>>,
     changes: VecDeque<(u64, Result<Reply>)>,
     unfenced: BTreeMap<String, RelationId>,
+    /// Whether the entry at hand was written in format 1. It must then do what it did there.
+    #[serde(skip)]
+    pub(crate) is_replaying_format_1: bool,
 }
 
 impl Default for MetaState {
@@ -85,6 +88,7 @@ impl Default for MetaState {
             changes: VecDeque::new(),
             unfenced: BTreeMap::new(),
             views: Views::default(),
+            is_replaying_format_1: false,
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Service;
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,10 +201,10 @@ mod tests {
     #[tokio::test]
     async fn another_version_is_named() {
         let mut bytes = encoded(&[]).await;
-        bytes[0] = 2;
+        bytes[0] = 1;
         reseal(&mut bytes);
         let error = read(&mut &bytes[..], 10, || ()).await.unwrap_err();
-        assert!(error.message.contains("protocol version 2"));
+        assert!(error.message.contains("protocol version 1"));
     }
 
     /// The header's checksum is repaired, so that the mutations reach the fields behind it.

@@ -105,7 +105,7 @@ impl Changes {
 
 /// Checks an entry, and splits it into its header and chunk.
 pub(crate) fn open_entry(entry: &Bytes) -> Result<(Header, Bytes)> {
-    let (header, chunk) = codec::split(codec::unseal(entry)?)?;
+    let (header, chunk) = codec::Payload::of(entry)?.split()?;
     Ok((header, entry.slice_ref(chunk)))
 }
 

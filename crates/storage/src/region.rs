@@ -205,10 +205,8 @@ impl StateMachine for Region {
             env::halt(format_args!("region {} cannot apply position {position}: {why}", self.id))
         };
         // Other replicas may have read this entry whole, so passing over it would part ways.
-        let payload = match entry.is_empty() {
-            true => &[],
-            false => codec::unseal(&entry).unwrap_or_else(|error| halt(&error)),
-        };
+        let payload = (!entry.is_empty())
+            .then(|| codec::Payload::of(&entry).unwrap_or_else(|error| halt(&error)));
         let mut contents = self.contents.lock();
         if position != contents.tail.applied.next() {
             halt(&format_args!("it is at {}", contents.tail.applied));

@@ -130,14 +130,12 @@ impl Run {
 }
 
 impl Tail {
-    /// Applies an entry whose seal has been checked and removed. Raft's own entries are empty.
-    pub fn apply(&mut self, position: Position, entry: &[u8]) -> Bytes {
+    /// Applies an entry whose seal has been checked. Raft's own entries have no payload.
+    pub fn apply(&mut self, position: Position, entry: Option<codec::Payload>) -> Bytes {
         self.applied = position;
         let run = self.run.take();
-        if entry.is_empty() {
-            return Bytes::new();
-        }
-        match codec::split(entry) {
+        let Some(entry) = entry else { return Bytes::new() };
+        match entry.split() {
             Ok((Entry::Chunk { token, index }, payload)) => {
                 self.run = Run::extend(run, token, index, payload).ok();
             }

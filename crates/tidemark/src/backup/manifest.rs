@@ -14,7 +14,7 @@ use tidemark_node::backup::{Contents, Outline};
 use super::place::Place;
 
 const NAME: &str = "manifest.json";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Deserialize)]
 struct Versioned {
@@ -63,8 +63,8 @@ impl Manifest {
         let damaged = || format!("{NAME} in {place} is damaged");
         let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
-            format == FORMAT,
-            "the backup has format version {format}, and this release reads version {FORMAT}"
+            (1..=FORMAT).contains(&format),
+            "the backup has format version {format}, and this release reads versions 1 to {FORMAT}"
         );
         let sealed: Sealed = serde_json::from_slice(&text).with_context(damaged)?;
         let text = sealed.backup.get();
