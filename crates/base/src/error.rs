@@ -19,6 +19,8 @@ macro_rules! codes {
 }
 
 codes! {
+    /// A warning that a write has rows which had already expired. Its text starts with their count.
+    EXPIRED_ON_ARRIVAL = b"01T01",
     /// A peer could not be reached, or went away before it answered.
     CONNECTION_FAILURE = b"08006",
     PROTOCOL_VIOLATION = b"08P01",

@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
 use crate::access::{AccessChange, RoleId};
-use crate::{Catalog, Column, Kind, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED};
+use crate::{Catalog, Column, Expired, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED};
 
 const SKIPPED_IDS: u32 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     Create(Relation),
-    /// Creates a view that takes the place of the one with its name, if there is one.
+    /// Creates a view that takes the place of the one with its name, if there is one. It and its
+    /// readers are filled again, whatever history that loses.
     Replace(Relation),
     /// Drops the relations and, with `cascade`, every view that reads them.
     Drop {
@@ -23,7 +24,7 @@ pub enum Change {
     },
     /// Gives up a view that is still being created. One that is live by now stays.
     Cancel(RelationId),
-    /// Empties streams, and fills the views that read them again.
+    /// Empties streams, and fills the views that read them again, whatever history that loses.
     Truncate(Vec<RelationId>),
     /// Adds a last column to a table. It is NULL in the rows that were written without it.
     AddColumn(RelationId, Column),
@@ -34,22 +35,62 @@ pub enum Change {
     StopMerges,
     /// Changes roles or grants, if this role may.
     Access(RoleId, AccessChange),
+    /// `CREATE OR REPLACE`, which loses no history unless it says so.
+    Redefine {
+        view: Relation,
+        /// The view of that name, if it has the same query.
+        same_as: Option<RelationId>,
+        forgets_expired: bool,
+    },
+    /// As `Truncate`, but it fails if a view would lose history that came from other tables.
+    TruncateKeepingHistory(Vec<RelationId>),
+}
+
+impl Change {
+    pub fn truncation(streams: Vec<RelationId>, forgets_expired: bool) -> Self {
+        if forgets_expired {
+            Self::Truncate(streams)
+        } else {
+            Self::TruncateKeepingHistory(streams)
+        }
+    }
 }
 
 impl Catalog {
-    /// The next version of the catalog.
+    /// The next version of the catalog, if no row has expired.
     pub fn altered(&self, change: Change) -> Result<Self> {
+        self.altered_given(change, &Expired::default())
+    }
+
+    /// The next version of the catalog.
+    pub fn altered_given(&self, change: Change, expired: &Expired) -> Result<Self> {
         self.check_open()?;
         let mut next = self.successor();
         match change {
             Change::Create(relation) => next.create(relation)?,
-            Change::Replace(view) => next.replace(view)?,
+            Change::Replace(view) => next.replace(view, true, &Expired::default())?,
+            Change::Redefine { view, same_as: Some(old), forgets_expired: false }
+                if self.can_keep(self.get(old)?, &view) =>
+            {
+                next.keep(old, &view)?
+            }
+            Change::Redefine { view, forgets_expired, .. } => {
+                next.replace(view, forgets_expired, expired)?
+            }
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
             Change::StopMerges => next.stop_merges(),
             Change::Access(author, change) => next.access = self.access_after(author, change)?,
-            Change::Truncate(streams) => next.truncate(&streams)?,
+            Change::Truncate(streams) => {
+                next.truncate(&streams)?;
+                next.keeps_history.retain(|id| !streams.contains(id));
+            }
+            Change::TruncateKeepingHistory(streams) => {
+                next.truncate(&streams)?;
+                self.check_truncation(&streams.iter().copied().collect(), expired)?;
+                next.keeps_history.extend(&next.truncating - &self.truncating);
+            }
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {
                 next.suspend(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
@@ -64,12 +105,13 @@ impl Catalog {
     ///
     /// `can_refill` says whether a cohort that reads these relations is cheap to fill again.
     pub fn with(&self, change: Change, can_refill: impl Fn(&[RelationId]) -> bool) -> Result<Self> {
-        let cost = |ids: &[RelationId]| if can_refill(ids) { Refill::Cheap } else { Refill::Lossy };
+        let cost =
+            |ids: &[RelationId]| if can_refill(ids) { Refill::Cheap } else { Refill::Partial };
         let (is_drop, since) = (matches!(change, Change::Drop { .. }), Timestamp(0));
         let mut next = self.altered(change)?;
         let started = match is_drop {
-            true => next.start_merge(since, cost),
-            false => next.start_fill(since, &[], cost),
+            true => next.start_merge(since, cost, &Expired::default()),
+            false => next.start_fill(since, &[], cost, &Expired::default()),
         };
         started.into_iter().for_each(|cohort| next.finish_fill(cohort, since));
         Ok(next)
@@ -98,7 +140,7 @@ impl Catalog {
         next
     }
 
-    fn create(&mut self, relation: Relation) -> Result<()> {
+    pub(crate) fn create(&mut self, relation: Relation) -> Result<()> {
         self.admit(&relation)?;
         if self.defined().any(|other| other.name == relation.name) {
             let message = format!("relation \"{}\" already exists", relation.name);
@@ -109,7 +151,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn add(
+    pub(crate) fn add(
         &mut self,
         mut relation: Relation,
         statement: RelationId,
@@ -124,7 +166,7 @@ impl Catalog {
         self.last_relation
     }
 
-    fn check_sources(&self, view: &Relation) -> Result<()> {
+    pub(crate) fn check_sources(&self, view: &Relation) -> Result<()> {
         for source in view.sources() {
             let name = &self.get(source)?.name;
             if self.suspended.contains_key(&source) {
@@ -135,68 +177,6 @@ impl Catalog {
             }
         }
         Ok(())
-    }
-
-    /// The view that is being created to take this one's place.
-    pub fn replacement_of(&self, view: RelationId) -> Option<RelationId> {
-        let replaces = |purpose: &Purpose| purpose.replaces() == Some(view);
-        self.unfilled.iter().find(|(_, purpose)| replaces(purpose)).map(|(id, _)| *id)
-    }
-
-    /// The views that read the old one are created again too, and all change places together.
-    fn replace(&mut self, view: Relation) -> Result<()> {
-        let Ok(old) = self.find(&view.name).cloned() else { return self.create(view) };
-        if !old.is_view() {
-            let message = format!("\"{}\" is not a materialized view", old.name);
-            return Err(Code::WRONG_OBJECT_TYPE.error(message));
-        }
-        self.rights(view.creator)?.check_owner(&old)?;
-        self.admit(&view)?;
-        let affected = self.with_dependents([old.id].into());
-        self.check_replaceable(&old, &view, &affected)?;
-        let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
-        for id in affected {
-            let mut next = if id == old.id { &view } else { &self.relations[&id] }.clone();
-            if let Kind::View { sources, .. } = &mut next.kind {
-                sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
-            }
-            let kept = next.sources().into_iter().filter(|source| *source < statement);
-            if let Some(stopped) = kept.into_iter().find(|id| self.suspended.contains_key(id)) {
-                let name = &self.relations[&stopped].name;
-                return Err(wrong_state(format!("materialized view {name} is suspended")));
-            }
-            successors.insert(id, self.add(next, statement, Some(id)));
-        }
-        Ok(())
-    }
-
-    fn check_replaceable(
-        &self,
-        old: &Relation,
-        new: &Relation,
-        affected: &BTreeSet<RelationId>,
-    ) -> Result<()> {
-        let name = &old.name;
-        if new.sources().iter().any(|source| affected.contains(source)) {
-            let message = format!("materialized view {name} cannot read itself");
-            return Err(Code::INVALID_TABLE_DEFINITION.error(message));
-        }
-        self.check_sources(new)?;
-        let is_changing =
-            |id: &&RelationId| self.is_pending(**id) || self.replacement_of(**id).is_some();
-        if let Some(busy) = affected.iter().find(is_changing) {
-            let name = &self.relations[busy].name;
-            return Err(wrong_state(format!(
-                "materialized view {name} is being created or replaced"
-            )));
-        }
-        match affected.iter().nth(1).filter(|_| old.columns != new.columns) {
-            Some(reader) => Err(Code::DEPENDENT_OBJECTS.error(format!(
-                "cannot change the columns of {name} because materialized view {} depends on it",
-                self.relations[reader].name
-            ))),
-            None => Ok(()),
-        }
     }
 
     fn drop_all(&mut self, ids: &[RelationId], cascade: bool) -> Result<()> {
@@ -252,6 +232,7 @@ impl Catalog {
             let is_outdated = |filling: &crate::Filling| filling.truncates.contains_key(&id);
             self.cohorts.retain(|_, cohort| !cohort.filling.as_ref().is_some_and(is_outdated));
             self.truncating.insert(id);
+            self.failures.retain(|(failed, _)| *failed != id);
         }
         Ok(())
     }
@@ -272,7 +253,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn resume(&mut self, view: RelationId) {
+    pub(crate) fn resume(&mut self, view: RelationId) {
         if !self.suspended.contains_key(&view) {
             return;
         }
@@ -298,10 +279,12 @@ impl Catalog {
         let needed: BTreeSet<_> =
             members.flat_map(|id| relations[id].sources().into_iter().chain([*id])).collect();
         self.relations.retain(|id, relation| !relation.dropped || needed.contains(id));
+        let (unfilled, truncating) = (&self.unfilled, &self.truncating);
+        self.keeps_history.retain(|id| unfilled.contains_key(id) || truncating.contains(id));
         self.forget_grants_of_dropped();
     }
 }
 
-fn wrong_state(message: String) -> Error {
+pub(crate) fn wrong_state(message: String) -> Error {
     Code::WRONG_STATE.error(message)
 }

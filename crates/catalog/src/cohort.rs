@@ -30,13 +30,19 @@ pub struct Cohort {
     pub filling: Option<Filling>,
     /// Present if some rows had expired when it was filled.
     pub omits: Option<Arc<Omission>>,
+    /// What takes the place of `omits` for the streams that were on hold when it was filled.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub holds: BTreeMap<RelationId, Arc<Omission>>,
+    /// Whether the meta group knows the oldest row that it has of each source. Format 1 did not.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub tracks_oldest: bool,
 }
 
-/// The rows that a cohort lacks: those of its history that had expired.
+/// The rows that had been saved, and had expired, at some moment.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Omission {
     pub expired_at: Timestamp,
-    /// By region, the last position of its history.
+    /// By region, the last position that had been saved.
     pub ends: Vec<Position>,
 }
 
@@ -79,6 +85,9 @@ pub struct ViewReport {
     pub state_bytes: u64,
     /// The cohort has yet to get some rows of a keyed table or a view that this view reads.
     pub is_importing: bool,
+    /// The least time among the changes that it took from each view with a retention.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub oldest: Vec<(RelationId, Timestamp)>,
     /// An error with the code [`SUSPENDED`].
     pub suspension: Option<Error>,
 }
@@ -134,8 +143,7 @@ impl Catalog {
         sources.difference(views).copied().collect()
     }
 
-    /// Whether one of these views reads a view with a retention. Filling it again would lose what
-    /// that one's expired rows gave it.
+    /// Whether one of these views reads a view with a retention, and so will come to have history.
     pub(crate) fn reads_expiring_view(&self, views: &BTreeSet<RelationId>) -> bool {
         let mut sources = views.iter().flat_map(|id| self.relations[id].sources());
         sources.any(|id| self.relations[&id].is_view() && self.relations[&id].retention.is_some())

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CohortId, Error, Position, RelationId, Timestamp};
 
-use crate::{Catalog, Cohort, Filling, Omission, Truncation};
+use crate::{Catalog, Cohort, Expired, Filling, Omission, Truncation};
 
 /// The reasons of this many failed creations are kept for those who wait for them.
 const REMEMBERED_FAILURES: usize = 16;
@@ -51,8 +51,8 @@ impl Purpose {
 pub enum Refill {
     Cheap,
     Dear,
-    /// Some rows have expired, and the views would lose what those gave them.
-    Lossy,
+    /// Some rows have expired, and a new cohort goes without them.
+    Partial,
 }
 
 impl Catalog {
@@ -92,12 +92,16 @@ impl Catalog {
         since: Timestamp,
         ends: &[Position],
         cost: impl Fn(&[RelationId]) -> Refill,
+        expired: &Expired,
     ) -> Option<CohortId> {
         if !self.can_start_fill() {
             return None;
         }
         self.stop_merges();
         let mut views = self.gather();
+        while self.fail_lossy_statements(&views, expired) {
+            views = self.gather();
+        }
         let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
         let filling = Filling { since, truncates };
         if views.is_empty() {
@@ -105,17 +109,22 @@ impl Catalog {
             return None;
         }
         if let Some(&newest) = self.cohorts.keys().next_back().filter(|_| !self.is_filling()) {
-            let joined = self.members(newest).chain(views.iter().copied()).collect();
+            let members: BTreeSet<_> = self.members(newest).collect();
+            let joined = &members | &views;
             if cost(&self.sources_of(&joined)) == Refill::Cheap
                 && !self.reads_expiring_view(&joined)
+                && self.can_regroup(&members, expired)
             {
                 views = joined;
             }
         }
-        let is_lossy = cost(&self.sources_of(&views)) == Refill::Lossy;
+        let sources = self.sources_of(&views);
+        let omission = || Arc::new(Omission { expired_at: since, ends: ends.to_vec() });
+        let omits = (cost(&sources) == Refill::Partial).then(omission);
+        let hold = |id: &RelationId| Some((*id, self.relations[id].hold.clone()?));
+        let holds = sources.iter().filter_map(hold).collect();
         let id = self.add_cohort(views, filling);
-        let omits = is_lossy.then(|| Arc::new(Omission { expired_at: since, ends: ends.to_vec() }));
-        self.cohorts.entry(id).and_modify(|it| it.omits = omits);
+        self.cohorts.entry(id).and_modify(|it| (it.omits, it.holds) = (omits, holds));
         Some(id)
     }
 
@@ -142,9 +151,8 @@ impl Catalog {
     }
 
     pub(crate) fn add_cohort(&mut self, views: BTreeSet<RelationId>, filling: Filling) -> CohortId {
-        let (views, departed) = (views.into_iter().collect(), BTreeSet::new());
-        let cohort =
-            Cohort { views, departed, layout: Cohort::LAYOUT, filling: Some(filling), omits: None };
+        let (views, filling) = (views.into_iter().collect(), Some(filling));
+        let cohort = Cohort { views, layout: Cohort::LAYOUT, filling, ..Cohort::default() };
         self.last_cohort = self.last_cohort.next();
         self.cohorts.insert(self.last_cohort, cohort);
         self.last_cohort
@@ -154,9 +162,10 @@ impl Catalog {
     pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
         for view in self.members(cohort).collect::<Vec<_>>() {
             self.depart(view, |other| other != cohort);
-            self.suspended.remove(&view);
-            if let Some(old) = self.unfilled.remove(&view).and_then(|purpose| purpose.replaces()) {
-                self.remove(old);
+            match self.unfilled.remove(&view) {
+                Some(Purpose::Resume) => _ = self.suspended.remove(&view),
+                Some(Purpose::Create { replaces: Some(old), .. }) => self.remove(old),
+                _ => {}
             }
         }
         if let Some(filling) = self.cohorts.get_mut(&cohort).and_then(|it| it.filling.take()) {
@@ -214,10 +223,7 @@ impl Catalog {
         for id in self.with_dependents([view].into()) {
             if let Some(statement) = self.unfilled.get(&id).and_then(Purpose::statement) {
                 let message = format!("materialized view {name} cannot be filled: {why}");
-                if self.failures.len() == REMEMBERED_FAILURES {
-                    self.failures.pop_front();
-                }
-                self.failures.push_back((statement, why.code.error(message)));
+                self.note_failure(statement, why.code.error(message));
                 self.withdraw(id);
             } else if !self.was_dropped(id) {
                 let message = format!(
@@ -232,7 +238,14 @@ impl Catalog {
         self.forget_unused();
     }
 
-    /// Why a view was given up while it was being created, if that was lately.
+    pub(crate) fn note_failure(&mut self, statement: RelationId, error: Error) {
+        if self.failures.len() == REMEMBERED_FAILURES {
+            self.failures.pop_front();
+        }
+        self.failures.push_back((statement, error));
+    }
+
+    /// Why the creation of a view, or the last truncation of a stream, was given up, if that was lately.
     pub fn failure(&self, view: RelationId) -> Option<&Error> {
         self.failures.iter().find(|(id, _)| *id == view).map(|(_, error)| error)
     }

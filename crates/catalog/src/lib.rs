@@ -5,7 +5,10 @@ pub mod access;
 mod change;
 mod cohort;
 mod filling;
+mod history;
+mod holding;
 mod merging;
+mod replacing;
 mod restoring;
 #[cfg(test)]
 mod tests;
@@ -25,6 +28,7 @@ use access::{Access, RoleId};
 pub use change::Change;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
+pub use history::{Emptying, Expired, Loss};
 pub use restoring::Origin;
 pub use types::{ColumnType, UTC};
 
@@ -44,9 +48,13 @@ pub struct Catalog {
     pub suspended: BTreeMap<RelationId, Error>,
     /// The streams whose `TRUNCATE` has yet to take effect.
     pub truncating: BTreeSet<RelationId>,
+    /// Those of the truncations, and of the statements in `unfilled`, that must fail rather than
+    /// lose a view's history.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    keeps_history: BTreeSet<RelationId>,
     pub origin: Option<Arc<Origin>>,
     pub access: Arc<Access>,
-    /// Why the last few views that were given up could not be created.
+    /// Why the last few creations and truncations that were given up have failed.
     failures: VecDeque<(RelationId, Error)>,
     last_relation: RelationId,
     last_cohort: CohortId,
@@ -69,6 +77,12 @@ pub struct Relation {
     pub time_zone: Option<String>,
     pub dropped: bool,
     pub truncated: Option<Arc<Truncation>>,
+    /// While a view of a stream fails: the only rows of the stream that count as expired.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub hold: Option<Arc<Omission>>,
+    /// No epoch that was pinned after this has an earlier hold.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub held_until: Timestamp,
     /// How many columns each table that a view reads had when the view was defined. The view never
     /// sees the later ones, so neither its `*` nor the layout of its state changes.
     pub source_widths: BTreeMap<RelationId, usize>,
@@ -173,6 +187,8 @@ impl Relation {
             time_zone: None,
             dropped: false,
             truncated: None,
+            hold: None,
+            held_until: Timestamp(0),
             source_widths: BTreeMap::new(),
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tidemark_base::{CohortId, RelationId, Timestamp};
 
-use crate::{Catalog, Filling, Refill};
+use crate::{Catalog, Expired, Filling, Refill};
 
 /// Some cohorts' views, and what they read.
 #[derive(Clone)]
@@ -46,26 +46,42 @@ impl Catalog {
         &mut self,
         since: Timestamp,
         cost: impl Fn(&[RelationId]) -> Refill,
+        expired: &Expired,
     ) -> Option<CohortId> {
         if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
             return None;
         }
-        let groups: Vec<_> = self.cohorts.keys().filter_map(|&id| self.group(id, &cost)).collect();
+        let groups: Vec<_> =
+            self.cohorts.keys().filter_map(|&id| self.group(id, &cost, expired)).collect();
         let unread = (0..groups.len()).rev().filter(|&first| groups[first].readers.is_empty());
         let views = unread.into_iter().find_map(|first| grow(&groups, first))?;
         Some(self.add_cohort(views, Filling { since, ..Filling::default() }))
     }
 
-    /// A cohort, unless filling it again would lose something.
-    fn group(&self, cohort: CohortId, cost: impl Fn(&[RelationId]) -> Refill) -> Option<Group> {
+    /// Whether views can be filled again without anyone having asked for it.
+    pub(crate) fn can_regroup(&self, views: &BTreeSet<RelationId>, expired: &Expired) -> bool {
+        views.iter().all(|view| !self.suspended.contains_key(view))
+            && self.losses(views, &BTreeSet::new(), expired).is_empty()
+    }
+
+    /// A cohort, unless filling it again would lose something, or its streams have begun to expire.
+    fn group(
+        &self,
+        cohort: CohortId,
+        cost: impl Fn(&[RelationId]) -> Refill,
+        expired: &Expired,
+    ) -> Option<Group> {
         let views: BTreeSet<_> = self.members(cohort).collect();
         let sources = self.sources_of(&views);
-        let cost = if self.reads_expiring_view(&views) { Refill::Lossy } else { cost(&sources) };
+        let cost = cost(&sources);
+        if cost == Refill::Partial || !self.can_regroup(&views, expired) {
+            return None;
+        }
         let mut readers = self.with_dependents(views.clone());
-        readers.retain(|id| !views.contains(id) && !self.suspended.contains_key(id));
+        readers.retain(|id| !views.contains(id) && self.home(*id).is_some());
         let departed = self.cohorts[&cohort].views.len() - views.len();
         let (sources, is_cheap) = (sources.into_iter().collect(), cost == Refill::Cheap);
-        (cost != Refill::Lossy).then_some(Group { views, sources, readers, is_cheap, departed })
+        Some(Group { views, sources, readers, is_cheap, departed })
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{BackupId, Code, CohortId, RelationId, Result, Timestamp};
 
-use crate::{Catalog, Cohort, Purpose};
+use crate::{Catalog, Cohort, Omission, Purpose};
 
 /// The backup that a cluster started from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,9 @@ impl Catalog {
         kept.truncating.clear();
         kept.cohorts.retain(|_, cohort| cohort.filling.is_none());
         // The backup has none of the rows that a cohort lacks.
-        kept.cohorts.values_mut().for_each(|cohort| cohort.omits = None);
+        for cohort in kept.cohorts.values_mut() {
+            (cohort.omits, cohort.holds) = Default::default();
+        }
         self.unfilled.keys().for_each(|view| kept.withdraw(*view));
         for relation in kept.relations.values_mut() {
             Arc::make_mut(relation).truncated = None;
@@ -61,17 +63,8 @@ impl Catalog {
         }
     }
 
-    /// The running views that would lack what expired rows gave them, if they were filled again.
-    pub fn views_that_outlive_rows(&self) -> impl Iterator<Item = &str> {
-        let expiring = self.live().filter(|it| it.is_stream() && it.retention.is_some());
-        let reached = self.with_dependents(expiring.map(|stream| stream.id).collect());
-        let running = reached.into_iter().filter(|id| self.home(*id).is_some());
-        running.map(|id| self.relations[&id].name.as_str())
-    }
-
-    /// The next version, which takes a backup's rows. Ids are never reused, and the backup's are
-    /// kept, so no relation or role may ever have been created.
-    pub fn begin_restore(&self, backup: &Self, origin: Origin) -> Result<Self> {
+    /// Ids are never reused, and a backup's are kept, so no relation or role may ever have been created.
+    pub fn check_restorable(&self) -> Result<()> {
         let has_had_roles = self.access != Arc::default();
         if self.last_relation != RelationId(0) || has_had_roles || self.origin.is_some() {
             let why = match self.is_restoring() {
@@ -80,7 +73,19 @@ impl Catalog {
             };
             return Err(Code::WRONG_STATE.error(format!("{why}; restore into a new cluster")));
         }
+        Ok(())
+    }
+
+    /// The next version, which takes a backup's rows.
+    pub fn begin_restore(&self, backup: &Self, origin: Origin) -> Result<Self> {
+        self.check_restorable()?;
         let mut next = Self { version: self.version.next(), ..backup.clone() };
+        for stream in next.relations.values_mut() {
+            // The backup has exactly the rows that the hold kept.
+            if let Some(expired_at) = stream.hold.as_ref().map(|hold| hold.expired_at) {
+                Arc::make_mut(stream).hold = Some(Arc::new(Omission { expired_at, ends: vec![] }));
+            }
+        }
         let is_lost = |id: &CohortId| !origin.carried.contains_key(id);
         let rebuilding = Code::RETRY.error("the view is being rebuilt after a restore");
         for view in backup.cohorts.keys().copied().filter(is_lost).flat_map(|id| backup.members(id))

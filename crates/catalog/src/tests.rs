@@ -27,7 +27,7 @@ impl Script {
     }
 
     fn start(&mut self, cost: Refill) -> Option<CohortId> {
-        self.0.start_fill(Timestamp(0), &[Position(7)], |_| cost)
+        self.0.start_fill(Timestamp(0), &[Position(7)], |_| cost, &Expired::default())
     }
 
     fn fill(&mut self, cost: Refill) {
@@ -41,7 +41,7 @@ impl Script {
     }
 
     fn merge(&mut self, cost: Refill) {
-        while let Some(cohort) = self.0.start_merge(Timestamp(0), |_| cost) {
+        while let Some(cohort) = self.0.start_merge(Timestamp(0), |_| cost, &Expired::default()) {
             self.0.finish_fill(cohort, Timestamp(0));
         }
     }
@@ -82,7 +82,7 @@ fn cohorts_merge_when_they_share_a_source_and_are_of_like_size() {
     for (name, source) in [("a", "t"), ("x", "u"), ("b", "t"), ("c", "a"), ("d", "t")] {
         script.create(name, &[source], Refill::Dear);
     }
-    script.merge(Refill::Lossy);
+    script.merge(Refill::Partial);
     assert_eq!(script.cohorts(), "a x b c d");
     script.merge(Refill::Dear);
     assert_eq!(script.cohorts(), "x abcd");
@@ -90,7 +90,7 @@ fn cohorts_merge_when_they_share_a_source_and_are_of_like_size() {
     script.merge(Refill::Dear);
     assert_eq!(script.cohorts(), "x abcd e");
     script.create("f", &["t"], Refill::Dear);
-    script.0.start_merge(Timestamp(0), |_| Refill::Dear).unwrap();
+    script.0.start_merge(Timestamp(0), |_| Refill::Dear, &Expired::default()).unwrap();
     assert_eq!(script.cohorts(), "x abcd e f [abcdef]");
     script.create("g", &["f"], Refill::Dear);
     assert_eq!(script.cohorts(), "x abcd e f g", "a statement comes before a merge");

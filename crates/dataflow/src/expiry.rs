@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{cast, filter_record_batch};
+use arrow::compute::{cast, filter_record_batch, min};
 use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
@@ -42,6 +42,13 @@ impl Expiry {
         let times = times.as_primitive::<Int64Type>();
         let is_old = |row| times.value(row) < self.oldest_kept && times.is_valid(row);
         Ok(BooleanBuffer::collect_bool(times.len(), is_old))
+    }
+
+    /// The least of some dates or timestamps.
+    pub fn oldest(times: &dyn Array) -> Result<Option<Timestamp>> {
+        let unit_us = if *times.data_type() == DataType::Date32 { DAY_US } else { 1 };
+        let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
+        Ok(min(times.as_primitive::<Int64Type>()).map(|it| Timestamp(it.saturating_mul(unit_us))))
     }
 
     pub(crate) fn unexpired(self, rows: &Batch) -> Result<Batch> {

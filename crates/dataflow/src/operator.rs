@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
-use tidemark_base::{ArrangementId, Error, PartitionId, Result, Timestamp};
+use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
 use crate::correct::Mending;
@@ -68,6 +68,8 @@ pub struct Context<'a> {
     pub(crate) expiry_clock: Timestamp,
     /// Which of the vertex's stored rows take no more changes.
     pub(crate) expiry: Option<Expiry>,
+    /// The least time among the changes that it has taken from a view with a retention.
+    pub(crate) oldest: Option<(RelationId, Timestamp)>,
 }
 
 impl Context<'_> {

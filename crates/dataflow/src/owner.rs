@@ -178,7 +178,7 @@ impl Run {
     fn sweep(&mut self) -> Result<()> {
         let plan = Arc::clone(&self.step.plan);
         for (&state, sweep) in &plan.sweeps {
-            let deleted = sweep.run(&mut self.overlay, state, self.step.expiry_clock(state))?;
+            let deleted = sweep.run(&mut self.overlay, state, self.step.sweep_clock())?;
             for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
                 let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
                 let mut errors = Errors::new();
@@ -268,12 +268,13 @@ impl Tasks<'_> {
             now: step.now,
             expiry_clock,
             expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(expiry_clock)),
+            oldest: None,
             previous_now: (!step.is_new(id)).then_some(step.previous_now),
         };
         drop(shared);
         let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
         let flow = turn.run()?;
-        let Context { errors, mending, .. } = turn.context;
+        let Context { errors, mending, oldest, .. } = turn.context;
         let row_delta = match (&task.work, &flow) {
             (Work::View { .. }, Some(flow)) => flow.rows().weights.iter().sum(),
             _ => 0,
@@ -287,6 +288,7 @@ impl Tasks<'_> {
         shared.inbox.receive_own(turn.outbox, self.partition)?;
         shared.flows[id] = flow.map(Arc::new);
         shared.tally.row_deltas[id] = row_delta;
+        shared.tally.oldest.extend(oldest.map(|oldest| (id, oldest)));
         shared.tally.charge(&step.plan, meter.charges(id, started.elapsed(), None));
         Ok(())
     }

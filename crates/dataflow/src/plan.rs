@@ -252,6 +252,12 @@ impl Step {
         self.plan.fills.get(&cohort_of(state)).copied().unwrap_or(self.now)
     }
 
+    /// The time by which expired rows are deleted. A fill may have yet to import those that were
+    /// not expired at its start.
+    pub(crate) fn sweep_clock(&self) -> Timestamp {
+        self.plan.fills.values().copied().fold(self.now, Ord::min)
+    }
+
     pub(crate) fn is_new(&self, task: TaskId) -> bool {
         self.plan.tasks[task].cohort.is_some_and(|cohort| !self.previous.cohorts.contains(&cohort))
     }

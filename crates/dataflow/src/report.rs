@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::{SUSPENDED, ViewReport};
 
 use crate::arrangement::Overlay;
@@ -22,6 +22,8 @@ pub(crate) struct Tally {
     spent_by_readers: Vec<Vec<Duration>>,
     /// Of the tasks that end a view.
     pub row_deltas: Vec<i64>,
+    /// Of the tasks that took changes from a view with a retention: that view, and the least time.
+    pub oldest: BTreeMap<TaskId, (RelationId, Timestamp)>,
     /// Why the views that rest on a task are suspended.
     faults: BTreeMap<TaskId, Error>,
 }
@@ -32,6 +34,7 @@ impl Tally {
             spent: vec![Duration::ZERO; tasks],
             row_deltas: vec![0; tasks],
             spent_by_readers: Vec::new(),
+            oldest: BTreeMap::new(),
             faults: BTreeMap::new(),
         }
     }
@@ -99,6 +102,9 @@ impl Tally {
                 tasks.iter().map(|&task| spent[task] / plan.sharers[task]).sum()
             };
             let by_readers: Vec<_> = self.spent_by_readers.iter().map(share).collect();
+            let is_own =
+                |task: &TaskId| plan.tasks[*task].cohort == Some(cohort) && tasks.contains(task);
+            let oldest = self.oldest.iter().filter(|(task, _)| is_own(task));
             reports.push(ViewReport {
                 id,
                 cohort,
@@ -108,6 +114,7 @@ impl Tally {
                 slowest_reader: by_readers.into_iter().max().unwrap_or_default(),
                 state_bytes: tasks.iter().map(|&it| sizes[it] / u64::from(plan.sharers[it])).sum(),
                 is_importing: importing.contains(&Some(cohort)),
+                oldest: oldest.map(|(_, oldest)| *oldest).collect(),
                 suspension: suspension.cloned(),
             });
         }

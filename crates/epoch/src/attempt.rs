@@ -107,6 +107,9 @@ impl<'a> Attempt<'a> {
             Some((last.clone(), new.cohorts.keys().any(|id| !old.cohorts.contains_key(id))))
         });
         let (last, has_new_cohort) = seen.ok().flatten().ok_or_else(|| deposed(()))?;
+        if last.staged.len() != topology.partitions as usize {
+            return Err(Code::RETRY.error("a restore has changed the number of partitions"));
+        }
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
         let job = Job { open, previous, owners };

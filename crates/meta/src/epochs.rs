@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, CatalogVersion, Code, Cut, Decision, Epoch, Error, PartitionId, Pin, Position,
-    RegionId, RelationId, Result, Timestamp, WriteAt, codec, stable_hash,
+    Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error, PartitionId, Pin,
+    Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec, stable_hash,
 };
 use tidemark_catalog::{Slice, ViewReport};
 
@@ -172,6 +172,9 @@ pub struct RelationStats {
     /// What the last epoch added to `cpu`.
     pub last_cpu: Duration,
     pub state_bytes: u64,
+    /// If it has a retention: the least time among the rows that each cohort has been given of it.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub oldest_in: BTreeMap<CohortId, Timestamp>,
 }
 
 impl RelationStats {
@@ -355,6 +358,12 @@ impl Epochs {
             record.staged[partition.index()] = *staged;
         }
         (self.records, self.open) = ([Arc::new(record)].into(), None);
+    }
+
+    /// Goes on with another number of partitions, none of which may hold any state.
+    pub(crate) fn repartition(&mut self, partitions: u32) {
+        self.rebase(&Rebase::default(), BTreeMap::new());
+        Arc::make_mut(&mut self.records[0]).staged.resize(partitions as usize, Staged::default());
     }
 
     /// Takes dropped tables out of the record that has just been made.

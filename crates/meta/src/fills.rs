@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CohortId, Error, Pin, Position, RegionId, RelationId};
+use tidemark_base::{CohortId, Error, Pin, Position, RegionId, RelationId, Timestamp};
 use tidemark_catalog::Slice;
 
 /// A history of this many rows is cheap to read again, and is taken in one slice.
@@ -46,6 +46,9 @@ pub struct Fed {
     pub most_rows: u64,
     /// The time of the slowest reader.
     pub took: Duration,
+    /// The least times among the rows that were passed on, for the streams with a retention.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub oldest: Vec<(RelationId, Timestamp)>,
     /// Why a reader took nothing.
     pub error: Option<Box<Error>>,
 }
@@ -53,6 +56,7 @@ pub struct Fed {
 impl Fed {
     pub fn merge(&mut self, more: Self) {
         self.ranges.extend(more.ranges);
+        self.oldest.extend(more.oldest);
         self.rows += more.rows;
         self.most_rows = self.most_rows.max(more.most_rows);
         self.took = self.took.max(more.took);

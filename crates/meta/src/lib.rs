@@ -4,6 +4,7 @@
 //! commits is in [`Epochs::commit`], so no coordinator, however stale, can get around it.
 
 mod epochs;
+mod expiring;
 mod fills;
 mod machine;
 pub mod placement;
@@ -20,6 +21,7 @@ pub use epochs::{
     Commit, EpochRecord, Epochs, Intake, OpenAttempt, OwnerReport, Rebase, RelationStats, Staged,
     digest,
 };
+pub use expiring::expired;
 pub use fills::{Fed, Progress};
 pub use machine::MetaMachine;
 pub use restoring::Restore;

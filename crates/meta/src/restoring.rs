@@ -1,4 +1,4 @@
-//! The two steps of a restore in the meta group. Each is harmless to repeat.
+//! The steps of a restore in the meta group. Each is harmless to repeat.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +15,13 @@ pub enum Restore {
         catalog: Box<Catalog>,
         origin: Origin,
         stats: BTreeMap<RelationId, RelationStats>,
+        /// How many the state is in, if it is carried over. The cluster goes on with as many.
+        #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+        partitions: Option<u32>,
     },
     Finish(BackupId),
+    /// Places groups for this many partitions, so that they can be founded before `Begin`.
+    Place(u32),
 }
 
 impl MetaState {
@@ -25,9 +30,17 @@ impl MetaState {
         let is_from = |backup| old.origin.as_ref().is_some_and(|origin| origin.backup == backup);
         match step {
             Restore::Begin { origin, .. } if is_from(origin.backup) => {}
-            Restore::Begin { catalog, origin, stats } => {
+            Restore::Begin { catalog, origin, stats, partitions } => {
                 self.adopt(old.begin_restore(&catalog, origin)?);
                 self.stats = stats;
+                if let Some(count) = partitions.filter(|it| *it != self.topology.partitions) {
+                    self.reshape().partitions = count;
+                    self.epochs.repartition(count);
+                }
+            }
+            Restore::Place(partitions) => {
+                old.check_restorable()?;
+                self.reshape().add_partition_groups(partitions);
             }
             Restore::Finish(backup) if !is_from(backup) => {
                 return Err(Code::WRONG_STATE.error("no restore of this backup has begun"));

@@ -146,7 +146,7 @@ impl MetaState {
         Ok(Reply::Done)
     }
 
-    fn reshape(&mut self) -> &mut Topology {
+    pub(crate) fn reshape(&mut self) -> &mut Topology {
         let topology = Arc::make_mut(&mut self.topology);
         topology.version += 1;
         topology
@@ -166,13 +166,15 @@ impl MetaState {
 
     fn alter(&mut self, change: Change) -> Result<Reply> {
         let old = self.catalog().clone();
-        if let Change::Create(relation) | Change::Replace(relation) = &change
+        if let Change::Create(relation)
+        | Change::Replace(relation)
+        | Change::Redefine { view: relation, .. } = &change
             && let Some(table) = self.unfenced.get(&relation.name)
         {
             return Ok(Reply::Unfenced(old.version, *table));
         }
         let yields = change == Change::StopMerges;
-        let new = old.altered(change)?;
+        let new = old.altered_given(change, &self.expired(self.epochs.current().pinned_at))?;
         let dropped = old.live().filter(|table| !table.is_view() && new.was_dropped(table.id));
         self.unfenced.extend(dropped.map(|table| (table.name.clone(), table.id)));
         let now = self.epochs.current().clock;
@@ -213,6 +215,9 @@ impl MetaState {
             self.stats.entry(*table).or_default().intake.add(totals);
         }
         self.account(commit, &catalog);
+        if !self.is_replaying_format_1 {
+            self.revise_holds(commit);
+        }
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));

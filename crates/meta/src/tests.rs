@@ -62,6 +62,7 @@ impl Script {
             let rows = slice.rows.min(end.0);
             let range = Pin { region: REGION, start: Position(end.0 - rows), end };
             fed = Fed {
+                oldest: Vec::new(),
                 ranges: (rows > 0).then_some(range).into_iter().collect(),
                 rows,
                 most_rows: rows,

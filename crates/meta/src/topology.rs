@@ -12,6 +12,7 @@ pub struct Topology {
     /// Rises with every change. Zero until the cluster is founded.
     pub version: u64,
     pub regions: u32,
+    /// After a restore, `placement` may have groups for more, which are idle.
     pub partitions: u32,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// The first node of each list should lead. A group's leader moves its members there.
@@ -67,6 +68,15 @@ impl Topology {
     pub fn node(&self, id: NodeId) -> Result<&NodeRecord> {
         let missing = || Code::UNDEFINED_OBJECT.error(format!("node {id} does not exist"));
         self.nodes.get(&id).ok_or_else(missing)
+    }
+
+    /// Places the groups that this many partitions need beyond those that exist.
+    pub(crate) fn add_partition_groups(&mut self, partitions: u32) {
+        let mut staying = Self { partitions, ..self.clone() };
+        staying.nodes.retain(|_, node| !node.leaving);
+        for (group, nodes) in placement::initial(&staying) {
+            self.placement.entry(group).or_insert(nodes);
+        }
     }
 
     pub(crate) fn join(&mut self, node: NodeRecord) -> NodeId {

@@ -93,14 +93,20 @@ impl MetaState {
     }
 
     /// Makes a change that no statement asked for.
-    fn amend<T>(&mut self, change: impl FnOnce(&mut Catalog, &Self) -> T) -> T {
+    pub(crate) fn amend<T>(&mut self, change: impl FnOnce(&mut Catalog, &Self) -> T) -> T {
         let mut next = self.catalog().successor();
         let outcome = change(&mut next, self);
         self.adopt(next);
         outcome
     }
 
-    pub(crate) fn adopt(&mut self, catalog: Catalog) {
+    pub(crate) fn adopt(&mut self, mut catalog: Catalog) {
+        let is_new = |id: &CohortId| !self.catalog().cohorts.contains_key(id);
+        for (_, cohort) in
+            catalog.cohorts.iter_mut().filter(|it| it.1.filling.is_some() && is_new(it.0))
+        {
+            cohort.tracks_oldest = !self.is_replaying_format_1;
+        }
         self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
         self.catalogs.insert(catalog.version, Arc::new(catalog));
     }
@@ -164,14 +170,15 @@ impl MetaState {
                     Refill::Cheap if is_alone => Refill::Dear,
                     cost => cost,
                 };
-                next.start_fill(now, &last.ends, cost)
+                next.start_fill(now, &last.ends, cost, &state.expired(now))
             })
         } else if self.views.unmergeable != catalog.version
             && last.clock >= self.views.next_merge_at
             && !catalog.is_filling()
         {
             let mut next = catalog.successor();
-            let started = next.start_merge(now, |sources| self.cost(sources, now));
+            let started =
+                next.start_merge(now, |sources| self.cost(sources, now), &self.expired(now));
             match started {
                 Some(_) => self.adopt(next),
                 None => self.views.unmergeable = catalog.version,
@@ -186,7 +193,8 @@ impl MetaState {
             None => {
                 let next = self.catalog().clone();
                 self.stats.retain(|id, _| {
-                    next.truncating.contains(id) || !catalog.truncating.contains(id)
+                    let has_failed = next.failure(*id).is_some();
+                    next.truncating.contains(id) || !catalog.truncating.contains(id) || has_failed
                 });
             }
         }
@@ -216,7 +224,7 @@ impl MetaState {
             oldest.zip(retention).is_some_and(|(oldest, kept)| now.since(oldest) >= kept)
         };
         if sources.iter().any(has_expired_rows) {
-            Refill::Lossy
+            Refill::Partial
         } else if sources.iter().map(|id| self.rows_of(*id)).sum::<u64>() <= CHEAP_ROWS {
             Refill::Cheap
         } else {
@@ -253,6 +261,7 @@ impl MetaState {
                 stats.view_rows += report.row_delta;
             }
         }
+        self.note_oldest(commit, catalog, self.views.slice.map(|slice| slice.cohort));
         let importing = reports().filter(|it| it.is_importing).map(|it| it.cohort).collect();
         self.advance_fill(commit, &importing);
         self.suspend_culprits(reports().collect());

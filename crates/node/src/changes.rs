@@ -116,20 +116,23 @@ impl Node {
         mut least_time: i64,
     ) -> Result<Changes> {
         let place = |(snapshot, view): (&Snapshot, &Relation)| {
-            Diff::new(&*self.plan(snapshot)?, view.id).map(|diff| (view.id, diff.arrangement()))
+            let diff = Diff::new(&*self.plan(snapshot)?, view.id);
+            diff.map(|diff| (view.id, diff.arrangement(), view.time_column, view.retention))
         };
         let [before, after] = sides.map(|(snapshot, view)| Some((snapshot.epoch, view.id)));
         let [old, new] = sides.map(Window::unexpired);
         let mut pages = Pages { rows: Vec::new(), memory: self.budgets.queries.charge(0) };
+        let partitions = sides[1].0.partitions();
         if place(sides[0])? != place(sides[1])? {
-            self.gather_pages([before, None], old, &mut pages).await?;
-            self.gather_pages([None, after], new, &mut pages).await?;
+            self.gather_pages(partitions, [before, None], old, &mut pages).await?;
+            self.gather_pages(partitions, [None, after], new, &mut pages).await?;
             least_time = i64::MIN;
         } else {
-            self.gather_pages([before, after], new, &mut pages).await?;
+            self.gather_pages(partitions, [before, after], new, &mut pages).await?;
             if let Some((old, new)) = old.zip(new).filter(|(_, new)| least_time < new.from) {
                 let expiring = Some(Window { until: Some(new.from), ..old });
-                least_time = self.gather_pages([before, None], expiring, &mut pages).await?;
+                least_time =
+                    self.gather_pages(partitions, [before, None], expiring, &mut pages).await?;
             }
         }
         let types: Vec<_> = sides[1].1.columns.iter().map(|it| it.data_type.arrow()).collect();
@@ -146,12 +149,12 @@ impl Node {
     /// Adds all partitions' rows, and returns the least time after the window.
     async fn gather_pages(
         &self,
+        partitions: u32,
         sides: Sides,
         window: Option<Window>,
         pages: &mut Pages,
     ) -> Result<i64> {
-        let mut left: Vec<_> =
-            (0..self.partitions()).map(|id| (PartitionId(id), Vec::new())).collect();
+        let mut left: Vec<_> = (0..partitions).map(|id| (PartitionId(id), Vec::new())).collect();
         let mut next_time = i64::MAX;
         while !left.is_empty() {
             let (starts, group) = (std::mem::take(&mut left), |it: &(_, _)| GroupId::State(it.0));

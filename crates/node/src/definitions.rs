@@ -8,11 +8,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, env};
 use tidemark_catalog::access::{AccessChange, RoleId};
-use tidemark_catalog::{Catalog, Change, Column, ColumnType, Relation};
+use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, Kind, Relation};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
-use tidemark_meta::{Command, Reply, Setting};
-use tidemark_sql::Zone;
+use tidemark_meta::{Command, Reply, Setting, expired};
+use tidemark_sql::{Zone, plan_view};
 use tidemark_storage::drop_tables_entry;
 use tidemark_views::Planner;
 
@@ -31,6 +31,8 @@ pub struct ViewOptions {
     pub state_limit_bytes: Option<u64>,
     /// It takes the place of the view with its name, if there is one.
     pub replaces: bool,
+    /// Whether that may lose what expired rows gave it, or gave its readers.
+    pub forgets_expired: bool,
     pub creator: RoleId,
 }
 
@@ -69,6 +71,23 @@ impl ViewOptions {
     }
 }
 
+/// The view whose place a new one is to take, if their queries mean the same.
+fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
+    let plan = |view: &Relation| {
+        let Kind::View { query, sources } = &view.kind else { return None };
+        let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse).ok()?;
+        let planned = plan_view(&catalog.as_seen_by(view), query, Some(sources), zone).ok()?;
+        Some(planned.plan)
+    };
+    let old = catalog.find(&new.name).ok().filter(|old| old.is_view())?;
+    // Columns that its tables have gained since do not matter, unless the query now uses them.
+    let narrowed = plan(&Relation { source_widths: old.source_widths.clone(), ..new.clone() })?;
+    let is_same = (old.sources(), &old.columns) == (new.sources(), &new.columns)
+        && plan(old)? == narrowed
+        && plan(new)?.to_string() == narrowed.to_string();
+    is_same.then_some(old.id)
+}
+
 impl Node {
     pub async fn create_table(&self, table: Relation) -> Result<()> {
         let version = self.alter(Change::Create(table)).await?;
@@ -85,9 +104,17 @@ impl Node {
     ) -> Result<NewView> {
         for _ in 0..MAX_BINDINGS {
             let (catalog, own) = (self.catalog().await?, options.clone());
-            let (name, query) = (name.to_owned(), query.to_owned());
-            let describe = move || own.describe(&catalog, &name, &query, zone);
-            match self.add_view(compute_off_thread(describe).await?, options.replaces).await {
+            let (own_name, query) = (name.to_owned(), query.to_owned());
+            let ViewOptions { replaces, forgets_expired, .. } = options;
+            let describe = move || {
+                let view = own.describe(&catalog, &own_name, &query, zone)?;
+                let same_as = replaces.then(|| twin_of(&catalog, &view)).flatten();
+                Ok(match replaces {
+                    true => Change::Redefine { view, same_as, forgets_expired },
+                    false => Change::Create(view),
+                })
+            };
+            match self.add_view(name, compute_off_thread(describe).await?).await {
                 // A source was replaced or dropped meanwhile, and the next binding tells which.
                 Err(error) if error.code == Code::UNDEFINED_TABLE => {}
                 outcome => return outcome,
@@ -96,24 +123,22 @@ impl Node {
         Err(Code::RETRY.error("the view's sources keep being replaced"))
     }
 
-    async fn add_view(&self, view: Relation, replaces: bool) -> Result<NewView> {
-        let change = if replaces { Change::Replace } else { Change::Create };
+    async fn add_view(&self, name: &str, change: Change) -> Result<NewView> {
         let cluster = self.cluster()?;
         // The saved rows must be history, which is paced and shows its progress. As new rows they
         // would all come at once, and those that have expired would count.
         self.snapshot(&cluster.read_indexes().await?).await?;
-        let catalog = self.alter(change(view.clone())).await?;
+        let catalog = self.alter(change).await?;
         let defined = cluster.catalog_at(catalog).await.map_err(in_doubt)?;
-        let id = defined
-            .find_pending(&view.name)
-            .ok_or_else(|| Error::internal("no view was added"))?
-            .id;
+        // A view that is replaced by its own query stays.
+        let id = defined.find_pending(name).map_or_else(|| defined.find(name), Ok)?.id;
         Ok(NewView { id, need: Need { catalog, ..Need::default() } })
     }
 
     /// Returns once the view is live.
     pub async fn await_view(&self, NewView { id, need }: NewView) -> Result<()> {
-        let catalog = self.await_catalog(need, |catalog| !catalog.is_pending(id)).await?;
+        let catalog =
+            self.await_catalog(need, |catalog| !catalog.unfilled.contains_key(&id)).await?;
         match catalog.failure(id) {
             Some(error) => Err(error.clone()),
             None if catalog.was_dropped(id) => {
@@ -158,12 +183,22 @@ impl Node {
         catalog.suspended.get(&catalog.get(id)?.id).cloned().map_or(Ok(()), Err)
     }
 
+    /// How streams can be emptied by now without loss to their views' history, or why they cannot.
+    pub async fn emptying(&self, streams: &[RelationId]) -> Result<Emptying> {
+        let (epoch, stats) = self.cluster()?.census().await?;
+        let snapshot = self.snapshot_held(epoch).await?;
+        let expired = expired(&snapshot.catalog, &stats, snapshot.pinned_at);
+        let has_rows = |id| stats.get(&id).is_some_and(|stats| stats.intake.rows > 0);
+        snapshot.catalog.emptying(&streams.iter().copied().collect(), has_rows, &expired)
+    }
+
     /// Removes the rows that were saved before the call, from the streams and from their views.
-    pub async fn truncate(&self, streams: Vec<RelationId>) -> Result<()> {
+    pub async fn truncate(&self, streams: Vec<RelationId>, forgets_expired: bool) -> Result<()> {
         self.flush().await?;
-        let catalog = self.alter(Change::Truncate(streams.clone())).await?;
+        let catalog = self.alter(Change::truncation(streams.clone(), forgets_expired)).await?;
         let is_done = |catalog: &Catalog| streams.iter().all(|id| !catalog.truncating.contains(id));
-        self.await_catalog(Need { catalog, ..Need::default() }, is_done).await.map(drop)
+        let catalog = self.await_catalog(Need { catalog, ..Need::default() }, is_done).await?;
+        streams.iter().find_map(|id| catalog.failure(*id)).cloned().map_or(Ok(()), Err)
     }
 
     /// Waits for an epoch whose catalog passes a test, for as long as epochs are not stuck.

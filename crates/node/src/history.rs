@@ -4,19 +4,21 @@
 //! attempt's slice allows. It reports the ranges, and the commit records them as read. The rows are
 //! those of the last epoch; no correction or move changes them while a cohort fills.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::try_join_all;
-use tidemark_base::{CohortId, Error, GroupId, Parcel, Pin, Position, RegionId, Result, Timestamp};
+use tidemark_base::{CohortId, Error, GroupId, Parcel, Pin, Position, RegionId, Result};
 use tidemark_catalog::{Relation, Slice};
-use tidemark_dataflow::{Expiry, Reader};
+use tidemark_dataflow::Reader;
 use tidemark_epoch::{Job, compute_off_thread};
 use tidemark_meta::Fed;
-use tidemark_storage::{Amount, Filter, Piece, slice_start};
+use tidemark_storage::{Amount, Piece, slice_start};
 
 use crate::compute::Dataflow;
-use crate::reading::ROWS_PER_THREAD;
+use crate::cutoff::{Cutoff, read_unexpired};
+use crate::reading::{ROWS_PER_THREAD, oldest};
 use crate::replicas::Replicas;
 
 /// A slice decodes to at most this many times the encoded bytes that an epoch may read, which for
@@ -26,6 +28,7 @@ const PLAIN_BYTES_PER_READ_BYTE: usize = 2;
 struct Share {
     region: RegionId,
     stream: Arc<Relation>,
+    cutoff: Option<Cutoff>,
     piece: Piece,
     amount: Amount,
 }
@@ -56,28 +59,32 @@ impl Dataflow {
         let since = filling.ok_or_else(|| Error::internal("a filled cohort has a slice"))?.since;
         let sources = catalog.history_of(cohort).into_iter();
         let sources = sources.map(|id| catalog.relations[&id].clone());
-        let streams: Vec<_> = sources.filter(|source| source.is_stream()).collect();
+        let with_cutoff = |stream: Arc<Relation>| {
+            let cutoff =
+                Cutoff::under(&stream, catalog.cohorts[&cohort].holds.get(&stream.id), since);
+            (stream, cutoff)
+        };
+        let streams: Vec<_> = sources.filter(|it| it.is_stream()).map(with_cutoff).collect();
         let (ranges, shares) = self.cut_slice(job, slice, &streams, unread).await?;
         let threads = divide(shares, |share| share.amount.rows, self.budgets.threads);
         // A node without rows plans nothing, or each new view would have a whole fleet planning.
         let threads = threads.into_iter().map(|shares| async move {
             let (replicas, step) = (self.replicas.clone(), self.plan(job).await?.step);
-            compute_off_thread(move || feed(Reader::new(step), &replicas, (cohort, since), &shares))
-                .await
+            compute_off_thread(move || feed(Reader::new(step), &replicas, cohort, &shares)).await
         });
-        let (rows, parcels): (Vec<u64>, Vec<_>) = try_join_all(threads).await?.into_iter().unzip();
-        let rows = rows.iter().sum();
-        Ok((
-            Fed { ranges, rows, most_rows: rows, took: started.elapsed(), error: None },
-            parcels.concat(),
-        ))
+        let (mut fed, mut parcels) = (Fed { ranges, ..Fed::default() }, Vec::new());
+        for (own, more) in try_join_all(threads).await? {
+            fed.merge(own);
+            parcels.extend(more);
+        }
+        Ok((Fed { most_rows: fed.rows, took: started.elapsed(), ..fed }, parcels))
     }
 
     async fn cut_slice(
         &self,
         job: &Job,
         slice: Slice,
-        streams: &[Arc<Relation>],
+        streams: &[(Arc<Relation>, Option<Cutoff>)],
         unread: Vec<(RegionId, Position)>,
     ) -> Result<(Vec<Pin>, Vec<Share>)> {
         let last = self.cluster.held(job.previous.epoch).await?;
@@ -86,7 +93,7 @@ impl Dataflow {
         let (mut ranges, mut shares) = (Vec::new(), Vec::new());
         for (region, end) in unread {
             let (replica, cut) = (self.replicas.region(region)?, last.record.cut(region));
-            let pieces = streams.iter().map(|stream| replica.scan(stream, &cut));
+            let pieces = streams.iter().map(|(stream, _)| replica.scan(stream, &cut));
             let pieces = pieces.collect::<Result<Vec<_>>>()?;
             let start = slice_start(pieces.iter().flatten(), end, allowed);
             let used = pieces.iter().flatten().map(|piece| piece.amount_within(start, end)).sum();
@@ -95,10 +102,11 @@ impl Dataflow {
                 break;
             }
             ranges.push(Pin { region, start, end });
-            for (stream, pieces) in streams.iter().zip(pieces) {
+            for ((stream, cutoff), pieces) in streams.iter().zip(pieces) {
                 for piece in pieces.into_iter().filter_map(|piece| piece.within(start, end)) {
                     let amount = piece.amount_within(start, end);
-                    shares.push(Share { region, stream: stream.clone(), piece, amount });
+                    let (stream, cutoff) = (stream.clone(), cutoff.clone());
+                    shares.push(Share { region, stream, cutoff, piece, amount });
                 }
             }
             match left.filter(|_| start == Position(0)) {
@@ -110,29 +118,30 @@ impl Dataflow {
     }
 }
 
-/// Returns how many rows were read, expired ones included, and the cohort's parcels.
+/// Returns what was read, expired rows included, and the cohort's parcels.
 fn feed(
     mut reader: Reader,
     replicas: &Replicas,
-    (cohort, since): (CohortId, Timestamp),
+    cohort: CohortId,
     shares: &[Share],
-) -> Result<(u64, Vec<Parcel>)> {
-    let mut count = 0;
-    for Share { region, stream, piece, .. } in shares {
-        let columns: Vec<_> = (0..stream.columns.len()).collect();
-        let expiry = Expiry::of(stream, since);
-        for rows in piece.read(stream, &columns, &Filter::default()) {
-            let mut rows = replicas.watch_for_damage(GroupId::Region(*region), rows)?;
-            count += rows.num_rows() as u64;
-            if let Some(expiry) = expiry {
-                rows = expiry.keep(&rows, expiry.column, columns.len())?;
+) -> Result<(Fed, Vec<Parcel>)> {
+    let (mut count, mut least) = (0, BTreeMap::new());
+    for Share { region, stream, cutoff, piece, amount } in shares {
+        let mut kept = 0;
+        for rows in read_unexpired(piece, stream, cutoff.as_ref()) {
+            let rows = replicas.watch_for_damage(GroupId::Region(*region), rows)?;
+            kept += rows.num_rows() as u64;
+            if let Some(time) = oldest(stream, &rows)? {
+                least.entry(stream.id).and_modify(|it| *it = time.min(*it)).or_insert(time);
             }
             if rows.num_rows() > 0 {
                 reader.push_history(cohort, stream.id, &rows)?;
             }
         }
+        count += if cutoff.is_some() { amount.rows } else { kept };
     }
-    Ok((count, reader.finish()?))
+    let fed = Fed { rows: count, oldest: least.into_iter().collect(), ..Fed::default() };
+    Ok((fed, reader.finish()?))
 }
 
 /// Deals shares out to threads, the largest first and each to the least loaded.

@@ -8,6 +8,7 @@ pub mod backup;
 mod changes;
 mod compute;
 mod corrections;
+mod cutoff;
 mod definitions;
 mod history;
 mod memory;
@@ -43,6 +44,7 @@ use tokio::time::timeout;
 
 pub use changes::Changes;
 pub use corrections::Deletions;
+pub use cutoff::Cutoff;
 pub use definitions::{NewView, ViewOptions};
 pub use memory::resident_bytes;
 pub use reads::{Placement, Snapshot};
@@ -264,10 +266,6 @@ impl Node {
 
     pub fn regions(&self) -> u32 {
         self.cluster().map_or(0, |cluster| cluster.topology().regions)
-    }
-
-    pub fn partitions(&self) -> u32 {
-        self.cluster().map_or(0, |cluster| cluster.topology().partitions)
     }
 
     /// The nodes that should hold a group: those that are up first, and among them this node.

@@ -3,18 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{cast, min};
-use arrow::datatypes::TimestampMicrosecondType;
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_base::{
-    Error, GroupId, Parcel, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
+    GroupId, Parcel, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
 };
-use tidemark_catalog::{ColumnType, Kind, Op, Relation};
-use tidemark_dataflow::Reader;
+use tidemark_catalog::{Kind, Op, Relation};
 use tidemark_dataflow::transplant::Transplant;
+use tidemark_dataflow::{Expiry, Reader};
 use tidemark_epoch::{Job, Reading, compute_off_thread};
 use tidemark_meta::Intake;
 use tidemark_storage::{Part, Range, SavedWrite, all_at_home};
@@ -272,9 +270,7 @@ impl Feed {
 }
 
 /// The least time among rows that can expire.
-fn oldest(table: &Relation, rows: &RecordBatch) -> Result<Option<Timestamp>> {
+pub(crate) fn oldest(table: &Relation, rows: &RecordBatch) -> Result<Option<Timestamp>> {
     let Some(column) = table.retention.and(table.time_column) else { return Ok(None) };
-    let times =
-        cast(rows.column(column), &ColumnType::TimestampTz.arrow()).map_err(Error::internal)?;
-    Ok(min(times.as_primitive::<TimestampMicrosecondType>()).map(Timestamp))
+    Expiry::oldest(rows.column(column))
 }

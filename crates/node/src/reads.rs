@@ -41,6 +41,16 @@ impl Snapshot {
         self.catalog.suspended.get(&view).or(self.committed.record.view_errors.get(&view))
     }
 
+    /// How many partitions hold its views and keyed tables.
+    pub fn partitions(&self) -> u32 {
+        self.committed.record.staged.len() as u32
+    }
+
+    /// Whether a view has just begun to fail, so that its streams are on hold from the next epoch.
+    pub(crate) fn lacks_holds(&self) -> bool {
+        !self.catalog.missing_holds(&self.committed.record.view_errors).is_empty()
+    }
+
     pub(crate) fn record(&self) -> &EpochRecord {
         &self.committed.record
     }
@@ -107,10 +117,20 @@ impl Node {
         let cluster = self.cluster()?;
         let current = cluster.current().await?;
         if covering.iter().all(|write| current.record.covers(*write)) {
-            return Ok(Snapshot::of(current));
+            return self.with_holds(current).await;
         }
         let need = Need { covering: covering.to_vec(), ..Need::default() };
-        cluster.await_epoch(need, EPOCH_PATIENCE).await.map(Snapshot::of)
+        self.with_holds(cluster.await_epoch(need, EPOCH_PATIENCE).await?).await
+    }
+
+    /// This epoch or a later one, such that whoever sees a view fail can also see the rows to blame.
+    async fn with_holds(&self, epoch: Arc<Committed>) -> Result<Arc<Snapshot>> {
+        let snapshot = Snapshot::of(epoch);
+        if !snapshot.lacks_holds() {
+            return Ok(snapshot);
+        }
+        let need = Need { catalog: snapshot.catalog.version.next(), ..Need::default() };
+        self.cluster()?.await_epoch(need, EPOCH_PATIENCE).await.map(Snapshot::of)
     }
 
     /// An epoch of the history.
@@ -128,7 +148,7 @@ impl Node {
         let cluster = self.cluster()?;
         let (current, covering) = tokio::try_join!(cluster.current(), cluster.read_indexes())?;
         let need = Need { covering, epoch: current.record.epoch.next(), ..Need::default() };
-        cluster.await_epoch(need, EPOCH_PATIENCE).await.map(Snapshot::of)
+        self.with_holds(cluster.await_epoch(need, EPOCH_PATIENCE).await?).await
     }
 
     /// A stream's rows in the local replica of a region. `RETRY` if it is absent or stays behind.

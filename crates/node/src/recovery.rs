@@ -181,7 +181,8 @@ fn compare(record: &EpochRecord, survey: &Survey) -> Option<Rebase> {
             }
             GroupId::State(partition) => {
                 rebase.last_attempt = rebase.last_attempt.max(holding.highest_attempt);
-                if !holding.bases.contains(&record.staged[partition.index()].version) {
+                let staged = record.staged.get(partition.index());
+                if staged.is_some_and(|staged| !holding.bases.contains(&staged.version)) {
                     let version = holding.bases.first().copied().unwrap_or_default();
                     rebase.staged.push((partition, Staged { version, position: holding.applied }));
                 }

@@ -134,7 +134,8 @@ fn maintain(
             expired
         }
         Machine::State(id, store) => {
-            store.maintain(horizon.map_or(Attempt(0), |horizon| horizon.versions[id.index()]))
+            let oldest = horizon.and_then(|horizon| horizon.versions.get(id.index()));
+            store.maintain(oldest.copied().unwrap_or(Attempt(0)))
         }
     }
 }

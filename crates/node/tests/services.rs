@@ -65,7 +65,7 @@ async fn rows(node: &Node, snapshot: &Snapshot, name: &str) -> Vec<Vec<i64>> {
     let columns: Vec<_> = (0..relation.columns.len()).collect();
     let plan = node.plan(snapshot).unwrap();
     let read =
-        plan.read(relation.id, &columns, &[], node.partitions(), snapshot.pinned_at).unwrap();
+        plan.read(relation.id, &columns, &[], snapshot.partitions(), snapshot.pinned_at).unwrap();
     let mut rows = Vec::new();
     for partition in read.partitions() {
         let state = node.read_partition(snapshot, partition).await.unwrap();

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
+use tidemark_node::Cutoff;
 use tidemark_sql::external;
 use tidemark_storage::{Batches, Condition, Filter, Piece, Test, Value};
 
@@ -94,14 +95,14 @@ impl Scan {
     ) -> Result<Leaf> {
         let (context, relation) = (&self.context, &self.relation);
         let filter = prune::storage_filter(relation, filters);
-        let expiry = Expiry::of(relation, context.snapshot()?.pinned_at);
-        let expiry = expiry.filter(|expiry| !rules_out_expired(&filter, *expiry));
+        let cutoff = Cutoff::at(relation, context.snapshot()?.pinned_at);
+        let cutoff = cutoff.filter(|cutoff| !rules_out_expired(&filter, cutoff.expiry));
         let scan = Arc::new(StreamScan {
             context: context.clone(),
             relation: relation.clone(),
             projection,
             filter,
-            expiry,
+            cutoff,
             pile: self.pile.clone().unwrap_or_default(),
         });
         let mut pieces = Vec::new();
@@ -119,7 +120,7 @@ struct StreamScan {
     relation: Arc<Relation>,
     projection: Vec<usize>,
     filter: Filter,
-    expiry: Option<Expiry>,
+    cutoff: Option<Cutoff>,
     pile: Arc<Pile>,
 }
 
@@ -159,21 +160,11 @@ impl StreamScan {
     }
 
     fn read(&self, piece: &Piece) -> Batches {
-        let Some(expiry) =
-            self.expiry.filter(|expiry| piece.may_match(&self.relation, &expired(*expiry)))
-        else {
-            return piece.read(&self.relation, &self.projection, &self.filter);
-        };
-        let (mut projection, width) = (self.projection.clone(), self.projection.len());
-        let time =
-            projection.iter().position(|&column| column == expiry.column).unwrap_or_else(|| {
-                projection.push(expiry.column);
-                width
-            });
-        let batches = piece.read(&self.relation, &projection, &self.filter);
-        Box::new(
-            batches.map(move |batch| expiry.keep(&batch?, time, width).map_err(Error::internal)),
-        )
+        let Self { relation, projection, filter, .. } = self;
+        match self.cutoff.as_ref().filter(|it| piece.may_match(relation, &expired(it.expiry))) {
+            Some(cutoff) => cutoff.read(piece, relation, projection, filter),
+            None => piece.read(relation, projection, filter),
+        }
     }
 }
 
@@ -204,7 +195,7 @@ pub(crate) fn plan_read(
         relation.id,
         projection,
         filters,
-        node.partitions(),
+        snapshot.partitions(),
         snapshot.pinned_at,
     )
 }

@@ -27,9 +27,10 @@ impl Operator for Unexpired {
 
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch> {
         let expiry = Expiry::of(&self.0, context.expiry_clock);
-        expiry
-            .ok_or_else(|| Error::internal("a view has lost its retention"))?
-            .unexpired(&inputs[0])
+        let expiry = expiry.ok_or_else(|| Error::internal("a view has lost its retention"))?;
+        let changes = expiry.unexpired(&inputs[0])?;
+        context.oldest = Expiry::oldest(&changes.columns[expiry.column])?.map(|at| (self.0.id, at));
+        Ok(changes)
     }
 
     fn lifetime(&self) -> Option<Lifetime> {

@@ -63,7 +63,9 @@ impl Connection {
             }
             Drop { .. } if targets.is_empty() => Ok(()),
             Drop { cascade, .. } => node.drop_relations(targets, *cascade).await,
-            Truncate(streams) => node.truncate(streams.clone()).await,
+            Truncate { streams, forgets_expired } => {
+                node.truncate(streams.clone(), *forgets_expired).await
+            }
             AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
             SuspendView(_) => node.suspend_view(targets[0]).await,
             ResumeView(_) => node.resume_view(targets[0]).await,
@@ -144,7 +146,7 @@ impl Connection {
             AddColumn { table, .. } => {
                 owned.push(check_kind(self.catalog().await?.find(table)?, false)?.clone());
             }
-            Truncate(streams) => ids.extend(streams),
+            Truncate { streams, .. } => ids.extend(streams),
             SetSystem(..) | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }

@@ -50,7 +50,7 @@ impl Step {
     fn authorize(&self, catalog: &Catalog) -> Result<()> {
         let rights = catalog.rights(self.author)?;
         self.targets.iter().try_for_each(|&id| match self.definition {
-            Truncate(_) => rights.check(catalog.get(id)?, Privilege::Truncate),
+            Truncate { .. } => rights.check(catalog.get(id)?, Privilege::Truncate),
             _ => rights.check_owner(catalog.get(id)?),
         })
     }
@@ -96,7 +96,9 @@ impl Draft {
             }
             Drop { cascade, .. } => Change::Drop { ids, cascade: *cascade },
             AddColumn { column, .. } => Change::AddColumn(ids[0], column.clone()),
-            Truncate(_) if !ids.iter().any(|&id| self.touches(id)) => Change::Truncate(ids),
+            Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.touches(id)) => {
+                Change::truncation(ids, *forgets_expired)
+            }
             Access(command) => Change::Access(step.author, command.change.clone()),
             other => {
                 return Err(Code::NOT_SUPPORTED.error(format!(

@@ -16,6 +16,7 @@ mod contention;
 mod cursor;
 mod define;
 mod draft;
+mod late_rows;
 mod lists;
 mod own_rows;
 mod plan;
@@ -78,6 +79,7 @@ pub struct Connection {
     /// The view that the running CREATE waits for.
     unfilled_view: Option<tidemark_base::RelationId>,
     notices: Vec<Notice>,
+    late_rows: late_rows::LateRows,
 }
 
 pub enum Reply {
@@ -126,6 +128,7 @@ impl Connection {
             awaits_outcome: false,
             unfilled_view: None,
             notices: Vec::new(),
+            late_rows: Default::default(),
         }
     }
 
@@ -139,6 +142,7 @@ impl Connection {
     }
 
     pub fn take_notices(&mut self) -> Vec<Notice> {
+        self.notices.extend(std::mem::take(&mut self.late_rows).warnings());
         std::mem::take(&mut self.notices)
     }
 
@@ -226,7 +230,9 @@ impl Connection {
             Statement::Refresh(view) => {
                 self.flush(Some(view)).await.map(done("REFRESH MATERIALIZED VIEW"))
             }
-            Statement::Truncate(names) => self.truncate(names, is_last).await,
+            Statement::Truncate { names, forgets_expired } => {
+                self.truncate(names, *forgets_expired, is_last).await
+            }
             Statement::ExplainView(name) => self.explain_view(name).await.map(Reply::Rows),
             Statement::CreateTableAs(table) => self.create_table_as(table).await,
             Statement::Needless(it) => self.skip_needless(it).await.map(done(it.tag)),

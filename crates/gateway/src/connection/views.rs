@@ -7,7 +7,7 @@ use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Column, ColumnType};
+use tidemark_catalog::{Column, ColumnType, Emptying};
 use tidemark_node::ViewOptions;
 
 use super::define::check_kind;
@@ -41,8 +41,14 @@ impl Connection {
         }
     }
 
-    /// A table with a primary key is emptied by a DELETE, which is part of the transaction.
-    pub(super) async fn truncate(&mut self, names: &[String], is_last: bool) -> Result<Reply> {
+    /// A table with a primary key is emptied by a DELETE, which is part of the transaction. So is a
+    /// stream, if its views have history that filling them again would lose.
+    pub(super) async fn truncate(
+        &mut self,
+        names: &[String],
+        forgets_expired: bool,
+        is_last: bool,
+    ) -> Result<Reply> {
         let (catalog, mut streams) = (self.catalog().await?, Vec::new());
         for name in names {
             let table = catalog.find(name)?;
@@ -54,21 +60,33 @@ impl Connection {
             // No write carries the name, so a repeat would empty the stream again.
             return Err(Error::unsupported("a write_id for TRUNCATE of a stream"));
         }
-        if streams.len() == names.len() {
-            self.define(&Definition::Truncate(streams), is_last).await?;
-        } else if streams.is_empty() {
-            for name in names {
-                let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);
-                let mut delete = self.prepare(delete, &[]).await?;
-                delete.is_truncation = true;
-                self.write(&delete, Vec::new(), is_last && names.len() == 1).await?;
-            }
-        } else {
+        let node = self.shared.node.clone();
+        if streams.is_empty() {
+            self.delete_all(names, is_last && names.len() == 1).await?;
+        } else if streams.len() < names.len() {
             return Err(Error::unsupported(
                 "one TRUNCATE of tables with and without a primary key",
             ));
+        } else if forgets_expired
+            || node.flush().await.and(node.emptying(&streams).await)? == Emptying::Refill
+        {
+            self.define(&Definition::Truncate { streams, forgets_expired }, is_last).await?;
+        } else {
+            self.delete_all(names, false).await?;
+            // It has missed any row that expired meanwhile.
+            node.emptying(&streams).await?;
         }
         Ok(Reply::Done("TRUNCATE TABLE"))
+    }
+
+    async fn delete_all(&mut self, names: &[String], is_last: bool) -> Result<()> {
+        for name in names {
+            let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);
+            let mut delete = self.prepare(delete, &[]).await?;
+            delete.is_truncation = true;
+            self.write(&delete, Vec::new(), is_last).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn explain_view(&self, name: &str) -> Result<Output> {

@@ -74,6 +74,9 @@ impl Connection {
         if count == 0 {
             return Ok(0);
         }
+        if target.op == Op::Insert {
+            self.late_rows.count(&target.table, &rows)?;
+        }
         let (is_small, mut unsaved) = (size_bytes(&rows) <= MAX_INLINE_BYTES, self.take_unsaved());
         let push = move || Ok((unsaved.push(target, rows), unsaved));
         let (pushed, unsaved) = if is_small { push() } else { offload(push).await }?;
@@ -93,7 +96,9 @@ impl Connection {
             return self.gather(prepared, parameters, true).await.map(|(reply, _)| reply);
         }
         let (mut deadline, mut pause) = (None, Duration::from_millis(2));
+        let late_rows = self.late_rows.clone();
         loop {
+            self.late_rows = late_rows.clone();
             let (reply, is_guarded) = self.gather(prepared, parameters.clone(), false).await?;
             if self.contention.has_turn() {
                 deadline.get_or_insert(Instant::now() + CONFLICT_PATIENCE);

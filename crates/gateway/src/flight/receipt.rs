@@ -1,6 +1,8 @@
 //! What the Flight SQL library cannot do for a `DoPut`, done around it.
 //!
 //! - The reply's header `last_write` tells the caller where its write stands.
+//! - Its headers `notice` carry what PostgreSQL's protocol would send as notices, each as a
+//!   SQLSTATE, a colon and a text, in which bytes that a header cannot hold are escaped.
 //! - A cancelled call's batches end in an error. Tonic would end them as if all had come, and the
 //!   first part of a write would be saved under the name of the whole.
 
@@ -8,15 +10,21 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tidemark_base::WriteAt;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
 use tonic::server::NamedService;
 
+use crate::connection::Notice;
+
+/// Clients refuse a reply whose headers are large.
+const MAX_NOTICES: usize = 8;
+
 /// Comes with each request, for its call to fill in.
 #[derive(Clone, Default)]
-pub struct Receipt(pub Arc<OnceLock<WriteAt>>);
+pub struct Receipt(pub Arc<OnceLock<WriteAt>>, pub Arc<Mutex<Vec<Notice>>>);
 
 #[derive(Clone)]
 pub struct WithReceipts<S>(pub S);
@@ -47,6 +55,17 @@ where
             let place = receipt.0.get().map(|at| format!("{}/{}", at.region, at.position));
             if let Some(Ok(place)) = place.map(http::HeaderValue::try_from) {
                 response.headers_mut().insert("last_write", place);
+            }
+            for Notice { code, message, .. } in receipt.1.lock().iter().take(MAX_NOTICES) {
+                let escape = |it: char| match it {
+                    ' '..='~' => it.to_string(),
+                    _ => it.escape_default().to_string(),
+                };
+                let text: String = message.chars().map(escape).collect();
+                if let Ok(text) = http::HeaderValue::try_from(format!("{}: {text}", code.as_str()))
+                {
+                    response.headers_mut().append("notice", text);
+                }
             }
             Ok(response)
         })

@@ -172,7 +172,7 @@ impl Call {
             ));
         }
         self.has_ended = true;
-        self.connection().take_notices();
+        self.receipt.1.lock().extend(self.session.connection.take_notices());
         outcome.map_err(|error| self.fail(error))
     }
 

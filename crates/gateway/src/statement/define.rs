@@ -25,6 +25,7 @@ struct Storage {
     time_column: Option<String>,
     retention: Option<Duration>,
     state_limit_bytes: Option<u64>,
+    forgets_expired: Option<bool>,
 }
 
 /// CREATE TABLE AS, whose columns are known once its query is bound.
@@ -113,6 +114,9 @@ fn table_of(
     }
     if storage.state_limit_bytes.is_some() {
         return Err(invalid("only a materialized view has a state_limit".into()));
+    }
+    if storage.forgets_expired.is_some() {
+        return Err(invalid("forget_expired is for TRUNCATE, and for replacing a view".into()));
     }
     let mut table = Relation::new(name, columns, Kind::Stream { shard_by: None });
     let find =
@@ -205,14 +209,21 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let if_not_exists = !replaces && lexer.words("if not exists");
     let name = check_name(relation_name(lexer)?)?;
     let columns = column_list(lexer)?;
-    let Storage { shard_by, time_column, retention, state_limit_bytes } = storage(lexer)?;
+    let Storage { shard_by, time_column, retention, state_limit_bytes, forgets_expired } =
+        storage(lexer)?;
     if shard_by.is_some() {
         return Err(Error::unsupported("shard_by on a view"));
     }
     lexer.expect_words("as")?;
     let query = defining_query(lexer, &columns)?;
-    let options =
-        ViewOptions { time_column, retention, state_limit_bytes, replaces, ..Default::default() };
+    let options = ViewOptions {
+        time_column,
+        retention,
+        state_limit_bytes,
+        replaces,
+        forgets_expired: forgets_expired == Some(true),
+        ..Default::default()
+    };
     Ok(Definition::CreateView { name, query, options, if_not_exists })
 }
 
@@ -245,9 +256,17 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
     }
     lexer.group(|lexer| {
         let name = lexer.name()?;
-        lexer.expect_symbol(b'=')?;
-        let value = lexer.value()?;
+        let value = match lexer.symbol(b'=') {
+            true => lexer.value()?,
+            false if name == "forget_expired" => "true".into(),
+            false => return Err(lexer.unexpected()),
+        };
         let is_repeated = match name.as_str() {
+            "forget_expired" => {
+                let forgets = tidemark_sql::value::parse_boolean(&value)
+                    .ok_or_else(|| invalid("forget_expired is true or false".into()))?;
+                storage.forgets_expired.replace(forgets).is_some()
+            }
             "shard_by" => storage.shard_by.replace(value).is_some(),
             "time_column" => storage.time_column.replace(value).is_some(),
             "retention" => storage.retention.replace(parse_duration(&value)?).is_some(),
@@ -321,7 +340,16 @@ pub fn truncate(lexer: &mut Lexer) -> Result<Statement> {
     })?;
     let _ = lexer.words("restart identity") || lexer.words("continue identity");
     let _ = lexer.words("cascade") || lexer.words("restrict");
-    Ok(Statement::Truncate(names))
+    match storage(lexer)? {
+        Storage {
+            shard_by: None,
+            time_column: None,
+            state_limit_bytes: None,
+            forgets_expired,
+            ..
+        } => Ok(Statement::Truncate { names, forgets_expired: forgets_expired == Some(true) }),
+        _ => Err(invalid("the only parameter of TRUNCATE is forget_expired".into())),
+    }
 }
 
 fn alter_system(lexer: &mut Lexer) -> Result<Definition> {

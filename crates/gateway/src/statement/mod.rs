@@ -73,7 +73,10 @@ pub enum Statement {
     DiscardAll,
     Flush,
     Refresh(String),
-    Truncate(Vec<String>),
+    Truncate {
+        names: Vec<String>,
+        forgets_expired: bool,
+    },
     ExplainView(String),
     CreateTableAs(TableAs),
     Needless(Needless),
@@ -110,7 +113,10 @@ pub enum Definition {
         cascade: bool,
     },
     /// Of streams, once their names are known to be such.
-    Truncate(Vec<RelationId>),
+    Truncate {
+        streams: Vec<RelationId>,
+        forgets_expired: bool,
+    },
     AddColumn {
         table: String,
         column: Column,
@@ -135,7 +141,7 @@ impl Statement {
         use ast::Statement::{Delete, Insert, Update};
         match self {
             Self::Planned(statement, _) => matches!(**statement, Insert(_) | Update(_) | Delete(_)),
-            other => matches!(other, Self::CopyFrom { .. } | Self::Truncate(_)),
+            other => matches!(other, Self::CopyFrom { .. } | Self::Truncate { .. }),
         }
     }
 
@@ -152,7 +158,7 @@ impl Statement {
 
 impl Definition {
     pub fn removes_rows(&self) -> bool {
-        matches!(self, Self::Drop { .. } | Self::Truncate(_))
+        matches!(self, Self::Drop { .. } | Self::Truncate { .. })
     }
 
     pub fn tag(&self) -> &'static str {
@@ -161,7 +167,7 @@ impl Definition {
             Self::CreateView { .. } => "CREATE MATERIALIZED VIEW",
             Self::Drop { are_views: false, .. } => "DROP TABLE",
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
-            Self::Truncate(_) => "TRUNCATE TABLE",
+            Self::Truncate { .. } => "TRUNCATE TABLE",
             Self::AddColumn { .. } => "ALTER TABLE",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",

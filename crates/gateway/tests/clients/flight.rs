@@ -147,6 +147,23 @@ async fn an_ingest_checks_text_that_it_does_not_convert_and_says_where_it_stands
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_is_told_how_many_rows_had_expired() {
+    let table = "CREATE TABLE \"år\" (day date) WITH (time_column = 'day', retention = '9 days')";
+    let (server, _sql) = Server::with(table).await;
+    let days = Arc::new(Date32Array::from(vec![Some(0), None, Some(1), Some(99_999)]));
+    let days = RecordBatch::try_from_iter([("day", days as ArrayRef)]).unwrap();
+    let command = CommandStatementIngest { table: "år".into(), ..Default::default() };
+    let data = FlightDataEncoderBuilder::new()
+        .with_flight_descriptor(Some(FlightDescriptor::new_cmd(command.as_any().encode_to_vec())))
+        .build(stream::iter([Ok(days.clone()), Ok(days)]));
+    let data = stream::iter(data.try_collect::<Vec<_>>().await.unwrap());
+    let reply = connect(&server).await.inner_mut().do_put(data).await.unwrap();
+    let notice = reply.metadata().get("notice").unwrap().to_str().unwrap();
+    assert!(notice.starts_with("01T01: 4 rows had already expired"), "{notice}");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_ingest_saves_nothing_and_leaves_its_name_free() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let options = [("write_id".into(), "p:1".into())].into();

@@ -49,6 +49,10 @@ impl Raw {
                     "E({})",
                     &text.split('\0').find(|field| field.starts_with('C')).unwrap()[1..]
                 ),
+                b'N' if text.contains("\0C01T01\0") => {
+                    let message = text.split('\0').find_map(|field| field.strip_prefix('M'));
+                    format!("N({} expired)", message.unwrap().split(' ').next().unwrap())
+                }
                 b'C' | b'Z' | b'd' => {
                     format!("{}({})", tag as char, text.trim_end_matches(['\0', '\n']))
                 }
@@ -83,6 +87,23 @@ async fn a_pipeline_is_one_transaction_that_ends_at_sync() {
     raw.send(&[query("BEGIN; INSERT INTO t VALUES (6)")]).await;
     drop(raw);
     assert_eq!(ask(&client, "FLUSH; SELECT sum(a), count(DISTINCT _position) FROM t").await, "7|1");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_is_told_how_many_of_its_rows_had_expired() {
+    let table = "CREATE TABLE t (ts timestamptz) WITH (time_column = 'ts', retention = '1 day')";
+    let (server, _client) = Server::with(table).await;
+    let mut raw = Raw::connect(&server).await;
+    let insert = "INSERT INTO t VALUES ('1970-01-01'), (NULL), (now()), ('2000-01-01')";
+    assert_eq!(raw.send(&[query(insert)]).await, "N(2 expired) C(INSERT 0 4) Z(I)");
+    let update = bind("UPDATE t SET ts = '1970-01-01' WHERE ts IS NULL");
+    assert_eq!(raw.send(&[update, execute(0), sync()]).await, "1 2 N(1 expired) C(UPDATE 1) Z(I)");
+    assert_eq!(raw.send(&[query("COPY t FROM STDIN")]).await, "G");
+    let data = message(b'd', b"1970-01-01\n9999-01-01\n");
+    let replies = raw.send(&[data.clone(), data, message(b'c', b"")]).await;
+    assert_eq!(replies, "N(2 expired) C(COPY 4) Z(I)");
+    assert_eq!(raw.send(&[query("INSERT INTO t VALUES (now())")]).await, "C(INSERT 0 1) Z(I)");
     server.stop().await;
 }
 

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, Timestamp, env};
 use tidemark_catalog::Relation;
-use tidemark_dataflow::{Expiry, Read};
+use tidemark_dataflow::Read;
 use tidemark_state::{KeyRange, Next, StateRead};
-use tidemark_storage::{Filter, Piece};
+use tidemark_storage::Piece;
 use tokio::sync::mpsc;
 
 use super::files::{self, Encoder, StateRows};
 use super::holding::{Held, Source};
 use super::{File, NextFile, Share};
 use crate::Node;
+use crate::cutoff::{Cutoff, read_unexpired};
 
 /// A file is closed at this size, or at a smaller one on a node with little memory.
 const MAX_FILE_BYTES: usize = 16 << 20;
@@ -81,7 +82,7 @@ impl Node {
             Source::Stream(id, pieces) => Rows::Stream(table(id)?.clone(), pieces, held.pinned_at),
             Source::Keyed(id, state) => {
                 let columns: Vec<_> = (0..table(id)?.columns.len()).collect();
-                let read = held.plan.read(id, &columns, &[], self.partitions(), held.pinned_at)?;
+                let read = held.plan.read(id, &columns, &[], held.partitions, held.pinned_at)?;
                 Rows::Keyed(read, state)
             }
             Source::State(state, arrangements) => Rows::State(state, arrangements),
@@ -107,15 +108,10 @@ impl Rows {
 }
 
 fn read_stream(stream: &Relation, pieces: &[Piece], now: Timestamp, emit: &mut Emit) -> Result<()> {
-    let (columns, expiry) =
-        ((0..stream.columns.len()).collect::<Vec<_>>(), Expiry::of(stream, now));
-    for rows in pieces.iter().flat_map(|piece| piece.read(stream, &columns, &Filter::default())) {
-        emit(match expiry {
-            Some(expiry) => expiry.keep(&rows?, expiry.column, columns.len())?,
-            None => rows?,
-        })?;
-    }
-    Ok(())
+    let cutoff = Cutoff::at(stream, now);
+    let mut batches =
+        pieces.iter().flat_map(|piece| read_unexpired(piece, stream, cutoff.as_ref()));
+    batches.try_for_each(|rows| emit(rows?))
 }
 
 fn read_state(state: &dyn StateRead, all: &[ArrangementId], emit: &mut Emit) -> Result<()> {

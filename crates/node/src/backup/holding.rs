@@ -56,6 +56,7 @@ pub(super) struct Held {
     pub catalog: Catalog,
     pub plan: Arc<Plan>,
     pub pinned_at: Timestamp,
+    pub partitions: u32,
     pub sources: BTreeMap<Share, Source>,
     /// The shares that are being read, between two calls.
     pub dumps: Mutex<BTreeMap<Share, Dump>>,
@@ -107,12 +108,19 @@ impl Node {
         }
         // It keeps the epoch readable until the other nodes have opened it.
         let snapshot = self.snapshot_held(epoch).await?;
+        if snapshot.lacks_holds() {
+            return Err(Code::RETRY.error("a view has just begun to fail"));
+        }
         let outline = self.outline(&snapshot, &stats).await?;
         let (backup, topology, nodes) = (outline.id, self.cluster()?.topology(), self.live_nodes());
         let holdings = join_all(nodes.iter().map(|id| self.net.call(*id, Hold { backup, epoch })));
         let mut begun = Begun { outline, shares: BTreeMap::new(), nodes: Vec::new() };
         let mut missing: BTreeSet<_> = topology.placement.keys().copied().collect();
-        missing.remove(&GroupId::Meta);
+        missing.retain(|group| match group {
+            GroupId::Region(_) => true,
+            GroupId::State(partition) => partition.0 < snapshot.partitions(),
+            GroupId::Meta => false,
+        });
         for (id, holding) in nodes.iter().zip(holdings.await) {
             let (Ok(holding), Ok(node)) = (holding, topology.node(*id)) else { continue };
             holding.groups.iter().for_each(|group| _ = missing.remove(group));
@@ -143,10 +151,14 @@ impl Node {
             id: BackupId(env::random()),
             epoch: snapshot.epoch,
             pinned_at: snapshot.pinned_at,
-            partitions: self.partitions(),
+            partitions: snapshot.partitions(),
             settings: Setting::ALL.map(|it| (it.name().to_owned(), settings.get(it))).into(),
             view_rows: views.map(|(id, it)| (*id, it.view_rows)).collect(),
             oldest: stats().filter_map(|(id, it)| Some((*id, it.intake.oldest?))).collect(),
+            oldest_in: stats()
+                .filter(|(_, it)| !it.oldest_in.is_empty())
+                .map(|(id, it)| (*id, it.oldest_in.clone()))
+                .collect(),
             catalog,
         })
     }
@@ -166,7 +178,8 @@ impl Node {
             }
         }
         let (shares, pinned_at) = (sources.keys().copied().collect(), snapshot.pinned_at);
-        let held = Held { catalog, plan, pinned_at, sources, dumps: Mutex::default() };
+        let (partitions, dumps) = (snapshot.partitions(), Mutex::default());
+        let held = Held { catalog, plan, pinned_at, partitions, sources, dumps };
         self.holds.0.lock().insert(backup, (Arc::new(held), Instant::now() + LEASE));
         tokio::spawn(async move { self.holds.expire(backup).await });
         Ok(Holding { groups, shares })

@@ -21,7 +21,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{BackupId, Epoch, GroupId, PartitionId, RegionId, RelationId, Timestamp};
+use tidemark_base::{
+    BackupId, CohortId, Epoch, GroupId, PartitionId, RegionId, RelationId, Timestamp,
+};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::requests;
 
@@ -42,6 +44,9 @@ pub struct Outline {
     pub view_rows: BTreeMap<RelationId, i64>,
     /// The least time ever written to each stream that has a retention.
     pub oldest: BTreeMap<RelationId, Timestamp>,
+    /// The least time that each cohort has been given of each source with a retention.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub oldest_in: BTreeMap<RelationId, BTreeMap<CohortId, Timestamp>>,
     pub catalog: Catalog,
 }
 
@@ -114,7 +119,7 @@ pub struct Release(pub BackupId);
 #[derive(Serialize, Deserialize)]
 pub struct BeginRestore {
     pub outline: Outline,
-    /// Whether views may lose what expired rows gave them, if their state cannot be carried over.
+    /// Whether views may lose what expired rows gave them, so that the cluster keeps its partitions.
     pub may_forget: bool,
 }
 
@@ -153,6 +158,7 @@ requests! {
     BeginRestore => Restoring, 565, Bulk;
     LoadFile => (), 566, Bulk;
     FinishRestore => (), 567, Control;
+    restoring::FoundGroups => (), 568, Control;
 }
 
 impl Node {
@@ -166,6 +172,7 @@ impl Node {
             Ok(())
         });
         self.serve(Self::begin_restore);
+        self.serve(Self::found_groups);
         self.serve(Self::load_file);
         self.serve(Self::finish_restore);
     }

@@ -1,20 +1,28 @@
 //! Restoring: each row group of a backup becomes named writes, so a file can be sent any number of
 //! times. Rows go straight to their home regions, and view state to the partition that it came from.
+//!
+//! Stored state does not say which part of a key chose its partition, and some of it depends on which
+//! rows share one. So it is never split anew: the cluster takes on the backup's number of partitions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tidemark_base::{Code, Error, RegionId, RelationId, Result, codec};
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    Code, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, Timestamp, codec,
+};
 use tidemark_catalog::{Catalog, Cohort, Op, Origin, Relation};
 use tidemark_cluster::Need;
 use tidemark_dataflow::transplant::Transplant;
 use tidemark_epoch::compute_off_thread;
-use tidemark_meta::{Command, RelationStats, Reply, Restore, Setting};
+use tidemark_meta::{Command, RelationStats, Reply, Restore, Setting, Topology, expired};
 use tidemark_storage::{Write, WriteBuilder, homes};
 use tokio::time::{Instant, sleep};
 
@@ -35,58 +43,75 @@ const GROUP_MEMORY_BYTES: usize = 16 << 20;
 /// A refusal names at most this many views.
 const VIEWS_NAMED: usize = 5;
 
+/// Has a node make its replicas of these new groups.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FoundGroups(Vec<(GroupId, Vec<NodeId>)>);
+
 impl Outline {
-    /// Why a cluster with this many partitions cannot take the views' state, if it cannot.
-    fn obstacle(&self, partitions: u32) -> Option<String> {
-        let own = self.partitions;
-        if self.catalog.cohorts.values().any(|cohort| cohort.layout != Cohort::LAYOUT) {
-            return Some("it was laid out by another release: restore with that one".into());
+    /// The totals that no epoch will count, because they are in the views' state.
+    fn stats(&self) -> BTreeMap<RelationId, RelationStats> {
+        let mut stats = BTreeMap::<RelationId, RelationStats>::new();
+        for (id, rows) in &self.view_rows {
+            stats.entry(*id).or_default().view_rows = *rows;
         }
-        (own != partitions).then(|| {
-            format!(
-                "it is in {own} partitions and the cluster has {partitions}: \
-                 found the cluster with --partitions {own}"
-            )
+        for (id, time) in &self.oldest {
+            stats.entry(*id).or_default().intake.oldest = Some(*time);
+        }
+        for (id, times) in &self.oldest_in {
+            stats.entry(*id).or_default().oldest_in = times.clone();
+        }
+        stats
+    }
+
+    /// Whether the views' state is carried over into a cluster that has this many partitions. With
+    /// another number the views are filled again, unless that would lose their history.
+    fn carries_state(&self, partitions: u32, may_forget: bool) -> Result<bool> {
+        let catalog = &self.catalog;
+        let is_readable = catalog.cohorts.values().all(|cohort| cohort.layout == Cohort::LAYOUT);
+        // A fill would start at some later time, by which any of the rows may have expired.
+        let expired = expired(catalog, &self.stats(), Timestamp(i64::MAX));
+        let views = catalog.live().map(|relation| relation.id).collect();
+        let losses = catalog.losses(&views, &BTreeSet::new(), &expired);
+        if losses.is_empty() || may_forget {
+            return Ok(is_readable && partitions == self.partitions);
+        }
+        let names = losses.iter().map(|loss| &catalog.relations[&loss.view].name);
+        let names = names.dedup().take(VIEWS_NAMED).join(", ");
+        is_readable.then_some(true).ok_or_else(|| {
+            Code::WRONG_STATE.error(format!(
+                "views such as {names} keep what expired rows gave them, and their state was laid \
+                 out by another release: restore with that one, or give --forget-expired to fill \
+                 them from the rows that are left"
+            ))
         })
     }
 
     fn into_step(self, carries_state: bool) -> Restore {
-        let mut stats = BTreeMap::<RelationId, RelationStats>::new();
-        let (oldest, view_rows) = match carries_state {
-            true => (self.oldest, self.view_rows),
-            false => Default::default(),
-        };
-        view_rows.iter().for_each(|(id, rows)| stats.entry(*id).or_default().view_rows = *rows);
-        // These keep cohorts from being merged, which would lose what the missing rows gave them.
-        oldest.iter().for_each(|(id, at)| stats.entry(*id).or_default().intake.oldest = Some(*at));
+        let stats = if carries_state { self.stats() } else { BTreeMap::new() };
         let has_expired = |id: &RelationId| {
             let retention = self.catalog.get(*id).ok().and_then(|stream| stream.retention);
-            retention.is_some_and(|kept| self.pinned_at.since(oldest[id]) >= kept)
+            retention.is_some_and(|kept| self.pinned_at.since(self.oldest[id]) >= kept)
         };
         let origin = Origin {
             backup: self.id,
             pinned_at: self.pinned_at,
-            incomplete: oldest.keys().copied().filter(has_expired).collect(),
+            incomplete: self.oldest.keys().copied().filter(has_expired).collect(),
             carried: if carries_state { self.catalog.cohorts.clone() } else { BTreeMap::new() },
             is_finished: false,
         };
-        Restore::Begin { catalog: Box::new(self.catalog), origin, stats }
+        let partitions = carries_state.then_some(self.partitions);
+        Restore::Begin { catalog: Box::new(self.catalog), origin, stats, partitions }
     }
 }
 
 impl Node {
     pub(super) async fn begin_restore(self: Arc<Self>, asked: BeginRestore) -> Result<Restoring> {
-        let BeginRestore { outline, may_forget } = asked;
-        let obstacle = outline.obstacle(self.partitions());
-        let at_risk = outline.catalog.views_that_outlive_rows().take(VIEWS_NAMED).join(", ");
-        if let Some(obstacle) = obstacle.as_ref().filter(|_| !may_forget && !at_risk.is_empty()) {
-            return Err(Code::WRONG_STATE.error(format!(
-                "views such as {at_risk} keep what expired rows gave them, and their state cannot \
-                 be carried over, because {obstacle}. Or give --forget-expired to fill them from \
-                 the rows that are left"
-            )));
+        let (BeginRestore { outline, may_forget }, before) = (asked, self.snapshot(&[]).await?);
+        let carries_state = outline.carries_state(before.partitions(), may_forget)?;
+        if carries_state && before.catalog.origin.is_none() {
+            self.add_partitions(before.partitions()..outline.partitions).await?;
         }
-        let catalog = self.take_restore_step(outline.into_step(obstacle.is_none())).await?;
+        let catalog = self.take_restore_step(outline.into_step(carries_state)).await?;
         let topology = self.cluster()?.topology();
         let address = |id| Some(topology.node(id).ok()?.address.clone());
         Ok(Restoring {
@@ -94,6 +119,37 @@ impl Node {
             carries_state: catalog.origin.as_ref().is_some_and(|it| !it.carried.is_empty()),
             is_loaded: !catalog.is_restoring(),
         })
+    }
+
+    /// Founds the groups of further partitions. Nothing is logged in them before the restore has
+    /// begun, so this can be repeated until then.
+    async fn add_partitions(&self, partitions: Range<u32>) -> Result<()> {
+        if partitions.is_empty() {
+            return Ok(());
+        }
+        let cluster = self.cluster()?;
+        cluster.command(&Command::Restore(Restore::Place(partitions.end))).await?;
+        let groups = partitions.map(|id| GroupId::State(PartitionId(id)));
+        let mut known = cluster.known();
+        let is_placed =
+            |it: &Topology| groups.clone().all(|group| it.placement.contains_key(&group));
+        let known = known.wait_for(|known| is_placed(&known.topology)).await;
+        let topology = known.map(|known| known.topology.clone()).map_err(Error::internal)?;
+        let groups: Vec<_> = groups.map(|it| (it, topology.replicas(it).to_vec())).collect();
+        let nodes: BTreeSet<_> = groups.iter().flat_map(|(_, nodes)| nodes).collect();
+        let found = |node: &NodeId| self.net.call(*node, FoundGroups(groups.clone()));
+        try_join_all(nodes.into_iter().map(found)).await.map(drop)
+    }
+
+    pub(super) async fn found_groups(
+        self: Arc<Self>,
+        FoundGroups(groups): FoundGroups,
+    ) -> Result<()> {
+        // Once they may have entries, only a group itself makes a replica.
+        if self.catalog().await?.origin.is_some() {
+            return Ok(());
+        }
+        self.cluster()?.host().found(groups).await
     }
 
     /// Returns the catalog of an epoch in which the step has taken effect.

@@ -6,18 +6,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::compute::{cast, filter_record_batch};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Code, CohortId, Error, Position, RegionId, Result, Timestamp, WriteAt};
+use tidemark_base::{Code, CohortId, Error, RegionId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::Committed;
+use tidemark_dataflow::Plan;
 use tidemark_dataflow::correct::Summarizer;
-use tidemark_dataflow::{Expiry, Plan};
-use tidemark_storage::{Filter, IDENTITY_COLUMNS, Piece, Region, Summarize, identities};
+use tidemark_storage::{Filter, IDENTITY_COLUMNS, Piece, Region, Summarize};
 
+use crate::Cutoff;
 use crate::plans::Plans;
 
 /// Summing up takes one part in this many of a core's time,
@@ -53,6 +52,13 @@ impl Expirer {
         for stream in streams.filter(|stream| region.has_expired_rows(stream, oldest)) {
             // Which views have these rows is known only afterwards.
             if catalog.is_restoring() || catalog.is_frozen(stream.id) {
+                continue;
+            }
+            // Some readable epoch shows its expired rows, or the next one will.
+            if stream.hold.is_some()
+                || stream.held_until >= oldest
+                || catalog.missing_holds(&record.view_errors).contains(&stream.id)
+            {
                 continue;
             }
             let plan = self.plans.of(catalog)?;
@@ -118,29 +124,11 @@ pub(super) fn given_to(
     rows: &RecordBatch,
 ) -> Result<RecordBatch> {
     let width = stream.columns.len();
-    let visible = rows.project(&Vec::from_iter(0..width)).map_err(Error::internal)?;
-    let Some(omitted) = Omitted::by(catalog, cohort, stream) else { return Ok(visible) };
-    let times =
-        cast(rows.column(omitted.expiry.column), &DataType::Int64).map_err(Error::internal)?;
-    let all = identities(&rows.columns()[width..]).zip(times.as_primitive::<Int64Type>());
-    let given = all.map(|((at, _), time)| time.is_none_or(|time| !omitted.covers(time, at)));
-    filter_record_batch(&visible, &given.collect::<BooleanArray>()).map_err(Error::internal)
-}
-
-/// The rows of a stream that had expired when a cohort was filled.
-#[derive(Clone, Copy)]
-pub(super) struct Omitted<'a> {
-    expiry: Expiry,
-    ends: &'a [Position],
-}
-
-impl<'a> Omitted<'a> {
-    pub fn by(catalog: &'a Catalog, cohort: CohortId, stream: &Relation) -> Option<Self> {
-        let omits = catalog.cohorts.get(&cohort)?.omits.as_ref()?;
-        Some(Self { expiry: Expiry::of(stream, omits.expired_at)?, ends: &omits.ends })
-    }
-
-    pub fn covers(self, time: i64, at: WriteAt) -> bool {
-        time < self.expiry.oldest_kept && at.position <= self.ends[at.region.index()]
+    match Cutoff::of_cohort(catalog, cohort, stream) {
+        Some(omitted) => {
+            let identity = Vec::from_iter(width..width + IDENTITY_COLUMNS);
+            omitted.keep(rows, omitted.expiry.column, &identity, width)
+        }
+        None => rows.project(&Vec::from_iter(0..width)).map_err(Error::internal),
     }
 }

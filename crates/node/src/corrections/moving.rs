@@ -168,6 +168,10 @@ impl Mover {
     ) -> Result<()> {
         let (stream, end) =
             (snapshot.catalog.get(id)?.clone(), snapshot.record().ends[region.index()]);
+        // A move passes over expired strays, which a hold shows and lookups must still find.
+        if stream.hold.is_some() || snapshot.lacks_holds() {
+            return Ok(());
+        }
         let progress = self.progress.entry((id, region)).or_default();
         let start = if takes_all { progress.all } else { progress.bulk };
         let own = node

@@ -24,9 +24,9 @@ use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
 use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, homes};
 
-use super::expiring::{Omitted, given_to, read_whole};
+use super::expiring::{given_to, read_whole};
 use crate::upkeep::num_cores;
-use crate::{Node, Snapshot};
+use crate::{Cutoff, Node, Snapshot};
 
 /// One scan looks for at most this many groups, which bounds its messages.
 const GROUPS_A_SCAN: usize = 65_536;
@@ -73,7 +73,7 @@ impl Node {
     ) -> Result<Option<(Arc<Snapshot>, Vec<Inquiry>)>> {
         let mut snapshot = self.snapshot(&[]).await?;
         loop {
-            let (epoch, all) = (snapshot.epoch, (0..self.partitions()).map(PartitionId));
+            let (epoch, all) = (snapshot.epoch, (0..snapshot.partitions()).map(PartitionId));
             let ask = |partitions| AskPostponement { epoch, partitions, id };
             let found =
                 self.ask_replicas(all, |id| GroupId::State(*id), ask).await?.into_iter().flatten();
@@ -155,7 +155,12 @@ impl Node {
             let backed_up = snapshot.catalog.backed_up_without_rows(scan.inquiry.cohort(), id);
             let omitted = backed_up.and_then(|at| Expiry::of(&source.stream, at));
             let omitted_through = omitted.map(|it| it.oldest_kept - 1);
-            let omission = Omitted::by(&snapshot.catalog, scan.inquiry.cohort(), &source.stream);
+            let omission =
+                Cutoff::of_cohort(&snapshot.catalog, scan.inquiry.cohort(), &source.stream);
+            // A hold lets a correction reach time buckets that the summaries have dropped.
+            let is_bucketed = keys.iter().any(|key| Some(key.column) == source.stream.time_column);
+            let hold = source.stream.hold.as_ref().filter(|_| is_bucketed);
+            let dropped = hold.and(source.expiry).map(|expiry| expiry.oldest_kept - 1);
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
                 let (all, Remains { summary, gap }) =
@@ -165,9 +170,11 @@ impl Node {
                 pieces.extend(wanted.map(|piece| (source.clone(), piece.without(deleted.clone()))));
                 let gap = gap.filter(|(newest, last)| {
                     omission
+                        .as_ref()
                         .is_none_or(|it| !it.covers(*newest, WriteAt { region, position: *last }))
                 });
                 let gap = gap.map(|(newest, _)| newest).max(omitted_through);
+                let gap = gap.max(dropped.filter(|_| !summary.is_empty()));
                 remains.push((summary, gap.is_some_and(|newest| source.reaches_back_to(newest))));
             }
         }

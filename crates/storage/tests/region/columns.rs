@@ -107,7 +107,12 @@ fn truncated_rows_are_hidden_at_once_and_deleted_once_no_epoch_has_them() {
     replica.save(numbered(200..300), None);
     replica.flush();
     replica.catalog = replica.catalog.altered(Change::Truncate(vec![replica.table().id])).unwrap();
-    replica.catalog.start_fill(Timestamp(5), &ends, |_| tidemark_catalog::Refill::Cheap);
+    replica.catalog.start_fill(
+        Timestamp(5),
+        &ends,
+        |_| tidemark_catalog::Refill::Cheap,
+        &Default::default(),
+    );
     let truncated = replica.catalog.find("events").unwrap().clone();
     for (oldest, kept) in [(5, 0..300), (6, 100..300)] {
         replica.region.maintain(replica.applied(), &replica.catalog, Timestamp(oldest)).unwrap();

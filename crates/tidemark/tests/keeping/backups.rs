@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Child, Output};
 
+use nix::sys::signal::Signal;
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -173,8 +174,16 @@ async fn views_forget_expired_rows_only_on_request() {
     let (place, mut expected) = (TempDir::new().unwrap(), sampler::contents(&client).await);
     let folder = text(place.path());
     succeeds(source.command(&["backup", folder]));
+    for (nodes, partitions) in [("4", "16"), ("1", "1"), ("3", "1")] {
+        let mut target = Cluster::start(&["--nodes", nodes, "--partitions", partitions]).await;
+        succeeds(target.command(&["restore", folder]));
+        target.stop(Signal::SIGINT);
+        target.reopen().await;
+        let client = target.connect(0).await;
+        sampler::assert_same(&sampler::contents(&client).await, &expected);
+        sampler::check_life(&client, 1).await;
+    }
     let target = Cluster::start(&["--nodes", "1", "--partitions", "3"]).await;
-    fails_with(target.command(&["restore", folder]), "such as lifetime keep");
     succeeds(target.command(&["restore", folder, "--forget-expired"]));
     let live = "SELECT site, count(*), min(n) FROM ticks GROUP BY site ORDER BY site";
     let live = rows(&client, live).await.unwrap();

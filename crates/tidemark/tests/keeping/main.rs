@@ -5,5 +5,6 @@ mod buckets;
 mod format;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod lives;
 mod sampler;
 mod types;

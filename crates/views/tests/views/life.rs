@@ -30,7 +30,7 @@ fn create_slowly(world: &mut World, views: &[(String, String)]) -> usize {
         let view = engine.planner.define(&engine.catalog, name, query, Zone::UTC).unwrap();
         engine.catalog = engine.catalog.altered(Change::Create(view)).unwrap();
     }
-    engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear).unwrap();
+    engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear, &Default::default()).unwrap();
     fill(world)
 }
 
@@ -56,7 +56,7 @@ fn views_that_are_filled_in_slices_match_their_queries() {
         shapes::epoch(&mut world);
         let engine = &mut world.engine;
         engine.catalog = engine.catalog.successor();
-        engine.catalog.start_merge(engine.now, |_| Refill::Cheap).unwrap();
+        engine.catalog.start_merge(engine.now, |_| Refill::Cheap, &Default::default()).unwrap();
         fill(&mut world);
         assert_eq!(world.engine.catalog.cohorts.len(), 1);
     }

@@ -1,0 +1,161 @@
+//! A view's *history* is what expired rows gave it. Only its state has that, so filling the view
+//! again loses it.
+//!
+//! [`Catalog::losses`] is the one judge of that. A statement asks it when it is logged, and again as
+//! its fill starts, since rows may expire in between. From then on none can be lost: a fill counts
+//! retention from its start. Merges and restores ask it too.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{Code, CohortId, Error, RelationId, Result};
+
+use crate::{Catalog, Purpose};
+
+/// Each cohort with each of its sources of which it has a row that has expired by now.
+#[derive(Clone, Debug, Default)]
+pub struct Expired(pub BTreeSet<(CohortId, RelationId)>);
+
+/// A view that would lose what the expired rows of a stream, or of another view, gave it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Loss {
+    pub view: RelationId,
+    pub source: RelationId,
+}
+
+/// How streams are emptied so that views lose only what those streams gave them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Emptying {
+    /// Their views are filled again without them.
+    Refill,
+    /// Their rows are deleted one by one, and their views stay as they are otherwise.
+    Delete,
+}
+
+impl Catalog {
+    /// What these views would lose by being filled again. What came from the `truncated` streams is
+    /// meant to go, and does not count.
+    pub fn losses(
+        &self,
+        views: &BTreeSet<RelationId>,
+        truncated: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> Vec<Loss> {
+        let mut losses = Vec::new();
+        for &view in views {
+            let Some(home) = self.home(view) else { continue };
+            for source in self.relations[&view].sources() {
+                if expired.0.contains(&(home, source)) && !self.rests_on(source, truncated) {
+                    losses.push(Loss { view, source });
+                }
+            }
+        }
+        losses
+    }
+
+    /// Whether a relation is made of some of these streams, and of no other.
+    fn rests_on(&self, relation: RelationId, streams: &BTreeSet<RelationId>) -> bool {
+        let own = self.streams_under([relation]);
+        !own.is_empty() && own.is_subset(streams)
+    }
+
+    /// The streams among these relations, and those that they read, however indirectly.
+    pub fn streams_under(
+        &self,
+        relations: impl IntoIterator<Item = RelationId>,
+    ) -> BTreeSet<RelationId> {
+        let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(relations));
+        while let Some(id) = pending.pop() {
+            if let Some(relation) = self.relations.get(&id).filter(|_| reached.insert(id)) {
+                pending.extend(relation.sources());
+            }
+        }
+        reached.retain(|id| self.relations[id].is_stream());
+        reached
+    }
+
+    /// How `TRUNCATE` keeps the history that views have from other tables, or why it cannot.
+    /// `has_rows` says whether a stream has ever had any since it was last truncated.
+    pub fn emptying(
+        &self,
+        streams: &BTreeSet<RelationId>,
+        has_rows: impl Fn(RelationId) -> bool,
+        expired: &Expired,
+    ) -> Result<Emptying> {
+        let Err(refusal) = self.check_truncation(streams, expired) else {
+            return Ok(Emptying::Refill);
+        };
+        // A deletion cannot take back what expired rows gave.
+        let reached =
+            self.with_dependents(streams.iter().copied().filter(|id| has_rows(*id)).collect());
+        let kept = self.losses(&reached, &BTreeSet::new(), expired);
+        match kept.iter().any(|loss| reached.contains(&loss.source)) {
+            true => Err(refusal),
+            false => Ok(Emptying::Delete),
+        }
+    }
+
+    pub(crate) fn check_truncation(
+        &self,
+        streams: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> Result<()> {
+        let losses = self.losses(&self.with_dependents(streams.clone()), streams, expired);
+        let advice = "to truncate all the same, end the statement with WITH (forget_expired)";
+        losses.first().map_or(Ok(()), |loss| Err(self.refusal(*loss, advice)))
+    }
+
+    pub(crate) fn check_replacement(
+        &self,
+        replaced: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> Result<()> {
+        let losses = self.losses(replaced, &BTreeSet::new(), expired);
+        let advice = "to start from the rows that are left, put WITH (forget_expired) before AS";
+        losses.first().map_or(Ok(()), |loss| Err(self.refusal(*loss, advice)))
+    }
+
+    fn refusal(&self, Loss { view, source }: Loss, advice: &str) -> Error {
+        let (view, source) = (&self.relations[&view].name, &self.relations[&source].name);
+        Code::WRONG_STATE.error(format!(
+            "materialized view {view} would lose what the expired rows of {source} gave it; {advice}"
+        ))
+    }
+
+    /// Gives up the statements that must keep history, and would lose some if these views were
+    /// filled now. Returns whether there were any.
+    pub(crate) fn fail_lossy_statements(
+        &mut self,
+        views: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> bool {
+        let mut has_failed = false;
+        for id in self.keeps_history.clone() {
+            let outcome = match self.truncating.contains(&id) {
+                true => self.check_truncation(&self.truncating, expired),
+                false if views.contains(&id) => {
+                    self.check_replacement(&self.replaced_by(id), expired)
+                }
+                false => Ok(()),
+            };
+            let Err(refusal) = outcome else { continue };
+            let failed = match self.truncating.contains(&id) {
+                true => &self.truncating & &self.keeps_history,
+                false => [id].into(),
+            };
+            for id in failed {
+                self.note_failure(id, refusal.clone());
+                self.truncating.remove(&id);
+                self.withdraw(id);
+            }
+            has_failed = true;
+        }
+        self.forget_unused();
+        has_failed
+    }
+
+    /// The views whose places a statement's views are to take.
+    fn replaced_by(&self, statement: RelationId) -> BTreeSet<RelationId> {
+        let own = self.unfilled.values().filter(|purpose| purpose.statement() == Some(statement));
+        own.filter_map(Purpose::replaces).collect()
+    }
+}

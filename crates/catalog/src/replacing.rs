@@ -1,0 +1,109 @@
+//! `CREATE OR REPLACE` of a view. With the same query, the view stays as it is. With another, a new
+//! view is filled out of sight, and takes its place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_base::{Code, RelationId, Result};
+
+use crate::change::wrong_state;
+use crate::{Catalog, Expired, Kind, Purpose, Relation};
+
+impl Catalog {
+    /// Whether a view can take on the options of a definition with the same query. Rows that it has
+    /// let expire cannot come back, and its readers' state rests on its retention.
+    pub(crate) fn can_keep(&self, old: &Relation, new: &Relation) -> bool {
+        let is_read = || self.relations.values().any(|other| other.sources().contains(&old.id));
+        let is_shorter = match (old.retention, new.retention) {
+            (Some(was), Some(is)) => is <= was && old.time_column == new.time_column,
+            (was, _) => was.is_none(),
+        };
+        (old.time_column, old.retention) == (new.time_column, new.retention)
+            || is_shorter && !is_read()
+    }
+
+    /// Gives a view new options, and resumes it if it is suspended.
+    pub(crate) fn keep(&mut self, id: RelationId, new: &Relation) -> Result<()> {
+        let old = self.get(id)?.clone();
+        self.rights(new.creator)?.check_owner(&old)?;
+        self.admit(new)?;
+        self.check_settled(&[id].into())?;
+        let Relation { time_column, retention, state_limit_bytes, .. } = *new;
+        let kept = Relation { time_column, retention, state_limit_bytes, ..Relation::clone(&old) };
+        self.relations.insert(id, Arc::new(kept));
+        self.resume(id);
+        Ok(())
+    }
+
+    /// The view that is being created to take this one's place.
+    pub fn replacement_of(&self, view: RelationId) -> Option<RelationId> {
+        let replaces = |purpose: &Purpose| purpose.replaces() == Some(view);
+        self.unfilled.iter().find(|(_, purpose)| replaces(purpose)).map(|(id, _)| *id)
+    }
+
+    /// The views that read the old one are created again too, and all change places together.
+    pub(crate) fn replace(
+        &mut self,
+        view: Relation,
+        forgets_expired: bool,
+        expired: &Expired,
+    ) -> Result<()> {
+        let Ok(old) = self.find(&view.name).cloned() else { return self.create(view) };
+        if !old.is_view() {
+            let message = format!("\"{}\" is not a materialized view", old.name);
+            return Err(Code::WRONG_OBJECT_TYPE.error(message));
+        }
+        self.rights(view.creator)?.check_owner(&old)?;
+        self.admit(&view)?;
+        let affected = self.with_dependents([old.id].into());
+        self.check_replaceable(&old, &view, &affected)?;
+        let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
+        if !forgets_expired {
+            self.check_replacement(&affected, expired)?;
+            self.keeps_history.insert(statement);
+        }
+        for id in affected {
+            let mut next = if id == old.id { &view } else { &self.relations[&id] }.clone();
+            if let Kind::View { sources, .. } = &mut next.kind {
+                sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
+            }
+            let kept = next.sources().into_iter().filter(|source| *source < statement);
+            if let Some(stopped) = kept.into_iter().find(|id| self.suspended.contains_key(id)) {
+                let name = &self.relations[&stopped].name;
+                return Err(wrong_state(format!("materialized view {name} is suspended")));
+            }
+            successors.insert(id, self.add(next, statement, Some(id)));
+        }
+        Ok(())
+    }
+
+    fn check_settled(&self, views: &BTreeSet<RelationId>) -> Result<()> {
+        let is_changing =
+            |id: &&RelationId| self.is_pending(**id) || self.replacement_of(**id).is_some();
+        let Some(busy) = views.iter().find(is_changing) else { return Ok(()) };
+        let name = &self.relations[busy].name;
+        Err(wrong_state(format!("materialized view {name} is being created or replaced")))
+    }
+
+    fn check_replaceable(
+        &self,
+        old: &Relation,
+        new: &Relation,
+        affected: &BTreeSet<RelationId>,
+    ) -> Result<()> {
+        let name = &old.name;
+        if new.sources().iter().any(|source| affected.contains(source)) {
+            let message = format!("materialized view {name} cannot read itself");
+            return Err(Code::INVALID_TABLE_DEFINITION.error(message));
+        }
+        self.check_sources(new)?;
+        self.check_settled(affected)?;
+        match affected.iter().nth(1).filter(|_| old.columns != new.columns) {
+            Some(reader) => Err(Code::DEPENDENT_OBJECTS.error(format!(
+                "cannot change the columns of {name} because materialized view {} depends on it",
+                self.relations[reader].name
+            ))),
+            None => Ok(()),
+        }
+    }
+}

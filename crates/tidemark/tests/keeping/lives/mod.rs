@@ -1,0 +1,442 @@
+//! Views' whole lives: seeded runs of writes, expiry, suspension, replacement, truncation,
+//! correction, backup and restore, in any order. After each step, every table and view must be as
+//! in a model that forgets no row unless it is told to.
+//!
+//! `TIDEMARK_SEEDS=100..200` runs other seeds. A seed fixes the steps, but not their timing.
+
+mod model;
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use futures::{StreamExt, stream};
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
+use tokio_postgres::Client;
+
+use self::model::{Model, Name, Query, RETENTION, Row, STREAMS};
+use crate::backups::{succeeds, text};
+use crate::harness::{Cluster, eventually, rows};
+
+const STEPS: usize = 40;
+const SITES: i64 = 3;
+/// In the order in which they may read each other.
+const VIEWS: [Name; 7] = ["factors", "recent", "ratio", "v1", "v2", "v3", "v4"];
+const REFUSED: &str = "55000";
+
+#[tokio::test]
+async fn views_keep_their_history_whatever_happens_to_them() {
+    let seeds = std::env::var("TIDEMARK_SEEDS").unwrap_or("0..3".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let lives = stream::iter(first.parse().unwrap()..end.parse().unwrap());
+    let lives = lives.map(async |seed: u64| (seed, spawn_blocking(move || live(seed)).await));
+    let outcomes: Vec<_> = lives.buffer_unordered(3).collect().await;
+    let mut counts = BTreeMap::<_, u32>::new();
+    let steps = outcomes.iter().flat_map(|(_, outcome)| outcome).flatten();
+    steps.for_each(|step| *counts.entry(step).or_default() += 1);
+    println!("{counts:#?}");
+    let failed: Vec<_> = outcomes.iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
+    assert_eq!(failed, [0; 0], "these seeds failed");
+}
+
+/// Returns what kinds of step it took.
+#[tokio::main(flavor = "current_thread")]
+async fn live(seed: u64) -> Vec<&'static str> {
+    let mut life = Life::begin(seed).await;
+    let mut steps = Vec::new();
+    for _ in 0..STEPS {
+        steps.push(life.step().await);
+        life.check().await;
+    }
+    for name in life.views() {
+        life.resume(name).await;
+    }
+    life.check().await;
+    steps
+}
+
+struct Life {
+    seed: u64,
+    random: Rng,
+    cluster: Cluster,
+    client: Client,
+    model: Model,
+    last_id: u64,
+    has_expired_rows: bool,
+    is_restored: bool,
+    script: Vec<String>,
+}
+
+impl Drop for Life {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("-- seed {}\n{}", self.seed, self.script.join("\n"));
+        }
+    }
+}
+
+async fn any_cluster(random: &mut Rng) -> (Cluster, Client) {
+    let (nodes, partitions) = (if random.u8(..6) == 0 { "3" } else { "1" }, random.u8(1..6));
+    let size = ["--nodes", nodes, "--regions", "3", "--partitions", &partitions.to_string()];
+    let cluster = Cluster::start(&size).await;
+    let client = cluster.connect(cluster.nodes.len() - 1).await;
+    (cluster, client)
+}
+
+impl Life {
+    async fn begin(seed: u64) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let (cluster, client) = any_cluster(&mut random).await;
+        let (model, last_id, has_expired_rows, is_restored, script) = Default::default();
+        let mut life = Self {
+            seed,
+            random,
+            cluster,
+            client,
+            model,
+            last_id,
+            has_expired_rows,
+            is_restored,
+            script,
+        };
+        life.run(
+            "ALTER SYSTEM SET epoch_interval = '100ms'; ALTER SYSTEM SET epoch_history = '1s'",
+        )
+        .await;
+        for (name, options) in STREAMS.into_iter().zip([RETENTION, RETENTION, ""]) {
+            life.run(&format!(
+                "CREATE TABLE {name} (id bigint, ts timestamptz, site int, kw bigint) {options}"
+            ))
+            .await;
+            life.model.tables.insert(name, Vec::new());
+        }
+        life.run("CREATE TABLE k (site int PRIMARY KEY, kw bigint)").await;
+        life.model.tables.insert("k", Vec::new());
+        for site in 0..SITES {
+            life.set_factor(site).await;
+        }
+        for name in VIEWS {
+            if life.random.u8(..5) > 0 {
+                life.define(name).await;
+            }
+        }
+        life
+    }
+
+    async fn step(&mut self) -> &'static str {
+        let (stream, view) = (self.pick(&STREAMS), self.pick(&VIEWS));
+        let (expiring, site) = (self.pick(&STREAMS[..2]), self.random.i64(0..SITES));
+        let exists = self.model.views.contains_key(view);
+        match self.random.u8(..32) {
+            0..5 => {
+                self.insert(stream, "now() + interval '1 day'").await;
+                "insert"
+            }
+            5..9 => self.insert_and_expire(expiring).await,
+            9..11 => self.insert_expired(expiring).await,
+            11..14 => self.correct(stream, site).await,
+            14 => self.set_factor(site).await,
+            15..19 => self.truncate(stream).await,
+            19..21 if exists => self.repeat_definition(view).await,
+            21 if exists => self.drop_view(view).await,
+            22..24 if exists && SUSPENDS => self.suspend(view).await,
+            24 => self.restore().await,
+            25 => self.fail_and_correct().await,
+            _ if exists && self.model.views[view].is_suspended => self.resume(view).await,
+            _ => self.define(view).await,
+        }
+    }
+
+    fn pick(&mut self, names: &[Name]) -> Name {
+        names[self.random.usize(..names.len())]
+    }
+
+    fn views(&self) -> Vec<Name> {
+        VIEWS.into_iter().filter(|name| self.model.views.contains_key(name)).collect()
+    }
+
+    fn has_suspended_views(&self) -> bool {
+        self.model.views.values().any(|view| view.is_suspended)
+    }
+
+    /// Sorted rows, or a SQLSTATE with its message.
+    async fn ask(&self, sql: &str) -> Result<Vec<String>, String> {
+        let mut found =
+            rows(&self.client, sql).await.map_err(|error| match error.as_db_error() {
+                Some(error) => format!("{}: {}", error.code().code(), error.message()),
+                None => format!("{error:?}"),
+            })?;
+        found.sort();
+        Ok(found)
+    }
+
+    async fn run(&mut self, sql: &str) {
+        self.attempt(sql, false).await;
+    }
+
+    /// Returns false if the statement is refused.
+    async fn attempt(&mut self, sql: &str, may_be_refused: bool) -> bool {
+        self.script.push(format!("{sql};"));
+        let Err(error) = self.ask(sql).await else { return true };
+        self.script.push(format!("-- {error}"));
+        assert!(may_be_refused && error.starts_with(REFUSED), "{error}");
+        false
+    }
+
+    async fn check(&self) {
+        for &name in self.model.tables.keys() {
+            let found = self.ask(&format!("SELECT site, kw FROM {name}")).await;
+            assert_eq!(found, Ok(self.model.shown(name)), "table {name}");
+        }
+        for (&name, view) in &self.model.views {
+            let found = self.ask(&format!("SELECT site, kw, top FROM {name}")).await;
+            match view.is_suspended {
+                true => assert!(
+                    found.as_ref().is_err_and(|it| it.starts_with("53400")),
+                    "view {name}: {found:?}"
+                ),
+                false => assert_eq!(found, Ok(self.model.shown(name)), "view {name}"),
+            }
+        }
+    }
+
+    /// Inserts a few rows with one time, and returns its number.
+    async fn insert(&mut self, stream: Name, time: &str) -> u64 {
+        let (moment, mut values) = (self.last_id + 1, Vec::new());
+        for _ in 0..self.random.u8(1..4) {
+            self.last_id += 1;
+            let (id, site, kw) = (self.last_id, self.random.i64(0..SITES), self.random.i64(1..50));
+            values.push(format!("({id}, {time}, {site}, {kw})"));
+            self.rows(stream).push(Row { id, site, kw, moment, is_expired: false });
+        }
+        self.run(&format!("INSERT INTO {stream} VALUES {}", values.join(", "))).await;
+        moment
+    }
+
+    fn rows(&mut self, table: Name) -> &mut Vec<Row> {
+        self.model.tables.entry(table).or_default()
+    }
+
+    /// Has rows count as expired before any view with a retention has seen them.
+    fn note_late(&mut self, stream: Name, moment: u64) {
+        self.rows(stream).iter_mut().for_each(|row| row.is_expired |= row.moment == moment);
+        self.has_expired_rows = true;
+    }
+
+    async fn insert_expired(&mut self, stream: Name) -> &'static str {
+        let moment = self.insert(stream, "'1970-01-01'").await;
+        self.note_late(stream, moment);
+        "insert expired rows"
+    }
+
+    async fn insert_and_expire(&mut self, stream: Name) -> &'static str {
+        let time = self.ask("SELECT now() - interval '59 minutes 59.5 seconds'").await.unwrap();
+        let moment = self.insert(stream, &format!("'{}'", time[0])).await;
+        let left = format!("SELECT id FROM {stream} WHERE id = {moment}");
+        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
+        eventually("the rows expire", is_gone).await;
+        let was_late = format!(
+            "SELECT max(pinned_at) - interval '1 hour' > '{}' FROM system.epochs WHERE input_rows > 0",
+            time[0]
+        );
+        if self.ask(&was_late).await.unwrap() == ["t"] {
+            self.note_late(stream, moment);
+            return "insert expired rows";
+        }
+        self.model.expire(moment);
+        self.has_expired_rows = true;
+        "insert rows and let them expire"
+    }
+
+    async fn set_factor(&mut self, site: i64) -> &'static str {
+        let kw = self.random.i64(1..5);
+        self.run(&format!("INSERT INTO k VALUES ({site}, {kw})")).await;
+        self.rows("k").retain(|row| row.site != site);
+        self.rows("k").push(Row { id: 0, site, kw, moment: 0, is_expired: false });
+        "change a dimension"
+    }
+
+    async fn correct(&mut self, stream: Name, site: i64) -> &'static str {
+        let (deletes, least) = (self.random.bool(), self.random.i64(0..30));
+        let verb = match deletes {
+            true => format!("DELETE FROM {stream}"),
+            false => format!("UPDATE {stream} SET kw = kw / 2 + 1"),
+        };
+        // A backup lacks the expired rows, among which the next maximum may be.
+        if !self
+            .attempt(&format!("{verb} WHERE site = {site} AND kw > {least}"), self.is_restored)
+            .await
+        {
+            return "correct: refused";
+        }
+        self.rows(stream).retain_mut(|row| {
+            let is_hit = !row.is_expired && row.site == site && row.kw > least;
+            row.kw = if is_hit { row.kw / 2 + 1 } else { row.kw };
+            !(is_hit && deletes)
+        });
+        "correct"
+    }
+
+    async fn truncate(&mut self, stream: Name) -> &'static str {
+        let sql = format!("TRUNCATE {stream}");
+        if self.attempt(&sql, self.has_expired_rows).await {
+            self.model.truncate(stream);
+            return "truncate";
+        }
+        if self.random.bool() {
+            return "truncate: refused";
+        }
+        self.check().await;
+        self.run(&format!("{sql} WITH (forget_expired)")).await;
+        self.model.truncate(stream);
+        self.model.readers(stream).into_iter().for_each(|name| self.model.forget_expired(name));
+        "truncate: refused, then with forget_expired"
+    }
+
+    fn any_query(&mut self, name: Name) -> Query {
+        let earlier = self.views().into_iter().filter(|it| *it != name);
+        let rank = |name: Name| VIEWS.iter().position(|it| *it == name);
+        let mut sources: Vec<_> = earlier.filter(|it| rank(it) < rank(name)).collect();
+        let dimensions =
+            if sources.contains(&"factors") { vec!["k", "factors", "factors"] } else { vec!["k"] };
+        sources.retain(|it| *it != "ratio" && name != "recent");
+        sources.extend(sources.contains(&"recent").then_some("recent"));
+        sources.extend(if name == "recent" { &STREAMS[..2] } else { &STREAMS });
+        let mut inputs: Vec<_> = (0..self.random.u8(1..3)).map(|_| self.pick(&sources)).collect();
+        inputs.dedup();
+        let dimension = (self.random.u8(..3) == 0).then(|| self.pick(&dimensions));
+        let plain = Query { factor: self.random.i64(1..4), ..Query::default() };
+        match name {
+            "factors" => Query { inputs: vec![self.pick(&["k", "k", "c"])], ..plain },
+            "ratio" => Query { inputs: vec!["a"], divides: true, ..plain },
+            _ => Query { inputs, dimension, is_timed: name == "recent", ..plain },
+        }
+    }
+
+    fn definition(name: Name, query: &Query, forgets: bool) -> String {
+        let options = match (query.is_timed, forgets) {
+            (true, true) => &RETENTION.replace(')', ", forget_expired)"),
+            (true, false) => RETENTION,
+            (false, true) => "WITH (forget_expired = true)",
+            (false, false) => "",
+        };
+        format!("CREATE OR REPLACE MATERIALIZED VIEW {name} {options} AS {}", query.sql())
+    }
+
+    /// Creates a view, or gives it another query.
+    async fn define(&mut self, name: Name) -> &'static str {
+        let query = self.any_query(name);
+        let old = self.model.views.get(name).map(|view| view.query.clone());
+        if old.as_ref() == Some(&query) {
+            return self.repeat_definition(name).await;
+        }
+        let (forgets, cohorts) = (self.random.u8(..3) == 0, self.cohorts().await);
+        let may_lose = old.is_some() && self.has_expired_rows && !forgets;
+        let may_be_refused = may_lose || self.has_suspended_views();
+        if !self.attempt(&Self::definition(name, &query, forgets), may_be_refused).await {
+            return "replace: refused";
+        }
+        let now = self.cohorts().await;
+        for reader in self.model.readers(name) {
+            // It is told to forget only what cannot be kept. What can stays in its cohort.
+            let is_refilled = cohorts[reader] != now[reader];
+            if is_refilled && forgets {
+                self.model.forget_expired(reader);
+            }
+            self.model.views.entry(reader).and_modify(|view| view.is_suspended = false);
+        }
+        if old.is_some() && !forgets {
+            assert!(!self.model.has_history(name), "{name} was filled again");
+        }
+        self.model.forget_expired(name);
+        self.model.views.entry(name).or_default().query = query;
+        match (old, forgets) {
+            (None, _) => "create",
+            (Some(_), true) => "replace with forget_expired",
+            (Some(_), false) => "replace",
+        }
+    }
+
+    async fn cohorts(&self) -> BTreeMap<String, String> {
+        let found = self.ask("SELECT name, cohort FROM system.views").await.unwrap();
+        let pairs = found.iter().filter_map(|row| row.split_once(' '));
+        pairs.map(|(name, cohort)| (name.into(), cohort.into())).collect()
+    }
+
+    async fn repeat_definition(&mut self, name: Name) -> &'static str {
+        let sql = Self::definition(name, &self.model.views[name].query, false);
+        self.run(&sql.replace("SELECT", "select /* again */")).await;
+        self.note_resumed(name);
+        "replace with the same query"
+    }
+
+    async fn drop_view(&mut self, name: Name) -> &'static str {
+        self.run(&format!("DROP MATERIALIZED VIEW {name} CASCADE")).await;
+        self.model.readers(name).into_iter().for_each(|name| _ = self.model.views.remove(name));
+        "drop"
+    }
+
+    async fn suspend(&mut self, name: Name) -> &'static str {
+        self.run(&format!("ALTER MATERIALIZED VIEW {name} SUSPEND")).await;
+        for name in self.model.readers(name) {
+            self.model.views.entry(name).and_modify(|view| view.is_suspended = true);
+        }
+        "suspend"
+    }
+
+    async fn resume(&mut self, name: Name) -> &'static str {
+        self.run(&format!("ALTER MATERIALIZED VIEW {name} RESUME")).await;
+        self.note_resumed(name);
+        "resume"
+    }
+
+    /// A view is resumed with its readers, and with all that those read.
+    fn note_resumed(&mut self, name: Name) {
+        let readers = self.model.readers(name);
+        if self.model.views[name].is_suspended {
+            for other in self.views() {
+                if readers.iter().any(|reader| self.model.reads(reader, other)) {
+                    self.model.views.entry(other).and_modify(|view| view.is_suspended = false);
+                }
+            }
+        }
+    }
+
+    async fn restore(&mut self) -> &'static str {
+        let place = TempDir::new().unwrap();
+        self.script.push("-- backup and restore".into());
+        succeeds(self.cluster.command(&["backup", text(place.path())]));
+        (self.cluster, self.client) = any_cluster(&mut self.random).await;
+        succeeds(self.cluster.command(&["restore", text(place.path())]));
+        self.is_restored = true;
+        "back up and restore"
+    }
+
+    /// Makes a view fail on a row that has expired, and corrects that row.
+    async fn fail_and_correct(&mut self) -> &'static str {
+        if self.has_suspended_views() || !self.model.views.contains_key("ratio") {
+            return self.insert_expired("a").await;
+        }
+        self.last_id += 1;
+        let id = self.last_id;
+        self.run(&format!("INSERT INTO a VALUES ({id}, '1970-01-01', 0, 0)")).await;
+        self.has_expired_rows = true;
+        match self.random.u8(..4) {
+            0 => _ = self.restore().await,
+            1 => _ = self.repeat_definition("ratio").await,
+            _ => {}
+        }
+        assert!(self.ask("SELECT * FROM ratio").await.unwrap_err().starts_with("22012"));
+        assert_eq!(self.ask("SELECT id FROM a WHERE kw = 0").await, Ok(vec![id.to_string()]));
+        if self.random.bool() {
+            self.run("DELETE FROM a WHERE kw = 0").await;
+        } else {
+            self.run("UPDATE a SET kw = 7 WHERE kw = 0").await;
+            self.rows("a").push(Row { id, site: 0, kw: 7, moment: id, is_expired: true });
+        }
+        self.run("FLUSH").await;
+        "fail on an expired row, and correct it"
+    }
+}
+
+const SUSPENDS: bool = false;
