@@ -16,13 +16,20 @@ pub enum ColumnType {
     BigInt,
     Real,
     Double,
-    Numeric { precision: u8, scale: i8 },
+    Numeric {
+        precision: u8,
+        scale: i8,
+    },
     Text,
-    Varchar { max_chars: Option<u32> },
+    Varchar {
+        max_chars: Option<u32>,
+    },
     Date,
     Timestamp,
     TimestampTz,
     Interval,
+    /// `numeric` without a precision. Each value has its own scale, in bytes that sort by value.
+    AnyNumeric,
 }
 
 impl ColumnType {
@@ -40,6 +47,7 @@ impl ColumnType {
             Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
             Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into())),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            Self::AnyNumeric => DataType::Binary,
         }
     }
 
@@ -61,6 +69,7 @@ impl ColumnType {
             Timestamp(_, None) => Self::Timestamp,
             Timestamp(_, Some(_)) => Self::TimestampTz,
             Interval(_) | Duration(_) => Self::Interval,
+            Binary => Self::AnyNumeric,
             Dictionary(_, values) => return Self::holding(values),
             _ => return None,
         })
@@ -78,6 +87,7 @@ impl fmt::Display for ColumnType {
             Self::Real => "real",
             Self::Double => "double precision",
             Self::Numeric { precision, scale } => return write!(f, "numeric({precision},{scale})"),
+            Self::AnyNumeric => "numeric",
             Self::Text => "text",
             Self::Varchar { max_chars: Some(n) } => return write!(f, "character varying({n})"),
             Self::Varchar { max_chars: None } => "character varying",

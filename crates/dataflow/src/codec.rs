@@ -1,8 +1,9 @@
 //! Rows as bytes, for state and parcels.
 //!
 //! A *key* compares, as bytes, as its columns do in PostgreSQL: NULL is last, -0 is 0, all NaNs are
-//! one value above infinity, and a month is 30 days. A *value* keeps every bit instead. In both, no
-//! row is a prefix of another, so encodings can be joined end to end and read back in order.
+//! one value above infinity, a month is 30 days, and 1.50 is 1.5. A *value* keeps every bit instead.
+//! In both, no row is a prefix of another, so encodings can be joined end to end and read back in
+//! order.
 //!
 //! Each column is a marker, then a big-endian number of fixed width, or text with each byte raised
 //! by one and a closing zero. Arrow's own row format may change between releases, and this is
@@ -20,6 +21,7 @@ use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalMonthDayNano, IntervalUnit};
 use tidemark_base::{Code, Error, PartitionId, Result, stable_hash};
+use tidemark_sql::canonical_numerics;
 
 pub use self::varint::{put_bytes, put_varint, take_bytes, take_varint};
 pub use crate::byte_rows::{ByteRows, compare, same};
@@ -58,7 +60,8 @@ impl Class {
             UInt8 | UInt16 | UInt32 | UInt64 => Self::Unsigned(width),
             Float32 | Float64 => Self::Float(width),
             Interval(IntervalUnit::MonthDayNano) => Self::Interval,
-            Utf8 | LargeUtf8 | Utf8View => Self::Text,
+            // The bytes of a numeric without a scale are text.
+            Utf8 | LargeUtf8 | Utf8View | Binary => Self::Text,
             _ => return None,
         })
     }
@@ -87,6 +90,7 @@ pub fn check_type(data_type: &DataType) -> Result<()> {
 /// Whether a key gives back exactly the value that it was made from.
 pub fn key_is_lossless(data_type: &DataType) -> bool {
     !matches!(Class::checked(data_type), Class::Float(_) | Class::Interval)
+        && *data_type != DataType::Binary
 }
 
 /// Encodes rows as keys, ascending with NULL last.
@@ -188,7 +192,10 @@ pub(crate) fn primitive<T: ArrowNativeType>(
 
 fn encode(columns: &[ArrayRef], order: &[SortOptions], rows: usize, lossless: bool) -> ByteRows {
     let plain = |column: &ArrayRef| match column.data_type() {
-        DataType::LargeUtf8 | DataType::Utf8View => {
+        DataType::Binary if !lossless => {
+            cast(&canonical_numerics(column), &DataType::Utf8).expect("a numeric is text")
+        }
+        DataType::LargeUtf8 | DataType::Utf8View | DataType::Binary => {
             cast(column, &DataType::Utf8).expect("a batch's text is under 2 GiB")
         }
         _ => Arc::clone(column),

@@ -221,6 +221,10 @@ impl KeyColumn<'_> {
                     && *cast.field.data_type() == DataType::Int64
                     && self.is(&cast.expr)
             }
+            // A key is a numeric's canonical form.
+            Expr::ScalarFunction(call) if *self.data_type == DataType::Binary => {
+                call.name() == "canonical" && self.is(&call.args[0])
+            }
             _ => false,
         }
     }

@@ -31,7 +31,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
-use crate::plan::{percentile, simplify, states, variance};
+use crate::plan::{percentile, simplify};
 use crate::run::{Context, failure_of, task_failed};
 use crate::tables::{Source, visit};
 use crate::{Rows, metering, packing, prune, stopping};
@@ -220,13 +220,11 @@ impl Lane {
         options.optimizer.enable_topk_aggregation = false;
         let mut aggregates = SessionStateDefaults::default_aggregate_functions();
         aggregates.extend(["min", "max"].into_iter().filter_map(tidemark_sql::extreme));
-        let variances = ["var", "var_pop", "stddev", "stddev_pop"].map(variance::combining);
-        aggregates.extend(variances.into_iter().flatten().map(Arc::new));
+        aggregates.extend(tidemark_sql::exact_aggregates());
         aggregates.extend([tidemark_sql::percentile_cont(), Arc::new(percentile::of_counted())]);
         for name in ["percentile_disc", "mode"] {
             aggregates.extend([ordered_set(name), counted_set(name)].into_iter().flatten());
         }
-        states::add_phases(&mut aggregates);
         let mut windows = SessionStateDefaults::default_window_functions();
         for window in &mut windows {
             *window = tidemark_sql::ranking(window.name()).unwrap_or(window.clone());

@@ -52,7 +52,7 @@ fn from_arrow(error: &ArrowError) -> Error {
         ArrowError::CastError(what) | ArrowError::InvalidArgumentError(what)
             if what.contains("Decimal") =>
         {
-            crate::types::out_of_range(crate::ANY_NUMERIC)
+            crate::types::out_of_range(tidemark_catalog::ColumnType::AnyNumeric)
         }
         ArrowError::OffsetOverflowError(_) => Code::LIMIT_EXCEEDED.error("text is too long"),
         ArrowError::ComputeError(what) if what.contains("egular expression") => {

@@ -7,8 +7,10 @@
 pub mod batch;
 mod bind;
 mod error;
+pub mod exact;
 mod functions;
 mod lower;
+mod number;
 mod parse;
 mod types;
 pub mod value;
@@ -18,14 +20,16 @@ pub use bind::{Action, Bound, Table, Tables, bind, undefined_table};
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
-    Function, canonical, counted_set, extreme, interpolate, is_recomputed, opaque, ordered_set,
-    percentile_cont, ranking, recomputed,
+    Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
+    interpolate, is_recomputed, numerics_as_text, opaque, ordered_set, percentile_cont, ranking,
+    recomputed,
 };
 pub use lower::{Arguments, compile, evaluate_constant, physical_expr};
+pub use number::NumericSum;
 pub use parse::{MAX_SQL_BYTES, identifier, parse};
-pub use types::{ANY_NUMERIC, column_type};
+pub use types::column_type;
 pub use value::Zone;
-pub use view::{PlannedView, RelationSource, plan_view};
+pub use view::{PlannedView, RelationSource, plan_view, plan_view_of_format_1};
 
 /// What a connection can set that changes the meaning of its SQL.
 #[derive(Clone, Debug, Default, PartialEq)]

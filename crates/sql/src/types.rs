@@ -5,10 +5,6 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
 pub(crate) const MAX_DIGITS: u8 = 38;
-/// The digits after the point where PostgreSQL would choose a number for each value.
-pub(crate) const QUOTIENT_SCALE: i8 = 16;
-/// What `numeric` without a precision holds, where no narrower type is known to fit.
-pub const ANY_NUMERIC: ColumnType = Numeric { precision: MAX_DIGITS, scale: QUOTIENT_SCALE };
 
 /// The type that a name in SQL stands for.
 pub fn column_type(name: &DataType) -> Result<ColumnType> {
@@ -24,7 +20,7 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
         | Sql::Float8
         | Sql::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => Double,
         Sql::Numeric(digits) | Sql::Decimal(digits) | Sql::Dec(digits) => match *digits {
-            ExactNumberInfo::None => ANY_NUMERIC,
+            ExactNumberInfo::None => AnyNumeric,
             ExactNumberInfo::Precision(precision) => declared_numeric(precision, 0)?,
             ExactNumberInfo::PrecisionAndScale(precision, scale) => {
                 declared_numeric(precision, scale)?
@@ -87,7 +83,11 @@ pub(crate) fn is_float(data_type: ColumnType) -> bool {
 }
 
 pub(crate) fn is_number(data_type: ColumnType) -> bool {
-    is_float(data_type) || digits(data_type).is_some()
+    is_float(data_type) || is_exact(data_type)
+}
+
+pub(crate) fn is_exact(data_type: ColumnType) -> bool {
+    data_type == AnyNumeric || digits(data_type).is_some()
 }
 
 pub(crate) fn is_text(data_type: ColumnType) -> bool {
@@ -98,7 +98,7 @@ pub(crate) fn is_time(data_type: ColumnType) -> bool {
     matches!(data_type, Date | Timestamp | TimestampTz)
 }
 
-/// The digits of an exact type, before and after the point.
+/// The digits of an exact type that has one scale, before and after the point.
 pub(crate) fn digits(data_type: ColumnType) -> Option<(u8, u8)> {
     match data_type {
         SmallInt => Some((5, 0)),
@@ -116,7 +116,7 @@ pub(crate) fn numeric(whole: u8, scale: u8) -> ColumnType {
 
 /// The numeric type that holds a type's values.
 pub(crate) fn as_numeric(data_type: ColumnType) -> ColumnType {
-    digits(data_type).map_or(ANY_NUMERIC, |(whole, scale)| numeric(whole, scale))
+    digits(data_type).map_or(AnyNumeric, |(whole, scale)| numeric(whole, scale))
 }
 
 /// Within a family, each type converts implicitly to those of higher rank.
@@ -125,7 +125,7 @@ fn family_and_rank(data_type: ColumnType) -> (u8, u8) {
         SmallInt => (0, 0),
         Int => (0, 1),
         BigInt => (0, 2),
-        Numeric { .. } => (0, 3),
+        Numeric { .. } | AnyNumeric => (0, 3),
         Real => (0, 4),
         Double => (0, 5),
         Date => (1, 0),
@@ -137,22 +137,30 @@ fn family_and_rank(data_type: ColumnType) -> (u8, u8) {
     }
 }
 
-/// The type of a CASE, UNION or the like whose branches have these types.
+/// The type of a CASE, UNION or the like whose branches have these types. Each value keeps its scale.
 pub(crate) fn common_type(a: ColumnType, b: ColumnType) -> Option<ColumnType> {
     let ((a_family, a_rank), (b_family, b_rank)) = (family_and_rank(a), family_and_rank(b));
     let wider = if a_rank >= b_rank { a } else { b };
     match (wider, digits(a), digits(b)) {
         _ if a_family != b_family => None,
         _ if a == b => Some(a),
-        (Numeric { .. }, Some(a), Some(b)) => Some(numeric(a.0.max(b.0), a.1.max(b.1))),
+        (Numeric { .. }, Some(a), Some(b)) if a.1 == b.1 => Some(numeric(a.0.max(b.0), a.1)),
+        (Numeric { .. }, ..) => Some(AnyNumeric),
         (Varchar { .. }, ..) => Some(Text),
         _ => Some(wider),
     }
 }
 
-/// The type in which an operator works. Unlike a CASE, it widens `real` beside any other number.
+/// The type in which an operator works. Unlike a CASE, it widens `real` beside any other number,
+/// and may give numerics one scale.
 pub(crate) fn operand_type(a: ColumnType, b: ColumnType) -> Option<ColumnType> {
-    common_type(a, b).map(|common| if common == Real && a != b { Double } else { common })
+    Some(match (common_type(a, b)?, digits(a), digits(b)) {
+        (Real, ..) if a != b => Double,
+        (AnyNumeric, Some(a), Some(b)) if a.0.max(b.0) + a.1.max(b.1) <= MAX_DIGITS => {
+            numeric(a.0.max(b.0), a.1.max(b.1))
+        }
+        (common, ..) => common,
+    })
 }
 
 /// Where a cast stands. Each context allows the casts of those before it.
@@ -180,7 +188,7 @@ pub(crate) fn can_cast(from: ColumnType, to: ColumnType, context: Context) -> bo
 
 pub(crate) fn out_of_range(data_type: ColumnType) -> Error {
     Code::OUT_OF_RANGE.error(match data_type {
-        Numeric { .. } => "numeric field overflow".into(),
+        Numeric { .. } | AnyNumeric => "numeric field overflow".into(),
         Real | Double => "value out of range: overflow".into(),
         _ => format!("{data_type} out of range"),
     })

@@ -40,12 +40,32 @@ pub fn plan_view(
     sources: Option<&BTreeMap<String, RelationId>>,
     zone: Zone,
 ) -> Result<PlannedView> {
+    plan(catalog, query, sources, zone, false)
+}
+
+/// The plan that a view of format 1 has its state from.
+pub fn plan_view_of_format_1(
+    catalog: &Catalog,
+    query: &str,
+    sources: Option<&BTreeMap<String, RelationId>>,
+    zone: Zone,
+) -> Result<PlannedView> {
+    plan(catalog, query, sources, zone, true)
+}
+
+fn plan(
+    catalog: &Catalog,
+    query: &str,
+    sources: Option<&BTreeMap<String, RelationId>>,
+    zone: Zone,
+    format_1: bool,
+) -> Result<PlannedView> {
     let statements = crate::parse(query)?;
     let [Statement::Query(query)] = statements.as_slice() else {
         return Err(Code::SYNTAX_ERROR.error("a view is defined by one query"));
     };
     let mut tables = Sources { catalog, fixed: sources, used: BTreeMap::new() };
-    let (plan, columns) = bind_view(query, &mut tables, zone)?;
+    let (plan, columns) = bind_view(query, &mut tables, zone, format_1)?;
     for (index, column) in columns.iter().enumerate() {
         if columns[..index].iter().any(|earlier| earlier.name == column.name) {
             let message = format!("column \"{}\" specified more than once", column.name);

@@ -5,6 +5,7 @@
 //! the window operator. Calls that need different treatment are joined by key.
 
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit};
 use tidemark_base::{Error, Result};
@@ -35,10 +36,14 @@ pub fn ignores_repeats(function: Function) -> bool {
     matches!(function, Function::Min | Function::Max)
 }
 
+fn plain_name(call: &AggregateFunction) -> &str {
+    call.func.name().trim_start_matches("exact_")
+}
+
 fn running_function(call: &AggregateFunction) -> Option<Function> {
-    Some(match call.func.name() {
+    Some(match plain_name(call) {
         "count" => Function::Count,
-        "sum" => Function::Sum,
+        "sum" | "numeric_sum" => Function::Sum,
         "avg" => Function::Avg,
         "min" | "bool_and" => Function::Min,
         "max" | "bool_or" => Function::Max,
@@ -74,8 +79,14 @@ impl Converter {
                 return Err(Error::internal(format!("{call} is not an aggregate function")));
             };
             // This is the one whole-group function whose value for no rows is not NULL.
-            let is_count = call.func.name() == "regr_count";
-            results.push(if is_count { or_else(col(id), lit(0u64)) } else { col(id) });
+            results.push(match plain_name(&call) {
+                "regr_count" => {
+                    let zero =
+                        ScalarValue::new_zero(self.types.get(id)).map_err(tidemark_sql::error)?;
+                    or_else(col(id), lit(zero))
+                }
+                _ => col(id),
+            });
             let family = family(&call);
             match families.iter_mut().find(|(other, _)| *other == family) {
                 Some((_, calls)) => calls.push((id, call)),

@@ -226,7 +226,7 @@ fn own_risk(expr: &Expr, types: &Types) -> Risk {
             | ("date_bin", [Expr::Literal(..), _, _])
             | ("now" | "extract" | "lower" | "upper" | "greatest" | "least", _)
             | ("to_char" | "canonical" | "justify" | "interval_part", _)
-            | ("interval_rank" | "interval_of_rank", _) => Risk::None,
+            | ("interval_rank" | "interval_of_rank" | "any_scale" | "scale", _) => Risk::None,
             ("add" | "subtract" | "multiply" | "negate" | "abs" | "difference", _)
             | ("add_interval_in_zone" | "subtract_interval_in_zone" | "add_days", _)
             | ("round" | "trunc" | "floor" | "ceil", _) => arithmetic(),
@@ -256,9 +256,14 @@ pub fn never_fails(expr: &Expr, types: &Types) -> bool {
 }
 
 /// Whether grouping by the expression would merge values that behave differently: `1 month` equals
-/// `30 days`, but not once it is added to a date.
+/// `30 days`, but not once it is added to a date, and 1.0 equals 1.00, but not as text.
 pub fn is_blurred_as_key(expr: &Expr, types: &Types) -> bool {
-    matches!(types.of(expr), Ok(DataType::Interval(_)))
+    match types.of(expr) {
+        Ok(DataType::Binary) => {
+            !matches!(expr, Expr::ScalarFunction(it) if it.name() == "canonical")
+        }
+        other => matches!(other, Ok(DataType::Interval(_))),
+    }
 }
 
 /// Whether the expression is NULL whenever all of `ids` are.

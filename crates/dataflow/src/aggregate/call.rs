@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, PrimitiveBuilder};
+use arrow::array::{ArrayRef, BinaryBuilder, Int64Array, PrimitiveBuilder};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::*;
@@ -45,6 +45,7 @@ pub(crate) fn kinds(
         }
         (Sum, Int8 | Int16 | Int32 | Int64, Int64 | Decimal128(_, 0)) => sums(&[Value]),
         (Sum, Decimal128(_, from), Decimal128(_, to)) if from == to => sums(&[Value]),
+        (Sum, Binary, Binary) => sums(&[Value]),
         (Sum, Interval(IntervalUnit::MonthDayNano), _) if argument == output => {
             sums(&[Months, Days, Nanos])
         }
@@ -118,6 +119,7 @@ impl Finisher {
                 Arc::new(Int64Array::from_iter_values(groups.iter().map(|&g| count(g))))
             }
             (Function::Min | Function::Max, _) => self.extremes(states, groups)?,
+            (_, DataType::Binary) => return Ok(self.numerics(states, groups)),
             (_, DataType::Int64) => {
                 return Ok(self.each::<Int64Type>(states, groups, |group, _| {
                     narrow(sum(group, 0).integer(), "bigint out of range").map(Some)
@@ -175,6 +177,18 @@ impl Finisher {
         }
         let data_type = if self.output.is_floating() { &DataType::Float64 } else { &self.output };
         Evaluated { values: Arc::new(values.finish().with_data_type(data_type.clone())), errors }
+    }
+
+    fn numerics(&self, states: &States, groups: &[u32]) -> Evaluated {
+        let (mut values, mut errors) = (BinaryBuilder::new(), Vec::new());
+        for (&group, row) in groups.iter().zip(0..) {
+            let total = states.numerics(group as usize, self.slots[2]).map(|sum| sum.total());
+            values.append_option(total.unwrap_or(Ok(None)).unwrap_or_else(|error| {
+                errors.push((row, error));
+                None
+            }));
+        }
+        Evaluated { values: Arc::new(values.finish()), errors }
     }
 
     fn float(&self, states: &States, group: usize, count: i64) -> Result<Option<f64>> {

@@ -23,9 +23,10 @@ fn order(is_max: bool) -> [SortOptions; 1] {
     [SortOptions { descending: is_max, nulls_first: false }]
 }
 
-/// Equal intervals can be written differently, so theirs are followed by the value as it was.
+/// Equal intervals and numerics can be written differently, so theirs are followed by the value as
+/// it was.
 fn keeps_original(data_type: &DataType) -> bool {
-    Class::of(data_type) == Some(Class::Interval)
+    Class::of(data_type) == Some(Class::Interval) || *data_type == DataType::Binary
 }
 
 pub(crate) fn bytes(values: &ArrayRef, is_max: bool) -> ByteRows {

@@ -10,7 +10,6 @@ mod blend;
 mod call;
 mod combine;
 mod combiner;
-mod exact;
 pub(crate) mod extreme;
 mod feeds;
 pub(crate) mod groups;
@@ -22,6 +21,8 @@ mod packed;
 pub(crate) mod rollup;
 mod states;
 mod tally;
+
+use tidemark_sql::exact;
 
 pub(crate) use accumulate::route_groups;
 pub(crate) use call::kinds;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::Error;
+use tidemark_sql::NumericSum;
 
 use super::exact::{Sum, Wide};
 use super::layout::{Layout, Mapping, Slot};
@@ -19,6 +20,8 @@ pub(super) enum Rare {
     Errors(BTreeMap<Error, i64>),
     Wide(Wide),
     Best(Vec<u8>),
+    /// All of a sum of numerics without a scale.
+    Numerics(NumericSum),
 }
 
 #[derive(Clone, Debug)]
@@ -119,6 +122,13 @@ impl States {
             _ => None,
         };
         Sum { fixed: self.sums[group * self.sums_each + index], wide }
+    }
+
+    pub fn numerics(&self, group: usize, slot: Slot) -> Option<&NumericSum> {
+        match self.rare(group, slot) {
+            Some(Rare::Numerics(sum)) => Some(sum),
+            _ => None,
+        }
     }
 
     pub fn long(&self, group: usize, slot: Slot) -> Option<&[u8]> {
@@ -298,6 +308,15 @@ impl States {
                     if let Some(Rare::Wide(total)) = current() { total } else { Wide::default() };
                 total.add(wide, weight);
                 (!total.is_zero()).then_some(Rare::Wide(total))
+            }
+            Rare::Numerics(sum) => {
+                let mut total = if let Some(Rare::Numerics(total)) = current() {
+                    total
+                } else {
+                    Default::default()
+                };
+                total.merge(sum, weight);
+                (!total.is_empty()).then_some(Rare::Numerics(total))
             }
             Rare::Errors(errors) => {
                 let mut total =

@@ -4,18 +4,21 @@
 //! Groups are numbered as they come, so the cells that a pass touches lie close together. Only at
 //! the end are the columns drained into [`States`], which hold the rare cases all along.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray, BinaryArray};
+use arrow::datatypes::DataType;
 use smallvec::SmallVec;
+use tidemark_sql::NumericSum;
 
 use super::extreme;
 use super::feeds::{Feed, Feeds, Grouped};
 use super::lanes::{Lanes, MAX_LOAD, Scale, Terms};
 use super::layout::{Kind, Layout, Part, Slot};
-use super::states::States;
+use super::states::{Rare, States};
 use crate::frame::Selection;
 use crate::grouper::KeyId;
 use crate::{ByteRows, codec};
@@ -127,6 +130,11 @@ impl Tally {
         for (Part { kind, filter, argument, .. }, slot, cells) in &mut self.parts {
             let Feed { rows, values } = feeds.feed(filter, *argument);
             match (*kind, argument.zip(values), cells, &mut self.candidates) {
+                (Kind::Sum(_), Some((_, values)), ..)
+                    if *values.data_type() == DataType::Binary =>
+                {
+                    add_numerics(feeds, &targets.of(&rows), values.as_binary(), states, *slot);
+                }
                 (Kind::Sum(term), Some((argument, values)), cells, _) => {
                     let terms = feeds.terms(argument, &values, term);
                     cells.add_up(feeds, &targets.of(&rows), &terms, states, *slot);
@@ -167,6 +175,23 @@ fn add_errors(feeds: &Feeds, grouped: &Grouped, rows: &Selection, states: &mut S
         let row = *row as usize;
         states.add_error(grouped.groups[row] as usize, slot, error, feeds.weight(row));
     }
+}
+
+/// Numerics without a scale fit no lanes, and go straight to their groups' states.
+fn add_numerics(
+    feeds: &Feeds,
+    target: &Target,
+    all: &BinaryArray,
+    states: &mut States,
+    slot: Slot,
+) {
+    let mut sums = BTreeMap::<usize, NumericSum>::new();
+    for (row, group) in target.each() {
+        if let Err(error) = sums.entry(group).or_default().add(all.value(row), feeds.weight(row)) {
+            states.add_error(group, slot, &error, feeds.weight(row));
+        }
+    }
+    sums.into_iter().for_each(|(group, sum)| states.add_rare(group, slot, &Rare::Numerics(sum), 1));
 }
 
 fn make_room(states: &mut States, groups: usize) {

@@ -295,6 +295,7 @@ fn parameter_types(planned: &[ColumnType], values: &mut [ScalarValue]) -> Vec<Co
             }
             ColumnType::Numeric { precision: *p, scale: *s }
         }
+        (ColumnType::Numeric { .. }, ScalarValue::Binary(_)) => ColumnType::AnyNumeric,
         _ => planned,
     };
     planned.iter().zip(values).map(needed).collect()

@@ -84,7 +84,9 @@ async fn create_if_asked(
 
 fn holding(field: &Field) -> Result<ColumnType> {
     let (name, data_type) = (field.name(), field.data_type());
+    // Only our own bytes are numerics.
     ColumnType::holding(data_type)
+        .filter(|&it| it != ColumnType::AnyNumeric)
         .ok_or_else(|| Error::unsupported(format!("the type {data_type} of \"{name}\"")))
 }
 

@@ -16,7 +16,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
@@ -30,7 +30,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Catalog, Column};
+use tidemark_catalog::{Catalog, Column, ColumnType};
 use tidemark_query::Rows;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming};
@@ -160,8 +160,7 @@ impl FlightSqlService for Service {
         let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
         let rows = rows.and_then(move |batch| {
             peer.shared().metrics.rows_returned.add(batch.num_rows() as u64);
-            let renamed = RecordBatch::try_new(schema.clone(), batch.columns().into());
-            std::future::ready(renamed.map_err(Error::internal))
+            std::future::ready(as_sent(&batch, &schema))
         });
         let data = encoder.build(rows.map_err(|error| status(error).into()));
         Ok(Response::new(data.map_err(Status::from).boxed()))
@@ -277,8 +276,23 @@ fn offer(
     Ok(Response::new(info.with_endpoint(endpoint)))
 }
 
+/// No decimal type of Arrow's holds a numeric without a scale, so it is sent as text.
 fn schema_of(columns: &[Column]) -> Schema {
-    Schema::new(columns.iter().map(|column| column.field().with_nullable(true)).collect::<Vec<_>>())
+    let field = |column: &Column| match column.data_type {
+        ColumnType::AnyNumeric => Field::new(&column.name, DataType::Utf8, true),
+        other => Field::new(&column.name, other.arrow(), true),
+    };
+    Schema::new(columns.iter().map(field).collect::<Vec<_>>())
+}
+
+fn as_sent(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
+        match (column.data_type(), field.data_type()) {
+            (DataType::Binary, DataType::Utf8) => tidemark_sql::numerics_as_text(column),
+            _ => Ok(column.clone()),
+        }
+    });
+    RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?).map_err(Error::internal)
 }
 
 fn encode_schema(schema: &Schema) -> Result<Bytes, Status> {

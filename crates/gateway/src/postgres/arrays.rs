@@ -57,8 +57,15 @@ pub fn read_list(
         })?,
     };
     check_array_length(elements.len())?;
-    let values = elements.iter().map(|bytes| read_parameter(bytes.as_deref(), format, of, zone));
-    list(values.collect::<Result<_>>()?, of)
+    let read = |of| {
+        let values = elements.iter().map(|it| read_parameter(it.as_deref(), format, of, zone));
+        list(values.collect::<Result<_>>()?, of)
+    };
+    match of {
+        // Numerics that 38 digits of one scale cannot all hold keep their own scales.
+        ColumnType::Numeric { .. } => read(of).or_else(|_| read(ColumnType::AnyNumeric)),
+        _ => read(of),
+    }
 }
 
 fn split_binary(mut bytes: &[u8]) -> Option<Elements> {

@@ -46,6 +46,7 @@ pub fn describe(data_type: ColumnType) -> (u32, i16, i32) {
         ColumnType::Numeric { precision, scale } => {
             (Type::NUMERIC, -1, Some(i32::from(precision) << 16 | i32::from(scale) & 0x7ff))
         }
+        ColumnType::AnyNumeric => (Type::NUMERIC, -1, None),
         ColumnType::Text => (Type::TEXT, -1, None),
         ColumnType::Varchar { max_chars } => (Type::VARCHAR, -1, max_chars.map(|n| n as i32)),
         ColumnType::Date => (Type::DATE, 4, None),

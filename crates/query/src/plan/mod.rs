@@ -17,10 +17,8 @@ pub(crate) mod percentile;
 mod preserving;
 mod seams;
 pub(crate) mod simplify;
-pub(crate) mod states;
 mod subqueries;
 mod two_phase;
-pub(crate) mod variance;
 mod windows;
 
 use std::sync::Arc;

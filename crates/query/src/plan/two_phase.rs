@@ -2,22 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::Float64;
 use datafusion::common::{Column, ScalarValue};
-use datafusion::functions_aggregate::average::avg_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
-use datafusion::functions_aggregate::variance::var_pop_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::{
-    Aggregate, AggregateUDF, Expr, LogicalPlan, LogicalPlanBuilder, cast, lit, when,
+    Aggregate, AggregateUDF, Expr, LogicalPlan, LogicalPlanBuilder, lit, when,
 };
 use tidemark_base::Result;
-use tidemark_sql::{counted_set, error};
+use tidemark_sql::{Phase, counted_set, error};
 
 use super::fragment::Fragment;
 use super::keys::Keys;
-use super::{percentile, renamed, states, variance};
+use super::{percentile, renamed};
 
 /// Three operators, each over the last, that together are the aggregate.
 pub(crate) struct Split {
@@ -148,28 +145,15 @@ impl Phases {
                 args.push(count);
                 named(&mut self.second, "whole", counted.call(args))
             }
-            "avg" => {
-                self.twice(like(sum_udaf()), &sum_udaf())
-                    / cast(self.twice(like(count_udaf()), &sum_udaf()), Float64)
-            }
             "first_value" if call.params.filter.is_none() => self.first_of_firsts(call),
             "string_agg" if call.params.order_by.is_empty() => {
                 let delimiter = call.params.args.get(1).filter(|it| it.as_literal().is_some())?;
                 let part = named(&mut self.first, "part", like(function.clone()));
                 named(&mut self.second, "whole", function.call(vec![part, delimiter.clone()]))
             }
-            _ if let Some([first, second]) = states::phases(&function) => {
-                self.twice(like(Arc::new(first)), &second)
-            }
-            name => {
-                let combine = variance::combining(name)?;
-                let [count, mean, variance] = [count_udaf(), avg_udaf(), var_pop_udaf()]
-                    .map(|part| named(&mut self.first, "part", like(part)));
-                named(
-                    &mut self.second,
-                    "whole",
-                    combine.call(vec![cast(count, Float64), mean, variance]),
-                )
+            _ => {
+                let [first, second] = Phase::of(&function)?.split().map(Phase::udf);
+                self.twice(like(first), &second)
             }
         })
     }

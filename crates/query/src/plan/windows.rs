@@ -22,7 +22,7 @@ use datafusion::logical_expr::{
 };
 use futures::TryStreamExt;
 use tidemark_base::Result;
-use tidemark_sql::{error, ranking};
+use tidemark_sql::{Phase, error, ranking};
 
 use super::held::held_table;
 use super::seams::{self, Seams};
@@ -47,6 +47,8 @@ pub(crate) enum Total {
     Of(Expr),
     /// A minimum or a maximum, which is also how its values are combined.
     Extreme(AggregateFunction),
+    /// The totals of an exact aggregate, and the phase that finishes them.
+    Exact(AggregateFunction, Phase),
     /// The values of the only sort key. NULL has a range to itself, and counts as one.
     Peers(Expr),
 }
@@ -101,6 +103,14 @@ impl Recipe {
                         (Total::Of(Expr::AggregateFunction(all)), Finish::AsItIs)
                     }
                     (CurrentRow, "min" | "max") => (Total::Extreme(all), Finish::AsItIs),
+                    (CurrentRow, _) => {
+                        let [first, rest] = Phase::of(&all.func)?.split();
+                        call.fun = first.udf().into();
+                        (
+                            Total::Exact(AggregateFunction { func: first.udf(), ..all }, rest),
+                            Finish::AsItIs,
+                        )
+                    }
                     _ => return None,
                 }
             }
@@ -339,6 +349,7 @@ impl Total {
         match self {
             Self::Extreme(call) if call.func.name() == "min" => Ok(least(vec![a, b])),
             Self::Extreme(_) => Ok(greatest(vec![a, b])),
+            Self::Exact(_, rest) => Ok(rest.finish_both(a, b)),
             _ => when(a.clone().is_null(), b.clone())
                 .when(b.clone().is_null(), a.clone())
                 .otherwise(a + b),
@@ -356,6 +367,7 @@ fn carries(table: LogicalPlan, totals: Vec<Total>, names: Names) -> DataFusionRe
         let (call, amount, combine) = match total {
             Total::Of(call) => (call, own, sum_udaf()),
             Total::Extreme(call) => (Expr::AggregateFunction(call.clone()), own, call.func),
+            Total::Exact(call, rest) => (Expr::AggregateFunction(call), own, rest.split()[0].udf()),
             Total::Peers(key) => {
                 let peers = when(own.clone().eq(lit(0i64)), lit(1i64)).otherwise(own)?;
                 (count_distinct(key), peers, sum_udaf())

@@ -31,6 +31,14 @@ pub(crate) fn hash_rows(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
                 add(hashes, array, array.as_boolean().values().iter().map(u64::from));
             }
             (DataType::Utf8, _) => add(hashes, array, array.as_string::<i32>().iter().map(of_text)),
+            (DataType::Binary, _) => {
+                let keys = tidemark_sql::canonical_numerics(column);
+                add(
+                    hashes,
+                    array,
+                    keys.as_binary::<i32>().iter().map(|it| it.map_or(0, stable_hash)),
+                );
+            }
             (DataType::Interval(_), _) => {}
             (_, Some(2)) => add(hashes, array, values::<u16>(array).iter().map(|&it| it.into())),
             (_, Some(4)) => add(hashes, array, values::<u32>(array).iter().map(|&it| it.into())),

@@ -5,12 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::bit_and_or_xor::{bit_and_udaf, bit_or_udaf};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::functions_aggregate::{
-    all_default_aggregate_functions, average, count, grouping, sum,
-};
+use datafusion::functions_aggregate::{all_default_aggregate_functions, count, grouping};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{AggregateUDF, Expr, Operator, SortExpr, cast, lit};
 use datafusion::sql::sqlparser::ast;
@@ -20,47 +17,28 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::call::{Call, no_function};
 use super::coerce::picked;
 use super::expr::{choose, may_fail};
-use super::scalar::interval_parts;
 use super::scope::Place;
+use super::sums::is_of_sums;
 use super::window::Over;
 use super::{Binder, Typed, refuse, visit};
 use crate::extreme;
 use crate::functions::{Kernel, ordered_set, percentile_cont, recomputed};
-use crate::types::{
-    ANY_NUMERIC, Context, MAX_DIGITS, digits, is_float, is_integer, is_text, numeric,
-};
+use crate::types::{Context, is_float, is_integer, is_text};
 
 /// DataFusion's aggregates that are taken as they are: our name, its name, parameters and result.
-const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 22] = [
+const BORROWED: [(&str, &str, &[ColumnType], ColumnType); 4] = [
     ("bool_and", "bool_and", &[Boolean], Boolean),
     ("every", "bool_and", &[Boolean], Boolean),
     ("bool_or", "bool_or", &[Boolean], Boolean),
     ("string_agg", "string_agg", &[Text, Text], Text),
-    ("stddev", "stddev", &[Double], Double),
-    ("stddev_samp", "stddev", &[Double], Double),
-    ("stddev_pop", "stddev_pop", &[Double], Double),
-    ("variance", "var", &[Double], Double),
-    ("var_samp", "var", &[Double], Double),
-    ("var_pop", "var_pop", &[Double], Double),
-    ("corr", "corr", &[Double, Double], Double),
-    ("covar_pop", "covar_pop", &[Double, Double], Double),
-    ("covar_samp", "covar_samp", &[Double, Double], Double),
-    ("regr_slope", "regr_slope", &[Double, Double], Double),
-    ("regr_intercept", "regr_intercept", &[Double, Double], Double),
-    ("regr_count", "regr_count", &[Double, Double], BigInt),
-    ("regr_r2", "regr_r2", &[Double, Double], Double),
-    ("regr_avgx", "regr_avgx", &[Double, Double], Double),
-    ("regr_avgy", "regr_avgy", &[Double, Double], Double),
-    ("regr_sxx", "regr_sxx", &[Double, Double], Double),
-    ("regr_syy", "regr_syy", &[Double, Double], Double),
-    ("regr_sxy", "regr_sxy", &[Double, Double], Double),
 ];
 
 /// The name under which `(array_agg(...))[1]` is bound.
 pub(super) const FIRST_OF_LIST: &str = "array_agg[1]";
 
 pub(super) fn is_aggregate(name: &str) -> bool {
-    matches!(name, "count" | "sum" | "avg" | "min" | "max" | "bit_and" | "bit_or" | "grouping")
+    matches!(name, "count" | "min" | "max" | "bit_and" | "bit_or" | "grouping")
+        || is_of_sums(name)
         || is_ordered_set(name)
         || BORROWED.iter().any(|borrowed| borrowed.0 == name)
 }
@@ -86,20 +64,21 @@ fn check_clauses(call: &Call, is_window: bool) -> Result<()> {
 }
 
 /// The clauses of one call, which apply to every aggregate that it is made of.
-struct Clauses {
-    distinct: bool,
-    filter: Option<Box<Expr>>,
-    order_by: Vec<SortExpr>,
-    over: Option<Over>,
+#[derive(Clone)]
+pub(super) struct Clauses {
+    pub(super) distinct: bool,
+    pub(super) filter: Option<Box<Expr>>,
+    pub(super) order_by: Vec<SortExpr>,
+    pub(super) over: Option<Over>,
 }
 
 impl Clauses {
-    fn apply(&self, function: Arc<AggregateUDF>, args: Vec<Expr>) -> Expr {
+    pub(super) fn apply(&self, function: Arc<AggregateUDF>, args: Vec<Expr>) -> Expr {
         self.call(function, args, false)
     }
 
     /// For an aggregate from which rows can be taken out again without loss.
-    fn apply_exact(&self, function: Arc<AggregateUDF>, args: Vec<Expr>) -> Expr {
+    pub(super) fn apply_exact(&self, function: Arc<AggregateUDF>, args: Vec<Expr>) -> Expr {
         self.call(function, args, true)
     }
 
@@ -133,21 +112,23 @@ impl Clauses {
         Typed::new(self.apply_exact(count::count_udaf(), vec![value]), BigInt)
     }
 
+    pub(super) fn count_values(&self, value: &Typed) -> Typed {
+        self.count(if self.distinct { distinct_key(value.clone()) } else { value.expr.clone() })
+    }
+
     /// An ordered-set aggregate whose result is one of its values.
     fn pick(&self, name: &str, value: &Typed, descending: bool, more: Vec<Expr>) -> Option<Typed> {
         let (function, data_type) = (ordered_set(name)?, value.type_or_text());
-        let needs_key = is_float(data_type) || name == "mode";
+        let needs_key = is_float(data_type) || name == "mode" && data_type != AnyNumeric;
         let value = if needs_key { distinct_key(value.clone()) } else { value.expr.clone() };
         let call = |value| self.apply(function, [value, vec![lit(descending)], more].concat());
         Some(picked(vec![value], data_type, call))
     }
 
-    /// An aggregate of doubles that fails if it is not finite though all of them are.
-    fn checked(self, result: Expr, argument: Expr) -> Typed {
-        let odd = Typed::call(Kernel::NotFinite, vec![argument], Boolean).expr;
-        let filter = self.filter.into_iter().fold(odd, |odd, wanted| wanted.and(odd));
-        let odd_rows = Self { distinct: false, filter: Some(Box::new(filter)), ..self };
-        Typed::call(Kernel::NoOverflow, vec![result, odd_rows.count(lit(1i64)).expr], Double)
+    /// The same clauses for fewer rows.
+    pub(super) fn only_where(&self, test: Expr) -> Self {
+        let filter = self.filter.iter().fold(test, |test, wanted| (*wanted.clone()).and(test));
+        Self { filter: Some(Box::new(filter)), ..self.clone() }
     }
 }
 
@@ -202,13 +183,7 @@ impl Binder<'_> {
         let value = value.ok_or_else(|| no_function(name, &args))?;
         // Opposite infinities add up to a NaN whose sign would sort it first.
         Ok(match value.data_type {
-            Some(Double) if !self.for_view && extreme(name).or(ordered_set(name)).is_none() => {
-                let value = match args.as_slice() {
-                    [only] if only.data_type == Some(Double) => {
-                        clauses.checked(value.expr, only.expr.clone())
-                    }
-                    _ => value,
-                };
+            Some(Double) if !self.for_view && name == "percentile_cont" => {
                 Typed::new(distinct_key(value), Double)
             }
             _ => value,
@@ -292,28 +267,8 @@ impl Binder<'_> {
         clauses: &Clauses,
     ) -> Result<Option<Typed>> {
         Ok(match (name, args, extreme(name)) {
-            ("count", [value], _) if clauses.distinct => {
-                Some(clauses.count(distinct_key(value.clone())))
-            }
-            ("count", [value], _) => Some(clauses.count(value.expr.clone())),
-            ("sum", [value], _) => self.sum(value, clauses)?,
-            ("avg", [value], _) if value.data_type.is_some_and(is_float) => {
-                let args = vec![self.convert(value.clone(), Double)?];
-                Some(Typed::new(clauses.apply(average::avg_udaf(), args), Double))
-            }
-            ("avg", [value], _) => match self.sum(value, clauses)? {
-                None => None,
-                Some(mut sum) => {
-                    if sum.data_type == Some(BigInt) {
-                        sum = self.numeric_of(sum, Context::Implicit)?;
-                    }
-                    Some(self.arithmetic(
-                        sum,
-                        Operator::Divide,
-                        clauses.count(value.expr.clone()),
-                    )?)
-                }
-            },
+            ("count", [value], _) => Some(clauses.count_values(value)),
+            _ if is_of_sums(name) => self.of_sums(name, args, clauses)?,
             (_, [value], Some(function)) if value.data_type != Some(Boolean) => {
                 let data_type = if value.type_or_text().arrow() == Text.arrow() {
                     Text
@@ -336,38 +291,6 @@ impl Binder<'_> {
             }
             _ => self.borrowed_aggregate(name, args, clauses)?,
         })
-    }
-
-    fn sum(&mut self, value: &Typed, clauses: &Clauses) -> Result<Option<Typed>> {
-        let is_exact = !value.data_type.is_some_and(is_float);
-        let sum = |value| clauses.call(sum::sum_udaf(), vec![value], is_exact);
-        let Some(data_type) = value.data_type else { return Ok(None) };
-        Ok(Some(match (data_type, digits(data_type)) {
-            (SmallInt | Int, _) => Typed::new(sum(self.convert(value.clone(), BigInt)?), BigInt),
-            (Real | Double, _) => {
-                let total = Typed::new(sum(self.convert(value.clone(), Double)?), Double);
-                Typed::new(self.convert(total, data_type)?, data_type)
-            }
-            (_, Some((whole, scale))) => {
-                let exact = self.numeric_of(value.clone(), Context::Implicit)?;
-                let returns = numeric(whole + 10, scale);
-                // DataFusion's sum wraps around, so one that could is taken in twice the width.
-                if whole + 10 + scale > MAX_DIGITS && !self.for_view && !clauses.distinct {
-                    let wide = cast(exact.expr, DataType::Decimal256(MAX_DIGITS, scale as i8));
-                    return Ok(Some(Typed::new(cast(sum(wide), returns.arrow()), returns)));
-                }
-                Typed::new(sum(exact.expr), returns)
-            }
-            (Interval, _) => {
-                refuse(&[(clauses.distinct, "DISTINCT in a sum of intervals")])?;
-                Typed::call(
-                    Kernel::MakeInterval,
-                    interval_parts(&value.expr).map(sum).into(),
-                    Interval,
-                )
-            }
-            _ => return Ok(None),
-        }))
     }
 
     fn percentile(
@@ -424,16 +347,8 @@ impl Binder<'_> {
         let function =
             all_default_aggregate_functions().into_iter().find(|it| it.name() == its_name);
         let call = clauses.apply(function.ok_or_else(|| Error::internal(its_name))?, exprs);
-        Ok(Some(match args {
-            [value] if value.data_type.and_then(digits).is_some() => {
-                Typed::new(self.convert(Typed::new(call, Double), ANY_NUMERIC)?, ANY_NUMERIC)
-            }
-            // DataFusion's own types for these are long text and an unsigned count.
-            _ if matches!(returns, Text | BigInt) => {
-                Typed::new(cast(call, returns.arrow()), returns)
-            }
-            _ => Typed::new(call, returns),
-        }))
+        // DataFusion's own type for a joined text is long text.
+        Ok(Some(Typed::new(if returns == Text { cast(call, Text.arrow()) } else { call }, returns)))
     }
 }
 

@@ -7,13 +7,14 @@ use datafusion::logical_expr::{Cast, Expr, lit};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
-use super::Binder;
+use super::{Binder, format_1, sums};
 use crate::Zone;
 use crate::functions::{Function, Kernel, cast_scalar, numeric};
 use crate::lower::{checked, evaluate_constant, is_foldable, parameter_index};
-use crate::types::{
-    ANY_NUMERIC, Context, as_numeric, can_cast, common_type, is_integer, type_name,
-};
+use crate::types::{Context, as_numeric, can_cast, common_type, digits, is_integer, type_name};
+
+/// The first guess at a numeric parameter. Its statement is bound again for a value's own digits.
+const NUMERIC_PARAMETER: ColumnType = Numeric { precision: 38, scale: 16 };
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Typed {
@@ -81,6 +82,7 @@ impl Typed {
     pub(super) fn comparable(self) -> Expr {
         match self.data_type {
             Some(Interval) => Self::call(Kernel::Justify, vec![self.expr], Interval).expr,
+            Some(AnyNumeric) => Self::call(Kernel::Canonical, vec![self.expr], AnyNumeric).expr,
             _ => self.expr,
         }
     }
@@ -122,7 +124,7 @@ impl Binder<'_> {
         let from = match (value.data_type, &value.expr) {
             (None, Expr::Placeholder(parameter)) => {
                 let inferred = match to {
-                    Numeric { .. } if context == Context::Implicit => ANY_NUMERIC,
+                    Numeric { .. } if context == Context::Implicit => NUMERIC_PARAMETER,
                     Varchar { .. } => Varchar { max_chars: None },
                     _ => to,
                 };
@@ -150,6 +152,8 @@ impl Binder<'_> {
             value.constant().map(|it| cast_scalar(it, to, zone, explicit))
         {
             lit(constant)
+        } else if to == AnyNumeric && digits(from).is_some() {
+            sums::any(self.numeric_of(value, context)?)
         } else if widens {
             Expr::Cast(Cast::new(Box::new(value.expr), to.arrow()))
         } else {
@@ -172,7 +176,11 @@ impl Binder<'_> {
         if let Some(number) = value.constant_text().and_then(|text| Typed::numeric(text.trim())) {
             return Ok(number);
         }
-        let to = value.data_type.map_or(ANY_NUMERIC, as_numeric);
+        let to = match (value.data_type.map_or(AnyNumeric, as_numeric), &value.expr) {
+            (_, Expr::Placeholder(_)) if value.data_type.is_none() => NUMERIC_PARAMETER,
+            (AnyNumeric, _) if self.format_1 => format_1::NUMERIC,
+            (to, _) => to,
+        };
         Ok(Typed::new(self.cast(value, to, context)?, to))
     }
 
@@ -193,10 +201,10 @@ impl Binder<'_> {
         values: Vec<Typed>,
         construct: &str,
     ) -> Result<(Vec<Expr>, ColumnType)> {
-        let first = common_of(&values, construct)?;
+        let first = self.common_of(&values, construct)?;
         let values =
             values.into_iter().map(|value| self.adopt(value, first)).collect::<Result<Vec<_>>>()?;
-        let common = common_of(&values, construct)?;
+        let common = self.common_of(&values, construct)?;
         let exprs = values.into_iter().map(|value| self.convert(value, common));
         Ok((exprs.collect::<Result<_>>()?, common))
     }
@@ -207,18 +215,18 @@ impl Binder<'_> {
         }
         self.convert(value, Boolean)
     }
-}
 
-fn common_of(values: &[Typed], construct: &str) -> Result<ColumnType> {
-    let mut types = values.iter().filter_map(|value| value.data_type);
-    let first = types.next().unwrap_or(Text);
-    types.try_fold(first, |a, b| {
-        common_type(a, b).ok_or_else(|| {
-            let (a, b) = (type_name(a), type_name(b));
-            Code::DATATYPE_MISMATCH
-                .error(format!("{construct} types {a} and {b} cannot be matched"))
+    fn common_of(&self, values: &[Typed], construct: &str) -> Result<ColumnType> {
+        let mut types = values.iter().filter_map(|value| value.data_type);
+        let first = types.next().unwrap_or(Text);
+        types.try_fold(first, |a, b| {
+            self.as_of_format(common_type(a, b), a, b).ok_or_else(|| {
+                let (a, b) = (type_name(a), type_name(b));
+                Code::DATATYPE_MISMATCH
+                    .error(format!("{construct} types {a} and {b} cannot be matched"))
+            })
         })
-    })
+    }
 }
 
 pub(super) fn wrong_argument(construct: &str, wanted: ColumnType, value: &Typed) -> Error {

@@ -62,7 +62,7 @@ impl Binder<'_> {
                 (
                     UnaryOperator::Minus,
                     Sql::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }),
-                ) => number(&format!("-{text}")),
+                ) => self.number(&format!("-{text}")),
                 _ => {
                     let operand = self.expr(expr, at)?;
                     self.unary(op, operand)
@@ -186,7 +186,7 @@ impl Binder<'_> {
 
     fn constant(&mut self, value: &Value) -> Result<Typed> {
         match value {
-            Value::Number(text, _) => number(text),
+            Value::Number(text, _) => self.number(text),
             Value::SingleQuotedString(text)
             | Value::EscapedStringLiteral(text)
             | Value::UnicodeStringLiteral(text)
@@ -325,29 +325,6 @@ pub(super) fn may_fail(expr: &Expr) -> bool {
     may_fail
 }
 
-/// A number takes the first type that holds it: `integer`, `bigint`, `numeric`, `double precision`.
-fn number(text: &str) -> Result<Typed> {
-    let text = text.replace('_', "");
-    if let Ok(value) = text.parse::<i32>() {
-        return Ok(Typed::new(lit(value), Int));
-    }
-    if let Ok(value) = text.parse::<i64>() {
-        return Ok(Typed::new(lit(value), BigInt));
-    }
-    let exact = Typed::numeric(&text);
-    let has_fraction = text.contains(['.', 'e', 'E']);
-    let float = || {
-        let value = text
-            .parse::<f64>()
-            .ok()
-            .filter(|value| has_fraction && value.is_finite() && *value != 0.0);
-        value.map(|value| Typed::new(lit(value), Double))
-    };
-    exact.or_else(float).ok_or_else(|| {
-        Code::OUT_OF_RANGE.error(format!("the number {} is out of range", excerpt(&text)))
-    })
-}
-
 /// The name that PostgreSQL gives to a result column without an alias.
 pub(super) fn column_name(sql: &Sql) -> String {
     own_name(sql).unwrap_or_else(|| fallback_name(sql).into())
@@ -398,7 +375,7 @@ fn fallback_name(sql: &Sql) -> &'static str {
                 BigInt => "int8",
                 Real => "float4",
                 Double => "float8",
-                Numeric { .. } => "numeric",
+                Numeric { .. } | AnyNumeric => "numeric",
                 Text => "text",
                 Varchar { .. } => "varchar",
                 Date => "date",

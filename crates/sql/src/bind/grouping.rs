@@ -1,7 +1,7 @@
 //! GROUP BY and DISTINCT. Grouping sets are a UNION ALL of one aggregate for each set.
 //!
-//! Equal intervals can be written differently, so they are grouped by their justified form, and a
-//! group shows one of those that it was given.
+//! Equal intervals, and equal numerics without a scale, can be written differently. So they are
+//! grouped by their comparable form, and a group shows one of those that it was given.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, Limit, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{self, Expr as Sql};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::ColumnType::{self, Interval};
+use tidemark_catalog::ColumnType::{self, AnyNumeric, Interval};
 
 use super::coerce::{null_of, picked};
 use super::query::union_all;
@@ -145,7 +145,7 @@ impl Binder<'_> {
     /// One of each set of equal rows.
     pub(super) fn distinct(&mut self, input: LogicalPlan) -> Result<LogicalPlan> {
         let keys = columns_of(&input);
-        if keys.iter().all(|key| key.data_type != Some(Interval)) {
+        if !keys.iter().any(has_several_forms) {
             return Ok(LogicalPlan::Distinct(Distinct::All(Arc::new(input))));
         }
         let mut exprs: Vec<_> = keys.iter().map(|key| key.expr.clone()).collect();
@@ -178,6 +178,10 @@ impl Binder<'_> {
             grouping.sets[0].push(index);
         }
     }
+}
+
+fn has_several_forms(key: &Typed) -> bool {
+    matches!(key.data_type, Some(Interval | AnyNumeric))
 }
 
 /// A reference to each column of a plan.
@@ -233,10 +237,10 @@ fn plan_set(
             outputs.push(constant.alias(&column.name));
             continue;
         }
-        if let Some(key) = grouping.keys.get(index).filter(|key| key.data_type == Some(Interval)) {
+        if let Some(key) = grouping.keys.get(index).filter(|key| has_several_forms(key)) {
             let least = extreme("min").ok_or_else(|| Error::internal("no min"))?;
             let rank = format!("{}#rank", column.flat_name());
-            let shown = picked(vec![expr.clone()], Interval, |ranks| {
+            let shown = picked(vec![expr.clone()], key.type_or_text(), |ranks| {
                 calls.push(least.call(ranks).alias(&rank));
                 Expr::Column(Column::from_name(&rank))
             });

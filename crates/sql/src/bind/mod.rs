@@ -11,9 +11,11 @@ mod call;
 mod coerce;
 mod dml;
 mod expr;
+mod format_1;
 mod from;
 mod grouping;
 mod lists;
+mod numbers;
 mod operator;
 mod patterns;
 mod query;
@@ -23,6 +25,7 @@ mod select;
 mod series;
 mod sets;
 mod subquery;
+mod sums;
 mod window;
 
 use std::collections::BTreeMap;
@@ -140,8 +143,9 @@ pub(crate) fn bind_view(
     query: &ast::Query,
     tables: &mut dyn Tables,
     zone: Zone,
+    format_1: bool,
 ) -> Result<(LogicalPlan, Vec<Column>)> {
-    let rows = Binder::new(tables, true, zone).query(query)?;
+    let rows = Binder { format_1, ..Binder::new(tables, true, zone) }.query(query)?;
     let columns = rows.columns();
     Ok((rows.plan, columns))
 }
@@ -150,6 +154,8 @@ struct Binder<'a> {
     tables: &'a mut dyn Tables,
     /// A view keeps plain operators, and may use nothing that varies within an epoch.
     for_view: bool,
+    /// It makes the plan that a view of format 1 has its state from.
+    format_1: bool,
     zone: Zone,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
@@ -206,6 +212,7 @@ impl<'a> Binder<'a> {
         Self {
             tables,
             for_view,
+            format_1: false,
             zone,
             parameters: Vec::new(),
             uses_epoch: false,

@@ -9,11 +9,9 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::expr::choose;
 use super::{Binder, Typed, visit};
 use crate::Zone;
-use crate::functions::{Arithmetic, Function, Kernel, cast_scalar, numeric};
+use crate::functions::{Arithmetic, Function, Kernel, cast_scalar};
 use crate::lower::checked;
-use crate::types::{
-    Context, digits, is_float, is_integer, is_number, is_text, is_time, operand_type,
-};
+use crate::types::{digits, is_float, is_integer, is_number, is_text, is_time, operand_type};
 
 impl Binder<'_> {
     pub(super) fn unary(&mut self, op: &UnaryOperator, operand: Typed) -> Result<Typed> {
@@ -94,17 +92,11 @@ impl Binder<'_> {
         let missing = no_operator(&left, op, &right);
         let (left, right) = self.pair(left, right)?;
         let (a, b) = (left.type_or_text(), right.type_or_text());
-        match (operand_type(a, b), digits(a).zip(digits(b)), Arithmetic::of(op)) {
-            (Some(Numeric { .. }), Some((a, b)), Some(op)) => {
-                let left = self.numeric_of(left, Context::Implicit)?.expr;
-                let right = self.numeric_of(right, Context::Implicit)?.expr;
-                Ok(Typed::call(
-                    Kernel::Arithmetic(op),
-                    vec![left, right],
-                    numeric::result_type(op, a, b),
-                ))
+        match (operand_type(a, b), Arithmetic::of(op)) {
+            (Some(Numeric { .. } | AnyNumeric), Some(op)) => {
+                self.numeric_arithmetic(left, op, right)
             }
-            (Some(common), ..)
+            (Some(common), _)
                 if is_integer(common) || (is_float(common) && op != Operator::Modulo) =>
             {
                 let (left, right) = (self.convert(left, common)?, self.convert(right, common)?);
@@ -176,7 +168,7 @@ impl Binder<'_> {
         let (left, right) = self.pair(left, right)?;
         let right = narrowed(right, left.type_or_text());
         let left = narrowed(left, right.type_or_text());
-        let common = operand_type(left.type_or_text(), right.type_or_text());
+        let common = self.operand_type(left.type_or_text(), right.type_or_text());
         let common = common.ok_or_else(|| no_operator(&left, op, &right))?;
         Ok((self.comparand(left, common)?, self.comparand(right, common)?))
     }
@@ -196,7 +188,7 @@ impl Binder<'_> {
         let (own, mut common, mut items) = (value.type_or_text(), value.type_or_text(), Vec::new());
         for item in list {
             let item = narrowed(self.adopt(item, own)?, own);
-            let both = operand_type(common, item.type_or_text());
+            let both = self.operand_type(common, item.type_or_text());
             common = both.ok_or_else(|| no_operator(&value, Operator::Eq, &item))?;
             items.push(item);
         }

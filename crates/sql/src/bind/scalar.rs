@@ -15,26 +15,23 @@ use super::call::no_function;
 use super::coerce::{null_of, picked};
 use super::expr::choose;
 use super::{Binder, Typed, refuse};
-use crate::functions::{IntervalPart, Kernel, Math, Rounding, Unit, check_template};
-use crate::types::{
-    ANY_NUMERIC, Context, MAX_DIGITS, can_cast, common_type, digits, is_float, is_integer,
-    is_number, is_time, numeric,
-};
+use crate::functions::{IntervalPart, Kernel, Unit, check_template};
+use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
 use crate::{Zone, error};
 
 /// PostgreSQL's functions that are refused by name. Any other unknown name does not exist.
 const NOT_BUILT: &str = "\
     acosh any_value array_agg array_length array_to_string asinh atanh bit_length bit_xor \
     cardinality clock_timestamp convert_from convert_to cosd cosh cot current_setting \
-    current_time date_add date_subtract decode div encode factorial gcd gen_random_uuid \
+    current_time date_add date_subtract decode encode factorial gcd gen_random_uuid \
     generate_series isfinite json_agg json_build_array json_build_object json_object_agg \
     jsonb_agg jsonb_build_object jsonb_object_agg justify_days justify_hours justify_interval lcm \
-    localtime make_time make_timestamp make_timestamptz min_scale normalize \
+    localtime make_time make_timestamp make_timestamptz normalize \
     num_nonnulls num_nulls pg_sleep quote_ident quote_literal quote_nullable range_agg \
     regexp_count regexp_instr regexp_match regexp_matches regexp_replace regexp_split_to_array \
-    regexp_split_to_table regexp_substr row row_to_json scale sha224 sha256 sha384 sha512 sind \
+    regexp_split_to_table regexp_substr row row_to_json sha224 sha256 sha384 sha512 sind \
     sinh string_to_array string_to_table tand tanh timeofday to_date to_hex to_json to_jsonb \
-    to_number to_tsquery to_tsvector trim_scale unnest xmlagg";
+    to_number to_tsquery to_tsvector unnest xmlagg";
 
 /// A function of DataFusion's: its parameters, how many of them are required, and its result.
 type Borrowed = (Arc<ScalarUDF>, &'static [ColumnType], usize, ColumnType);
@@ -99,7 +96,7 @@ impl Binder<'_> {
         pairs.map(|(arg, &to)| self.convert(arg.clone(), to)).collect::<Result<_>>().map(Some)
     }
 
-    fn ours(
+    pub(super) fn ours(
         &mut self,
         kernel: Kernel,
         args: &[Typed],
@@ -178,88 +175,6 @@ impl Binder<'_> {
         }))
     }
 
-    fn of_numbers(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
-        let first = args.first().and_then(|arg| arg.data_type).unwrap_or(Double);
-        let rounding = match name {
-            "round" => Some(Rounding::Nearest),
-            "trunc" => Some(Rounding::TowardZero),
-            "floor" => Some(Rounding::Down),
-            "ceil" | "ceiling" => Some(Rounding::Up),
-            _ => None,
-        };
-        let inexact = match (name, rounding, Math::named(name)) {
-            ("pi", ..) if args.is_empty() => {
-                return Ok(Some(Typed::new(lit(std::f64::consts::PI), Double)));
-            }
-            ("abs", ..) if is_number(first) => {
-                return self.ours(Kernel::Abs, args, &[first], first);
-            }
-            ("mod", ..) if args.len() == 2 => {
-                return self
-                    .arithmetic(args[0].clone(), Operator::Modulo, args[1].clone())
-                    .map(Some);
-            }
-            (_, Some(rounding), _) if args.len() == 2 || matches!(first, Numeric { .. }) => {
-                return self.round_numeric(rounding, args);
-            }
-            (_, Some(rounding), _) => {
-                self.ours(Kernel::Math(Math::Round(rounding)), args, &[Double], Double)?
-            }
-            ("power" | "pow", ..) => self.ours(Kernel::Power, args, &[Double, Double], Double)?,
-            ("log", ..) if args.len() == 2 => return self.logarithm(args),
-            ("width_bucket", ..) if args.len() == 4 => return self.width_bucket(args),
-            ("atan2", ..) => self.ours(Kernel::Atan2, args, &[Double, Double], Double)?,
-            (.., Some(function)) => self.ours(Kernel::Math(function), args, &[Double], Double)?,
-            _ => None,
-        };
-        // These also exist for numerics. They are computed as floats, to 15 digits.
-        let types = args.iter().filter_map(|arg| arg.data_type);
-        let exact = !types.clone().any(is_float) && !types.clone().all(is_integer);
-        let returns = match name {
-            "sqrt" | "exp" | "ln" | "log" | "log10" | "power" | "pow" if exact => ANY_NUMERIC,
-            "sign" if exact => numeric(1, 0),
-            _ => Double,
-        };
-        inexact.map(|value| Ok(Typed::new(self.convert(value, returns)?, returns))).transpose()
-    }
-
-    /// `log(base, value)`, which is only for exact numbers.
-    fn logarithm(&mut self, args: &[Typed]) -> Result<Option<Typed>> {
-        let is_exact = !args.iter().filter_map(|arg| arg.data_type).any(is_float);
-        let Some(args) = self.arguments(args, &[Double; 2])?.filter(|_| is_exact) else {
-            return Ok(None);
-        };
-        let mut ln =
-            |index: usize| self.scalar("ln", vec![Typed::new(args[index].clone(), Double)]);
-        let (base, value) = (ln(0)?, ln(1)?);
-        let quotient = self.arithmetic(value, Operator::Divide, base)?;
-        Ok(Some(Typed::new(self.convert(quotient, ANY_NUMERIC)?, ANY_NUMERIC)))
-    }
-
-    fn width_bucket(&mut self, args: &[Typed]) -> Result<Option<Typed>> {
-        let mut types = args[..3].iter().filter_map(|arg| arg.data_type);
-        let common = types.try_fold(SmallInt, common_type);
-        let common = common.filter(|it| matches!(it, Numeric { .. })).unwrap_or(Double);
-        self.ours(Kernel::WidthBucket, args, &[common, common, common, Int], Int)
-    }
-
-    fn round_numeric(&mut self, rounding: Rounding, args: &[Typed]) -> Result<Option<Typed>> {
-        let places = match (rounding, &args[1..]) {
-            (_, []) => Some(vec![lit(0)]),
-            (Rounding::Nearest | Rounding::TowardZero, places) => self.arguments(places, &[Int])?,
-            _ => None,
-        };
-        let exact = args[0].data_type.is_none_or(|data_type| digits(data_type).is_some());
-        let Some(mut call) = places.filter(|_| exact) else { return Ok(None) };
-        let value = self.numeric_of(args[0].clone(), Context::Implicit)?;
-        let (whole, mut scale) = digits(value.type_or_text()).unwrap_or_default();
-        if let Some(ScalarValue::Int32(Some(places))) = call[0].as_literal() {
-            scale = (*places).clamp(0, (MAX_DIGITS - whole).max(scale).max(6).into()) as u8;
-        }
-        call.insert(0, value.expr);
-        Ok(Some(Typed::call(Kernel::Round(rounding), call, numeric(whole + 1, scale))))
-    }
-
     fn of_text(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
         match (name, args.len()) {
             ("to_char", 2) => return self.formatted(&args[0], &args[1]),
@@ -315,9 +230,7 @@ impl Binder<'_> {
         let value = match value.data_type {
             Some(Interval) => return Err(Error::unsupported("to_char of an interval")),
             Some(Date) => Typed::new(self.convert(value.clone(), TimestampTz)?, TimestampTz),
-            Some(exact) if digits(exact).is_some() => {
-                self.numeric_of(value.clone(), Context::Implicit)?
-            }
+            Some(exact) if is_exact(exact) => self.numeric_of(value.clone(), Context::Implicit)?,
             Some(other) if is_time(other) || is_float(other) => value.clone(),
             _ => return Ok(None),
         };
@@ -428,8 +341,8 @@ pub(super) fn interval_parts(interval: &Expr) -> [Expr; 3] {
 /// The type that an exact number takes when no `=` joins it to another directly.
 fn promotion(value: ColumnType, other: ColumnType) -> Option<ColumnType> {
     match other {
-        Real | Double => digits(value).map(|_| Double),
-        Numeric { .. } if is_integer(value) => Some(crate::types::as_numeric(value)),
+        Real | Double => is_exact(value).then_some(Double),
+        Numeric { .. } | AnyNumeric if is_integer(value) => Some(crate::types::as_numeric(value)),
         _ => None,
     }
 }

@@ -289,10 +289,16 @@ fn first_of_each(plan: LogicalPlan, on: &[usize], mut order: Vec<SortExpr>) -> R
     let by_interval =
         on.iter().any(|&index| columns[index].data_type == Some(ColumnType::Interval));
     refuse(&[(by_interval, "DISTINCT ON an interval")])?;
+    let is_numeric = |column: &&Typed| column.data_type == Some(ColumnType::AnyNumeric);
+    for column in columns.iter().filter(is_numeric) {
+        let keys = order.iter_mut().filter(|key| key.expr == column.expr);
+        keys.for_each(|key| key.expr = column.clone().comparable());
+    }
+    let on: Vec<_> = on.iter().map(|&index| columns[index].clone().comparable()).collect();
     let columns: Vec<_> = columns.into_iter().map(|column| column.expr).collect();
-    let leading = order.iter().take_while(|key| on.iter().any(|&index| columns[index] == key.expr));
+    let leading = order.iter().take_while(|key| on.contains(&key.expr));
     let mut keys: Vec<_> = leading.map(|key| key.expr.clone()).collect();
-    for key in on.iter().map(|&index| &columns[index]) {
+    for key in &on {
         if !keys.contains(key) {
             if keys.len() < order.len() {
                 let message =

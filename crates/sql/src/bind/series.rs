@@ -9,11 +9,12 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::*;
 
 use super::call::{function_name, no_function, plain_arguments};
+use super::expr::choose;
 use super::from::{Source, aliased};
 use super::scope::Scope;
 use super::{Binder, Output, Rows, Typed, refuse};
 use crate::functions::{Function, Kernel};
-use crate::types::{digits, is_time};
+use crate::types::{is_exact, is_time};
 use crate::value::MICROS_PER_DAY;
 use crate::{Zone, identifier};
 
@@ -108,9 +109,14 @@ impl Binder<'_> {
         let data_type = start.type_or_text();
         let plan = self.ordinals(length)?;
         let ordinal = Typed::new(Expr::Column(plan.schema().columns().remove(0)), BigInt);
-        let distance = self.arithmetic(step, Operator::Multiply, ordinal)?;
-        let value = self.arithmetic(start, Operator::Plus, distance)?;
-        let value = self.convert(value, data_type)?;
+        let distance = self.arithmetic(step, Operator::Multiply, ordinal.clone())?;
+        let value = self.arithmetic(start.clone(), Operator::Plus, distance)?;
+        let mut value = self.convert(value, data_type)?;
+        if data_type == AnyNumeric {
+            // The first value is the start itself, with its own scale.
+            value =
+                choose(vec![ordinal.expr.eq(lit(0i64))], vec![start.expr, value], data_type).expr;
+        }
         let name = alias.map_or(name.into(), |alias| identifier(&alias.name));
         Ok(Rows {
             plan: self.project(plan, vec![(&name, value)])?,
@@ -176,7 +182,7 @@ impl Binder<'_> {
             let step = self.adopt(step, Int)?;
             let (mut exprs, data_type) =
                 self.unify(vec![args[0].clone(), args[1].clone(), step], "generate_series")?;
-            if digits(data_type).is_none() {
+            if !is_exact(data_type) {
                 return Ok(None);
             }
             let step = Typed::new(exprs.remove(2), data_type);

@@ -6,7 +6,8 @@ use datafusion::common::ScalarValue;
 use datafusion::functions_window::{cume_dist, lead_lag, nth_value, rank};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, SortExpr, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    Expr, LogicalPlan, Operator, SortExpr, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    lit,
 };
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
@@ -28,6 +29,7 @@ pub(super) fn is_window_function(name: &str) -> bool {
 }
 
 /// A bound OVER clause.
+#[derive(Clone)]
 pub(super) struct Over {
     partition_by: Vec<Expr>,
     order_by: Vec<SortExpr>,
@@ -173,6 +175,10 @@ impl Binder<'_> {
         let units = WindowFrameUnits::from(frame.units);
         let has_offset =
             [start, end].iter().any(|it| matches!(it, Preceding(Some(_)) | Following(Some(_))));
+        // DataFusion has no ranges of such keys, and without an offset they are groups of peers.
+        let by_peers =
+            units == WindowFrameUnits::Range && !has_offset && keys.contains(&AnyNumeric);
+        let units = if by_peers { WindowFrameUnits::Groups } else { units };
         let (offset_type, unbounded) = match (units, keys) {
             (WindowFrameUnits::Rows, _) | (WindowFrameUnits::Groups, [_, ..]) => {
                 (None, ScalarValue::UInt64(None))
@@ -185,7 +191,8 @@ impl Binder<'_> {
             (_, [key, rest @ ..]) if rest.is_empty() || !has_offset => {
                 let offset_type =
                     if matches!(key, Timestamp | TimestampTz) { Interval } else { *key };
-                let measurable = is_number(*key) || matches!(key, Timestamp | TimestampTz);
+                let measurable =
+                    is_number(*key) && *key != AnyNumeric || matches!(key, Timestamp | TimestampTz);
                 refuse(&[(
                     has_offset && !measurable,
                     &format!("RANGE with an offset over type {key}"),
@@ -222,6 +229,11 @@ impl Binder<'_> {
             (self.expr(sql, Scope::default().at("a window frame"))?, range_type.unwrap_or(BigInt));
         let inexact = range_type.is_some_and(is_integer) && !value.data_type.is_none_or(is_integer);
         refuse(&[(inexact, "RANGE with a fractional offset over integers")])?;
+        if let (Numeric { .. }, false) = (to, self.format_1) {
+            let rounded = Typed::new(self.cast(value.clone(), to, Context::Assignment)?, to);
+            let differs = self.compare(value.clone(), Operator::NotEq, rounded)?.expr == lit(true);
+            refuse(&[(differs, "RANGE with an offset that has more places than its key")])?;
+        }
         let Expr::Literal(offset, _) = self.cast(value, to, Context::Assignment)? else {
             return Err(Error::unsupported("a frame offset that is not a constant"));
         };

@@ -4,9 +4,7 @@
 //! is computed again with checks. Every NaN comes out positive, because Arrow orders a negative
 //! one below all numbers and PostgreSQL orders any NaN above them.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, Scalar};
+use arrow::array::{Array, ArrayRef, AsArray, Datum, Scalar};
 use arrow::compute::kernels::numeric as kernels;
 use arrow::datatypes::{
     ArrowNativeTypeOp, ArrowPrimitiveType, Decimal128Type, Float32Type, Float64Type, Int16Type,
@@ -18,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
-use super::{Args, finish, map, numeric};
+use super::{Args, any_numeric, finish, map, numeric};
 use crate::error::division_by_zero;
 use crate::types::out_of_range;
 
@@ -133,18 +131,6 @@ pub(super) fn float_result(result: f64, finite_operands: bool, nonzero: bool) ->
     }
 }
 
-pub(super) fn not_finite(doubles: &ArrayRef) -> ArrayRef {
-    Arc::new(BooleanArray::from_unary(doubles.as_primitive::<Float64Type>(), |x| !x.is_finite()))
-}
-
-/// Parts that overflow in both directions add up to a NaN, so that counts too.
-pub(super) fn no_overflow(result: f64, inputs_not_finite: i64) -> Result<f64> {
-    match result.is_finite() || inputs_not_finite > 0 {
-        true => Ok(result),
-        false => Err(out_of_range(ColumnType::Double)),
-    }
-}
-
 pub(super) fn negate(array: &ArrayRef, returns: ColumnType) -> Result<ArrayRef> {
     Ok(match returns {
         ColumnType::Double => finish::<Float64Type>(
@@ -159,6 +145,7 @@ pub(super) fn negate(array: &ArrayRef, returns: ColumnType) -> Result<ArrayRef> 
 
 pub(super) fn canonical(array: &ArrayRef, returns: ColumnType) -> ArrayRef {
     match returns {
+        ColumnType::AnyNumeric => any_numeric::canonical(array),
         ColumnType::Real => finish::<Float32Type>(
             array
                 .as_primitive::<Float32Type>()

@@ -12,10 +12,10 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::arithmetic::float_result;
-use super::map;
 use super::numeric::{self, Target};
 use super::text;
-use crate::types::{is_float, is_integer, is_text, is_time, out_of_range};
+use super::{any_numeric, map};
+use crate::types::{MAX_DIGITS, is_float, is_integer, is_text, is_time, out_of_range};
 use crate::value::{MICROS_PER_DAY, timestamp_out_of_range};
 use crate::{Zone, error};
 
@@ -49,6 +49,15 @@ pub(super) fn cast(
         (Boolean, _) if is_text(to) => plain(array, to),
         _ if is_text(to) => text::format_array(array, zone),
         _ if is_time(from) => cast_time(array, from, to, zone),
+        (AnyNumeric, Numeric { precision, scale }) => {
+            any_numeric::to_fixed(array, (precision, scale), to)
+        }
+        (AnyNumeric, Double) | (AnyNumeric | Numeric { .. }, Real) => {
+            any_numeric::to_floats(array, to)
+        }
+        (AnyNumeric, _) => from_numeric(&any_numeric::to_fixed(array, (MAX_DIGITS, 0), to)?, 0, to),
+        (Numeric { .. } | Int | BigInt, AnyNumeric) => any_numeric::from_exact(array),
+        (SmallInt, AnyNumeric) => any_numeric::from_exact(&plain(array, Int)?),
         (Numeric { scale, .. }, _) => from_numeric(array, scale.into(), to),
         _ if is_float(from) => from_float(&plain(array, Double)?, from, to),
         (_, Numeric { .. }) => {
@@ -93,25 +102,19 @@ fn from_numeric(array: &ArrayRef, scale: i32, to: ColumnType) -> Result<ArrayRef
         Double => {
             map::<Decimal128Type, Float64Type>(array, to, |x| Ok(numeric::to_float(x, scale)))
         }
-        Real => {
-            map::<Decimal128Type, Float32Type>(
-                array,
-                to,
-                |x| Ok(numeric::to_float(x, scale) as f32),
-            )
-        }
         _ => to_integer::<Decimal128Type>(array, to, |x| numeric::to_integer(x, scale)),
     }
 }
 
 fn from_float(doubles: &ArrayRef, from: ColumnType, to: ColumnType) -> Result<ArrayRef> {
+    let significant = if from == Real { f32::DIGITS } else { f64::DIGITS } as usize;
     match to {
         Double => Ok(doubles.clone()),
+        AnyNumeric => any_numeric::from_floats(doubles, significant),
         Real => map::<Float64Type, Float32Type>(doubles, to, |x| {
             Ok(float_result((x as f32).into(), x.is_finite(), x != 0.0)? as f32)
         }),
         Numeric { .. } => {
-            let significant = if from == Real { f32::DIGITS } else { f64::DIGITS } as usize;
             let target = Target::new(to);
             map::<Float64Type, Decimal128Type>(doubles, to, |x| {
                 numeric::from_float(x, significant, &target)

@@ -1,5 +1,7 @@
 //! Functions of `double precision`, with PostgreSQL's errors outside their domains.
 
+use std::cmp::Ordering;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Float64Type;
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,10 @@ impl Math {
         NAMES.iter().find(|entry| entry.0 == name).map(|entry| entry.1)
     }
 
+    pub(crate) fn is_for_numerics(self) -> bool {
+        matches!(self, Self::Sign | Self::Sqrt | Self::Exp | Self::Ln | Self::Log10)
+    }
+
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Round(rounding) => rounding.name(),
@@ -84,10 +90,7 @@ pub(super) fn unary(function: Math, array: &ArrayRef) -> Result<ArrayRef> {
         Math::Atan => total(array, f64::atan),
         Math::Radians => total(array, f64::to_radians),
         Math::Degrees => partial(&|x| Ok(x / 1f64.to_radians())),
-        Math::Sqrt => partial(&|x| match x < 0.0 {
-            true => Err(INVALID_POWER.error("cannot take square root of a negative number")),
-            false => Ok(x.sqrt()),
-        }),
+        Math::Sqrt => partial(&|x| check_root(x < 0.0).map(|()| x.sqrt())),
         Math::Exp => partial(&|x| float_result(x.exp(), x.is_finite(), x.is_finite())),
         Math::Ln => partial(&|x| Ok(positive(x)?.ln())),
         Math::Log10 => partial(&|x| Ok(positive(x)?.log10())),
@@ -100,21 +103,36 @@ pub(super) fn unary(function: Math, array: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn positive(x: f64) -> Result<f64> {
-    match x {
-        0.0 => Err(INVALID_LOGARITHM.error("cannot take logarithm of zero")),
-        ..0.0 => Err(INVALID_LOGARITHM.error("cannot take logarithm of a negative number")),
-        _ => Ok(x),
+    check_logarithm(x.partial_cmp(&0.0)).map(|()| x)
+}
+
+/// Takes how the argument compares with zero.
+pub(crate) fn check_logarithm(sign: Option<Ordering>) -> Result<()> {
+    Err(INVALID_LOGARITHM.error(match sign {
+        Some(Ordering::Equal) => "cannot take logarithm of zero",
+        Some(Ordering::Less) => "cannot take logarithm of a negative number",
+        _ => return Ok(()),
+    }))
+}
+
+pub(crate) fn check_root(is_negative: bool) -> Result<()> {
+    match is_negative {
+        true => Err(INVALID_POWER.error("cannot take square root of a negative number")),
+        false => Ok(()),
     }
 }
 
+pub(crate) fn check_power(inverts_zero: bool, is_complex: bool) -> Result<()> {
+    Err(INVALID_POWER.error(match (inverts_zero, is_complex) {
+        (true, _) => "zero raised to a negative power is undefined",
+        (_, true) => "a negative number raised to a non-integer power yields a complex result",
+        _ => return Ok(()),
+    }))
+}
+
 pub(super) fn power(base: f64, exponent: f64) -> Result<f64> {
-    if base == 0.0 && exponent < 0.0 {
-        return Err(INVALID_POWER.error("zero raised to a negative power is undefined"));
-    }
-    if base < 0.0 && exponent.is_finite() && exponent.fract() != 0.0 {
-        let message = "a negative number raised to a non-integer power yields a complex result";
-        return Err(INVALID_POWER.error(message));
-    }
+    let is_fraction = exponent.is_finite() && exponent.fract() != 0.0;
+    check_power(base == 0.0 && exponent < 0.0, base < 0.0 && is_fraction)?;
     let finite = base.is_finite() && exponent.is_finite();
     float_result(base.powf(exponent), finite, finite && base != 0.0)
 }

@@ -3,12 +3,13 @@
 //! The binder has cast every argument and chosen the result's type, so a [`Function`] is a plain
 //! value: a kernel and a type. It can be sent to another node as it is.
 
+mod any_numeric;
 mod arithmetic;
 mod cast;
 mod extremes;
 mod histogram;
 mod interval;
-mod math;
+pub(crate) mod math;
 mod moving;
 pub(crate) mod numeric;
 mod ordered_set;
@@ -19,6 +20,7 @@ mod strings;
 mod text;
 mod time;
 mod to_char;
+mod totals;
 
 use std::sync::{Arc, LazyLock};
 
@@ -36,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType;
 
+pub use any_numeric::canonical as canonical_numerics;
 pub(crate) use arithmetic::Arithmetic;
 pub(crate) use cast::cast_scalar;
 pub use extremes::extreme;
@@ -48,6 +51,8 @@ pub use percentile::{interpolate, percentile_cont};
 pub use ranking::ranking;
 pub(crate) use time::Unit;
 pub(crate) use to_char::check_template;
+pub(crate) use totals::exact_aggregate;
+pub use totals::{Phase, exact_aggregates};
 
 use crate::{Zone, error, external};
 
@@ -76,7 +81,7 @@ pub(crate) enum Kernel {
         zone: Zone,
         explicit: bool,
     },
-    /// One zero and one NaN, for operators that compare the bits of floats.
+    /// One zero and one NaN of floats, and no padding of numerics, for operators that compare bits.
     Canonical,
     /// Its first argument, of which the optimizer then knows nothing.
     Opaque,
@@ -113,11 +118,6 @@ pub(crate) enum Kernel {
     /// A number that sorts as the interval does, and from which it can be had back as it was.
     IntervalRank,
     IntervalOfRank,
-    /// Whether a double is infinite or NaN.
-    NotFinite,
-    /// An aggregate of doubles, or an error if it overflowed. It also takes how many of them were
-    /// not finite.
-    NoOverflow,
     ToChar(Zone),
     Age,
     WidthBucket,
@@ -127,6 +127,22 @@ pub(crate) enum Kernel {
     RegexReplace {
         all: bool,
     },
+    /// Casts a numeric of this type to one without a scale, which cannot fail.
+    AnyScale {
+        precision: u8,
+        scale: i8,
+    },
+    /// Of a numeric. The base comes first.
+    Logarithm,
+    WholeQuotient,
+    Scale,
+    /// A variance of numerics, from their count, their sum and the sum of their squares.
+    Spread {
+        of_sample: bool,
+        is_deviation: bool,
+    },
+    /// An aggregate's result, from the totals of two sets of rows.
+    FinishBoth(totals::Statistic),
 }
 
 impl Function {
@@ -154,6 +170,16 @@ impl Function {
         match self.kernel {
             Kernel::Now | Kernel::CurrentEpoch => {
                 Err(Error::internal(format!("{}() has no epoch", self.name())))
+            }
+            Kernel::Arithmetic(_)
+            | Kernel::Negate
+            | Kernel::Abs
+            | Kernel::Math(_)
+            | Kernel::Power
+            | Kernel::Round(_)
+                if returns == ColumnType::AnyNumeric =>
+            {
+                any_numeric::evaluate(self.kernel, args)
             }
             Kernel::Arithmetic(op) => arithmetic::binary(op, args, returns),
             Kernel::Negate => arithmetic::negate(&args.array(0)?, returns),
@@ -202,8 +228,12 @@ impl Function {
             Kernel::Md5 => Ok(strings::md5(&args.array(0)?)),
             Kernel::RegexSubstring => patterns::substring(args),
             Kernel::RegexReplace { all } => patterns::replace(args, all),
-            Kernel::NotFinite => Ok(arithmetic::not_finite(&args.array(0)?)),
-            Kernel::NoOverflow => args.zip(arithmetic::no_overflow).map(finish::<Float64Type>),
+            Kernel::AnyScale { .. } => any_numeric::from_exact(&args.array(0)?),
+            Kernel::Logarithm | Kernel::WholeQuotient | Kernel::Spread { .. } => {
+                any_numeric::evaluate(self.kernel, args)
+            }
+            Kernel::Scale => any_numeric::scale(&args.array(0)?),
+            Kernel::FinishBoth(statistic) => totals::finish_both(statistic, args),
         }
     }
 }
@@ -258,8 +288,12 @@ impl ScalarUDFImpl for Function {
             Kernel::RegexSubstring => "regex_substring",
             Kernel::RegexReplace { all: false } => "regex_replace",
             Kernel::RegexReplace { all: true } => "regex_replace_all",
-            Kernel::NotFinite => "not_finite",
-            Kernel::NoOverflow => "no_overflow",
+            Kernel::AnyScale { .. } => "any_scale",
+            Kernel::Logarithm => "log",
+            Kernel::WholeQuotient => "div",
+            Kernel::Scale => "scale",
+            Kernel::Spread { .. } => "spread",
+            Kernel::FinishBoth(_) => "finish_both",
         }
     }
 
@@ -286,8 +320,10 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> datafusion::error::Result<FieldRef> {
-        let nullable = self.kernel == Kernel::RegexSubstring
-            || args.arg_fields.iter().any(|field| field.is_nullable());
+        let nullable = matches!(
+            self.kernel,
+            Kernel::RegexSubstring | Kernel::Spread { .. } | Kernel::FinishBoth(_)
+        ) || args.arg_fields.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name(), self.returns.arrow(), nullable)))
     }
 
@@ -315,12 +351,20 @@ impl ScalarUDFImpl for Function {
     }
 }
 
-/// A value in which floats have one zero and one NaN, for operators that compare their bits.
+/// A value in which floats have one zero and one NaN, and numerics no padding, for operators that
+/// compare their bits.
 pub fn canonical(value: Expr, data_type: &DataType) -> Expr {
-    match ColumnType::holding(data_type).filter(|_| data_type.is_floating()) {
+    match ColumnType::holding(data_type)
+        .filter(|_| data_type.is_floating() || *data_type == DataType::Binary)
+    {
         Some(returns) => Function { kernel: Kernel::Canonical, returns }.call(vec![value]),
         None => value,
     }
+}
+
+/// A column of numerics without a scale, as a client reads them.
+pub fn numerics_as_text(numerics: &ArrayRef) -> Result<ArrayRef> {
+    text::format_array(numerics, Zone::UTC)
 }
 
 /// A value that DataFusion cannot tell is constant.

@@ -1,7 +1,6 @@
 //! An aggregate over a frame whose start moves, computed anew for each row.
 //!
-//! DataFusion subtracts the rows that leave the frame. A float sum never recovers from that once a
-//! NaN, an infinity or a huge value has passed through, and some aggregates cannot subtract at all.
+//! DataFusion subtracts the rows that leave the frame, which some aggregates cannot do.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
-//! Exact decimals. A value is a count of units of its type's last digit. Results are rounded half
-//! away from zero, and fail if they outgrow their type.
+//! `numeric(p,s)`. A value is a count of units of its type's last digit, and a result fails if it
+//! outgrows its type. Only views of format 1 have quotients, or products that are rounded.
 
 use arrow::array::{ArrayRef, Decimal128Array};
 use arrow::buffer::NullBuffer;
@@ -10,7 +10,7 @@ use tidemark_catalog::ColumnType;
 
 use super::{Args, Arithmetic, finish_as};
 use crate::error::division_by_zero;
-use crate::types::{MAX_DIGITS, QUOTIENT_SCALE, digits, numeric, out_of_range};
+use crate::types::{MAX_DIGITS, digits, out_of_range};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Rounding {
@@ -21,6 +21,16 @@ pub(crate) enum Rounding {
 }
 
 impl Rounding {
+    /// For a quotient that is not exact. `is_half` tells whether at least half a unit is left.
+    pub(crate) fn goes_away_from_zero(self, is_negative: bool, is_half: impl Fn() -> bool) -> bool {
+        match self {
+            Self::Nearest => is_half(),
+            Self::TowardZero => false,
+            Self::Down => is_negative,
+            Self::Up => !is_negative,
+        }
+    }
+
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Nearest => "round",
@@ -28,20 +38,6 @@ impl Rounding {
             Self::Down => "floor",
             Self::Up => "ceil",
         }
-    }
-}
-
-/// The type of `a op b`, given the digits of each before and after the point.
-pub(crate) fn result_type(op: Arithmetic, a: (u8, u8), b: (u8, u8)) -> ColumnType {
-    let inexact_scale = a.1.max(b.1).max(QUOTIENT_SCALE as u8);
-    match op {
-        Arithmetic::Add | Arithmetic::Subtract => numeric(a.0.max(b.0) + 1, a.1.max(b.1)),
-        Arithmetic::Remainder => numeric(a.0.min(b.0), a.1.max(b.1)),
-        Arithmetic::Multiply if a.0 + a.1 + b.0 + b.1 <= MAX_DIGITS => {
-            numeric(a.0 + b.0, a.1 + b.1)
-        }
-        Arithmetic::Multiply => numeric(a.0 + b.0, inexact_scale.min(a.1 + b.1)),
-        Arithmetic::Divide => numeric(MAX_DIGITS, inexact_scale),
     }
 }
 
@@ -102,12 +98,8 @@ fn shift(units: i256, places: i32, rounding: Rounding) -> Option<i256> {
 fn divide(dividend: i256, divisor: i256, rounding: Rounding) -> i256 {
     let (quotient, rest) = (dividend / divisor, (dividend % divisor).wrapping_abs());
     let negative = dividend.is_negative() != divisor.is_negative();
-    let away = match rounding {
-        Rounding::Nearest => rest >= divisor.wrapping_abs() - rest,
-        Rounding::TowardZero => false,
-        Rounding::Down => negative && rest != i256::ZERO,
-        Rounding::Up => !negative && rest != i256::ZERO,
-    };
+    let is_half = || rest >= divisor.wrapping_abs() - rest;
+    let away = rest != i256::ZERO && rounding.goes_away_from_zero(negative, is_half);
     match (away, negative) {
         (false, _) => quotient,
         (true, false) => quotient + i256::ONE,

@@ -151,7 +151,11 @@ impl Accumulator for Values {
         let order = sort_to_indices(&all, Some(options), None)?.slice(0, known);
         let values = take(&all, &order, None)?;
         let count = |row: &u32| self.counts.as_ref().map_or(1, |all| all[*row as usize]);
-        let runs = partition(std::slice::from_ref(&values))?.ranges().into_iter();
+        let keys = match values.data_type() {
+            DataType::Binary => super::canonical_numerics(&values),
+            _ => values.clone(),
+        };
+        let runs = partition(&[keys])?.ranges().into_iter();
         let runs = runs.map(|run| (run.start, order.values()[run].iter().map(count).sum::<i64>()));
         let mut runs = runs.filter(|(_, rows)| *rows > 0);
         let picked = match self.pick {

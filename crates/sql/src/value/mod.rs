@@ -15,6 +15,7 @@ use tidemark_base::{Code, Error, Result};
 
 pub use array::{check_array_length, split_array};
 pub use interval::parse_duration;
+pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub(crate) use time::{MICROS_PER_DAY, MICROS_PER_SECOND, out_of_range as timestamp_out_of_range};
 pub use write::ColumnWriter;

@@ -1,14 +1,16 @@
-//! Decimals of up to 38 digits, held as an integer and a scale. Extra digits round away from zero.
+//! The text and binary forms of numerics. A `numeric(p,s)` is held as an integer, to which extra
+//! digits round away from zero. Without a scale, every digit is kept.
 
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Code, Error, Result};
 
 use super::{Format, invalid_syntax, utf8};
+use crate::number;
 
 pub const MAX_DIGITS: u8 = 38;
 /// The binary form has groups of four decimal digits.
 const GROUP: u128 = 10_000;
-const NEGATIVE: u16 = 0x4000;
+pub const NEGATIVE: u16 = 0x4000;
 
 /// A number as it was sent, in either form.
 pub struct Decimal<'a> {
@@ -73,6 +75,15 @@ impl<'a> Decimal<'a> {
         }
     }
 
+    /// Every digit that the client shows.
+    pub fn exact(&self) -> number::Digits<'static> {
+        let digits = match self.digits {
+            Digits::Ascii { whole, fraction } => [whole, fraction].concat().into_bytes(),
+            Digits::Groups(groups) => digits_of(groups).map(|digit| b'0' + digit).collect(),
+        };
+        number::Digits::new(self.negative, digits, self.point, self.scale.max(0))
+    }
+
     /// The number times ten to the `scale`, or `22003` if that has more than `precision` digits.
     pub fn fit(&self, precision: u8, scale: i8) -> Result<i128> {
         let wanted = self.point + i64::from(scale);
@@ -80,10 +91,7 @@ impl<'a> Decimal<'a> {
             Digits::Ascii { whole, fraction } => {
                 round(whole.bytes().chain(fraction.bytes()).map(|digit| digit - b'0'), wanted)
             }
-            Digits::Groups(groups) => {
-                let split = |group: u16| [1000, 100, 10, 1].map(|unit| (group / unit % 10) as u8);
-                round(groups.iter().flat_map(|&group| split(u16::from_be_bytes(group))), wanted)
-            }
+            Digits::Groups(groups) => round(digits_of(groups), wanted),
         };
         match magnitude.filter(|&magnitude| magnitude < 10i128.pow(precision.into())) {
             Some(magnitude) => Ok(if self.negative { -magnitude } else { magnitude }),
@@ -93,6 +101,15 @@ impl<'a> Decimal<'a> {
             ))),
         }
     }
+}
+
+pub fn read_numeric(text: &str) -> Result<number::Digits<'static>> {
+    Decimal::from_text(text).map(|decimal| decimal.exact())
+}
+
+fn digits_of(groups: &[[u8; 2]]) -> impl Iterator<Item = u8> {
+    let split = |group: u16| [1000, 100, 10, 1].map(|unit| (group / unit % 10) as u8);
+    groups.iter().flat_map(move |&group| split(u16::from_be_bytes(group)))
 }
 
 /// The integer that the first `wanted` digits make, rounded by the next and padded with zeros.

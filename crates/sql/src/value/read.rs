@@ -5,7 +5,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder, PrimitiveArray,
+    StringArray,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
@@ -36,6 +37,7 @@ enum Values {
     Numeric(Vec<i128>, u8, i8),
     /// Where each value ends, and their bytes.
     Text(Vec<i32>, Vec<u8>),
+    AnyNumeric(Vec<i32>, Vec<u8>),
     Date(Vec<i32>),
     Timestamp(Vec<i64>),
     Interval(Vec<IntervalMonthDayNano>),
@@ -47,7 +49,10 @@ macro_rules! with_rows {
         match $values {
             Values::Boolean($rows) => $body,
             Values::SmallInt($rows) => $body,
-            Values::Int($rows) | Values::Date($rows) | Values::Text($rows, _) => $body,
+            Values::Int($rows)
+            | Values::Date($rows)
+            | Values::Text($rows, _)
+            | Values::AnyNumeric($rows, _) => $body,
             Values::BigInt($rows) | Values::Timestamp($rows) => $body,
             Values::Real($rows) => $body,
             Values::Double($rows) => $body,
@@ -68,6 +73,7 @@ impl Values {
             ColumnType::Double => Self::Double(vec![]),
             ColumnType::Numeric { precision, scale } => Self::Numeric(vec![], precision, scale),
             ColumnType::Text | ColumnType::Varchar { .. } => Self::Text(vec![], vec![]),
+            ColumnType::AnyNumeric => Self::AnyNumeric(vec![], vec![]),
             ColumnType::Date => Self::Date(vec![]),
             ColumnType::Timestamp | ColumnType::TimestampTz => Self::Timestamp(vec![]),
             ColumnType::Interval => Self::Interval(vec![]),
@@ -88,7 +94,9 @@ impl ColumnReader {
     pub fn push_null(&mut self) {
         self.null_rows.push(with_rows!(&self.values, rows => rows.len()));
         match &mut self.values {
-            Values::Text(ends, bytes) => ends.push(bytes.len() as i32),
+            Values::Text(ends, bytes) | Values::AnyNumeric(ends, bytes) => {
+                ends.push(bytes.len() as i32)
+            }
             values => with_rows!(values, rows => rows.push(Default::default())),
         }
     }
@@ -109,6 +117,7 @@ impl ColumnReader {
             Values::Numeric(rows, precision, scale) => {
                 rows.push(Decimal::read(bytes, Format::Text)?.fit(*precision, *scale)?);
             }
+            Values::AnyNumeric(ends, all) => push_numeric(bytes, Format::Text, ends, all)?,
             Values::Text(ends, all) => {
                 all.extend_from_slice(fit_text(utf8(bytes)?, data_type)?.as_bytes());
                 ends.push(all.len() as i32);
@@ -136,6 +145,7 @@ impl ColumnReader {
             Values::Numeric(rows, precision, scale) => {
                 rows.push(Decimal::read(bytes, Format::Binary)?.fit(*precision, *scale)?);
             }
+            Values::AnyNumeric(ends, all) => push_numeric(bytes, Format::Binary, ends, all)?,
             Values::Text(..) => return self.push_text(bytes),
             Values::Date(rows) => {
                 rows.push(binary_date(exactly(bytes, data_type)?).ok_or_else(time::out_of_range)?);
@@ -163,7 +173,10 @@ impl ColumnReader {
             Values::SmallInt(_) => Some(2),
             Values::Int(_) | Values::Real(_) | Values::Date(_) => Some(4),
             Values::BigInt(_) | Values::Double(_) | Values::Timestamp(_) => Some(8),
-            Values::Numeric(..) | Values::Text(..) | Values::Interval(_) => None,
+            Values::Numeric(..)
+            | Values::AnyNumeric(..)
+            | Values::Text(..)
+            | Values::Interval(_) => None,
         }
     }
 
@@ -180,14 +193,17 @@ impl ColumnReader {
             Values::Double(rows) => run.read(rows, |bytes| Some(f64::from_be_bytes(bytes))),
             Values::Date(rows) => run.read(rows, binary_date),
             Values::Timestamp(rows) => run.read(rows, binary_timestamp),
-            Values::Numeric(..) | Values::Text(..) | Values::Interval(_) => false,
+            Values::Numeric(..)
+            | Values::AnyNumeric(..)
+            | Values::Text(..)
+            | Values::Interval(_) => false,
         }
     }
 
     /// Forgets every value after the first `kept`.
     pub fn truncate(&mut self, kept: usize) {
         with_rows!(&mut self.values, rows => rows.truncate(kept));
-        if let Values::Text(ends, bytes) = &mut self.values {
+        if let Values::Text(ends, bytes) | Values::AnyNumeric(ends, bytes) = &mut self.values {
             bytes.truncate(ends.last().map_or(0, |&end| end as usize));
         }
         self.null_rows.truncate(self.null_rows.partition_point(|&row| row < kept));
@@ -215,11 +231,22 @@ impl ColumnReader {
                 offsets.insert(0, 0);
                 Arc::new(StringArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
             }
+            Values::AnyNumeric(mut offsets, bytes) => {
+                offsets.insert(0, 0);
+                Arc::new(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
+            }
             Values::Date(rows) => primitive::<Date32Type>(rows, nulls, of),
             Values::Timestamp(rows) => primitive::<TimestampMicrosecondType>(rows, nulls, of),
             Values::Interval(rows) => primitive::<IntervalMonthDayNanoType>(rows, nulls, of),
         }
     }
+}
+
+#[inline(never)]
+fn push_numeric(sent: &[u8], format: Format, ends: &mut Vec<i32>, all: &mut Vec<u8>) -> Result<()> {
+    Decimal::read(sent, format)?.exact().encode(all)?;
+    ends.push(all.len() as i32);
+    Ok(())
 }
 
 /// The arguments of [`ColumnReader::extend_binary`].
@@ -299,10 +326,14 @@ pub fn read_parameter(
         (ColumnType::Varchar { .. }, _) => ColumnType::Text,
         (ColumnType::Numeric { .. }, Some(bytes)) => {
             let decimal = Decimal::read(bytes, format)?;
-            let scale = decimal.scale.clamp(0, MAX_DIGITS.into()) as i8;
-            let digits = decimal.fit(MAX_DIGITS, scale)?.unsigned_abs().checked_ilog10();
-            let precision = (digits.unwrap_or(0) as u8 + 1).max(scale as u8);
-            ColumnType::Numeric { precision, scale }
+            let scale = Some(decimal.scale.max(0)).filter(|&scale| scale <= MAX_DIGITS.into());
+            let fixed = scale.and_then(|scale| {
+                let digits =
+                    decimal.fit(MAX_DIGITS, scale as i8).ok()?.unsigned_abs().checked_ilog10();
+                let precision = (digits.unwrap_or(0) as u8 + 1).max(scale as u8);
+                Some(ColumnType::Numeric { precision, scale: scale as i8 })
+            });
+            fixed.unwrap_or(ColumnType::AnyNumeric)
         }
         _ => data_type,
     };

@@ -2,13 +2,14 @@
 
 use std::fmt::{LowerExp, Write};
 
-use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, StringArray};
+use arrow::array::{Array, AsArray, BinaryArray, BooleanArray, RecordBatch, StringArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Error, Result};
 
 use super::{Format, Zone, interval, numeric, put_padded, time};
+use crate::number::Digits;
 
 /// A column whose type has been looked up once, for all its rows.
 pub struct ColumnWriter<'a> {
@@ -25,6 +26,7 @@ enum Values<'a> {
     Real(&'a [f32]),
     Double(&'a [f64]),
     Numeric(&'a [i128], i8),
+    AnyNumeric(&'a BinaryArray),
     Text(&'a StringArray),
     Date(&'a [i32]),
     Timestamp(&'a [i64], Option<Zone>),
@@ -56,6 +58,7 @@ impl<'a> ColumnWriter<'a> {
             DataType::Decimal128(_, scale) => {
                 Values::Numeric(slice::<Decimal128Type>(array), *scale)
             }
+            DataType::Binary => Values::AnyNumeric(array.as_binary()),
             DataType::Utf8 => Values::Text(array.as_string()),
             DataType::Date32 => Values::Date(slice::<Date32Type>(array)),
             DataType::Timestamp(TimeUnit::Microsecond, zoned) => {
@@ -107,6 +110,7 @@ impl<'a> ColumnWriter<'a> {
             Values::Real(rows) => put_float(out, rows[row], 1e6),
             Values::Double(rows) => put_float(out, rows[row], 1e15),
             Values::Numeric(rows, scale) => numeric::put_text(out, rows[row], scale),
+            Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_text(out),
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) => return time::put_date(out, rows[row]),
             Values::Timestamp(rows, zone) => return time::put_timestamp(out, rows[row], zone),
@@ -124,6 +128,7 @@ impl<'a> ColumnWriter<'a> {
             Values::Real(rows) => out.put_f32(rows[row]),
             Values::Double(rows) => out.put_f64(rows[row]),
             Values::Numeric(rows, scale) => numeric::put_binary(out, rows[row], scale),
+            Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_binary(out),
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) => {
                 let days = rows[row].checked_sub(time::BINARY_ORIGIN_DAYS);

@@ -7,7 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, NullBufferBuilder, PrimitiveArray, StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, NullBufferBuilder, PrimitiveArray,
+    StringArray,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
@@ -60,6 +61,10 @@ pub fn encode(array: &dyn Array, data_type: ColumnType, out: &mut Vec<u8>) {
     };
     if let Some(text) = array.as_string_opt() {
         return encode_text(text, begin, out);
+    }
+    if let Some(numerics) = array.as_binary_opt::<i32>() {
+        let text = StringArray::try_from_binary(numerics.clone()).expect("a numeric is text");
+        return encode_text(&text, begin, out);
     }
     let (form, lanes) = to_lanes(array, data_type);
     begin(form, out);
@@ -116,7 +121,9 @@ fn to_lanes(array: &dyn Array, data_type: ColumnType) -> (Form, Lanes<'_>) {
             let high = lane(&values, |v| (v.months as i64) << 32 | v.days as u32 as i64);
             (Form::Wide, Lanes::Halves([high, lane(&values, |v| v.nanoseconds)]))
         }
-        ColumnType::Text | ColumnType::Varchar { .. } => unreachable!("text has its own encoder"),
+        ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::AnyNumeric => {
+            unreachable!("text has its own encoder")
+        }
     }
 }
 
@@ -246,7 +253,8 @@ pub fn decode(columns: &[Encoded], data_type: ColumnType) -> Result<ArrayRef> {
                 IntervalMonthDayNano::new((high >> 32) as i32, high as i32, low)
             })
         }),
-        ColumnType::Text | ColumnType::Varchar { .. } => all.text(),
+        ColumnType::Text | ColumnType::Varchar { .. } => Ok(Arc::new(all.text()?)),
+        ColumnType::AnyNumeric => Ok(Arc::new(BinaryArray::from(all.text()?))),
     }
 }
 
@@ -307,7 +315,7 @@ impl<'a> Columns<'a> {
         nulls.finish()
     }
 
-    fn text(&self) -> Result<ArrayRef> {
+    fn text(&self) -> Result<StringArray> {
         let (mut lengths, mut text) = (Vec::with_capacity(self.rows), Vec::new());
         for column in self.columns {
             let first = lengths.len();
@@ -330,7 +338,6 @@ impl<'a> Columns<'a> {
             }
         }
         let offsets = OffsetBuffer::from_lengths(lengths.into_iter().map(|length| length as usize));
-        let array = StringArray::try_new(offsets, text.into(), self.nulls()).map_err(malformed)?;
-        Ok(Arc::new(array))
+        StringArray::try_new(offsets, text.into(), self.nulls()).map_err(malformed)
     }
 }

@@ -91,12 +91,12 @@ pub fn working_bytes(batch: &RecordBatch) -> usize {
 }
 
 fn plain_bytes(batch: &RecordBatch) -> usize {
-    let bytes = |array: &ArrayRef| match array.as_string_opt::<i32>() {
-        Some(text) => {
-            let offsets = text.value_offsets();
-            (offsets[text.len()] - offsets[0]) as usize + 4 * text.len()
+    let bytes = |array: &ArrayRef| {
+        let text = array.as_string_opt::<i32>().map(|text| text.offsets());
+        match text.or_else(|| Some(array.as_binary_opt::<i32>()?.offsets())) {
+            Some(offsets) => (offsets[array.len()] - offsets[0]) as usize + 4 * array.len(),
+            None => array.data_type().primitive_width().unwrap_or(1) * array.len(),
         }
-        None => array.data_type().primitive_width().unwrap_or(1) * array.len(),
     };
     batch.columns().iter().map(bytes).sum()
 }

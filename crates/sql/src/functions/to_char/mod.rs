@@ -6,12 +6,11 @@ mod time;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
-use arrow::datatypes::{
-    DataType, Decimal128Type, Float32Type, Float64Type, TimestampMicrosecondType,
-};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, TimestampMicrosecondType};
 use tidemark_base::{Error, Result};
 
 use super::Args;
+use super::any_numeric::number_at;
 use crate::Zone;
 
 /// The value is a timestamp, a numeric or a float.
@@ -28,9 +27,9 @@ pub(super) fn to_char(args: &Args, zone: Zone) -> Result<ArrayRef> {
     }
     let template = number::Template::parse(template)?;
     let texts: StringArray = match *values.data_type() {
-        DataType::Decimal128(_, scale) => {
-            let show = |units| template.show_exact(units, scale as usize);
-            values.as_primitive::<Decimal128Type>().iter().map(|it| it.map(show)).collect()
+        DataType::Decimal128(..) | DataType::Binary => {
+            let show = |row| Ok(number_at(&values, row)?.map(|it| template.show_exact(&it)));
+            (0..values.len()).map(show).collect::<Result<_>>()?
         }
         DataType::Float32 => {
             let show = |value: f32| template.show_float(value.into(), f32::DIGITS as usize);

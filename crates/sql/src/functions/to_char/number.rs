@@ -1,8 +1,11 @@
 //! Templates for numbers: digits, a point, separators of thousands and `FM`.
 
+use bytes::BytesMut;
 use tidemark_base::{Code, Result};
 
 use super::{take_literal, take_pattern, unsupported};
+use crate::functions::Rounding::Nearest;
+use crate::number::Number;
 
 const NOT_BUILT: &str = "EEEE MI PL PR RN SG SP TH S B C L V";
 
@@ -55,13 +58,12 @@ impl Template {
     }
 
     /// Rounds halves away from zero.
-    pub fn show_exact(&self, units: i128, scale: usize) -> String {
-        let kept = scale.min(self.fraction);
-        let unit = 10u128.pow((scale - kept) as u32);
-        let rounded = (units.unsigned_abs() + unit / 2) / unit;
-        let digits = format!("{rounded:0width$}", width = kept + 1);
-        let (whole, fraction) = digits.split_at(digits.len() - kept);
-        self.show(units < 0 && rounded != 0, whole, &format!("{fraction:0<0$}", self.fraction))
+    pub fn show_exact(&self, value: &Number) -> String {
+        let (rounded, mut text) = (value.rounded(self.fraction as i64, Nearest), BytesMut::new());
+        rounded.abs().digits().put_text(&mut text);
+        let text = String::from_utf8_lossy(&text);
+        let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+        self.show(rounded.is_negative(), whole, fraction)
     }
 
     /// Shows no digit after the point beyond the `significant` ones.

@@ -3,13 +3,17 @@
 //! A sum is a 128-bit *fixed* part plus a rare [`Wide`] part. For floats, the fixed part counts
 //! units of 2^-76, which holds every double from about 6e-8 to 1e15 exactly. Whatever does not fit
 //! there, being too small, too large or not finite, goes to the wide part. Integers count units of
-//! one. A result is rounded once, when it is read.
+//! one. A result is rounded once, when it is read. Views and queries both add up in this way.
+
+mod total;
 
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 
-pub(super) const FRACTION_BITS: i32 = 76;
+pub(crate) use total::Total;
+
+pub const FRACTION_BITS: i32 = 76;
 /// Every finite double is a multiple of 2^-1074.
 const WIDE_FRACTION_BITS: i32 = 1074;
 const FIXED_TO_WIDE_BITS: i32 = WIDE_FRACTION_BITS - FRACTION_BITS;
@@ -27,7 +31,7 @@ fn decompose(value: f64) -> (i64, i32) {
 
 /// A double in fixed units, if it is a whole number of them that fits.
 #[inline]
-pub(crate) fn to_fixed(value: f64) -> Option<i128> {
+pub fn to_fixed(value: f64) -> Option<i128> {
     let (mantissa, exponent) = decompose(value);
     let shift = if mantissa == 0 { 0 } else { exponent + FRACTION_BITS };
     if (0..127 - MANTISSA_BITS).contains(&shift) {
@@ -39,7 +43,7 @@ pub(crate) fn to_fixed(value: f64) -> Option<i128> {
 /// What rounding takes from `value * value`, times 2^53 so that it has a similar size. With the
 /// rounded square it gives the exact one (Dekker's product).
 #[inline]
-pub(crate) fn square_remainder(value: f64) -> f64 {
+pub fn square_remainder(value: f64) -> f64 {
     let spread = value * 134_217_729.0;
     let high = spread - (spread - value);
     let low = value - high;
@@ -47,9 +51,16 @@ pub(crate) fn square_remainder(value: f64) -> f64 {
     if remainder.is_finite() { remainder * power_of_two(MANTISSA_BITS) } else { 0.0 }
 }
 
+/// The same for `a * b`.
+#[inline]
+pub(crate) fn product_remainder(a: f64, b: f64) -> f64 {
+    let remainder = a.mul_add(b, -(a * b));
+    if remainder.is_finite() { remainder * power_of_two(MANTISSA_BITS) } else { 0.0 }
+}
+
 /// The part of a sum that its fixed part cannot hold.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Wide {
+pub struct Wide {
     /// In units of 2^-1074 for floats. Integers are scaled alike, by 2^998.
     #[serde(with = "trimmed")]
     units: BigInt,
@@ -60,7 +71,12 @@ pub(crate) struct Wide {
 
 impl Wide {
     pub fn of_fixed(fixed: i128) -> Self {
-        Self { units: BigInt::from(fixed) << FIXED_TO_WIDE_BITS, ..Self::default() }
+        Self::of_units(fixed, -FRACTION_BITS)
+    }
+
+    /// `units * 2^exponent`.
+    fn of_units(units: i128, exponent: i32) -> Self {
+        Self { units: BigInt::from(units) << (exponent + WIDE_FRACTION_BITS), ..Self::default() }
     }
 
     pub fn of_float(value: f64) -> Self {
@@ -71,7 +87,7 @@ impl Wide {
             _ if value.is_nan() => wide.nans = 1,
             _ => {
                 let (mantissa, exponent) = decompose(value);
-                wide.units = BigInt::from(mantissa) << (exponent + WIDE_FRACTION_BITS);
+                wide = Self::of_units(mantissa.into(), exponent);
             }
         }
         wide
@@ -100,7 +116,7 @@ impl Wide {
 
 /// A whole sum.
 #[derive(Clone, Copy)]
-pub(crate) struct Sum<'a> {
+pub struct Sum<'a> {
     pub fixed: i128,
     pub wide: Option<&'a Wide>,
 }
@@ -129,29 +145,29 @@ impl Sum<'_> {
     }
 }
 
-/// `(count * sum of squares - sum^2) / (count * divisor)`. The subtraction is exact, so a small
+/// `(count * sum of squares - sum^2) / (count * divisor)`.
+pub fn variance(count: i64, divisor: i64, [sum, squares, remainders]: [Sum; 3]) -> Result<f64> {
+    let variance = covariance(count, divisor, [sum, sum, squares, remainders])?;
+    // Squares below the smallest double have been rounded, and could make it negative.
+    Ok(if variance <= 0.0 { 0.0 } else { variance })
+}
+
+/// `(count * sum of products - sum of x * sum of y) / (count * divisor)`, from those two sums, that
+/// of the rounded products and that of their remainders. The subtraction is exact, so a small
 /// spread around a large mean loses nothing.
-pub(crate) fn variance(
-    count: i64,
-    divisor: i64,
-    [sum, squares, remainders]: [Sum; 3],
-) -> Result<f64> {
-    if sum.wide.and_then(Wide::non_finite).is_some() {
-        return Ok(f64::NAN);
+pub(crate) fn covariance(count: i64, divisor: i64, sums: [Sum; 4]) -> Result<f64> {
+    match sums.map(|sum| sum.wide.and_then(Wide::non_finite).is_some()) {
+        [false, false, false, false] => {}
+        [false, false, ..] => return Err(overflow()),
+        _ => return Ok(f64::NAN),
     }
-    if [squares, remainders].iter().any(|sum| sum.wide.and_then(Wide::non_finite).is_some()) {
-        return Err(overflow());
-    }
-    let (fraction_bits, [sum, squares, remainders]) = match [sum, squares, remainders] {
-        sums if sums.iter().all(|sum| sum.wide.is_none()) => {
-            (FRACTION_BITS, sums.map(|sum| BigInt::from(sum.fixed)))
-        }
-        sums => (WIDE_FRACTION_BITS, sums.map(Sum::units)),
-    };
-    let squares = ((squares << MANTISSA_BITS) + remainders) << (fraction_bits - MANTISSA_BITS);
-    // Squares below the smallest double have been rounded, and could make this negative.
-    let spread = (squares * count - &sum * &sum).max(BigInt::ZERO);
-    Ok(round(&spread, 2 * fraction_bits)? / (count as f64 * divisor as f64))
+    let (fraction_bits, [x, y, products, remainders]) =
+        match sums.iter().all(|sum| sum.wide.is_none()) {
+            true => (FRACTION_BITS, sums.map(|sum| BigInt::from(sum.fixed))),
+            false => (WIDE_FRACTION_BITS, sums.map(Sum::units)),
+        };
+    let products = ((products << MANTISSA_BITS) + remainders) << (fraction_bits - MANTISSA_BITS);
+    Ok(round(&(products * count - x * y), 2 * fraction_bits)? / (count as f64 * divisor as f64))
 }
 
 /// The double nearest to `units * 2^-fraction_bits`.
@@ -174,16 +190,16 @@ fn round(units: &BigInt, fraction_bits: i32) -> Result<f64> {
 }
 
 #[inline]
-pub(super) fn power_of_two(exponent: i32) -> f64 {
+pub fn power_of_two(exponent: i32) -> f64 {
     f64::from_bits(((exponent + 1023) as u64) << 52)
 }
 
-pub(crate) fn overflow() -> Error {
+pub fn overflow() -> Error {
     Code::OUT_OF_RANGE.error("value out of range: overflow")
 }
 
 /// Stores a big integer without its trailing zeros, which are most of it.
-mod trimmed {
+pub(crate) mod trimmed {
     use serde::{Deserializer, Serializer};
 
     use super::*;
@@ -250,6 +266,20 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_total_is_the_same_however_it_is_added_up(
+            values in prop::collection::vec(prop_oneof![any::<f64>(), -2e15..2e15], 0..40),
+            passing in prop_oneof![any::<f64>(), Just(f64::NAN), Just(f64::INFINITY)],
+        ) {
+            let mut halves = [Total::default(), Total::default()];
+            halves[0].add(passing, false);
+            values.iter().enumerate().for_each(|(at, &value)| halves[at % 2].add(value, false));
+            let [mut total, other] = halves;
+            total.merge(&other, 1);
+            total.add(passing, true);
+            prop_assert_eq!(Sum { fixed: total.fixed(), wide: total.wide().as_ref() }.float(), sum(&values));
+        }
+
         /// The hardware rounds one addition correctly, so it is an oracle for two values.
         #[test]
         fn two_values_round_as_the_hardware_does(a: f64, near in -1e9f64..1e9, scale in -70..70) {
