@@ -39,3 +39,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkRegionsLagging"}', value: 1 }
           - { labels: '{alertname="TidemarkViewsFailing"}', value: 1 }
+
+  - name: a suspended view's backlog grows
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_suspended_views{job="tidemark"}', values: 1x30 }
+      - { series: 'tidemark_view_backlog_age_seconds{job="tidemark"}', values: 0+60x30 }
+      - { series: 'tidemark_view_backlog_bytes{job="tidemark"}', values: 0+500000000x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="TidemarkViewsSuspended"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="TidemarkViewsSuspended"}', value: 1 }
+          - { labels: '{alertname="TidemarkViewBacklogOld"}', value: 1 }
+          - { labels: '{alertname="TidemarkViewBacklogLarge"}', value: 1 }

@@ -32,6 +32,25 @@ groups:
         annotations:
           summary: Some views give errors to their readers. `system.views` has them.
 
+      - alert: TidemarkViewsSuspended
+        expr: min by (job) (tidemark_suspended_views) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Some views are suspended, and their backlogs grow. Resume or drop them.
+
+      - alert: TidemarkViewBacklogOld
+        expr: min by (job) (tidemark_view_backlog_age_seconds) > 900
+        labels: { severity: warning }
+        annotations:
+          summary: A view has been behind for 15 minutes. `system.views` has its backlog.
+
+      - alert: TidemarkViewBacklogLarge
+        expr: min by (job) (tidemark_view_backlog_bytes) > 10 * 2^30
+        labels: { severity: critical }
+        annotations:
+          summary: Over 10 GiB of changes wait for one view, and may fill the disks.
+
       - alert: TidemarkNodeUnwell
         expr: up{job=~"tidemark.*"} == 0 or tidemark_ready == 0
         for: 5m

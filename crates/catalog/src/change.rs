@@ -28,8 +28,9 @@ pub enum Change {
     Truncate(Vec<RelationId>),
     /// Adds a last column to a table. It is NULL in the rows that were written without it.
     AddColumn(RelationId, Column),
+    /// What format 1 logged for a suspension, which freed the view's state.
     Suspend(RelationId),
-    /// Fills a suspended view again, with the suspended views that it reads or that read it.
+    /// Lets a suspended view go on, with the suspended views that it reads or that read it.
     Resume(RelationId),
     /// Gives up the fills that no one waits for, because they hold up a correction.
     StopMerges,
@@ -44,6 +45,8 @@ pub enum Change {
     },
     /// As `Truncate`, but it fails if a view would lose history that came from other tables.
     TruncateKeepingHistory(Vec<RelationId>),
+    /// Suspends a view and those that read it.
+    Pause(RelationId),
 }
 
 impl Change {
@@ -94,6 +97,9 @@ impl Catalog {
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {
                 next.suspend(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
+            }
+            Change::Pause(view) => {
+                next.pause(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
             Change::Resume(view) => next.resume(self.get(view)?.id),
         }
@@ -263,8 +269,12 @@ impl Catalog {
                 resumed.extend(relation.sources());
             }
         }
-        for id in resumed.into_iter().filter(|id| self.suspended.contains_key(id)) {
-            self.unfilled.insert(id, Purpose::Resume);
+        resumed.retain(|id| self.suspended.contains_key(id));
+        for id in resumed {
+            match self.home(id) {
+                Some(_) => drop(self.suspended.remove(&id)),
+                None => drop(self.unfilled.insert(id, Purpose::Resume)),
+            }
         }
     }
 

@@ -23,7 +23,7 @@ pub const MAX_SLOW_EPOCHS: u32 = 3;
 pub struct Cohort {
     /// In order of creation, those that it no longer computes included.
     pub views: Vec<RelationId>,
-    /// The members that were suspended, or that another cohort has taken over.
+    /// The members that lost their state, or that another cohort has taken over.
     pub departed: BTreeSet<RelationId>,
     /// The [`Cohort::LAYOUT`] that it was created under.
     pub layout: u32,
@@ -90,6 +90,15 @@ pub struct ViewReport {
     pub oldest: Vec<(RelationId, Timestamp)>,
     /// An error with the code [`SUSPENDED`].
     pub suspension: Option<Error>,
+    /// That error has left the view's state without some of its input.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub is_damaged: bool,
+    /// The cohort is being filled, and has changes for this view to take before it gets more.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub is_busy: bool,
+    /// Absent in a cohort that is being filled.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub backlog: Option<crate::Backlog>,
 }
 
 impl ViewReport {

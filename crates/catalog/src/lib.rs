@@ -10,6 +10,7 @@ mod holding;
 mod merging;
 mod replacing;
 mod restoring;
+mod suspension;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -30,6 +31,7 @@ pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, V
 pub use filling::{Purpose, Refill};
 pub use history::{Emptying, Expired, Loss};
 pub use restoring::Origin;
+pub use suspension::Backlog;
 pub use types::{ColumnType, UTC};
 
 pub const MAX_COLUMNS: usize = 1600;
@@ -44,7 +46,8 @@ pub struct Catalog {
     pub cohorts: BTreeMap<CohortId, Cohort>,
     /// The views that wait to be filled, or are being filled, and why.
     pub unfilled: BTreeMap<RelationId, Purpose>,
-    /// The views that no cohort serves, and what their readers are told.
+    /// The views that are not kept up, and what their readers are told. One that has a
+    /// [home](Self::home) has its state and a backlog there, and any other must be filled again.
     pub suspended: BTreeMap<RelationId, Error>,
     /// The streams whose `TRUNCATE` has yet to take effect.
     pub truncating: BTreeSet<RelationId>,

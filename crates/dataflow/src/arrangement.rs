@@ -165,6 +165,12 @@ impl Overlay {
         Arrangement { id, state: &*self.state, all_written: &self.written, written }
     }
 
+    /// Forgets this epoch's edits of the vertex whose first arrangement this is.
+    pub(crate) fn undo(&self, first: ArrangementId) {
+        let own = first..ArrangementId(first.0 + u64::from(crate::Context::ARRANGEMENTS));
+        self.written.lock().retain(|id, _| !own.contains(id));
+    }
+
     /// The committed size of the vertex whose first arrangement this is.
     pub(crate) fn stored_bytes(&self, first: ArrangementId) -> u64 {
         let end = ArrangementId(first.0 + u64::from(crate::Context::ARRANGEMENTS));

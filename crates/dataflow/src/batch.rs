@@ -55,6 +55,10 @@ impl Batch {
         self.weights.is_empty()
     }
 
+    pub fn size_bytes(&self) -> usize {
+        tidemark_sql::batch::columns_bytes(&self.columns)
+    }
+
     pub fn types(&self) -> Vec<DataType> {
         self.columns.iter().map(|column| column.data_type().clone()).collect()
     }

@@ -1,7 +1,7 @@
 //! Who reads each call of a shared aggregate.
 //!
 //! Those pay for the call's expressions. A call keeps its place in stored state when its last view
-//! is dropped or suspended, but its expressions are no longer evaluated. No view ever returns to a
+//! is dropped, but its expressions are no longer evaluated. No view ever returns to a
 //! cohort, so nothing reads that stale state again.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -57,13 +57,15 @@ impl<'a> Needs<'a> {
         let types = &plan.tasks[route[0]].types;
         let is_stream = |&input: &TaskId| matches!(plan.tasks[input].work, Work::Stream(_));
         let (mut reads, mut combines) = (BTreeSet::new(), Vec::new());
-        for task in route.iter().map(|&id| &plan.tasks[id]) {
+        for (id, task) in route.iter().map(|&id| (id, &plan.tasks[id])) {
             match &task.work {
                 _ if !task.inputs.iter().any(is_stream) => {}
                 Work::Map(mapper) => reads.extend(&mapper.reads),
                 // Such a combine has no other input, so it is over this stream.
                 Work::Send(Sender::Combine(combine)) => {
                     reads.extend(combine.program.all_reads());
+                    // A queued row must be the same as its retraction, which is never forwarded.
+                    reads.extend(plan.gates.of(id).flat_map(|it| &plan.gates[it].layouts[0].kept));
                     combines.push(&**combine);
                 }
                 _ => reads.extend(0..types.len()),

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder, UInt32Array};
+use arrow::array::{ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
 use arrow::datatypes::DataType;
@@ -194,6 +194,12 @@ impl<'a> Frame<'a> {
             None => scalar.try_evaluate(self.columns, 0, self.rows).ok(),
         };
         self.wholes[id].get_or_init(evaluate).as_ref()
+    }
+
+    /// Spares an expression whose values nothing will use.
+    pub fn blank(&self, id: ExprId) {
+        let data_type = self.program.scalar(id).data_type();
+        self.wholes[id].get_or_init(|| Some(new_null_array(data_type, self.rows)));
     }
 
     /// A value for every row, which means something only for the selected ones.

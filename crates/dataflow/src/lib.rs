@@ -7,16 +7,18 @@
 //!
 //! Everything here is synchronous, and knows nothing of the network or the log. Results are a pure
 //! function of the writes: how they are split among readers, and the order of parcels, do not
-//! matter.
+//! matter. Only how soon a costly view has them depends on what its work takes (`backlog`).
 
 mod aggregate;
 mod arrangement;
+mod backlog;
 mod batch;
 mod bucket;
 mod byte_rows;
 pub mod codec;
 mod comparison;
 pub mod correct;
+mod cpu;
 mod demand;
 mod dictionary;
 mod diff;
@@ -27,6 +29,7 @@ mod frame;
 mod graph;
 mod grouper;
 mod import;
+mod limits;
 mod lower;
 mod mail;
 mod map;
@@ -48,6 +51,7 @@ mod table;
 mod task;
 mod top;
 pub mod transplant;
+mod turn;
 
 pub use arrangement::{Arrangement, Edits};
 pub use batch::{Batch, take_rows};
@@ -56,6 +60,7 @@ pub use diff::Diff;
 pub(crate) use errors::Errors;
 pub use expiry::Expiry;
 pub use graph::*;
+pub use limits::Limits;
 pub use multiset::{Entries, Multiset, RowLayout, add_weights};
 pub use operator::{Context, Need, Operator, Shape};
 pub use owner::{Outcome, Owner, Threads};

@@ -12,6 +12,7 @@ use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Relation};
 
 use crate::aggregate::{Combine, Merge, Rollups, Schema};
+use crate::backlog::{Gate, Layout, Name, units_of};
 use crate::demand::{Consumer, Consumers, Demand};
 use crate::frame::ExprId;
 use crate::import::Import;
@@ -22,7 +23,8 @@ use crate::retention::{Sweep, lifetimes};
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::top::Ranking;
 use crate::{
-    Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col, position_of,
+    Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col, columns_of,
+    position_of,
 };
 
 /// Sets views' sites apart from vertices'.
@@ -53,7 +55,7 @@ impl<'a> TopInput<'a> {
 }
 
 /// Whether an expression does no more than compare columns and constants.
-fn only_compares(expr: &Expr) -> bool {
+pub(crate) fn only_compares(expr: &Expr) -> bool {
     use Operator::*;
     match expr {
         Expr::Column(_) | Expr::Literal(..) => true,
@@ -87,6 +89,9 @@ pub(crate) struct Lowering<'a> {
     readers: Vec<((TaskId, ExprId), Consumers)>,
     /// The task that ends each view.
     ends: BTreeMap<RelationId, TaskId>,
+    /// The gates of streams, and those of units with their readers. They are completed last.
+    sources: BTreeMap<RelationId, Gate>,
+    units: Vec<(Gate, Consumers)>,
 }
 
 impl<'a> Lowering<'a> {
@@ -110,7 +115,8 @@ impl<'a> Lowering<'a> {
             }
         }
         let demand = Demand::new(graph, views.iter().map(|(view, it)| (view.id, *it)), &is_live);
-        let (tasks, schemas, finished, exchanges, readers, ends) = Default::default();
+        let (tasks, schemas, finished, exchanges, readers, ends, sources, units) =
+            Default::default();
         let mut lowering = Self {
             plan,
             graph,
@@ -124,6 +130,8 @@ impl<'a> Lowering<'a> {
             demand,
             readers,
             ends,
+            sources,
+            units,
         };
         let lifetimes = lifetimes(graph, &views);
         for (id, vertex) in lowering.live().collect::<Vec<_>>() {
@@ -152,6 +160,53 @@ impl<'a> Lowering<'a> {
         for (expr, consumers) in self.readers {
             self.plan.payers.insert(expr, consumers.into_iter().map(task).collect());
         }
+        for (gate, consumers) in self.units {
+            self.plan
+                .gates
+                .push(Gate { delays: consumers.into_iter().map(task).collect(), ..gate });
+        }
+        self.sources.into_values().for_each(|gate| self.plan.gates.push(gate));
+    }
+
+    /// Gives a vertex's task a gate, if rows can wait for it.
+    fn add_gate(&mut self, id: VertexId, task: TaskId) {
+        let whole = |input: &VertexId| Layout::whole(self.graph.rows(*input).types.clone());
+        let mut gate = Gate::new(self.graph.cohort, Name::Vertex(id), task, Vec::new());
+        match (self.graph.vertex(id), &self.plan.tasks[task].work) {
+            (Vertex::Map { input, .. }, Work::Map(mapper)) => {
+                gate.layouts.push(Layout { kept: mapper.reads.clone(), ..whole(input) });
+            }
+            (Vertex::Arrange { input, keys, is_unique, .. }, _) => {
+                gate.layouts
+                    .push(Layout { group: is_unique.then(|| keys.clone()), ..whole(input) });
+                gate.is_strict = *is_unique;
+            }
+            // One that ends a retention must see each change when it comes.
+            (Vertex::Operator { inputs, operator }, _) if operator.lifetime().is_none() => {
+                let layout =
+                    |(at, input)| Layout { group: operator.indivisible_by(at), ..whole(input) };
+                gate.layouts = inputs.iter().enumerate().map(layout).collect();
+                (gate.is_strict, gate.follows_clock) = (true, operator.follows_clock());
+            }
+            _ => return,
+        }
+        self.plan.gates.push(gate);
+    }
+
+    /// A task whose flow is a stream's rows, with the columns that `stream` has.
+    fn stream(&mut self, stream: &Relation) -> TaskId {
+        // A route's first task has all of the stream's columns, and a view may know fewer.
+        let (first, columns) = (self.plan.tasks.len(), &self.catalog.relations[&stream.id].columns);
+        let types: Vec<_> = columns.iter().map(|it| it.data_type.arrow()).collect();
+        if columns.len() > stream.columns.len() {
+            let whole = self.push(Work::Stream(stream.id), Vec::new(), false);
+            self.plan.tasks[whole].types.clone_from(&types);
+        }
+        let task = self.push(Work::Stream(stream.id), Vec::new(), false);
+        let (name, layouts) = (Name::Source(stream.id), vec![Layout::whole(types)]);
+        let gate = Gate::new(self.graph.cohort, name, first, layouts);
+        self.sources.entry(stream.id).or_insert(gate).delays.push(task);
+        task
     }
 
     fn live(&self) -> impl Iterator<Item = (VertexId, &'a Vertex)> {
@@ -183,16 +238,7 @@ impl<'a> Lowering<'a> {
 
     fn lower(&mut self, id: VertexId, vertex: &Vertex) -> Result<()> {
         let (task, placed_by) = match vertex {
-            Vertex::Source(stream) if stream.is_stream() => {
-                // A route's first task has all of the stream's columns, and a view may know fewer.
-                let columns = &self.catalog.relations[&stream.id].columns;
-                if columns.len() > stream.columns.len() {
-                    let whole = self.push(Work::Stream(stream.id), Vec::new(), false);
-                    self.plan.tasks[whole].types =
-                        columns.iter().map(|it| it.data_type.arrow()).collect();
-                }
-                (self.push(Work::Stream(stream.id), Vec::new(), false), None)
-            }
+            Vertex::Source(stream) if stream.is_stream() => (self.stream(stream), None),
             Vertex::Source(relation) => self.import(relation)?,
             Vertex::Values(rows) => {
                 (self.push(Work::Values(rows.clone()), Vec::new(), true), Some(Vec::new()))
@@ -247,6 +293,7 @@ impl<'a> Lowering<'a> {
             Vertex::Rollup(rollup) => return self.rollups(rollup.facts, rollup.dimension),
         };
         self.bind(id, task, placed_by);
+        self.add_gate(id, task);
         Ok(())
     }
 
@@ -335,9 +382,15 @@ impl<'a> Lowering<'a> {
         let tops = self.add_tops(input, &mut combine)?;
         let members = ids.iter().copied().zip(aggregates.iter().copied());
         let readers = self.demand.apply(&mut combine, members, tops.iter().map(|top| top.0))?;
+        let units = units_of((self.graph, &self.is_live, &self.demand), input, &mut combine)?;
+        let layout = self.aggregated_columns(input);
         let (combine, input) = (Arc::new(combine), self.rows_of(input)?);
         let send = self.push(Work::Send(Sender::Combine(Arc::clone(&combine))), vec![input], false);
         self.readers.extend(readers.into_iter().map(|(expr, readers)| ((send, expr), readers)));
+        for (number, unit, readers) in units {
+            let gate = Gate::new(self.graph.cohort, Name::Unit(number), send, vec![layout.clone()]);
+            self.units.push((Gate { unit: Some(Arc::new(unit)), ..gate }, readers));
+        }
         for (index, (id, top, columns)) in tops.into_iter().enumerate() {
             let placed_by = top.keys[..top.partition_keys].to_vec();
             let is_local = self.is_placed_by(input, placed_by.iter().map(|&key| &columns[key]));
@@ -369,6 +422,20 @@ impl<'a> Lowering<'a> {
                 .extend(unread.map(|call| (state_of(self.graph.cohort, id), call)));
         }
         Ok(())
+    }
+
+    /// How rows wait for the aggregates over `input`: with what any of them reads, live or not.
+    fn aggregated_columns(&self, input: VertexId) -> Layout {
+        let mut exprs = Vec::new();
+        for (_, vertex) in self.graph.vertices() {
+            if let Vertex::Aggregate(it) = vertex
+                && it.input == input
+            {
+                exprs.extend(&it.keys);
+                exprs.extend(it.calls.iter().flat_map(|it| it.filter.iter().chain(&it.argument)));
+            }
+        }
+        Layout { kept: columns_of(exprs), ..Layout::whole(self.graph.rows(input).types.clone()) }
     }
 
     /// Adds the live tops over `input`, and gives each with its columns in terms of the input's.
@@ -471,9 +538,17 @@ impl<'a> Lowering<'a> {
         let state = state_of(self.graph.cohort, output.vertex);
         let stored =
             Arc::new(Stored { state, store, keys, partition_keys, mapper, schema: view.schema() });
-        let work = Work::View { id: view.id, stored: Arc::clone(&stored), is_imported: false };
+        let work = Work::View {
+            id: view.id,
+            name: view.name.clone(),
+            stored: Arc::clone(&stored),
+            is_imported: false,
+        };
         let id = self.push(work, vec![input], false);
         self.ends.insert(view.id, id);
+        let layout = Layout::whole(self.graph.rows(output.vertex).types.clone());
+        let layouts = vec![Layout { kept: stored.mapper.reads.clone(), ..layout }];
+        self.plan.gates.push(Gate::new(self.graph.cohort, Name::View(view.id), id, layouts));
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));

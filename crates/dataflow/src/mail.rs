@@ -37,6 +37,12 @@ pub(crate) enum Port {
     Bills,
     /// View state from a backup.
     Transplants,
+    /// Rows that a reader leaves to a queue.
+    Queued,
+    /// The tasks that have a backlog in some partition.
+    Behind,
+    /// The operators that end a retention, and follow a backlog in some partition.
+    Delayed,
     // The rest belong to corrections.
     Submissions,
     Intents,

@@ -129,10 +129,6 @@ impl Mapper {
             failed.extend(evaluated.errors);
         }
         let batch = Batch::new(columns, weights);
-        // The NULLs of a stopped expression would retract rows that were never there.
-        if meter.is_some_and(Meter::has_stopped) {
-            return batch.take(&[]);
-        }
         if failed.is_empty() {
             return batch;
         }

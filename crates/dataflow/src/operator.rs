@@ -17,15 +17,29 @@ pub trait Operator: Debug + Send + Sync {
 
     /// Turns the changes of its inputs into the changes of its output.
     ///
-    /// It runs exactly once an epoch in every partition, even if nothing changed, with all of that
-    /// partition's changes: one batch an input, in no order and not consolidated. The result must
-    /// not depend on that order. A row's failure goes to [`Context::raise`]; an `Err` fails the
-    /// whole attempt, so it is only for state that cannot be read.
+    /// It runs once an epoch in every partition, even if nothing changed, with that partition's
+    /// changes, or a slice of them if it is behind: one batch an input, in no order and not
+    /// consolidated. The result must not depend on that order. A row's failure goes to
+    /// [`Context::raise`]. An `Err` with the code `SUSPENDED` suspends its views, and any other fails
+    /// the whole attempt, so it is only for state that cannot be read.
+    ///
+    /// Work that its input does not bound asks the context's meter. Once that has stopped it, it
+    /// returns anything, and all that it did is undone.
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch>;
 
     /// For how long it needs the changes to an input's row, unless that is for ever.
     fn lifetime(&self) -> Option<Lifetime> {
         None
+    }
+
+    /// The columns of an input for which all changes with the same values must come in one slice.
+    fn indivisible_by(&self, _input: usize) -> Option<Vec<usize>> {
+        None
+    }
+
+    /// Whether it has work to do when `now()` moves.
+    fn follows_clock(&self) -> bool {
+        false
     }
 }
 
@@ -58,6 +72,9 @@ pub struct Context<'a> {
     /// The vertex's groups that corrections watch or mend.
     pub(crate) mending: Option<Mending>,
     pub(crate) meter: &'a Meter,
+    /// Where the operator paused in these same inputs. If it leaves one here, it is run on them
+    /// again, at the same `now()`, and is given nothing else until it has finished.
+    pub(crate) bookmark: &'a mut Option<Vec<u8>>,
     pub(crate) first_arrangement: ArrangementId,
     pub(crate) errors: BTreeMap<Error, i64>,
     pub(crate) partition: PartitionId,
@@ -93,7 +110,7 @@ impl Context<'_> {
         self.now
     }
 
-    /// The last epoch's `now()`, or `None` in the cohort's first epoch.
+    /// The `now()` of its last run, or `None` in its first.
     pub fn previous_now(&self) -> Option<Timestamp> {
         self.previous_now
     }

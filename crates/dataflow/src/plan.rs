@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 
+use crate::backlog::{GateId, Gates};
 use crate::correct::Site;
 use crate::frame::ExprId;
+use crate::limits::Allowance;
 use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
@@ -18,7 +19,7 @@ use crate::retention::Sweep;
 use crate::schedule::Schedule;
 use crate::table::Table;
 use crate::task::{READERS, Task, TaskId, Work};
-use crate::{Context, Expiry, Graph, RowLayout, VertexId};
+use crate::{Context, Expiry, Graph, Limits, RowLayout, VertexId};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
 pub(crate) const TABLE_BIT: u64 = 1 << 63;
@@ -71,6 +72,9 @@ pub struct Plan {
     pub(crate) payers: BTreeMap<(TaskId, ExprId), Vec<TaskId>>,
     /// The calls that no view reads any more, by their aggregate's first arrangement.
     pub(crate) unread_calls: BTreeSet<(ArrangementId, usize)>,
+    pub(crate) gates: Gates,
+    /// For each operator that drops changes to a view's expired rows, the tasks that it rests on.
+    pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
 }
 
 impl Plan {
@@ -88,6 +92,7 @@ impl Plan {
             Lowering::run(&mut plan, catalog, cohorts, graph)?;
         }
         plan.index();
+        plan.index_gates(catalog);
         Ok(plan)
     }
 
@@ -147,6 +152,25 @@ impl Plan {
         self.schedules = self.stages.iter().map(schedule).collect();
     }
 
+    fn index_gates(&mut self, catalog: &Catalog) {
+        let mut wanted = BTreeSet::new();
+        for (id, task) in self.tasks.iter().enumerate() {
+            match &task.work {
+                Work::View { id: view, .. } if !catalog.suspended.contains_key(view) => {
+                    wanted.extend(&self.views[&id]);
+                }
+                // It reads the view's state, so it must be given none of the changes that led there.
+                Work::SlicedImport(_) => drop(wanted.insert(task.inputs[0])),
+                Work::Operator { operator, .. } if operator.lifetime().is_some() => {
+                    self.expiries.insert(id, self.upstream(id));
+                }
+                _ => {}
+            }
+        }
+        let timed = self.expiries.values().flatten().copied().collect();
+        self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
+    }
+
     pub(crate) fn sites(&self) -> Result<&BTreeMap<ArrangementId, Arc<Site>>> {
         let find = || Site::all(self, &self.graphs);
         self.sites.get_or_init(find).as_ref().map_err(Clone::clone)
@@ -167,6 +191,7 @@ impl Plan {
         self.tasks
             .iter()
             .map(|task| task.state)
+            .chain(self.gates.iter().map(|gate| gate.queue))
             .chain(self.cohorts.iter().copied().map(errors_of))
             .collect()
     }
@@ -195,13 +220,14 @@ impl Plan {
 }
 
 /// What an attempt does beyond keeping the views.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Duties {
     pub slice: Option<Slice>,
     /// Whether a bug in an owner's task suspends the views that rest on it, and spares the attempt.
     pub isolates_bugs: bool,
-    /// The setting `view_time_limit`, by which a slow expression is stopped.
-    pub time_limit: Option<Duration>,
+    pub limits: Limits,
+    /// The last epoch's [`Outcome::queues`](crate::Outcome::queues), of all partitions.
+    pub queues: BTreeSet<ArrangementId>,
 }
 
 /// One epoch's work.
@@ -214,6 +240,9 @@ pub struct Step {
     pub(crate) previous_now: Timestamp,
     pub(crate) partitions: u32,
     pub(crate) duties: Duties,
+    pub(crate) allowance: Arc<Allowance>,
+    /// The gates of readers' tasks that had a backlog after the last epoch.
+    pub(crate) backlogs: BTreeSet<GateId>,
 }
 
 impl Step {
@@ -228,7 +257,24 @@ impl Step {
         partitions: u32,
         duties: Duties,
     ) -> Arc<Self> {
-        Arc::new(Self { plan, previous, epoch, now, previous_now, partitions, duties })
+        let allowance = Allowance::new(duties.limits.clone());
+        let backlogs = duties.queues.iter().filter_map(|queue| plan.gates.find(queue)).collect();
+        Arc::new(Self {
+            plan,
+            previous,
+            epoch,
+            now,
+            previous_now,
+            partitions,
+            duties,
+            allowance,
+            backlogs,
+        })
+    }
+
+    /// Whether some rows of a stream have yet to reach a minimum, maximum or top.
+    pub(crate) fn has_stale_extremes(&self, stream: RelationId) -> bool {
+        self.backlogs.iter().any(|&id| self.plan.gates[id].feeds_extremes_of.contains(&stream))
     }
 
     /// How many stages each owner runs. It is at least one.

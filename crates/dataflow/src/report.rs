@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
-use tidemark_catalog::{SUSPENDED, ViewReport};
+use tidemark_base::{Error, RelationId, Result, Timestamp};
+use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 
 use crate::arrangement::Overlay;
+use crate::backlog::Ledger;
 use crate::import::Import;
 use crate::meter::Charge;
 use crate::plan::errors_of;
@@ -26,6 +27,8 @@ pub(crate) struct Tally {
     pub oldest: BTreeMap<TaskId, (RelationId, Timestamp)>,
     /// Why the views that rest on a task are suspended.
     faults: BTreeMap<TaskId, Error>,
+    /// The tasks that failed and have no queue, so that their state lacks this epoch.
+    lost: BTreeSet<TaskId>,
 }
 
 impl Tally {
@@ -36,27 +39,30 @@ impl Tally {
             spent_by_readers: Vec::new(),
             oldest: BTreeMap::new(),
             faults: BTreeMap::new(),
+            lost: BTreeSet::new(),
         }
     }
 
     pub fn charge(&mut self, plan: &Plan, charges: Vec<Charge>) {
-        share_out(plan, charges, &mut self.spent, &mut self.faults);
+        share_out(plan, charges, &mut self.spent);
     }
 
     /// Takes in all of one reader's charges.
     pub fn charge_reader(&mut self, plan: &Plan, charges: Vec<Charge>) {
         let mut spent = vec![Duration::ZERO; self.spent.len()];
-        share_out(plan, charges, &mut spent, &mut self.faults);
+        share_out(plan, charges, &mut spent);
         self.spent_by_readers.push(spent);
     }
 
-    /// Lays a bug on the views that rest on its task. Any other failure is the attempt's.
-    pub fn blame(&mut self, task: TaskId, error: Error) -> Result<()> {
-        if error.code != Code::INTERNAL {
-            return Err(error);
-        }
-        self.faults.insert(task, SUSPENDED.error(error.message));
-        Ok(())
+    /// Suspends the views that rest on a task whose input has been queued.
+    pub fn suspend(&mut self, task: TaskId, why: Error) {
+        self.faults.insert(task, why);
+    }
+
+    /// The same for a task whose input is gone.
+    pub fn lose(&mut self, task: TaskId, why: Error) {
+        self.suspend(task, why);
+        self.lost.insert(task);
     }
 
     /// A report for each view, and for each readable one that rests on a task with errors, the
@@ -65,6 +71,7 @@ impl Tally {
         self,
         plan: &Plan,
         overlay: &mut Overlay,
+        ledger: &Ledger,
     ) -> Result<(Vec<ViewReport>, ViewErrors)> {
         let mut sites = BTreeMap::new();
         for &cohort in &plan.cohorts {
@@ -73,7 +80,9 @@ impl Tally {
         }
         let mut importing = Vec::new();
         for task in plan.tasks.iter().filter(|task| matches!(task.work, Work::SlicedImport(_))) {
-            if !Import::is_done(&overlay.arrangement(task.state))? {
+            let is_source_behind =
+                plan.gates.of(task.inputs[0]).any(|it| ledger.headers.contains_key(&it));
+            if is_source_behind || !Import::is_done(&overlay.arrangement(task.state))? {
                 importing.push(task.cohort);
             }
         }
@@ -86,7 +95,7 @@ impl Tally {
         let sizes: Vec<_> = plan.tasks.iter().map(size).collect();
         let (mut reports, mut view_errors) = (Vec::new(), Vec::new());
         for (&last, tasks) in &plan.views {
-            let (&Work::View { id, .. }, Some(cohort)) =
+            let (&Work::View { id, ref name, .. }, Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
             else {
                 continue;
@@ -95,8 +104,14 @@ impl Tally {
                 |task: &TaskId| sites.get(&(plan.tasks[*task].cohort, plan.tasks[*task].site));
             let errors = || tasks.iter().filter_map(|task| self.faults.get(task).or(raised(task)));
             let suspension = errors().find(|error| error.code == SUSPENDED);
-            if plan.relations.get(&id).is_some_and(|(served, _)| *served == last) {
-                view_errors.extend(suspension.or(errors().next()).map(|error| (id, error.clone())));
+            let backlog = backlog_of(tasks, plan, ledger);
+            let is_served = plan.relations.get(&id).is_some_and(|(served, _)| *served == last);
+            if is_served {
+                // What a view that is behind has raised may be of a half-done change.
+                let behind = || backlog.map(|_| Backlog::error(name));
+                let error =
+                    suspension.cloned().or_else(behind).or_else(|| errors().next().cloned());
+                view_errors.extend(error.map(|error| (id, error)));
             }
             let share = |spent: &Vec<Duration>| -> Duration {
                 tasks.iter().map(|&task| spent[task] / plan.sharers[task]).sum()
@@ -116,25 +131,30 @@ impl Tally {
                 is_importing: importing.contains(&Some(cohort)),
                 oldest: oldest.map(|(_, oldest)| *oldest).collect(),
                 suspension: suspension.cloned(),
+                is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
+                is_busy: !is_served && backlog.is_some(),
+                backlog: backlog.filter(|_| is_served),
             });
         }
         Ok((reports, view_errors))
     }
 }
 
+/// All that waits for some ascending tasks.
+fn backlog_of(tasks: &[TaskId], plan: &Plan, ledger: &Ledger) -> Option<Backlog> {
+    let delays = |id| plan.gates[id].delays.iter().any(|task| tasks.binary_search(task).is_ok());
+    let own = ledger.headers.iter().filter(|(id, _)| delays(**id)).map(|(_, header)| {
+        let (rows, bytes) = header.size();
+        Backlog { rows, bytes, since: header.since }
+    });
+    own.reduce(Backlog::plus)
+}
+
 /// Lays each charge on the tasks that read its expression, or else on its own.
-fn share_out(
-    plan: &Plan,
-    charges: Vec<Charge>,
-    spent: &mut [Duration],
-    faults: &mut BTreeMap<TaskId, Error>,
-) {
+fn share_out(plan: &Plan, charges: Vec<Charge>, spent: &mut [Duration]) {
     for charge in charges {
         let payers = charge.expr.and_then(|expr| plan.payers.get(&(charge.task, expr)));
         let payers = payers.map_or(std::slice::from_ref(&charge.task), Vec::as_slice);
-        for &payer in payers {
-            spent[payer] += charge.spent / payers.len() as u32;
-            faults.extend(charge.stop.clone().map(|why| (payer, why)));
-        }
+        payers.iter().for_each(|&payer| spent[payer] += charge.spent / payers.len() as u32);
     }
 }

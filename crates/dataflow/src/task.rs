@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use tidemark_base::{ArrangementId, CohortId, RelationId, Result};
 
-use crate::aggregate::{Combine, Combiner, Gathered, Groups, Layout, Merge, Rollups};
+use crate::aggregate::{Combine, Gathered, Groups, Layout, Merge, Rollups};
 use crate::import::Import;
 use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
@@ -45,6 +45,15 @@ pub(crate) struct Task {
     pub site: Option<u64>,
 }
 
+impl Task {
+    /// Whether its flow may be a part of a change, given that of each task. An aggregate has one
+    /// row for each key, whatever it has been given.
+    pub fn passes_on(&self, is_partial: &[bool]) -> bool {
+        !matches!(self.work, Work::Send(Sender::Combine(_)) | Work::Probe(_))
+            && self.inputs.iter().any(|&input| is_partial[input])
+    }
+}
+
 #[derive(Debug)]
 pub(crate) enum Work {
     Stream(RelationId),
@@ -58,6 +67,7 @@ pub(crate) enum Work {
     /// Counts a view's rows and raises its errors. It makes the rows only if they are imported.
     View {
         id: RelationId,
+        name: String,
         stored: Arc<Stored>,
         is_imported: bool,
     },
@@ -97,7 +107,23 @@ pub(crate) enum Flow {
     Gathered(Box<Gathered>),
 }
 
+/// One for each input of a task, unless it is empty.
+pub(crate) type Flows = Vec<Option<Arc<Flow>>>;
+
 impl Flow {
+    /// Raises a task's limits for this input.
+    pub fn earn(&self, meter: &Meter) {
+        match self {
+            Self::Rows(rows) => meter.earn(rows),
+            Self::Groups(groups) => {
+                let (keys, versions) = (&groups.keys, &groups.versions);
+                let bytes = 2 * keys.size_bytes() + versions.len() * versions.group_bytes();
+                meter.earn_for(versions.len(), bytes);
+            }
+            Self::Gathered(_) => {}
+        }
+    }
+
     pub fn rows(&self) -> &Batch {
         let Self::Rows(rows) = self else { unreachable!("the plan gives this task rows") };
         rows
@@ -129,40 +155,8 @@ pub(crate) enum Sender {
     Combine(Arc<Combine>),
 }
 
-/// A [`Sender`] at work.
-pub(crate) enum Sending {
-    Rows(Need, Address),
-    Combine(Box<Combiner>),
-}
-
-impl Sender {
-    pub fn start(&self, task: TaskId) -> Sending {
-        let from = Address::new(task, 0);
-        match self {
-            Self::Rows(need) => Sending::Rows(need.clone(), from),
-            Self::Combine(combine) => Sending::Combine(Box::new(Combiner::new(combine, task))),
-        }
-    }
-}
-
-impl Sending {
-    pub fn push(&mut self, rows: &Batch, meter: &Meter, outbox: &mut Outbox) {
-        match self {
-            Self::Rows(need, from) => post_rows(rows, need, *from, outbox),
-            Self::Combine(combiner) => combiner.push(rows, meter, outbox),
-        }
-    }
-
-    pub fn finish(self, outbox: &mut Outbox) {
-        match self {
-            Self::Rows(..) => {}
-            Self::Combine(mut combiner) => combiner.flush(outbox),
-        }
-    }
-}
-
 /// Posts each row as a letter from the row to its weight.
-fn post_rows(rows: &Batch, need: &Need, from: Address, outbox: &mut Outbox) {
+pub(crate) fn post_rows(rows: &Batch, need: &Need, from: Address, outbox: &mut Outbox) {
     let (values, partitions) =
         (codec::encode_values(&rows.columns, rows.len()), outbox.partitions());
     let owners = match need {

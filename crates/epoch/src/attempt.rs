@@ -112,7 +112,7 @@ impl<'a> Attempt<'a> {
         }
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
-        let job = Job { open, previous, owners };
+        let job = Job { open, previous, queues: last.queues.clone(), owners };
         Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, job })
     }
 

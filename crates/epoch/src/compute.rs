@@ -1,12 +1,13 @@
 //! The work that an epoch carries, as the protocol sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, NodeId, Parcel, PartitionId, Pin, Position, RegionId, RelationId, Result, WriteAt, env,
+    ArrangementId, Attempt, NodeId, Parcel, PartitionId, Pin, Position, RegionId, RelationId,
+    Result, WriteAt, env,
 };
 use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged};
 
@@ -16,6 +17,8 @@ pub struct Job {
     pub open: OpenAttempt,
     /// The attempt that committed the last epoch.
     pub previous: OpenAttempt,
+    /// The queues that its record lists.
+    pub queues: BTreeSet<ArrangementId>,
     /// By partition.
     pub owners: Vec<NodeId>,
 }

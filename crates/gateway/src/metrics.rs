@@ -156,7 +156,27 @@ impl Page {
             self.put(
                 "tidemark_failed_views",
                 "Views whose query fails in it",
-                record.view_errors.len() as f64,
+                record.failed_views() as f64,
+            );
+            let backlogs = record.backlogs.values();
+            self.put(
+                "tidemark_suspended_views",
+                "Views that are suspended",
+                node.known_catalog().suspended.len() as f64,
+            );
+            self.put(
+                "tidemark_view_backlog_bytes",
+                "The largest backlog of a view that is behind or suspended",
+                backlogs.clone().map(|it| it.bytes).max().unwrap_or(0) as f64,
+            );
+            self.put(
+                "tidemark_view_backlog_age_seconds",
+                "The age of the oldest such backlog",
+                backlogs
+                    .map(|it| record.pinned_at.since(it.since))
+                    .max()
+                    .unwrap_or_default()
+                    .as_secs_f64(),
             );
         }
         self.put(

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error, PartitionId, Pin,
-    Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec, stable_hash,
+    ArrangementId, Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error,
+    PartitionId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
+    stable_hash,
 };
-use tidemark_catalog::{Slice, ViewReport};
+use tidemark_catalog::{Backlog, SUSPENDED, Slice, ViewReport};
 
 use crate::Fed;
 
@@ -46,6 +47,12 @@ pub struct EpochRecord {
     pub enacted: BTreeMap<WriteAt, Epoch>,
     pub view_errors: BTreeMap<RelationId, Error>,
     pub strays: Strays,
+    /// Of the views that are behind, or suspended with changes to take. Each is in `view_errors`.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub backlogs: BTreeMap<RelationId, Backlog>,
+    /// The queues in which rows wait for a reader's task.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub queues: BTreeSet<ArrangementId>,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -80,6 +87,11 @@ impl EpochRecord {
             *self;
         let rest = Self::default();
         Self { epoch, attempts, pinned_at, committed_at, input_rows, lagging_regions, ..rest }
+    }
+
+    /// How many views give an error of their own query.
+    pub fn failed_views(&self) -> usize {
+        self.view_errors.keys().filter(|view| !self.backlogs.contains_key(view)).count()
     }
 
     pub fn rejected_in(&self, region: RegionId) -> Vec<Position> {
@@ -161,6 +173,25 @@ pub struct OwnerReport {
     pub homed: Vec<(RelationId, RegionId, Epoch)>,
     pub views: Vec<ViewReport>,
     pub errors: Vec<(RelationId, Error)>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub queues: Vec<ArrangementId>,
+}
+
+/// What one partition has raised may be of a change that another is still taking in slices.
+fn view_errors(owners: &[OwnerReport]) -> BTreeMap<RelationId, Error> {
+    let mut errors: Vec<_> = owners.iter().flat_map(|owner| owner.errors.iter().cloned()).collect();
+    errors.sort_by_key(|(_, error)| (error.code == SUSPENDED, error.code == Code::RETRY));
+    errors.into_iter().collect()
+}
+
+fn backlogs(owners: &[OwnerReport]) -> BTreeMap<RelationId, Backlog> {
+    let mut backlogs = BTreeMap::<_, Backlog>::new();
+    for report in owners.iter().flat_map(|owner| &owner.views) {
+        if let Some(more) = report.backlog {
+            backlogs.entry(report.id).and_modify(|sum| *sum = sum.plus(more)).or_insert(more);
+        }
+    }
+    backlogs
 }
 
 /// Running totals for a table or view.
@@ -339,7 +370,9 @@ impl Epochs {
                 .chain(owners().flat_map(|owner| &owner.rejected))
                 .copied()
                 .collect(),
-            view_errors: owners().flat_map(|owner| owner.errors.iter().cloned()).collect(),
+            view_errors: view_errors(&commit.owners),
+            backlogs: backlogs(&commit.owners),
+            queues: owners().flat_map(|owner| &owner.queues).copied().collect(),
         }
     }
 
@@ -349,6 +382,7 @@ impl Epochs {
         let last = EpochRecord::clone(self.current());
         let (epoch, attempt) = (last.epoch.next(), self.last_attempt);
         let mut record = EpochRecord { epoch, attempt, input_rows: 0, view_errors, ..last };
+        (record.backlogs, record.queues) = Default::default();
         for at in &rebase.ends {
             let end = &mut record.ends[at.region.index()];
             *end = at.position.max(*end);

@@ -78,6 +78,9 @@ pub(crate) struct Fill {
     /// How many of its slices in a row have failed, or been in an attempt that did.
     pub failed_slices: u32,
     pub slice_rows: u64,
+    /// Its views have yet to work off what they were given.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub is_busy: bool,
 }
 
 /// In rows of streams.
@@ -150,7 +153,7 @@ impl Pace {
         let left = |Progress { fed, total }| total.saturating_sub(fed);
         let is_due = self.slices_in_a_row < SLICES_PER_PAUSE
             && self.backlogs.is_multiple_of(YIELDED_EPOCHS + 1);
-        let turns = fills.iter().filter(|_| is_due);
+        let turns = fills.iter().filter(|(_, fill)| is_due && !fill.is_busy);
         let next = turns.min_by_key(|(id, fill)| (Some(**id) == skip, left(fill.progress)));
         next.map(|(&cohort, fill)| Slice { cohort, rows: fill.slice_rows })
     }

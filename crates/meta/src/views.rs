@@ -81,10 +81,16 @@ impl MetaState {
         self.views.fills.iter().map(|(id, fill)| (*id, fill.progress)).collect()
     }
 
-    /// Whether the next epoch would bring a fill forward, and so should not wait for its interval.
+    /// Whether the next epoch would bring a fill or a backlog forward, and so should not wait for its interval.
     pub fn has_fill_work(&self) -> bool {
         self.views.fills.keys().any(|id| Some(*id) != self.views.stalled)
             || self.catalog().can_start_fill()
+            || self
+                .epochs
+                .current()
+                .backlogs
+                .keys()
+                .any(|id| !self.catalog().suspended.contains_key(id))
     }
 
     /// The time by which the oldest fill counts retention. Rows must not be deleted before it ends.
@@ -271,7 +277,12 @@ impl MetaState {
             if !std::mem::replace(&mut fill.has_run, true) {
                 self.views.false_starts = 0;
             }
-            ran.extend((fill.has_read_all() && !importing.contains(id)).then_some(*id));
+            let is_kept_up =
+                |it: &&ViewReport| it.cohort == *id && !catalog.suspended.contains_key(&it.id);
+            fill.is_busy = reports().filter(is_kept_up).any(|it| it.is_busy);
+            ran.extend(
+                (fill.has_read_all() && !fill.is_busy && !importing.contains(id)).then_some(*id),
+            );
         }
         ran.into_iter().for_each(|cohort| self.finish_fill(cohort));
     }
@@ -359,13 +370,18 @@ impl MetaState {
             given_up.chain(self.oversized_views(&reports)).chain(slowest).collect();
         // A view comes before its readers, which are suspended in its name.
         culprits.sort_by_key(|(report, _)| report.id);
-        for (&ViewReport { id, cohort, .. }, error) in culprits {
+        for (&ViewReport { id, cohort, is_damaged, .. }, error) in culprits {
             let catalog = self.catalog();
             if !catalog.members(cohort).any(|member| member == id) {
                 continue;
             }
+            let keeps_state = !is_damaged && !self.is_replaying_format_1;
+            if keeps_state && catalog.suspended.contains_key(&id) && catalog.home(id).is_some() {
+                continue;
+            }
             if catalog.filling(cohort).is_none() || catalog.needs_fill(cohort, id) {
-                self.amend(|catalog, _| catalog.suspend(id, error));
+                let stop = if keeps_state { Catalog::pause } else { Catalog::suspend };
+                self.amend(|catalog, _| stop(catalog, id, error));
             } else {
                 // The view does well enough where it is served.
                 self.views.false_starts += 1;

@@ -8,9 +8,9 @@ use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, Regio
 use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
-use tidemark_dataflow::{Duties, Outcome, Owner, Step, Threads};
+use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
-use tidemark_meta::{OwnerReport, Setting, Staged};
+use tidemark_meta::{OwnerReport, Staged};
 
 use crate::memory::Budgets;
 use crate::plans::Plans;
@@ -47,6 +47,11 @@ impl Dataflow {
         Self { cluster, replicas, plans, budgets, last_step: Default::default() }
     }
 
+    /// How many partitions this node owns, and at least one.
+    fn owned(&self, job: &Job) -> usize {
+        job.owners.iter().filter(|node| **node == self.cluster.id()).count().max(1)
+    }
+
     pub async fn plan(&self, job: &Job) -> Result<Planned> {
         let mut last = self.last_step.lock().await;
         if let Some((_, planned)) = last.as_ref().filter(|(attempt, _)| *attempt == job.attempt()) {
@@ -55,7 +60,7 @@ impl Dataflow {
         let previous = self.cluster.catalog_at(job.previous.catalog).await?;
         let catalog = self.cluster.catalog_at(job.open.catalog).await?;
         let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
-        let time_limit = Some(self.cluster.news().settings.get(Setting::ViewTimeLimit));
+        let limits = Limits::within(self.budgets.changes.clone(), self.owned(&job));
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
             let (previous, before) = match &previous.origin {
@@ -69,7 +74,8 @@ impl Dataflow {
             let duties = Duties {
                 slice: job.open.slice,
                 isolates_bugs: failed >= BUGS_ISOLATED_AFTER,
-                time_limit,
+                limits,
+                queues: job.queues.clone(),
             };
             let step = Step::new(
                 plan,
@@ -111,8 +117,7 @@ impl Compute for Dataflow {
     ) -> Result<Box<dyn Fragment>> {
         let Planned { step, .. } = self.plan(job).await?;
         let state = self.replicas.store(partition)?.at(base.version)?;
-        let owned = job.owners.iter().filter(|node| **node == self.cluster.id()).count();
-        let most = (self.budgets.threads / owned.max(1)).clamp(1, MAX_STAGE_THREADS);
+        let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
         let mut owner = Owner::new(partition, Threads { most, bytes_each: STAGE_THREAD_BYTES });
         let stages = step.stages();
         owner.begin(step, state);
@@ -149,15 +154,23 @@ impl Fragment for Partition {
 
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
-        let Outcome { changes, rejected, effects, views, errors } = outcome?;
+        let Outcome { changes, rejected, effects, views, errors, queues } = outcome?;
         let entries = match changes.is_empty() {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),
         };
         let Effects { enacted, decided, homed } = effects;
         let views = views.into_iter().filter(ViewReport::has_news).collect();
-        let report =
-            OwnerReport { rejected, enacted, decided, homed, views, errors, ..Default::default() };
+        let report = OwnerReport {
+            rejected,
+            enacted,
+            decided,
+            homed,
+            views,
+            errors,
+            queues,
+            ..Default::default()
+        };
         Ok(Finished { entries, report })
     }
 }

@@ -172,15 +172,15 @@ impl Node {
     }
 
     pub async fn suspend_view(&self, id: RelationId) -> Result<()> {
-        let version = self.alter(Change::Suspend(id)).await?;
+        let version = self.alter(Change::Pause(id)).await?;
         self.take_effect(version).await.map_err(in_doubt)
     }
 
-    /// Returns once a suspended view has been filled again.
+    /// Returns once a suspended view has caught up.
     pub async fn resume_view(&self, id: RelationId) -> Result<()> {
         let need = Need { catalog: self.alter(Change::Resume(id)).await?, ..Need::default() };
-        let catalog = self.await_catalog(need, |it| !it.unfilled.contains_key(&id)).await?;
-        catalog.suspended.get(&catalog.get(id)?.id).cloned().map_or(Ok(()), Err)
+        self.await_catalog(need, |it| !it.unfilled.contains_key(&id)).await?;
+        self.await_resumed(id).await
     }
 
     /// How streams can be emptied by now without loss to their views' history, or why they cannot.

@@ -4,6 +4,7 @@
 //! store the machines of their Raft groups, and the dataflow the computation of an epoch.
 
 mod asking;
+mod backlog;
 pub mod backup;
 mod changes;
 mod compute;

@@ -22,6 +22,8 @@ pub(crate) struct Budgets {
     pub queries: Budget,
     pub writes: Budget,
     pub uploads: Budget,
+    /// The epoch's own share, for what views make beyond the size of their input.
+    pub changes: Budget,
     /// What is left once the program and the epoch have theirs.
     pub shared_bytes: usize,
     /// The cap on an epoch's width: this node reads about this many encoded bytes for it.
@@ -32,7 +34,8 @@ pub(crate) struct Budgets {
 
 impl Budgets {
     pub fn within(memory_bytes: usize) -> Self {
-        let shared_bytes = memory_bytes - MAX_SET_ASIDE_BYTES.min(memory_bytes / 2);
+        let set_aside_bytes = MAX_SET_ASIDE_BYTES.min(memory_bytes / 2);
+        let shared_bytes = memory_bytes - set_aside_bytes;
         let share = |name, percent| Budget::new(name, shared_bytes / 100 * percent);
         Self {
             tails: share("unflushed writes", 15),
@@ -40,6 +43,7 @@ impl Budgets {
             queries: share("queries", 20),
             writes: share("clients' writes", 6),
             uploads: share("forwarded writes", 6),
+            changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 16)),
             shared_bytes,
             read_bytes: MAX_READ_BYTES.min(memory_bytes / BYTES_PER_READ_BYTE),
             threads: (memory_bytes / BYTES_PER_THREAD).clamp(1, num_cores()),

@@ -126,7 +126,7 @@ fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> V
         (leaderless.len(), "groups without a leader"),
         (led.into_iter().filter(is_short).count(), "groups short of a caught-up replica"),
         (record.lagging_regions as usize, "lagging regions"),
-        (record.view_errors.len(), "views in error"),
+        (record.failed_views(), "views in error"),
     ];
     let counts = counts.into_iter().filter(|(count, _)| *count > 0);
     nodes.chain(counts.map(|(count, what)| format!("{what}: {count}"))).collect()

@@ -92,6 +92,9 @@ impl SystemTable {
                 ("cohort", Int),
                 ("backfilled_rows", BigInt),
                 ("progress", ColumnType::Double),
+                ("backlog_rows", BigInt),
+                ("backlog_bytes", BigInt),
+                ("backlog_seconds", ColumnType::Double),
             ],
             Self::Exchange => &[
                 ("node_id", Int),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
 use tidemark_base::{Error, RelationId, Result};
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Backlog, Catalog};
 use tidemark_cluster::Cluster;
 use tidemark_meta::{Progress, RelationStats};
 
@@ -17,13 +17,15 @@ struct Row<'a> {
     stats: RelationStats,
     cohort: Option<u32>,
     progress: Option<Progress>,
+    backlog: Option<Backlog>,
 }
 
-fn state(catalog: &Catalog, view: RelationId, has_error: bool) -> &'static str {
+fn state(catalog: &Catalog, view: RelationId, has_error: bool, is_behind: bool) -> &'static str {
     match catalog.unfilled.get(&view) {
         Some(purpose) if purpose.replaces().is_some() => "replacing",
         Some(_) => "backfilling",
         None if catalog.suspended.contains_key(&view) => "suspended",
+        None if is_behind => "catching_up",
         None if has_error => "error",
         None => "running",
     }
@@ -43,9 +45,11 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
                 catalog.fillings().find(|(id, _)| catalog.members(*id).any(|it| it == filled));
             let error =
                 catalog.suspended.get(&view.id).or(current.record.view_errors.get(&view.id));
+            let backlog = current.record.backlogs.get(&view.id).copied();
             Row {
+                backlog,
                 name: &view.name,
-                state: state(catalog, filled, error.is_some()),
+                state: state(catalog, filled, error.is_some(), backlog.is_some()),
                 error,
                 stats: stats.get(&view.id).cloned().unwrap_or_default(),
                 cohort: catalog.home(view.id).map(|cohort| cohort.0),
@@ -66,6 +70,11 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         floats(&rows, |row| row.cohort.map(f64::from)),
         floats(&rows, |row| row.progress.map(|it| it.fed as f64)),
         floats(&rows, |row| row.progress.map(share)),
+        numbers(&rows, |row| row.backlog.map_or(0, |it| it.rows)),
+        numbers(&rows, |row| row.backlog.map_or(0, |it| it.bytes)),
+        floats(&rows, |row| {
+            row.backlog.map(|it| current.record.pinned_at.since(it.since).as_secs_f64())
+        }),
     ])
 }
 

@@ -4,6 +4,7 @@
 //! Aggregates that differ only in a last time bucket form a [`Family`]: one partial result is sent,
 //! and the owner derives the members.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::logical_expr::Expr;
@@ -12,7 +13,7 @@ use tidemark_base::Result;
 
 use super::call::{Finisher, compile_filter};
 use super::groups::Schema;
-use super::layout::{Kind, Layout, Part};
+use super::layout::{Kind, Layout, Mapping, Part};
 use crate::bucket::Bucket;
 use crate::frame::{ExprId, Frame, Program};
 use crate::shortlist::FilteredTop;
@@ -90,12 +91,22 @@ pub(crate) struct Combine {
     pub families: Vec<Family>,
     pub members: Vec<Member>,
     pub tops: Vec<FilteredTop>,
+    /// The aggregates' expressions that may take any time.
+    pub costly: BTreeSet<ExprId>,
+}
+
+/// Which of a combine's results are sent.
+pub(crate) struct Mask {
+    /// By family: its slots, and whether each of its extremes is among them.
+    pub(super) families: Vec<(Mapping, Vec<bool>)>,
+    pub(super) has_tops: bool,
 }
 
 impl Combine {
     pub fn new(input: &Rows, never_null: &[usize], aggregates: &[&Aggregate]) -> Result<Self> {
-        let (families, members, tops) = Default::default();
-        let mut combine = Self { program: Program::new(&input.types), families, members, tops };
+        let (families, members, tops, costly) = Default::default();
+        let mut combine =
+            Self { program: Program::new(&input.types), families, members, tops, costly };
         for aggregate in aggregates {
             let (program, mut layout) = (&mut combine.program, Layout::default());
             let finisher = |call| Finisher::new(call, program, never_null, &mut layout);
@@ -149,6 +160,20 @@ impl Combine {
         let columns = self.program.add_all(columns)?;
         self.tops.push(FilteredTop { ranking: Arc::clone(top), filter, columns });
         Ok(())
+    }
+
+    /// The accumulators that `is_sent`, given the costly expressions that each needs.
+    pub fn mask(&self, is_sent: impl Fn(&BTreeSet<ExprId>) -> bool, has_tops: bool) -> Mask {
+        let of_family = |Family { keys, layout, .. }: &Family| {
+            let is_sent = |part: &Part| {
+                let exprs = keys.leading.iter().chain(&part.filter).chain(&part.argument);
+                is_sent(&exprs.copied().filter(|expr| self.costly.contains(expr)).collect())
+            };
+            let slots = layout.parts.iter().filter(|(part, _)| is_sent(part));
+            let extremes = layout.extremes().map(|(part, ..)| is_sent(part));
+            (slots.map(|&(_, slot)| (slot, slot)).collect(), extremes.collect())
+        };
+        Mask { families: self.families.iter().map(of_family).collect(), has_tops }
     }
 
     pub fn port_of_top(&self, top: usize) -> usize {

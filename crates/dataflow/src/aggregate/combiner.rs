@@ -14,17 +14,16 @@ use itertools::Itertools;
 use tidemark_base::Map;
 
 use super::accumulate::route_groups;
-use super::combine::{Combine, Family, Keys};
+use super::combine::{Combine, Family, Keys, Mask};
 use super::feeds::{Feeds, Memory};
 use super::layout::{Layout, Mapping, Part, Slot};
 use super::states::States;
 use super::tally::{Candidates, Tally};
-use crate::Batch;
+use crate::codec;
 use crate::dictionary::Dictionary;
 use crate::frame::{ExprId, Frame};
 use crate::grouper::{KeyId, Numbered, Numbering};
 use crate::mail::{Address, Outbox};
-use crate::meter::Meter;
 use crate::shortlist::Shortlist;
 
 /// A smaller batch says too little about cardinalities.
@@ -45,6 +44,7 @@ pub(crate) struct Combiner {
     /// not reach the families that do not have it.
     is_sharing: bool,
     pending: Option<Pending>,
+    mask: Option<Mask>,
 }
 
 /// What has been combined and not yet sent.
@@ -74,22 +74,29 @@ struct Finished {
 
 impl Combiner {
     pub fn new(combine: &Arc<Combine>, task: usize) -> Self {
-        Self { combine: Arc::clone(combine), task, is_sharing: true, pending: None }
+        Self { combine: Arc::clone(combine), task, is_sharing: true, pending: None, mask: None }
     }
 
-    pub fn push(&mut self, batch: &Batch, meter: &Meter, outbox: &mut Outbox) {
+    /// Sends only some of what is pushed from now on. Nothing may be pending.
+    pub fn restrict(&mut self, mask: Mask) {
+        self.mask = Some(mask);
+    }
+
+    /// Takes rows, as a frame of the combine's program.
+    pub fn push(&mut self, frame: &Frame, weights: &[i64], outbox: &mut Outbox) {
         let combine = Arc::clone(&self.combine);
-        let frame = Frame::new(&combine.program, &batch.columns, batch.len()).metered(Some(meter));
         let mut leading = combine.families.iter().flat_map(|family| &family.keys.leading);
         if self.is_sharing && leading.any(|&key| frame.whole(key).is_none()) {
             self.flush(outbox);
             self.is_sharing = false;
         }
-        let start = || Pending::new(&combine, &frame, self.is_sharing);
+        let start = || Pending::new(&combine, frame, self.is_sharing);
         let pending = self.pending.get_or_insert_with(start);
-        let mut feeds = Feeds::new(&frame, &batch.weights, &mut pending.memory);
+        let mut feeds = Feeds::new(frame, weights, &mut pending.memory);
         pending.tables.iter_mut().for_each(|(_, tally)| tally.push(&mut feeds));
-        pending.shortlists.iter_mut().for_each(|shortlist| shortlist.push(&mut feeds));
+        if self.mask.as_ref().is_none_or(|mask| mask.has_tops) {
+            pending.shortlists.iter_mut().for_each(|shortlist| shortlist.push(&mut feeds));
+        }
         if pending.size_bytes() >= MAX_BYTES {
             self.flush(outbox);
         }
@@ -103,7 +110,8 @@ impl Combiner {
             let (table, candidates) = table.finish(tally, &finished, &mut numbering);
             if let Some(port) = table.table.family {
                 let from = Address::new(self.task, port);
-                table.send(&self.combine.families[port], &candidates, from, outbox);
+                let mask = self.mask.as_ref().map(|mask| &mask.families[port]);
+                table.send((&self.combine.families[port], mask), &candidates, from, outbox);
             }
             finished.push(table);
         }
@@ -234,10 +242,27 @@ impl Finished {
         places.map(|place| Arc::clone(&self.columns[place])).chain(time).collect()
     }
 
-    fn send(&self, family: &Family, candidates: &Candidates, from: Address, outbox: &mut Outbox) {
-        let (states, nothing) = (&self.states, States::new(&family.layout, 1));
+    fn send(
+        &self,
+        (family, mask): (&Family, Option<&(Mapping, Vec<bool>)>),
+        candidates: &Candidates,
+        from: Address,
+        outbox: &mut Outbox,
+    ) {
+        let masked = mask.map(|(slots, _)| {
+            let mut masked = States::new(&family.layout, self.states.len());
+            (0..masked.len()).for_each(|it| masked.merge(it, &self.states, it, slots, 1));
+            masked
+        });
+        let is_sent = |&(_, mut entry): &(usize, &[u8])| {
+            let mut extreme = || codec::take_varint(&mut entry).expect("it was listed here");
+            mask.is_none_or(|(_, extremes)| extremes[extreme() as usize])
+        };
+        let (states, nothing) =
+            (masked.as_ref().unwrap_or(&self.states), States::new(&family.layout, 1));
         let whole = family.layout.mapping_from(&family.layout);
-        let (mut entries, partitions) = (candidates.by_group().peekable(), outbox.partitions());
+        let (mut entries, partitions) =
+            (candidates.by_group().filter(is_sent).peekable(), outbox.partitions());
         let post = |group, key: &[u8], owner| {
             let mut accumulators = states.contributes(group, &whole).then_some((states, group));
             let is_own = |entry: &(usize, &[u8])| entry.0 == group;

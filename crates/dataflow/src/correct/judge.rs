@@ -132,6 +132,10 @@ impl Corrections {
         for (id, group, watch) in watches {
             match step.plan.sites()?.get(&group.0) {
                 _ if watch.until < step.now => self.edits.delete(&watch::key_of(id, &group)),
+                // The rescan has seen rows that would be noted as added once more.
+                Some(site) if site.paths.iter().any(|it| step.has_stale_extremes(it.stream.id)) => {
+                    self.edits.delete(&watch::key_of(id, &group))
+                }
                 Some(site) => {
                     _ = self.mending(site).watches.entry(group.1).or_default().insert(id, watch)
                 }

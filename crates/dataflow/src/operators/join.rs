@@ -8,8 +8,8 @@
 //! rows carries its number of matches, and its part of the output flips when that reaches or leaves
 //! zero. So no turn reads more than the pairs that change.
 //!
-//! A join that pairs far more rows than it is given would exhaust the node, so it *suspends* itself:
-//! it raises an error that is never retracted, and does no more work in that partition.
+//! A turn that pairs too many rows is stopped, and is given its changes in slices. If one changed row
+//! is still too much, the turn pauses at a stored row, and stores the changed one after the last.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,11 +18,12 @@ use arrow::array::{ArrayRef, BooleanArray, new_null_array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
-use tidemark_base::Result;
-use tidemark_sql::batch::columns_bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Result, codec as stored};
+use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
-use super::{Describe, passing, reweighted};
+use super::{Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
 use crate::byte_rows::{append, same};
 use crate::order::Order;
 use crate::{
@@ -32,16 +33,13 @@ use crate::{
 
 /// How many pairs are tested against the conditions at once.
 const PAIRS_PER_CHUNK: usize = 64 * 1024;
-/// A wider pair counts as several, in a chunk and in the output.
-const USUAL_PAIR_BYTES: usize = 256;
-/// How many pairs one turn may test, and may output, beyond one for each row that it holds.
-const MAX_EXTRA_TESTS: usize = 256 << 20;
-const MAX_EXTRA_PAIRS: usize = 4 << 20;
+/// A chunk of wide pairs has fewer.
+const CHUNK_BYTES: usize = 8 << 20;
+/// How many stored rows one changed row meets at first, and by what factors that may change.
+const FIRST_STRETCH_ROWS: usize = 256;
+const STRETCH_FACTORS: (f64, f64) = (0.125, 16.0);
 /// How many copies one pair may have, so that sums of weights cannot overflow.
 const MAX_PAIR_WEIGHT: u64 = 1 << 40;
-/// The arrangement, after the two sides', that has this key once the join is suspended.
-const STATUS: u8 = 2;
-const SUSPENDED: &[u8] = b"suspended";
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
 
@@ -108,10 +106,22 @@ struct Pairs {
     stored: Vec<u32>,
 }
 
-#[derive(PartialEq)]
-enum Turn {
-    Done,
-    TooLarge,
+/// How far the changes of one key have come through the other side's rows.
+#[derive(Serialize, Deserialize)]
+struct Bookmark {
+    /// The first stored entry that they have not met, and how many to meet next.
+    next: Vec<u8>,
+    stretch_rows: usize,
+    matches: Vec<i64>,
+}
+
+/// The stored rows that have some keys.
+struct Found {
+    stored: Matched,
+    rows_of_key: Vec<Range<u32>>,
+    widest_bytes: usize,
+    /// The first entry that was left out.
+    next: Option<Vec<u8>>,
 }
 
 impl Describe for Join {
@@ -155,32 +165,29 @@ impl Operator for Joiner {
     }
 
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch> {
-        let (mut output, mut is_suspended) = (Vec::new(), false);
-        if inputs.iter().any(|changes| !changes.is_empty()) {
-            context.arrangement(STATUS).get_many(&[SUSPENDED], |_, _| is_suspended = true)?;
-        }
-        for side in
-            [RIGHT, LEFT].into_iter().filter(|&side| !is_suspended && !inputs[side].is_empty())
-        {
+        let mut output = Vec::new();
+        let mut bookmark = context.bookmark.take().map(|it| stored::from_slice(&it)).transpose()?;
+        for side in [RIGHT, LEFT].into_iter().filter(|&side| !inputs[side].is_empty()) {
             let changes = self.without_null_keys(side, &inputs[side], &mut output);
-            if self.turn(context, side, &changes, &mut output)? == Turn::TooLarge {
-                suspend(context);
+            self.turn(context, side, &changes, bookmark.take(), &mut output)?;
+            if context.meter.has_stopped() {
                 return Ok(Batch::empty(&self.types));
             }
         }
         Ok(Batch::concat(&self.types, output))
     }
-}
 
-fn suspend(context: &mut Context) {
-    let mut edits = Edits::default();
-    edits.put(SUSPENDED, &[]);
-    context.arrangement(STATUS).write(edits);
-    let why = "one of its joins paired too many rows in one epoch";
-    context.raise(tidemark_catalog::SUSPENDED.error(why), 1);
+    /// A unique side's old row and the one that replaces it.
+    fn indivisible_by(&self, side: usize) -> Option<Vec<usize>> {
+        self.sides[side].is_unique.then(|| self.sides[side].layout.keys().to_vec())
+    }
 }
 
 impl Joiner {
+    fn has_pairs(&self) -> bool {
+        matches!(self.kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full)
+    }
+
     /// Sets aside the rows whose key can never match. They are not stored.
     fn without_null_keys(&self, side: usize, changes: &Batch, output: &mut Vec<Batch>) -> Batch {
         let keys = self.sides[side].layout.keys().iter().zip(&self.nulls_match);
@@ -199,73 +206,93 @@ impl Joiner {
         changes.take(&keyed)
     }
 
-    /// Meets one side's changes with the other's stored rows, and stores them.
+    /// Meets one side's changes with the other's stored rows, and stores them. If the meter cannot
+    /// stop it, the changes have one key, and the other side has none.
     fn turn(
         &self,
         context: &mut Context,
         side: usize,
         changes: &Batch,
+        bookmark: Option<Bookmark>,
         output: &mut Vec<Batch>,
-    ) -> Result<Turn> {
-        let (ours, theirs) = (&self.sides[side], &self.sides[1 - side]);
+    ) -> Result<()> {
+        let (ours, theirs, meter) = (&self.sides[side], &self.sides[1 - side], context.meter);
         let (changes, keys, entries) = ours.consolidate(changes);
         let (distinct, key_of_change) = keys.distinct();
-        let (stored, rows_of_key) =
-            theirs.lookup(&context.arrangement(1 - side as u8), &distinct)?;
-        let mut changed = Matched { matches: vec![0; changes.len()], rows: changes };
+        let Bookmark { next, stretch_rows, matches } = bookmark.unwrap_or_else(|| {
+            let (next, matches) = (Vec::new(), vec![0; changes.len()]);
+            Bookmark { next, stretch_rows: FIRST_STRETCH_ROWS, matches }
+        });
+        let copies = if self.has_pairs() { changes.len() } else { 1 };
+        let (may_pause, paired_bytes) = (!meter.can_stop(), entries.size_bytes());
+        let has_room = |rows: usize, bytes: usize| match may_pause {
+            true => {
+                rows < stretch_rows && meter.has_room(bytes * copies + paired_bytes) || rows == 0
+            }
+            false => meter.make(bytes / READ_BYTES_PER_MADE),
+        };
+        let Found { stored, rows_of_key, widest_bytes, next } =
+            theirs.lookup(&context.arrangement(1 - side as u8), &distinct, &next, has_room)?;
+        let mut changed = Matched { matches, rows: changes };
         let mut gained = vec![0; stored.rows.len()];
-        let held = changed.rows.len() + stored.rows.len();
-        let tests: usize = key_of_change.iter().map(|&key| rows_of_key[key as usize].len()).sum();
-        if tests > held + MAX_EXTRA_TESTS {
-            return Ok(Turn::TooLarge);
-        }
-        let mean_bytes = |rows: &Batch| columns_bytes(&rows.columns) / rows.len().max(1);
-        let width = (mean_bytes(&changed.rows) + mean_bytes(&stored.rows)) / USUAL_PAIR_BYTES + 1;
-        let (mut room, chunk) = (held + MAX_EXTRA_PAIRS / width, PAIRS_PER_CHUNK.div_ceil(width));
+        let pair_bytes = widest_bytes + entries.iter().map(<[u8]>::len).max().unwrap_or(0);
+        let chunk = (CHUNK_BYTES / pair_bytes.max(1)).clamp(1, PAIRS_PER_CHUNK);
         let mut candidates = key_of_change.iter().zip(0..).flat_map(|(&key, changed)| {
             rows_of_key[key as usize].clone().map(move |stored| (changed, stored))
         });
         loop {
             let (changed_rows, stored_rows) = candidates.by_ref().take(chunk).unzip();
             let pairs = Pairs { changed: changed_rows, stored: stored_rows };
-            if pairs.changed.is_empty() {
+            if pairs.changed.is_empty() && !meter.has_stopped() {
                 break;
             }
-            let rows = [&changed.rows, &stored.rows];
-            let Some(pairs) = self.accept(context, side, pairs, rows, (output, &mut room)) else {
-                return Ok(Turn::TooLarge);
-            };
+            if !meter.has_time() {
+                return Ok(());
+            }
+            let pairs = self.accept(context, side, pairs, [&changed.rows, &stored.rows], output)?;
             for (&a, &b) in pairs.changed.iter().zip(&pairs.stored) {
                 changed.matches[a as usize] += stored.rows.weights[b as usize];
                 gained[b as usize] += changed.rows.weights[a as usize];
             }
+        }
+        if theirs.is_tracked {
+            output.push(self.flips(1 - side, &stored, &gained));
+            theirs.add_matches(&mut context.arrangement(1 - side as u8), &stored, &gained);
+        }
+        if let Some(next) = next {
+            let factor = meter.load().recip().clamp(STRETCH_FACTORS.0, STRETCH_FACTORS.1);
+            let stretch_rows = (stored.rows.len() as f64 * factor) as usize;
+            let bookmark = Bookmark { next, stretch_rows, matches: changed.matches };
+            *context.bookmark = Some(stored::to_vec(&bookmark));
+            return Ok(());
         }
         if ours.is_tracked {
             let rows = (0..).zip(&changed.rows.weights).zip(&changed.matches);
             let rows = rows.map(|((row, &weight), &matches)| (row, weight, matches > 0));
             output.push(self.alone(side, &changed.rows, rows));
         }
-        if theirs.is_tracked {
-            output.push(self.flips(1 - side, &stored, &gained));
-            theirs.add_matches(&mut context.arrangement(1 - side as u8), &stored, &gained);
-        }
-        ours.store(&mut context.arrangement(side as u8), &changed, &keys, &entries)?;
-        Ok(Turn::Done)
+        ours.store(&mut context.arrangement(side as u8), &changed, &keys, &entries)
     }
 
     /// The pairs that pass the conditions. They are output too, if this kind of join has pairs.
-    /// `None` if they are too heavy, or more than there is room for.
     fn accept(
         &self,
         context: &mut Context,
         side: usize,
         pairs: Pairs,
         [changed, stored]: [&Batch; 2],
-        (output, room): (&mut Vec<Batch>, &mut usize),
-    ) -> Option<Pairs> {
-        let has_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full);
+        output: &mut Vec<Batch>,
+    ) -> Result<Pairs> {
+        let (has_pairs, meter) = (self.has_pairs(), context.meter);
+        let mut emit = |rows: Batch| {
+            // A turn that may pause has counted its pairs with the stored rows.
+            if meter.can_stop() {
+                meter.make(rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES);
+            }
+            output.push(rows);
+        };
         if !has_pairs && self.conditions.is_empty() {
-            return Some(pairs);
+            return Ok(pairs);
         }
         let mut halves = [
             take_rows(&changed.columns, &pairs.changed),
@@ -276,21 +303,23 @@ impl Joiner {
             let weight = changed.weights[a as usize].checked_mul(stored.weights[b as usize]);
             weight.filter(|weight| weight.unsigned_abs() <= MAX_PAIR_WEIGHT)
         };
-        let weights = pairs.changed.iter().zip(&pairs.stored).map(weight).collect::<Option<_>>()?;
-        let rows = Batch::new(halves.concat(), weights);
+        let weights = pairs.changed.iter().zip(&pairs.stored).map(weight).collect::<Option<_>>();
+        let too_many = || {
+            SUSPENDED
+                .error(format!("one of its joins makes over {MAX_PAIR_WEIGHT} copies of a row"))
+        };
+        let rows = Batch::new(halves.concat(), weights.ok_or_else(too_many)?);
         if self.conditions.is_empty() {
-            *room = room.checked_sub(rows.len())?;
-            output.push(rows);
-            return Some(pairs);
+            emit(rows);
+            return Ok(pairs);
         }
         let passed = passing(context, &self.conditions, &rows.columns, &rows.weights);
         let passed: Vec<u32> = passed.set_indices_u32().collect();
         if has_pairs {
-            *room = room.checked_sub(passed.len())?;
-            output.push(rows.take(&passed));
+            emit(rows.take(&passed));
         }
         let kept = |rows: &[u32]| passed.iter().map(|&pair| rows[pair as usize]).collect();
-        Some(Pairs { changed: kept(&pairs.changed), stored: kept(&pairs.stored) })
+        Ok(Pairs { changed: kept(&pairs.changed), stored: kept(&pairs.stored) })
     }
 
     /// The output for the stored rows that gain their first match or lose their last.
@@ -356,16 +385,25 @@ impl Side {
         (reweighted(changes, picks), kept_keys, kept)
     }
 
-    /// The stored rows that have the ascending `keys`, and which of them each key has.
+    /// The stored rows that have the ascending `keys`, from the entry `start` on, for as long as
+    /// there is room after so many rows for one of so many bytes.
     fn lookup(
         &self,
         arrangement: &Arrangement,
         keys: &ByteRows,
-    ) -> Result<(Matched, Vec<Range<u32>>)> {
+        start: &[u8],
+        has_room: impl Fn(usize, usize) -> bool,
+    ) -> Result<Found> {
         let (mut entries, mut rows_of_key) = (Entries::default(), vec![0..0; keys.len()]);
+        let (mut widest_bytes, mut next) = (0, None);
         let mut found = |index: usize, key: &[u8], value: &[u8]| {
             let (row, rows) = (entries.0.len() as u32, &mut rows_of_key[index]);
+            if !has_room(row as usize, key.len() + value.len() + ROW_OVERHEAD_BYTES) {
+                next.get_or_insert_with(|| key.to_vec());
+                return Next::Stop;
+            }
             *rows = if rows.start == rows.end { row } else { rows.start }..row + 1;
+            widest_bytes = widest_bytes.max(key.len() + value.len());
             entries.push(key, value);
             Next::Continue
         };
@@ -374,7 +412,11 @@ impl Side {
                 found(index, keys.get(index), value);
             })?;
         } else {
-            arrangement.scan(&keys.iter().map(KeyRange::prefix).collect::<Vec<_>>(), found)?;
+            let range = |key| match start {
+                [] => KeyRange::prefix(key),
+                _ => KeyRange { start: start.to_vec(), ..KeyRange::prefix(key) },
+            };
+            arrangement.scan(&keys.iter().map(range).collect::<Vec<_>>(), found)?;
         }
         let mut rows = entries.0.slices();
         let columns = self.layout.decode(&mut rows)?;
@@ -383,7 +425,8 @@ impl Side {
             true => rows.iter_mut().map(codec::take_varint).collect::<Result<_>>()?,
             false => Vec::new(),
         };
-        Ok((Matched { rows: Batch::new(columns, weights), matches }, rows_of_key))
+        let stored = Matched { rows: Batch::new(columns, weights), matches };
+        Ok(Found { stored, rows_of_key, widest_bytes, next })
     }
 
     fn put(&self, edits: &mut Edits, key: &[u8], entry: &[u8], weight: i64, matches: i64) {

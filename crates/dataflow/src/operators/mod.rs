@@ -22,6 +22,11 @@ pub use window::Window;
 
 use crate::{Batch, Context, Operator, Rows, Scalar, take_rows};
 
+/// What a stored row takes in memory once it is read, besides its entry.
+const ROW_OVERHEAD_BYTES: usize = 32;
+/// Rows that are only read are held far fewer times than those that are passed on.
+const READ_BYTES_PER_MADE: usize = 4;
+
 /// An operator's description, which gives the operator once its inputs' types are known.
 pub trait Describe {
     fn build(&self, inputs: &[Rows]) -> Result<Arc<dyn Operator>>;

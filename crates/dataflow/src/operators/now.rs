@@ -2,7 +2,8 @@
 //!
 //! A [`NowFilter`] uses `now()` only in *bounds*, and compares each with one time column. When a
 //! bound moves, only the rows whose time lies between its old and new value can get another verdict,
-//! and the rows are stored by time, so only those are read.
+//! and the rows are stored by time, so only those are read. If they are too many for one epoch, it
+//! pauses at a key, and takes its input's changes after the last of them.
 
 use std::sync::Arc;
 
@@ -64,10 +65,16 @@ impl Operator for Slider {
         let bounds = self.bounds(now)?;
         let horizon = bounds[self.spec.bounds.len()..].iter().min();
         let conditions = self.compile(&self.spec.conditions, now)?;
-        let mut output = vec![verdicts(context, &conditions, &changes)];
+        let mut output = Vec::new();
         if let Some(then) = context.previous_now().filter(|&then| then != now) {
-            let swept = swept(&self.bounds(then)?, &bounds);
-            let (rows, _) = self.rows.scan(&context.arrangement(0), &swept, None)?;
+            let (mut swept, meter) = (swept(&self.bounds(then)?, &bounds), context.meter);
+            if let Some(start) = context.bookmark.take() {
+                swept.retain(|range| range.reaches(&start));
+                swept.iter_mut().for_each(|it| it.start = start.clone().max(it.start.clone()));
+            }
+            let rows;
+            (rows, *context.bookmark) =
+                self.rows.scan_some(&context.arrangement(0), &swept, meter)?;
             if !rows.is_empty() {
                 let earlier = self.compile(&self.spec.conditions, then)?;
                 let was = verdicts(context, &earlier, &rows.clone().negated());
@@ -81,6 +88,10 @@ impl Operator for Slider {
                 context.arrangement(0).write(forgotten);
             }
         }
+        if context.bookmark.is_some() {
+            return Ok(Batch::concat(self.rows.types(), output));
+        }
+        output.push(verdicts(context, &conditions, &changes));
         // A comparison with NULL never changes either.
         let (keys, nulls) =
             (self.rows.encode(&changes), changes.columns[self.spec.time].logical_nulls());
@@ -90,6 +101,10 @@ impl Operator for Slider {
         });
         self.rows.add(&mut context.arrangement(0), &keys, &open.collect::<Vec<_>>())?;
         Ok(Batch::concat(self.rows.types(), output))
+    }
+
+    fn follows_clock(&self) -> bool {
+        true
     }
 }
 
@@ -158,5 +173,9 @@ impl Operator for Clock {
         let (times, weights): (Vec<i64>, Vec<i64>) = ticks.unzip();
         let times: ArrayRef = Arc::new(TimestampMicrosecondArray::from(times).with_timezone(UTC));
         Ok(Batch::new(vec![times], weights))
+    }
+
+    fn follows_clock(&self) -> bool {
+        true
     }
 }

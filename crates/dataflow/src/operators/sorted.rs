@@ -7,6 +7,8 @@ use itertools::{EitherOrBoth, Itertools};
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
+use super::{READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES};
+use crate::meter::Meter;
 use crate::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, add_weights, codec};
 
@@ -118,8 +120,33 @@ impl Sorted {
         Ok((self.decode(&entries)?, indexes))
     }
 
-    /// Applies changes, and returns every row of the groups that they touch, old or new.
-    pub fn revise(&self, arrangement: &mut Arrangement, changes: &Batch) -> Result<Revision> {
+    /// The rows in ascending ranges, for as long as there is room, and the key of the next.
+    pub fn scan_some(
+        &self,
+        arrangement: &Arrangement,
+        ranges: &[KeyRange],
+        meter: &Meter,
+    ) -> Result<(Batch, Option<Vec<u8>>)> {
+        let (mut entries, mut next) = (Entries::default(), None);
+        arrangement.scan(ranges, |_, key, value| {
+            if !meter.has_room(key.len() + ROW_OVERHEAD_BYTES) && !entries.0.is_empty() {
+                next = Some(key.to_vec());
+                return Next::Stop;
+            }
+            entries.push(key, value);
+            Next::Continue
+        })?;
+        Ok((self.decode(&entries)?, next))
+    }
+
+    /// Applies changes, and returns every row of the groups that they touch, old or new, unless the
+    /// meter stops it.
+    pub fn revise(
+        &self,
+        arrangement: &mut Arrangement,
+        changes: &Batch,
+        meter: &Meter,
+    ) -> Result<Option<Revision>> {
         let groups = self.groups_of(changes);
         let (changed, places) = self.encode(changes).distinct();
         let mut added = vec![0; changed.len()];
@@ -128,8 +155,12 @@ impl Sorted {
         arrangement.scan(&groups, |_, key, mut value| {
             stored.push(key);
             weights.push(codec::take_varint(&mut value).ok());
-            Next::Continue
+            let bytes = (key.len() + ROW_OVERHEAD_BYTES) / READ_BYTES_PER_MADE;
+            if meter.make(bytes) { Next::Continue } else { Next::Stop }
         })?;
+        if meter.has_stopped() {
+            return Ok(None);
+        }
         let weights =
             weights.into_iter().collect::<Option<Vec<_>>>().ok_or_else(codec::malformed)?;
 
@@ -158,7 +189,7 @@ impl Sorted {
         }
         arrangement.write(edits);
         revision.columns = self.decode_columns(&mut keys)?;
-        Ok(revision)
+        Ok(Some(revision))
     }
 
     fn decode(&self, entries: &Entries) -> Result<Batch> {

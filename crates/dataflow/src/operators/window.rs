@@ -79,7 +79,10 @@ impl Operator for Windower {
         if inputs[0].is_empty() {
             return Ok(Batch::empty(&self.types));
         }
-        let rows = self.rows.revise(&mut context.arrangement(0), &inputs[0])?;
+        let meter = context.meter;
+        let Some(rows) = self.rows.revise(&mut context.arrangement(0), &inputs[0], meter)? else {
+            return Ok(Batch::empty(&self.types));
+        };
         let before = self.results(context, &rows, &rows.before, -1)?;
         let after = self.results(context, &rows, &rows.after, 1)?;
         let [old, new] =
@@ -95,6 +98,11 @@ impl Operator for Windower {
         }
         let changes = vec![before.take(&rows, &lost, -1), after.take(&rows, &gained, 1)];
         Ok(Batch::concat(&self.types, changes))
+    }
+
+    /// Each slice computes its window partitions whole.
+    fn indivisible_by(&self, _: usize) -> Option<Vec<usize>> {
+        Some(self.partition.clone())
     }
 }
 
@@ -146,7 +154,11 @@ impl Windower {
         let (mut start, mut kept) = (0, Vec::new());
         let group = |row: &u32| revision.groups[*row as usize];
         for partition in places.chunk_by(|a, b| group(a) == group(b)) {
-            match context.meter.run(|| self.evaluate(&rows.slice(start, partition.len()))) {
+            match context
+                .meter
+                .has_time()
+                .then(|| self.evaluate(&rows.slice(start, partition.len())))
+            {
                 None => break,
                 Some(Ok(values)) => {
                     kept.extend_from_slice(&partition[..values[0].len()]);

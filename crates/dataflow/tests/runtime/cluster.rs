@@ -126,7 +126,7 @@ impl Cluster {
             Timestamp(0),
             Timestamp(0),
             partitions,
-            self.duties,
+            self.duties.clone(),
         );
         let mut parcels = self.read_writes(&step, writes);
         for (owner, state) in self.owners.iter_mut().zip(&self.states) {
@@ -145,11 +145,13 @@ impl Cluster {
         }
         assert!(parcels.is_empty());
         self.errors.clear();
+        self.duties.queues.clear();
         let mut rejected = Vec::new();
         for (owner, state) in self.owners.iter_mut().zip(&mut self.states) {
             let outcome = owner.finish().unwrap();
             state.apply(&outcome.changes);
             self.errors.extend(outcome.errors);
+            self.duties.queues.extend(outcome.queues);
             rejected.extend(outcome.rejected.iter().map(|at| at.position.index()));
             for view in outcome.views {
                 *self.row_counts.entry(view.id).or_default() += view.row_delta;

@@ -250,7 +250,9 @@ impl Connection {
             let message = "cannot UPDATE or DELETE while read_epoch is set";
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
-        let snapshot = match self.fixed_snapshot().await? {
+        let fixed = self.fixed_snapshot().await?;
+        let is_fixed = fixed.is_some();
+        let mut snapshot = match fixed {
             Some(snapshot) => snapshot,
             None if needs_flush(plan) => self.shared.node.flush().await?,
             None => {
@@ -263,6 +265,10 @@ impl Connection {
                 snapshot
             }
         };
+        if !is_fixed {
+            let relations = plan.reads.iter().map(|relation| relation.id);
+            snapshot = self.shared.node.snapshot_with(snapshot, relations).await?;
+        }
         if self.transaction.holds_epoch() {
             self.transaction.held = Some(snapshot.clone());
         }

@@ -74,7 +74,7 @@ fn random_change(catalog: &Catalog) -> Change {
     };
     match fastrand::u32(..6) {
         _ if catalog.suspended.contains_key(&id) => Change::Resume(id),
-        0 => Change::Suspend(id),
+        0 => Change::Pause(id),
         1 => Change::Cancel(id),
         2 | 3 => Change::Drop { ids: vec![id], cascade: true },
         _ => Change::Replace(view),
@@ -118,7 +118,7 @@ pub fn check_homes(catalog: &Catalog) {
             *source == TABLE || catalog.home(*source).is_some_and(|earlier| Some(earlier) <= home)
         };
         let is_sound =
-            home.is_some() != is_suspended && (is_suspended || view.sources().iter().all(follows));
+            if home.is_some() { view.sources().iter().all(follows) } else { is_suspended };
         ensure!(
             ExactlyOnce,
             is_sound,

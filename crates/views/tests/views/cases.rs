@@ -13,7 +13,7 @@ use crate::world::{World, batch_of};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn world_with(views: &[(&str, &str)]) -> World {
+pub fn world_with(views: &[(&str, &str)]) -> World {
     let mut world = World::new(7);
     let script = "CREATE TABLE t (id int PRIMARY KEY, n int, f double precision);
                   CREATE TABLE s (ts timestamptz, k int, n int)";
@@ -22,7 +22,7 @@ fn world_with(views: &[(&str, &str)]) -> World {
     world
 }
 
-fn put(world: &mut World, id: i32, n: Option<i32>, f: f64) {
+pub fn put(world: &mut World, id: i32, n: Option<i32>, f: f64) {
     world.insert("t", vec![vec![id.into(), n.into(), f.into()]]);
 }
 
@@ -30,7 +30,7 @@ fn remove(world: &mut World, id: i32) {
     world.delete("t", |row| row[0] == id.into());
 }
 
-fn append(world: &mut World, rows: impl IntoIterator<Item = (i32, i32)>) {
+pub fn append(world: &mut World, rows: impl IntoIterator<Item = (i32, i32)>) {
     let now = time(world.engine.now.0);
     world.insert(
         "s",
@@ -38,7 +38,7 @@ fn append(world: &mut World, rows: impl IntoIterator<Item = (i32, i32)>) {
     );
 }
 
-fn after_epoch(world: &mut World, view: &str) -> String {
+pub fn after_epoch(world: &mut World, view: &str) -> String {
     world.engine.commit(SECOND);
     world.show(view)
 }
@@ -235,71 +235,12 @@ fn long_chains_of_joins_are_kept_up_to_the_limit() {
 }
 
 #[test]
-fn a_join_that_explodes_suspends_only_its_view() {
-    let mut world = world_with(&[
-        ("pairs", "SELECT p.n, q.n AS other FROM s p JOIN s q ON p.k = q.k"),
-        ("heavy", "SELECT count(*) AS n FROM t, t t2, t t3, t t4, t t5, t t6, t t7, t t8, t t9"),
-        ("v", "SELECT count(*) AS n FROM s"),
-    ]);
-    append(&mut world, (0..20_000).map(|n| (1, n)));
-    world.insert("t", (0..200).map(|id| vec![id.into(), 0.into(), 0.0.into()]).collect());
-    assert_eq!(after_epoch(&mut world, "v"), "20000");
-    append(&mut world, [(1, 1), (2, 2)]);
-    assert_eq!(after_epoch(&mut world, "v"), "20002");
-    assert_eq!([world.show("pairs"), world.show("heavy")], ["53400", "53400"]);
-}
-
-const SLOW: &str = "length(replace(repeat(n::text, 3000), '1', '22'))";
-
-#[test]
-fn a_slow_call_suspends_its_view_and_not_one_that_shares_its_groups() {
-    let slow = format!("SELECT k, sum({SLOW}) AS size, max({SLOW}) AS most FROM s GROUP BY 1");
-    let mut world =
-        world_with(&[("slow", &slow), ("v", "SELECT k, sum(n) AS n FROM s GROUP BY 1")]);
-    append(&mut world, [(1, 7)]);
-    world.commit_and_check(SECOND);
-    let text = world.engine.planner.explain(&world.engine.catalog, world.engine.id("v")).unwrap();
-    assert!(text.contains("shared with 1 view"), "{text}");
-    world.engine.time_limit = Some(Duration::from_millis(20));
-    append(&mut world, (0..200_000).map(|n| (2, n)));
-    world.engine.commit(SECOND);
-    assert_eq!([world.show("slow"), world.show("v")], ["53400", "1 7, 2 19999900000"]);
-    (world.engine.time_limit, world.engine.shares_cohort) = (None, false);
-    world.engine.drop("slow");
-    append(&mut world, [(1, 1), (3, 3)]);
-    world.commit_and_check(SECOND);
-}
-
-#[test]
-fn text_that_explodes_suspends_only_the_views_that_read_it() {
-    let copies = vec!["SELECT repeat(k::text, 200) AS x FROM s"; 40].join(" UNION ALL ");
-    let mut world = world_with(&[
-        ("rows", "SELECT repeat('x', n) AS x FROM s"),
-        ("longest", "SELECT k, max(repeat('x', n)) AS x FROM s GROUP BY 1"),
-        ("joined", "SELECT f, max(repeat('x', s.n)) AS x FROM s JOIN t ON k = id GROUP BY 1"),
-        ("keyed", "SELECT repeat('x', n) AS x FROM t"),
-        ("later", "SELECT count(x) AS n FROM longest"),
-        ("copies", &copies),
-        ("short", "SELECT k, max(repeat('y', n)) AS x FROM s WHERE n < 5 GROUP BY 1"),
-        ("v", "SELECT f, count(*) AS n FROM s JOIN t ON k = id GROUP BY 1"),
-    ]);
-    append(&mut world, (0..20_000).map(|row| (1, if row == 0 { 2 } else { 1_000_000 })));
-    world.insert("t", (0..5000).map(|id| vec![id.into(), 1_000_000.into(), 0.5.into()]).collect());
-    assert_eq!(after_epoch(&mut world, "v"), "0.5 20000");
-    assert_eq!(world.show("short"), "1 yy");
-    for view in ["rows", "longest", "joined", "keyed", "later", "copies"] {
-        assert_eq!(world.engine.errors[&world.engine.id(view)].code.as_str(), "53400", "{view}");
-    }
-}
-
-#[test]
 fn a_dropped_views_call_is_not_evaluated() {
     let query = "SELECT k, max(repeat('x', n)) AS x FROM s GROUP BY 1";
     let mut world =
         world_with(&[("big", query), ("v", "SELECT k, count(*) AS n FROM s GROUP BY 1")]);
     world.engine.commit(SECOND);
-    world.engine.catalog =
-        world.engine.catalog.altered(Change::Suspend(world.engine.id("big"))).unwrap();
+    world.engine.alter(Change::Drop { ids: vec![world.engine.id("big")], cascade: false });
     append(&mut world, [(1, 1_000_000)]);
     assert_eq!(after_epoch(&mut world, "v"), "1 1");
     assert!(world.engine.costs.change_bytes < 1000);
@@ -325,24 +266,6 @@ fn a_window_that_slides_by_local_days_is_right_as_the_clocks_go_back_and_forgets
     });
     let (early, late) = (sizes.nth(215), sizes.last());
     assert!(late <= early.map(|it| it + 8), "{early:?} {late:?}");
-}
-
-#[test]
-fn a_slow_or_wide_join_suspends_only_its_view() {
-    let slow = SLOW.replace("n::text", "(p.n + q.n)::text");
-    let wide =
-        "SELECT p.x, q.n FROM (SELECT k, repeat('x', 20000 + n) AS x FROM s) p JOIN s q USING (k)";
-    let mut world = world_with(&[
-        ("slow", &format!("SELECT p.n FROM s p JOIN s q ON p.k = q.k AND {slow} < 0")),
-        ("v", "SELECT count(*) AS n FROM s"),
-    ]);
-    world.engine.time_limit = Some(Duration::from_millis(20));
-    append(&mut world, (0..1000).map(|n| (1, n)));
-    assert_eq!([after_epoch(&mut world, "v"), world.show("slow")], ["1000", "53400"]);
-    world.engine.drop("slow");
-    world.engine.time_limit = None;
-    world.create_view("wide", wide);
-    assert_eq!([after_epoch(&mut world, "v"), world.show("wide")], ["1000", "53400"]);
 }
 
 #[test]

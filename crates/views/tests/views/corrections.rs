@@ -181,11 +181,14 @@ impl Race {
             assert!(race.world.engine.epoch.0 < 60, "no correction was mended");
             race.epoch(&write);
         }
+        race.world.engine.is_strained = true;
+        (0..epochs / 2).for_each(|_| race.epoch(&write));
         // Some corrections are still waiting for their rescans.
         for _ in 0..2 {
             race.world.drop_some_views(2);
             (0..2).for_each(|_| race.epoch(&write));
         }
+        race.world.catch_up_and_check();
         println!(
             "{} accepted, {} rescans, {} conflicts",
             race.accepted, race.mended, race.conflicts

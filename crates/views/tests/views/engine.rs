@@ -1,16 +1,16 @@
 //! The view engine in one process: readers, owners and their state, taken through epochs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use tidemark_base::{
-    CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId, RelationId, Result, Timestamp,
-    WriteAt,
+    ArrangementId, CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId, RelationId,
+    Result, Timestamp, WriteAt,
 };
-use tidemark_catalog::{Catalog, Change, Op, Relation, Slice};
-use tidemark_dataflow::{Duties, Outcome, Owner, Plan, Reader, Step, Threads};
+use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, SUSPENDED, Slice};
+use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Plan, Reader, Step, Threads};
 use tidemark_sql::Zone;
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
@@ -24,8 +24,12 @@ pub struct Engine {
     pub shares_cohort: bool,
     /// The zone of the session that creates views.
     pub zone: Zone,
-    /// The setting `view_time_limit`.
-    pub time_limit: Option<Duration>,
+    pub limits: Limits,
+    /// Whether some epochs have next to no room or time, and views are suspended now and then.
+    pub is_strained: bool,
+    /// The views that the last epoch left with a backlog, and its rows.
+    pub backlogs: BTreeMap<RelationId, u64>,
+    queues: BTreeSet<ArrangementId>,
     /// Whether parcels are shuffled.
     pub is_unruly: bool,
     /// The views that the last epoch left in error.
@@ -77,7 +81,10 @@ impl Engine {
             now,
             shares_cohort: true,
             zone: Zone::UTC,
-            time_limit: None,
+            limits: Limits::default(),
+            is_strained: false,
+            backlogs: BTreeMap::new(),
+            queues: BTreeSet::new(),
             is_unruly: true,
             errors: BTreeMap::new(),
             row_counts: BTreeMap::new(),
@@ -142,10 +149,49 @@ impl Engine {
             .map(|rows| Slice { cohort, rows })
     }
 
+    /// Suspends and resumes some views, and chooses the next epoch's limits.
+    fn strain(&mut self) -> Limits {
+        let views: Vec<_> = self.catalog.live().filter(|it| it.is_view()).map(|it| it.id).collect();
+        for view in views {
+            match (self.catalog.suspended.contains_key(&view), self.random.u8(..24)) {
+                (true, 0..8) => self.alter(Change::Resume(view)),
+                (false, 0) => self.alter(Change::Pause(view)),
+                _ => {}
+            }
+        }
+        let (usual, free_bytes) = (self.limits.clone(), self.random.usize(..2000));
+        match self.random.u8(..6) {
+            0 => Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..usual },
+            1 | 2 => {
+                Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, bytes: 0, ..usual }
+            }
+            _ => usual,
+        }
+    }
+
+    pub fn alter(&mut self, change: Change) {
+        self.catalog = self.catalog.altered(change).unwrap();
+    }
+
+    /// Resumes all views, and runs epochs without strain until none is behind. Returns how many.
+    #[allow(dead_code, reason = "the profile does not use it")]
+    pub fn catch_up(&mut self) -> usize {
+        let (suspended, first) = (self.catalog.suspended.clone(), self.epoch);
+        suspended.into_keys().for_each(|view| self.alter(Change::Resume(view)));
+        let is_strained = std::mem::take(&mut self.is_strained);
+        while self.epoch == first || !self.backlogs.is_empty() {
+            assert!(self.epoch.0 < first.0 + 5000, "these never catch up: {:?}", self.backlogs);
+            self.commit(Duration::ZERO);
+        }
+        self.is_strained = is_strained;
+        (self.epoch.0 - first.0) as usize
+    }
+
     /// Runs and commits an epoch that is pinned `elapsed` after the last.
     pub fn commit(&mut self, elapsed: Duration) {
-        let duties =
-            Duties { slice: self.next_slice(), time_limit: self.time_limit, ..Duties::default() };
+        let limits = if self.is_strained { self.strain() } else { self.limits.clone() };
+        let (slice, queues) = (self.next_slice(), std::mem::take(&mut self.queues));
+        let duties = Duties { slice, limits, queues, ..Duties::default() };
         let plan = self.planner.plan(&self.catalog).unwrap();
         let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let (then, partitions) = (self.now, self.partitions.len() as u32);
@@ -154,7 +200,7 @@ impl Engine {
         let step = Step::new(plan, previous, self.epoch, self.now, then, partitions, duties);
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
-        if let Some(Slice { cohort, rows }) = duties.slice {
+        if let Some(Slice { cohort, rows }) = slice {
             let (mut reader, kept) =
                 (Reader::new(Arc::clone(&step)), self.unread.len().saturating_sub(rows as usize));
             for (stream, rows) in self.unread.drain(kept..) {
@@ -172,6 +218,7 @@ impl Engine {
         }
         assert!(parcels.is_empty(), "the last stage sends nothing");
         self.errors.clear();
+        self.backlogs.clear();
         self.is_importing = false;
         let mut slowest = Duration::ZERO;
         for partition in 0..self.partitions.len() {
@@ -264,10 +311,14 @@ impl Engine {
         self.costs.change_bytes += outcome.changes.encoded_bytes();
         Arc::make_mut(&mut self.partitions[partition].1).apply(&outcome.changes);
         self.errors.extend(outcome.errors);
+        self.queues.extend(outcome.queues);
         for report in outcome.views {
             let count = self.counts.entry((report.cohort, report.id)).or_default();
             *count += report.row_delta;
-            self.is_importing |= report.is_importing;
+            self.is_importing |= report.is_importing || report.is_busy;
+            if let Some(backlog) = report.backlog {
+                *self.backlogs.entry(report.id).or_default() += backlog.rows;
+            }
             if self.catalog.filling(report.cohort).is_none() {
                 self.row_counts.insert(report.id, *count);
             }
@@ -278,7 +329,11 @@ impl Engine {
     /// A view's rows, or the error that its readers get.
     pub fn rows(&self, name: &str) -> Result<Vec<RecordBatch>> {
         let relation = self.catalog.find(name)?;
-        if let Some(error) = self.errors.get(&relation.id) {
+        let behind = self.backlogs.contains_key(&relation.id).then(|| Backlog::error(name));
+        let (suspension, error) =
+            (self.catalog.suspended.get(&relation.id), self.errors.get(&relation.id));
+        let fault = error.filter(|error| error.code == SUSPENDED);
+        if let Some(error) = suspension.or(fault).or(behind.as_ref()).or(error) {
             return Err(error.clone());
         }
         let all: Vec<_> = (0..relation.columns.len()).collect();

@@ -63,7 +63,7 @@ fn views_that_are_filled_in_slices_match_their_queries() {
 }
 
 /// A stream `s`, a table `t`, and views of them with a `bucket` and a retention in minutes.
-fn world_with(views: &[(&str, Option<u32>, &str)]) -> World {
+pub fn world_with(views: &[(&str, Option<u32>, &str)]) -> World {
     let mut world = World::new(3);
     let script = "CREATE TABLE t (k int PRIMARY KEY, team int, bucket timestamptz);
                   CREATE TABLE s (ts timestamptz, k int, n int)";
@@ -89,7 +89,7 @@ fn minute(world: &mut World) {
     world.commit_and_check(MINUTE);
 }
 
-const BY_MINUTE: &str = "SELECT k, date_trunc('minute', ts) AS bucket, count(*) AS c, max(n) AS most FROM s GROUP BY 1, 2";
+pub const BY_MINUTE: &str = "SELECT k, date_trunc('minute', ts) AS bucket, count(*) AS c, max(n) AS most FROM s GROUP BY 1, 2";
 
 #[test]
 fn a_views_expired_rows_are_hidden_and_its_state_stops_growing() {

@@ -4,6 +4,7 @@
 //! `TIDEMARK_VIEW=name,...` runs only those views of `shapes.sql`.
 //! `TIDEMARK_POSTGRES=postgresql://...` has that server run the queries, instead of DataFusion.
 
+mod backlogs;
 mod bulk;
 mod cases;
 mod corrections;

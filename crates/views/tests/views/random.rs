@@ -13,6 +13,7 @@ use crate::world::World;
 
 const VIEWS: usize = 40;
 const EPOCHS: usize = 8;
+const STRAINED_EPOCHS: usize = 5;
 
 fn relation(table: &Table) -> Relation {
     let plain = format!("CREATE TABLE {} ({})", table.name, table.definition());
@@ -65,10 +66,13 @@ fn generated_views_match_their_queries() {
         }
         (1..EPOCHS).for_each(|_| epoch(&mut world, &generator.tables));
         empty += world.always_empty().len();
+        world.engine.is_strained = true;
+        (0..STRAINED_EPOCHS).for_each(|_| epoch(&mut world, &generator.tables));
         for _ in 0..3 {
             world.drop_some_views(3);
             epoch(&mut world, &generator.tables);
         }
+        world.catch_up_and_check();
     }
     assert!(empty * 3 < created * 2, "{empty} of {created} views never had a row");
 }

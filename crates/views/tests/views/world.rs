@@ -145,7 +145,10 @@ impl World {
             let expected = expected
                 .and_then(|rows| rows.into_iter().map(unexpired).collect::<Result<Vec<_>>>());
             let mut kept = expected.clone();
-            if !relation.is_stream() {
+            let is_held = self.engine.is_strained
+                && (self.engine.backlogs.contains_key(&relation.id)
+                    || self.engine.catalog.suspended.contains_key(&relation.id));
+            if !relation.is_stream() && !is_held {
                 let actual = self.engine.rows(name);
                 self.compare(&relation, &actual, &expected);
                 // Sums of floats may differ in their last bits, which must not reorder later views.
@@ -158,6 +161,13 @@ impl World {
             }
             contents.0.insert(name.clone(), (relation, kept));
         }
+    }
+
+    /// Lets all views catch up, and compares each with its query.
+    pub fn catch_up_and_check(&mut self) -> usize {
+        let epochs = self.engine.catch_up();
+        self.check();
+        epochs
     }
 
     pub fn has_postgres(&self) -> bool {

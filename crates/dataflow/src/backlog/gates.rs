@@ -1,0 +1,174 @@
+//! A plan's gates: where input can wait, and what suspension does to each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, Range};
+use std::sync::Arc;
+
+use tidemark_base::{ArrangementId, CohortId, RelationId};
+
+use super::{Layout, Unit};
+use crate::plan::errors_of;
+use crate::task::{READERS, Sender, Task, TaskId, Work};
+use crate::{Context, VertexId};
+
+/// A gate's position in its plan.
+pub(crate) type GateId = usize;
+
+/// Sets a cohort's queues apart from its vertices' arrangements.
+const QUEUE_BIT: u64 = 1 << 31;
+const KIND_SHIFT: u32 = 29;
+
+/// What names a queue within its cohort, in every plan.
+#[derive(Clone, Copy)]
+pub(crate) enum Name {
+    /// All that the cohort takes of a relation.
+    Source(RelationId),
+    View(RelationId),
+    Vertex(VertexId),
+    Unit(usize),
+}
+
+impl Name {
+    fn queue(self, cohort: CohortId) -> ArrangementId {
+        let (kind, number) = match self {
+            Self::Source(id) => (0, id.0.into()),
+            Self::View(id) => (1, id.0.into()),
+            Self::Vertex(id) => (2, id.0 as u64),
+            Self::Unit(number) => (3, number as u64),
+        };
+        let offset = number * u64::from(Context::ARRANGEMENTS);
+        assert!(offset < 1 << KIND_SHIFT, "a queue's number is out of range");
+        ArrangementId(errors_of(cohort).0 | QUEUE_BIT | kind << KIND_SHIFT | offset)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Mode {
+    Running,
+    /// Only suspended views need it, but it goes on until it has a backlog: doing its work is no
+    /// dearer than queueing its input, or the outcome depends on when it is done.
+    Coasting,
+    Paused,
+}
+
+#[derive(Debug)]
+pub(crate) struct Gate {
+    pub queue: ArrangementId,
+    pub task: TaskId,
+    /// One for each of the task's inputs.
+    pub layouts: Vec<Layout>,
+    /// The part of the task that it holds up, unless that is all of it.
+    pub unit: Option<Arc<Unit>>,
+    /// The views that rest on these are behind while it has a backlog.
+    pub delays: Vec<TaskId>,
+    pub is_strict: bool,
+    /// The task has work when `now()` moves.
+    pub follows_clock: bool,
+    pub mode: Mode,
+    /// The streams whose rows pass it on their way to a minimum, maximum or top.
+    pub feeds_extremes_of: Vec<RelationId>,
+}
+
+impl Gate {
+    pub fn new(cohort: CohortId, name: Name, task: TaskId, layouts: Vec<Layout>) -> Self {
+        Self {
+            queue: name.queue(cohort),
+            task,
+            layouts,
+            unit: None,
+            delays: vec![task],
+            is_strict: false,
+            follows_clock: false,
+            mode: Mode::Running,
+            feeds_extremes_of: Vec::new(),
+        }
+    }
+}
+
+/// In the order of their tasks.
+#[derive(Debug, Default)]
+pub(crate) struct Gates {
+    all: Vec<Gate>,
+    /// By task.
+    ranges: Vec<Range<GateId>>,
+    by_queue: BTreeMap<ArrangementId, GateId>,
+}
+
+impl Index<GateId> for Gates {
+    type Output = Gate;
+
+    fn index(&self, id: GateId) -> &Gate {
+        &self.all[id]
+    }
+}
+
+impl Gates {
+    pub fn push(&mut self, gate: Gate) {
+        self.all.push(gate);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Gate> {
+        self.all.iter()
+    }
+
+    pub fn find(&self, queue: &ArrangementId) -> Option<GateId> {
+        self.by_queue.get(queue).copied()
+    }
+
+    /// A combine has one for each unit, and any other task one at most.
+    pub fn of(&self, task: TaskId) -> Range<GateId> {
+        self.ranges[task].clone()
+    }
+
+    /// The gate that holds up all of a task.
+    pub fn before(&self, task: TaskId) -> Option<GateId> {
+        self.of(task).next().filter(|&id| self.all[id].unit.is_none())
+    }
+
+    /// Completes the gates once all tasks are known. `wanted` are the tasks that some view which is
+    /// not suspended rests on, and `timed` those whose changes pass the end of a view's retention.
+    pub fn index(
+        &mut self,
+        tasks: &[Task],
+        routes: &BTreeMap<RelationId, Vec<TaskId>>,
+        wanted: &BTreeSet<TaskId>,
+        timed: &BTreeSet<TaskId>,
+    ) {
+        self.all.sort_by_key(|gate| gate.task);
+        let first = |task| self.all.partition_point(|gate| gate.task < task);
+        self.ranges = (0..tasks.len()).map(|task| first(task)..first(task + 1)).collect();
+        self.by_queue = self.all.iter().zip(0..).map(|(gate, id)| (gate.queue, id)).collect();
+        let feeds_extremes = feeders_of_extremes(tasks);
+        for gate in &mut self.all {
+            let is_at_readers = tasks[gate.task].stage == READERS;
+            if gate.mode == Mode::Running && !gate.delays.iter().any(|it| wanted.contains(it)) {
+                let coasts = is_at_readers || gate.unit.is_some() || timed.contains(&gate.task);
+                gate.mode = if coasts { Mode::Coasting } else { Mode::Paused };
+            }
+            let feeds = match (&gate.unit, &tasks[gate.task].work) {
+                (Some(unit), _) => unit.has_extremes,
+                // Its rows may be of several widths, so a retraction may not meet its row.
+                (None, Work::Stream(_)) => true,
+                (None, _) => feeds_extremes[gate.task],
+            };
+            let streams =
+                routes.iter().filter(|(_, route)| route.binary_search(&gate.task).is_ok());
+            gate.feeds_extremes_of = streams.filter(|_| feeds).map(|(id, _)| *id).collect();
+        }
+    }
+}
+
+/// For each task, whether it is a reader's whose rows reach a minimum, maximum or top.
+fn feeders_of_extremes(tasks: &[Task]) -> Vec<bool> {
+    let mut feeds = vec![false; tasks.len()];
+    for (id, task) in tasks.iter().enumerate().rev().filter(|(_, task)| task.stage == READERS) {
+        if let Work::Send(Sender::Combine(combine)) = &task.work {
+            feeds[id] = !combine.tops.is_empty()
+                || combine.families.iter().any(|it| it.layout.extremes().next().is_some());
+        }
+        if feeds[id] {
+            task.inputs.iter().for_each(|&input| feeds[input] = true);
+        }
+    }
+    feeds
+}

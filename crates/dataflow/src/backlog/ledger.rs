@@ -1,0 +1,157 @@
+//! Which gates have a backlog in one partition, and how far each has come.
+//!
+//! A cohort stores `queue -> header` in one arrangement. Every epoch reads them all, which costs one
+//! empty scan while no view is behind.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{ArrangementId, CohortId, Result, Timestamp, codec as stored};
+use tidemark_state::{KeyRange, Next};
+
+use super::queue::{Extent, Queued, Slice};
+use super::{Gate, GateId, Mode};
+use crate::arrangement::Overlay;
+use crate::meter::Meter;
+use crate::plan::{cohort_of, errors_of};
+use crate::{Edits, Plan, codec};
+
+/// The first slice after a task was only suspended, and after it has overrun.
+const FIRST_SLICE_ROWS: u64 = 16 << 10;
+const CAUTIOUS_SLICE_ROWS: u64 = 64;
+/// Slices are sized to use this share of the limits, and change at most by these factors.
+const TARGET_LOAD: f64 = 0.7;
+const SHRINK: u64 = 8;
+const MAX_GROWTH: f64 = 16.0;
+
+/// One gate's backlog in one partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub since: Timestamp,
+    /// The `now()` at which the task last ran, unless it never has.
+    pub ran_at: Option<Timestamp>,
+    pub(super) waiting: Extent,
+    cursor: Vec<u8>,
+    slice_rows: u64,
+    pub(super) started: Option<Started>,
+    /// What its slices have made.
+    pub(super) made_bytes: u64,
+}
+
+/// A slice that an operator has paused in. Its rows are in the arrangement after the queue.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Started {
+    pub now: Timestamp,
+    pub bookmark: Vec<u8>,
+    pub rows: Extent,
+}
+
+impl Header {
+    pub fn new(since: Timestamp, ran_at: Option<Timestamp>) -> Self {
+        let (waiting, cursor, started, made_bytes) = Default::default();
+        Self { since, ran_at, waiting, cursor, slice_rows: FIRST_SLICE_ROWS, started, made_bytes }
+    }
+
+    /// For a task that has no clock, and that so many new rows were too much for.
+    pub fn overrun(since: Timestamp, rows: usize) -> Self {
+        let mut header = Self::new(since, None);
+        header.start_small(rows);
+        header
+    }
+
+    /// The rows that wait, and their size.
+    pub fn size(&self) -> (u64, u64) {
+        let started = self.started.as_ref().map_or_else(Extent::default, |it| it.rows);
+        (self.waiting.rows + started.rows, self.waiting.bytes + started.bytes)
+    }
+
+    pub fn is_clear(&self, gate: &Gate, now: Timestamp) -> bool {
+        self.waiting.rows == 0
+            && self.started.is_none()
+            && (!gate.follows_clock || self.ran_at == Some(now))
+    }
+
+    pub fn enqueue(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {
+        self.waiting.add(&mut overlay.arrangement(gate.queue), queued)
+    }
+
+    /// The next slice. The meter may stop it unless it is one group.
+    pub fn slice(&self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
+        let bytes = meter.room_for_slice(self.waiting.memory_bytes());
+        let queue = overlay.arrangement(gate.queue);
+        let slice = self.waiting.read(&queue, &self.cursor, self.slice_rows, bytes)?;
+        meter.allow_stop(slice.groups > 1);
+        Ok(slice)
+    }
+
+    /// Takes a slice off the queue, and sizes the next by the [load](Meter::load) of this one.
+    pub fn advance(&mut self, overlay: &Overlay, gate: &Gate, slice: &Slice, load: f64) {
+        self.waiting.remove(&mut overlay.arrangement(gate.queue), &slice.queued);
+        self.cursor.clone_from(&slice.next);
+        let factor = (TARGET_LOAD / load).clamp(1.0 / SHRINK as f64, MAX_GROWTH);
+        let rows = ((slice.queued.len() as f64 * factor) as u64).max(1);
+        self.slice_rows = if factor < 1.0 { rows } else { rows.max(self.slice_rows) };
+    }
+
+    /// A slice of so many rows was too much.
+    pub fn shrink(&mut self, rows: usize) {
+        self.slice_rows = (rows as u64 / SHRINK).max(1);
+    }
+
+    /// So many new rows were too much, by an unknown factor.
+    pub fn start_small(&mut self, rows: usize) {
+        self.slice_rows = (rows as u64 / SHRINK).clamp(1, CAUTIOUS_SLICE_ROWS);
+    }
+}
+
+fn ledger_of(cohort: CohortId) -> ArrangementId {
+    ArrangementId(errors_of(cohort).0 + 1)
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    stored: BTreeMap<ArrangementId, Header>,
+    pub headers: BTreeMap<GateId, Header>,
+    /// How many backlogs were being worked off as the epoch began.
+    pub active: u32,
+}
+
+impl Ledger {
+    pub fn load(plan: &Plan, overlay: &Overlay) -> Result<Self> {
+        let decode = |key: &[u8], value: &[u8]| {
+            let queue = u64::from_be_bytes(key.try_into().map_err(|_| codec::malformed())?);
+            Ok((ArrangementId(queue), stored::from_slice::<Header>(value)?))
+        };
+        let mut found = Vec::new();
+        for &cohort in &plan.cohorts {
+            overlay.arrangement(ledger_of(cohort)).scan(&[KeyRange::all()], |_, key, value| {
+                found.push(decode(key, value));
+                Next::Continue
+            })?;
+        }
+        let stored: BTreeMap<_, _> = found.into_iter().collect::<Result<_>>()?;
+        // The others are of gates that no view needs any more.
+        let planned =
+            |(queue, header): (_, &Header)| Some((plan.gates.find(queue)?, header.clone()));
+        let headers: BTreeMap<_, _> = stored.iter().filter_map(planned).collect();
+        let active = headers.keys().filter(|&&id| plan.gates[id].mode == Mode::Running).count();
+        Ok(Self { stored, headers, active: active as u32 })
+    }
+
+    /// Stores the headers that have changed, and forgets those of the gates that have caught up.
+    pub fn save(&mut self, plan: &Plan, overlay: &Overlay, now: Timestamp) {
+        self.headers.retain(|&id, header| !header.is_clear(&plan.gates[id], now));
+        let mut edits = BTreeMap::<CohortId, Edits>::new();
+        for (&id, header) in &self.headers {
+            let queue = plan.gates[id].queue;
+            if self.stored.remove(&queue).as_ref() != Some(header) {
+                let edits = edits.entry(cohort_of(queue)).or_default();
+                edits.put(&queue.0.to_be_bytes(), &stored::to_vec(header));
+            }
+        }
+        for queue in std::mem::take(&mut self.stored).into_keys() {
+            edits.entry(cohort_of(queue)).or_default().delete(&queue.0.to_be_bytes());
+        }
+        edits.into_iter().for_each(|(id, edits)| overlay.arrangement(ledger_of(id)).write(edits));
+    }
+}

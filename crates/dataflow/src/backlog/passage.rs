@@ -1,0 +1,183 @@
+//! One epoch at the gate of an owner's task: what the task is given, and what is left to wait.
+
+use std::sync::Arc;
+
+use tidemark_base::{ArrangementId, Error, Result, Timestamp};
+use tidemark_catalog::SUSPENDED;
+
+use super::ledger::Started;
+use super::queue::{Extent, Slice};
+use super::{Gate, Header, Mode, Queued};
+use crate::arrangement::Overlay;
+use crate::meter::Meter;
+use crate::task::{Flow, Flows};
+use crate::{Batch, Errors, Step};
+
+/// Under what conditions a task runs.
+pub(crate) struct Terms {
+    pub meter: Meter,
+    pub now: Timestamp,
+    pub previous_now: Option<Timestamp>,
+    /// Where an operator paused in these inputs: before it runs, and after.
+    pub bookmark: Option<Vec<u8>>,
+}
+
+/// What becomes of a task's run.
+pub(crate) enum Verdict {
+    Kept,
+    /// Its output, errors and edits must be discarded.
+    Undone,
+}
+
+/// Where the rows that a task was given came from.
+enum Given {
+    New(Flows),
+    Slice(Slice),
+    Started(Queued),
+}
+
+pub(crate) struct Passage<'a> {
+    step: &'a Step,
+    overlay: &'a Overlay,
+    gate: &'a Gate,
+    pub header: Option<Header>,
+    /// Raised by the groups that were queued as rows.
+    pub errors: Errors,
+    /// Why the task's views are to be suspended.
+    pub fault: Option<Error>,
+    given: Option<Given>,
+}
+
+impl<'a> Passage<'a> {
+    pub fn new(
+        step: &'a Step,
+        overlay: &'a Overlay,
+        gate: &'a Gate,
+        header: Option<Header>,
+    ) -> Self {
+        Self { step, overlay, gate, header, errors: Errors::new(), fault: None, given: None }
+    }
+
+    /// Takes the epoch's input, and gives what the task is to run on, if it is to run.
+    /// `follows_backlog` if a task before it is behind, and `active` backlogs share the limits.
+    pub fn admit(
+        &mut self,
+        flows: Flows,
+        terms: &mut Terms,
+        follows_backlog: bool,
+        active: u32,
+    ) -> Result<Option<Flows>> {
+        let Self { step, overlay, gate, .. } = *self;
+        let must_wait = gate.is_strict && follows_backlog;
+        if self.header.is_none() && gate.mode != Mode::Paused && !must_wait {
+            flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
+            terms.meter.allow_stop(true);
+            self.given = Some(Given::New(flows.clone()));
+            return Ok(Some(flows));
+        }
+        terms.meter = Meter::for_slice(&step.allowance, active);
+        flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
+        let queued = self.encode(&flows)?;
+        let header = self.header.get_or_insert_with(|| Header::new(step.now, terms.previous_now));
+        header.enqueue(overlay, gate, &queued)?;
+        terms.previous_now = header.ran_at;
+        let given = match &header.started {
+            _ if gate.mode != Mode::Running => return Ok(None),
+            Some(Started { now, bookmark, rows }) => {
+                (terms.now, terms.bookmark) = (*now, Some(bookmark.clone()));
+                let queue = overlay.arrangement(started_rows(gate));
+                Given::Started(rows.read(&queue, &[], u64::MAX, usize::MAX)?.queued)
+            }
+            None if must_wait => return Ok(None),
+            None => Given::Slice(header.slice(overlay, gate, &terms.meter)?),
+        };
+        let (Given::Slice(Slice { queued, .. }) | Given::Started(queued)) =
+            self.given.insert(given)
+        else {
+            unreachable!("these rows are from a queue")
+        };
+        let decode = |(input, layout): (usize, &super::Layout)| {
+            let rows = Some(layout.decode(input, queued)?).filter(|rows| !rows.is_empty());
+            Ok(rows.map(|rows| Arc::new(Flow::Rows(rows))))
+        };
+        gate.layouts.iter().enumerate().map(decode).collect::<Result<_>>().map(Some)
+    }
+
+    /// Takes note of how the task's run on what was admitted has ended.
+    pub fn settle(&mut self, terms: &mut Terms, fault: Option<Error>) -> Result<Verdict> {
+        let Self { step, overlay, gate, .. } = *self;
+        let (given, is_undone) = (self.given.take(), fault.is_some() || terms.meter.has_stopped());
+        let queued = match &given {
+            Some(Given::New(_)) if !is_undone && terms.bookmark.is_none() => {
+                return Ok(Verdict::Kept);
+            }
+            Some(Given::New(flows)) => self.encode(flows)?,
+            _ => Queued::default(),
+        };
+        self.fault = fault;
+        let header = self.header.get_or_insert_with(|| Header::new(step.now, terms.previous_now));
+        if is_undone {
+            match given {
+                Some(Given::New(_)) => header.start_small(queued.len()),
+                Some(Given::Slice(slice)) => header.shrink(slice.queued.len()),
+                _ => {}
+            }
+            return header.enqueue(overlay, gate, &queued).map(|()| Verdict::Undone);
+        }
+        let queued = match given {
+            Some(Given::Slice(slice)) => {
+                header.advance(overlay, gate, &slice, terms.meter.load());
+                slice.queued
+            }
+            Some(Given::Started(queued)) => queued,
+            _ => queued,
+        };
+        let queue = &mut overlay.arrangement(started_rows(gate));
+        match (terms.bookmark.take(), &mut header.started) {
+            (Some(bookmark), Some(started)) => started.bookmark = bookmark,
+            (Some(bookmark), None) => {
+                let mut rows = Extent::default();
+                rows.add(queue, &queued)?;
+                header.started = Some(Started { now: terms.now, bookmark, rows });
+            }
+            (None, started) => {
+                started.take().into_iter().for_each(|mut it| it.rows.remove(queue, &queued));
+                header.ran_at = Some(terms.now);
+            }
+        }
+        header.made_bytes += terms.meter.made_bytes() as u64;
+        if header.made_bytes > step.allowance.limits.runaway_bytes {
+            let mib = std::mem::take(&mut header.made_bytes) >> 20;
+            let why = format!("catching up has made {mib} MiB of changes in one partition");
+            self.fault = Some(SUSPENDED.error(why));
+        }
+        Ok(Verdict::Kept)
+    }
+
+    /// Groups wait as the rows that they stand for.
+    fn encode(&mut self, flows: &Flows) -> Result<Queued> {
+        let mut queued = Queued::default();
+        for (input, (layout, flow)) in self.gate.layouts.iter().zip(flows).enumerate() {
+            match flow.as_deref() {
+                Some(Flow::Groups(groups)) => {
+                    groups.raise(&layout.kept, &mut self.errors)?;
+                    let versions = groups.rows_that_differ(&layout.kept, &[]);
+                    let weights = versions.iter().copied().map(crate::aggregate::groups::weight);
+                    let columns = groups.columns(&layout.kept, &versions)?;
+                    layout.encode(
+                        input,
+                        &Batch { columns, weights: weights.collect() },
+                        &mut queued,
+                    );
+                }
+                Some(flow) => layout.encode(input, flow.rows(), &mut queued),
+                None => {}
+            }
+        }
+        Ok(queued)
+    }
+}
+
+fn started_rows(gate: &Gate) -> ArrangementId {
+    ArrangementId(gate.queue.0 + 1)
+}

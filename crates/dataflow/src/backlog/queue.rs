@@ -1,0 +1,210 @@
+//! Rows that wait, as a multiset in one arrangement.
+//!
+//! An entry is `input | group | row -> weight`. A long row is in the value instead, after the weight,
+//! and its digest in the key. The rows of one *group* are never split between two slices.
+
+use arrow::array::new_null_array;
+use arrow::datatypes::DataType;
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+use tidemark_base::Result;
+use tidemark_state::{KeyRange, Next, RunBuilder};
+
+use crate::order::Order;
+use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
+
+const LONGEST_KEY_ROW_BYTES: usize = 128;
+/// Set in a key's first byte if a group follows.
+const GROUPED: u8 = 0x80;
+/// What a row takes in memory besides its values.
+const ROW_OVERHEAD_BYTES: usize = 32;
+
+/// How the rows of one input of a task are queued.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout {
+    pub types: Vec<DataType>,
+    /// The columns that the task reads, ascending. The others come back as NULL.
+    pub kept: Vec<usize>,
+    /// The columns that make a group. Without them each row is one.
+    pub group: Option<Vec<usize>>,
+}
+
+/// Some entries of a queue.
+#[derive(Default)]
+pub(crate) struct Queued {
+    pub keys: ByteRows,
+    /// Empty for a row that is in its key.
+    pub long_rows: ByteRows,
+    pub weights: Vec<i64>,
+}
+
+/// The size of a queue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+/// Entries that were read from a queue, and are still in it.
+#[derive(Default)]
+pub(crate) struct Slice {
+    pub queued: Queued,
+    pub groups: usize,
+    /// Where the next slice starts, so that no scan goes over what the last ones deleted.
+    pub next: Vec<u8>,
+}
+
+impl Layout {
+    pub fn whole(types: Vec<DataType>) -> Self {
+        Self { kept: (0..types.len()).collect(), types, group: None }
+    }
+
+    pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {
+        let groups = self.group.as_ref().map(|it| codec::encode_keys(&rows.select(it), rows.len()));
+        let values = codec::encode_values(&rows.select(&self.kept), rows.len());
+        for (index, row) in values.iter().enumerate() {
+            let is_long = row.len() > LONGEST_KEY_ROW_BYTES;
+            queued.keys.push_with(|key| {
+                key.push(input as u8 | if groups.is_some() { GROUPED } else { 0 });
+                groups.iter().for_each(|groups| codec::put_bytes(key, groups.get(index)));
+                match is_long {
+                    true => key.extend_from_slice(digest(&SHA256, row).as_ref()),
+                    false => key.extend_from_slice(row),
+                }
+            });
+            queued.long_rows.push(if is_long { row } else { &[] });
+        }
+        queued.weights.extend(&rows.weights);
+    }
+
+    pub fn decode(&self, input: usize, queued: &Queued) -> Result<Batch> {
+        let (mut rows, mut weights) = (Vec::new(), Vec::new());
+        for (key, long_row, weight) in queued.iter() {
+            if key.first().is_some_and(|first| usize::from(first & !GROUPED) == input) {
+                rows.push(if long_row.is_empty() { split(key)?.1 } else { long_row });
+                weights.push(weight);
+            }
+        }
+        let types: Vec<_> = self.kept.iter().map(|&column| self.types[column].clone()).collect();
+        // A table may have been given columns since.
+        let mut kept = RowLayout::new(&types, &[]).decode_padded(&mut rows)?.into_iter();
+        let column = |(column, data_type)| {
+            let own = self.kept.binary_search(&column).ok().and_then(|_| kept.next());
+            own.unwrap_or_else(|| new_null_array(data_type, weights.len()))
+        };
+        Ok(Batch::new(self.types.iter().enumerate().map(column).collect(), weights))
+    }
+}
+
+/// A key's group, and its row or digest.
+fn split(key: &[u8]) -> Result<(&[u8], &[u8])> {
+    let (first, mut rest) = key.split_first().ok_or_else(codec::malformed)?;
+    if first & GROUPED == 0 {
+        return Ok((key, rest));
+    }
+    codec::take_bytes(&mut rest)?;
+    Ok((&key[..key.len() - rest.len()], rest))
+}
+
+impl Queued {
+    pub fn len(&self) -> usize {
+        self.weights.len()
+    }
+
+    pub fn push(&mut self, key: &[u8], long_row: &[u8], weight: i64) {
+        self.keys.push(key);
+        self.long_rows.push(long_row);
+        self.weights.push(weight);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8], i64)> {
+        let entries = self.keys.iter().zip(self.long_rows.iter()).zip(&self.weights);
+        entries.map(|((key, long_row), &weight)| (key, long_row, weight))
+    }
+
+    fn size_of(&self, entry: usize) -> u64 {
+        (self.keys.get(entry).len() + self.long_rows.get(entry).len()) as u64
+    }
+}
+
+impl Extent {
+    /// About what the rows take once they are read.
+    pub fn memory_bytes(self) -> usize {
+        self.bytes as usize + self.rows as usize * ROW_OVERHEAD_BYTES
+    }
+
+    /// Adds to the queue of this size. A row and its retraction cancel.
+    pub fn add(&mut self, queue: &mut Arrangement, queued: &Queued) -> Result<()> {
+        let order = Order::of(&queued.keys);
+        let total = |equal: &[u32]| {
+            let weight: i64 = equal.iter().map(|&entry| queued.weights[entry as usize]).sum();
+            (weight != 0).then_some((equal[0] as usize, weight))
+        };
+        let totals: Vec<_> = order.groups().filter_map(total).collect();
+        let mut stored = vec![Ok(0); totals.len()];
+        if self.rows > 0 {
+            let keys: Vec<_> = totals.iter().map(|total| queued.keys.get(total.0)).collect();
+            queue.get_many(&keys, |at, mut value| stored[at] = codec::take_varint(&mut value))?;
+        }
+        let mut edits = RunBuilder::new();
+        for ((entry, added), stored) in totals.into_iter().zip(stored) {
+            let (key, stored) = (queued.keys.get(entry), stored?);
+            if stored + added == 0 {
+                edits.delete(key);
+                (self.rows, self.bytes) = (self.rows - 1, self.bytes - queued.size_of(entry));
+                continue;
+            }
+            edits.put_with(key, |value| {
+                codec::put_varint(value, stored + added);
+                value.extend_from_slice(queued.long_rows.get(entry));
+            });
+            if stored == 0 {
+                (self.rows, self.bytes) = (self.rows + 1, self.bytes + queued.size_of(entry));
+            }
+        }
+        queue.write_run(edits);
+        Ok(())
+    }
+
+    /// Deletes entries that were read from the queue of this size.
+    pub fn remove(&mut self, queue: &mut Arrangement, queued: &Queued) {
+        let mut edits = Edits::default();
+        for (entry, key) in queued.keys.iter().enumerate() {
+            edits.delete(key);
+            (self.rows, self.bytes) = (self.rows - 1, self.bytes - queued.size_of(entry));
+        }
+        queue.write(edits);
+    }
+
+    /// Reads whole groups of the queue of this size, at least one, from `start` on and around.
+    pub fn read(self, queue: &Arrangement, start: &[u8], rows: u64, bytes: usize) -> Result<Slice> {
+        let (mut slice, mut group, mut taken_bytes) = (Slice::default(), Vec::new(), 0);
+        let mut visit = |key: &[u8], mut value: &[u8]| {
+            let (own, taken) = (split(key)?.0, slice.queued.len() as u64);
+            if own != group {
+                if taken > 0 && (taken >= rows || taken_bytes >= bytes) {
+                    slice.next = own.to_vec();
+                    return Ok(Next::Stop);
+                }
+                own.clone_into(&mut group);
+                slice.groups += 1;
+            }
+            let weight = codec::take_varint(&mut value)?;
+            slice.queued.push(key, value, weight);
+            taken_bytes += key.len() + value.len() + ROW_OVERHEAD_BYTES;
+            Ok(if taken + 1 == self.rows { Next::Stop } else { Next::Continue })
+        };
+        let after = KeyRange { start: start.to_vec(), end: None };
+        let before = KeyRange { start: Vec::new(), end: Some(start.to_vec()) };
+        let mut next = Ok(if self.rows == 0 { Next::Stop } else { Next::Continue });
+        for range in [after, before] {
+            if next == Ok(Next::Continue) && range.reaches(&range.start) {
+                queue.scan(&[range], |_, key, value| {
+                    next = visit(key, value);
+                    next.as_ref().map_or(Next::Stop, |next| *next)
+                })?;
+            }
+        }
+        next.map(|_| slice)
+    }
+}

@@ -1,0 +1,87 @@
+//! How much one task may do in one epoch before it leaves the rest to its [backlog](crate::backlog).
+//!
+//! Work in proportion to a task's input is free, since the epoch's width bounds that. The limits are
+//! on what goes beyond: a slow expression, or a row that becomes many.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_base::{Budget, Reservation};
+
+/// What a task makes is held about this many times over, until its epoch is staged: as rows, as
+/// letters, as edits and as log entries.
+const COPIES: usize = 8;
+/// More would make the tasks that take it, and staging, hold the epoch up.
+const MAX_BYTES: usize = 16 << 20;
+/// Each task that overruns leaves less time for the next, down to this fraction.
+const MAX_CPU_DIVISOR: u32 = 5;
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The CPU time of one expression or operator, and what it gets more for each new row.
+    pub cpu: Duration,
+    pub cpu_per_row: Duration,
+    /// A task may always make this much, this much for each row, and this many times its input.
+    pub free_bytes: usize,
+    pub free_bytes_per_row: usize,
+    pub free_growth: usize,
+    /// How much more it may make, if `memory` has room.
+    pub bytes: usize,
+    pub memory: Budget,
+    /// A task whose one backlog has made this much in one partition suspends its views.
+    pub runaway_bytes: u64,
+}
+
+impl Limits {
+    /// For a node that owns so many partitions. One view gets at most half of `memory`.
+    pub fn within(memory: Budget, partitions: usize) -> Self {
+        Self {
+            cpu: Duration::from_millis(400),
+            cpu_per_row: Duration::from_micros(1),
+            free_bytes: 256 << 10,
+            free_bytes_per_row: 128,
+            free_growth: 4,
+            bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 2 / partitions.max(1)),
+            memory,
+            runaway_bytes: 16 << 30,
+        }
+    }
+}
+
+impl Default for Limits {
+    /// Those of an engine that runs outside a node. They never depend on time.
+    fn default() -> Self {
+        let memory = Budget::new("views' changes", usize::MAX / 2);
+        Self { cpu: Duration::from_secs(86_400), ..Self::within(memory, 1) }
+    }
+}
+
+/// One attempt's use of the limits on one node.
+#[derive(Debug)]
+pub(crate) struct Allowance {
+    pub limits: Limits,
+    overruns: AtomicU32,
+    reserved: Mutex<Reservation>,
+}
+
+impl Allowance {
+    pub fn new(limits: Limits) -> Arc<Self> {
+        let reserved = Mutex::new(limits.memory.charge(0));
+        Arc::new(Self { limits, overruns: AtomicU32::new(0), reserved })
+    }
+
+    pub fn cpu(&self) -> Duration {
+        self.limits.cpu / MAX_CPU_DIVISOR.min(1 + self.overruns.load(Relaxed))
+    }
+
+    pub fn note_overrun(&self) {
+        self.overruns.fetch_add(1, Relaxed);
+    }
+
+    /// Sets memory aside, until the attempt ends, for rows of this size.
+    pub fn reserve(&self, bytes: usize) -> bool {
+        self.reserved.lock().try_grow(bytes.saturating_mul(COPIES)).is_ok()
+    }
+}

@@ -1,0 +1,383 @@
+//! One task's turn at an owner: through its gate, its work, and handing on its flow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_base::{
+    ArrangementId, Code, Error, PartitionId, Result, WriteAt, codec as stored, env,
+};
+use tidemark_catalog::SUSPENDED;
+
+use crate::aggregate::{Combine, Gathered, Groups, rollup};
+use crate::arrangement::Overlay;
+use crate::backlog::{Clocks, Ledger, Passage, Terms, Verdict, combine_at_owner};
+use crate::correct::{Mending, mend_top};
+use crate::mail::{Address, Inbox, Letters, Outbox, Port};
+use crate::meter::Meter;
+use crate::plan::errors_of;
+use crate::report::Tally;
+use crate::task::{BATCH_ROWS, Flow, Flows, Sender, Task, TaskId, Work, post_rows, receive_rows};
+use crate::{Batch, Context, Errors, Step, errors};
+
+pub(crate) fn store_errors(overlay: &Overlay, task: &Task, raised: &Errors) -> Result<()> {
+    match (task.cohort, task.site) {
+        _ if raised.is_empty() => Ok(()),
+        (Some(cohort), Some(site)) => {
+            errors::store(&mut overlay.arrangement(errors_of(cohort)), site, raised)
+        }
+        _ => Err(Error::internal("a task without a site raised an error")),
+    }
+}
+
+/// A stage, as the threads that run its tasks see it.
+pub(crate) struct Tasks<'a> {
+    pub step: &'a Step,
+    pub partition: PartitionId,
+    pub overlay: &'a Overlay,
+    pub rejected: &'a BTreeSet<WriteAt>,
+    pub clocks: &'a Clocks,
+    pub shared: Mutex<Shared<'a>>,
+}
+
+/// What tasks hand to each other. Its lock also guards the stored errors, which a cohort shares.
+pub(crate) struct Shared<'a> {
+    pub inbox: &'a mut Inbox,
+    pub flows: &'a mut Flows,
+    pub consumers: &'a mut [u32],
+    pub tally: &'a mut Tally,
+    pub mendings: BTreeMap<ArrangementId, Mending>,
+    pub ledger: &'a mut Ledger,
+    pub is_behind: &'a mut [bool],
+}
+
+/// What a task's work leaves.
+#[derive(Default)]
+struct Output {
+    flow: Option<Flow>,
+    errors: Errors,
+}
+
+impl Shared<'_> {
+    /// The last task to take a flow gets it for its own.
+    fn take_flow(&mut self, task: TaskId) -> Option<Arc<Flow>> {
+        self.consumers[task] -= 1;
+        if self.consumers[task] == 0 { self.flows[task].take() } else { self.flows[task].clone() }
+    }
+}
+
+impl Tasks<'_> {
+    pub fn run(&self, id: TaskId, outbox: &mut Outbox) -> Result<()> {
+        let Self { step, .. } = self;
+        let (task, mut shared) = (&step.plan.tasks[id], self.shared.lock());
+        let flows: Flows = task.inputs.iter().map(|&input| shared.take_flow(input)).collect();
+        let follows_backlog = task.passes_on(shared.is_behind);
+        shared.is_behind[id] |= follows_backlog;
+        let mut mending = shared.mendings.remove(&task.state);
+        drop(shared);
+        let mut terms = Terms {
+            meter: Meter::new(&step.allowance),
+            now: step.now,
+            previous_now: (!step.is_new(id)).then_some(step.previous_now),
+            bookmark: None,
+        };
+        let started = terms.meter.stopwatch();
+        let mut work = |flows, terms: &mut Terms, outbox: &mut Outbox| {
+            self.isolated(task, || self.work(id, flows, terms, &mut mending, outbox))
+        };
+        let Output { flow, errors } = match step.plan.gates.before(id) {
+            Some(_) => self.pass_gate(id, (flows, follows_backlog), &mut terms, outbox, work)?,
+            None => work(flows, &mut terms, outbox)?.unwrap_or_else(|bug| {
+                self.shared.lock().tally.lose(id, bug);
+                Output::default()
+            }),
+        };
+        let row_delta = match (&task.work, &flow) {
+            (Work::View { .. }, Some(flow)) => flow.rows().weights.iter().sum(),
+            _ => 0,
+        };
+        let is_empty = |flow: &Flow| matches!(flow, Flow::Rows(rows) if rows.is_empty());
+        let flow = flow.filter(|flow| step.plan.consumers[id] > 0 && !is_empty(flow));
+
+        let mut shared = self.shared.lock();
+        store_errors(self.overlay, task, &errors)?;
+        shared.mendings.extend(mending.map(|mending| (task.state, mending)));
+        shared.inbox.receive_own(outbox, self.partition)?;
+        shared.flows[id] = flow.map(Arc::new);
+        shared.tally.row_deltas[id] = row_delta;
+        shared.tally.charge(&step.plan, terms.meter.charges(id, started.elapsed()));
+        Ok(())
+    }
+
+    /// The inner error is one for which the task's views are suspended, and the attempt spared.
+    fn isolated(
+        &self,
+        task: &Task,
+        work: impl FnOnce() -> Result<Output>,
+    ) -> Result<Result<Output>> {
+        let isolates_bugs = self.step.duties.isolates_bugs && task.cohort.is_some();
+        match if isolates_bugs { env::contain(work) } else { work() } {
+            Err(error)
+                if error.code == SUSPENDED || isolates_bugs && error.code == Code::INTERNAL =>
+            {
+                Ok(Err(SUSPENDED.error(error.message)))
+            }
+            outcome => outcome.map(Ok),
+        }
+    }
+
+    /// Does the task's `work` on what its gate admits.
+    fn pass_gate(
+        &self,
+        id: TaskId,
+        (flows, follows_backlog): (Flows, bool),
+        terms: &mut Terms,
+        outbox: &mut Outbox,
+        work: impl FnOnce(Flows, &mut Terms, &mut Outbox) -> Result<Result<Output>>,
+    ) -> Result<Output> {
+        let Self { step, overlay, .. } = self;
+        let (task, gate_id) = (&step.plan.tasks[id], step.plan.gates.of(id).start);
+        let (gate, mut shared) = (&step.plan.gates[gate_id], self.shared.lock());
+        let (header, active) = (shared.ledger.headers.remove(&gate_id), shared.ledger.active);
+        drop(shared);
+        let (mut passage, mut output) =
+            (Passage::new(step, overlay, gate, header), Output::default());
+        if let Some(flows) = passage.admit(flows, terms, follows_backlog, active)? {
+            let outcome = work(flows, terms, outbox)?;
+            match (passage.settle(terms, outcome.as_ref().err().cloned())?, outcome) {
+                (Verdict::Kept, Ok(kept)) => output = kept,
+                // A map's or view's state is another task's.
+                _ if matches!(task.work, Work::Map(_) | Work::View { .. }) => {}
+                _ => overlay.undo(task.state),
+            }
+        }
+        let Passage { header, errors, fault, .. } = passage;
+        errors.into_iter().for_each(|(it, weight)| *output.errors.entry(it).or_default() += weight);
+        if let Some(header) = header {
+            let is_behind = !header.is_clear(gate, step.now);
+            if is_behind && task.stage + 1 < step.stages() {
+                outbox.broadcast(Port::Behind.into(), &[], &stored::to_vec(&id));
+            }
+            let mut shared = self.shared.lock();
+            shared.is_behind[id] |= is_behind;
+            shared.ledger.headers.insert(gate_id, header);
+            fault.into_iter().for_each(|fault| shared.tally.suspend(id, fault));
+        }
+        Ok(output)
+    }
+
+    fn work(
+        &self,
+        id: TaskId,
+        flows: Flows,
+        terms: &mut Terms,
+        mending: &mut Option<Mending>,
+        outbox: &mut Outbox,
+    ) -> Result<Output> {
+        let (step, task) = (self.step, &self.step.plan.tasks[id]);
+        let expiry_clock = self.clocks.of(step, task.state);
+        let context = Context {
+            overlay: self.overlay,
+            meter: &terms.meter,
+            bookmark: &mut terms.bookmark,
+            mending: mending.take(),
+            first_arrangement: task.state,
+            errors: Errors::new(),
+            partition: self.partition,
+            partitions: step.partitions,
+            now: terms.now,
+            expiry_clock,
+            expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(expiry_clock)),
+            oldest: None,
+            previous_now: terms.previous_now,
+        };
+        let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
+        let flow = turn.run()?;
+        *mending = turn.context.mending;
+        if let Some(oldest) = turn.context.oldest {
+            self.shared.lock().tally.oldest.insert(id, oldest);
+        }
+        Ok(Output { flow, errors: turn.context.errors })
+    }
+
+    /// Combines new rows, and slices of its units' backlogs.
+    fn combine(
+        &self,
+        (combine, id): (&Arc<Combine>, TaskId),
+        rows: Option<&Batch>,
+        meter: &Meter,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        let (gates, mut shared) = (self.step.plan.gates.of(id), self.shared.lock());
+        let mut headers = shared.ledger.headers.extract_if(gates, |_, _| true).collect();
+        let backlogs = (&mut headers, shared.ledger.active);
+        drop(shared);
+        let state = (self.step, self.overlay);
+        let slices = combine_at_owner(state, (combine, id), rows, backlogs, meter, outbox);
+        self.shared.lock().ledger.headers.extend(headers);
+        slices?.iter().for_each(|slice| meter.absorb(slice));
+        Ok(())
+    }
+
+    fn letters(&self, task: TaskId, port: usize) -> Letters {
+        self.shared.lock().inbox.take(Address::new(task, port))
+    }
+}
+
+/// What one task works with.
+struct Turn<'a, 'b> {
+    id: TaskId,
+    task: &'a Task,
+    context: Context<'a>,
+    tasks: &'a Tasks<'b>,
+    outbox: &'a mut Outbox,
+    /// One for each of its inputs.
+    flows: Flows,
+}
+
+impl Turn<'_, '_> {
+    fn run(&mut self) -> Result<Option<Flow>> {
+        let Task { work, inputs, types, .. } = self.task;
+        let (is_new, context) = (self.is_new(), &mut self.context);
+        let flow = |input: usize| self.flows.get(input).and_then(Option::as_deref);
+        let Tasks { step, rejected, .. } = self.tasks;
+        let letters =
+            |port| Some(self.tasks.letters(inputs[0], port)).filter(|letters| !letters.is_empty());
+        let rows = match (work, flow(0)) {
+            (Work::Table(table), _) => {
+                let letters = self.tasks.letters(self.id, 0);
+                table.apply(&mut context.arrangement(0), &letters, rejected, step.epoch)?
+            }
+            (Work::SlicedImport(import), _) => {
+                let changes = self.flows.last().and_then(Option::as_deref);
+                import.run(context, changes, step.slice_rows(self.task))?.narrowed(types.len())
+            }
+            (Work::Import(stored), _) if is_new => {
+                stored.all_rows(&context.overlay.arrangement(stored.state))?.narrowed(types.len())
+            }
+            (Work::Import(_), Some(input)) => input.rows().clone().narrowed(types.len()),
+            (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
+            (Work::Map(mapper), Some(input)) => input.map(
+                mapper,
+                &mapper.all_columns(),
+                &mut context.errors,
+                Some(context.meter),
+            )?,
+            (Work::View { stored, is_imported, .. }, Some(input)) => {
+                let wanted = if *is_imported {
+                    stored.mapper.all_columns()
+                } else {
+                    stored.mapper.computed_columns()
+                };
+                input.map(&stored.mapper, &wanted, &mut context.errors, Some(context.meter))?
+            }
+            (Work::Union, _) => Batch::concat(
+                types,
+                (0..inputs.len()).filter_map(flow).map(|f| f.rows().clone()).collect(),
+            ),
+            (Work::Send(Sender::Rows(need)), Some(input)) => {
+                let from = Address::new(self.id, 0);
+                input
+                    .rows()
+                    .split(BATCH_ROWS)
+                    .for_each(|it| post_rows(&it, need, from, self.outbox));
+                return Ok(None);
+            }
+            (Work::Send(Sender::Combine(combine)), input) => {
+                let rows = input.map(Flow::rows);
+                self.tasks.combine((combine, self.id), rows, context.meter, self.outbox)?;
+                return Ok(None);
+            }
+            (Work::Receive, _) => {
+                let Some(letters) = letters(0) else { return Ok(None) };
+                receive_rows(types, &letters)?
+            }
+            (Work::Operator { operator, input_types }, _) => {
+                let rows = |(input, types): (usize, &Vec<_>)| {
+                    flow(input).map_or_else(|| Batch::empty(types), |f| f.rows().clone())
+                };
+                operator.run(context, input_types.iter().enumerate().map(rows).collect())?
+            }
+            (Work::Arrange(rows), Some(input)) => {
+                let kept = context.expiry.map(|expiry| expiry.unexpired(input.rows()));
+                let changes = kept.unwrap_or_else(|| Ok(input.rows().clone()))?;
+                rows.update(&mut context.arrangement(0), &changes)?;
+                changes
+            }
+            (Work::Top(ranking, port), _) => {
+                let letters = letters(*port).unwrap_or_default();
+                let mended = mend_top(context, &letters)?;
+                let (rows, weights) = ranking.update(&mut context.arrangement(0), &letters)?;
+                Batch::concat(
+                    types,
+                    mended.into_iter().chain([ranking.decode(&rows, weights)?]).collect(),
+                )
+            }
+            _ => return self.aggregate(),
+        };
+        Ok(Some(Flow::Rows(rows)))
+    }
+
+    fn is_new(&self) -> bool {
+        self.context.previous_now.is_none()
+    }
+
+    /// Runs the tasks that make groups. Any other that gets here has no input, and does nothing.
+    fn aggregate(&mut self) -> Result<Option<Flow>> {
+        let Task { work, inputs, .. } = self.task;
+        let (is_new, context) = (self.is_new(), &mut self.context);
+        let flow = |input: usize| self.flows.get(input).and_then(Option::as_deref);
+        let groups: Groups = match (work, flow(0)) {
+            (Work::Gather { family, layout }, _) => {
+                let letters = self.tasks.letters(inputs[0], *family);
+                let gather = || Ok(Flow::Gathered(Box::new(Gathered::new(layout, &letters)?)));
+                return (is_new || !letters.is_empty()).then(gather).transpose();
+            }
+            (Work::Merge(merge), Some(Flow::Gathered(family))) => merge.run(context, family)?,
+            (Work::Probe(rollups), facts) => {
+                rollups.probe(
+                    context,
+                    facts.map(Flow::groups),
+                    flow(1).map(Flow::rows),
+                    self.id,
+                    self.outbox,
+                )?;
+                return Ok(None);
+            }
+            (Work::RollupMerge { rollups, member }, _) => {
+                let letters =
+                    rollup::probe_ports(*member).map(|port| self.tasks.letters(inputs[0], port));
+                if !is_new && letters.iter().all(|letters| letters.is_empty()) {
+                    return Ok(None);
+                }
+                rollups.members[*member].merge(
+                    context,
+                    &letters,
+                    Address::new(self.id, 0),
+                    self.outbox,
+                )?
+            }
+            (Work::Rescan(rollups), _) => {
+                let requests: Vec<_> =
+                    inputs.iter().map(|&merge| self.tasks.letters(merge, 0)).collect();
+                return rollups.rescan(context, &requests, self.id, self.outbox).map(|()| None);
+            }
+            (Work::RollupRepair { rollups, member }, _) => {
+                let Some(merged) = self.flows[0].take() else { return Ok(None) };
+                let Some(Flow::Groups(mut groups)) = Arc::into_inner(merged) else {
+                    return Err(Error::internal(
+                        "a rollup's groups are shared before their repair",
+                    ));
+                };
+                rollups.members[*member].repair(
+                    context,
+                    &mut groups,
+                    &self.tasks.letters(inputs[1], *member),
+                )?;
+                *groups
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Flow::Groups(Box::new(groups))))
+    }
+}

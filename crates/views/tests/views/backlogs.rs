@@ -1,0 +1,223 @@
+//! Views that are suspended, or take a change in slices, while the others go on.
+
+use std::time::Duration;
+
+use tidemark_catalog::{Change, Op};
+use tidemark_dataflow::Limits;
+
+use crate::cases::{after_epoch, append, put, world_with};
+use crate::halvard::time;
+use crate::world::{World, batch_of};
+use crate::{life, shapes};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+const BEHIND: &str = "40001";
+const ROOM_BYTES: usize = 64 << 10;
+
+fn with_little_room(views: &[(&str, &str)]) -> World {
+    let mut world = world_with(views);
+    world.engine.limits = Limits { free_bytes: ROOM_BYTES, bytes: 0, ..Limits::default() };
+    world
+}
+
+fn without_time() -> Limits {
+    Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..Limits::default() }
+}
+
+/// Runs epochs until no view is behind. None may change much, and `other` is right in each.
+fn work_off(world: &mut World, (other, rows): (&str, &str)) {
+    let first = world.engine.epoch.0;
+    while !world.engine.backlogs.is_empty() {
+        assert_eq!(after_epoch(world, other), rows);
+        let bytes = world.engine.costs.change_bytes;
+        assert!(bytes < 32 * ROOM_BYTES, "an epoch changed {bytes} bytes");
+        assert!(world.engine.epoch.0 < first + 2000, "{:?}", world.engine.backlogs);
+    }
+    world.check();
+}
+
+#[test]
+fn views_of_many_shapes_are_right_whenever_they_have_caught_up() {
+    for seed in crate::seeds(1) {
+        let mut world = shapes::with_views(seed);
+        world.engine.is_strained = true;
+        let mut were_behind = std::collections::BTreeSet::new();
+        for _ in 0..2 {
+            for _ in 0..6 {
+                shapes::epoch(&mut world);
+                were_behind.extend(world.engine.backlogs.keys().copied());
+            }
+            world.catch_up_and_check();
+        }
+        assert!(were_behind.len() > 10, "only {} views were ever behind", were_behind.len());
+    }
+}
+
+#[test]
+fn one_changed_row_that_joins_many_is_worked_off_in_slices() {
+    let wide = "(SELECT id, repeat(n::text, 1000) AS note FROM t) t";
+    let mut world = with_little_room(&[
+        ("inner_join", &format!("SELECT s.n, note FROM s JOIN {wide} ON k = id")),
+        ("left_join", "SELECT s.n, f FROM s LEFT JOIN t ON k = id AND s.n % 3 > 0"),
+        ("full_join", "SELECT s.n, f FROM s FULL JOIN t ON k = id"),
+        ("semi_join", "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM s WHERE k = id AND s.n > t.n)"),
+        ("v", "SELECT count(*) AS n FROM s"),
+    ]);
+    append(&mut world, (0..4000).map(|n| (1, n)));
+    world.commit_and_check(SECOND);
+    for n in [1, 2] {
+        put(&mut world, 1, Some(n), n.into());
+        assert_eq!([after_epoch(&mut world, "v"), world.show("inner_join")], ["4000", BEHIND]);
+        // The row changes again while its last change is half done.
+        (0..4).for_each(|_| world.engine.commit(SECOND));
+    }
+    work_off(&mut world, ("v", "4000"));
+}
+
+#[test]
+fn a_join_of_many_rows_with_many_is_worked_off_in_slices() {
+    let mut world = with_little_room(&[
+        ("pairs", "SELECT p.n, q.n AS other FROM s p JOIN s q ON p.k = q.k"),
+        ("later", "SELECT count(*) AS n, max(n + other) AS most FROM pairs"),
+        ("v", "SELECT count(*) AS n FROM s"),
+    ]);
+    append(&mut world, (0..400).map(|n| (n % 4, n)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("later")], ["400", BEHIND]);
+    work_off(&mut world, ("v", "400"));
+    assert_eq!(world.show("later"), "40000 798");
+}
+
+#[test]
+fn rows_that_leave_a_window_of_time_at_once_do_so_in_slices() {
+    let mut world = with_little_room(&[
+        ("recent", "SELECT n FROM s WHERE ts > now() - interval '1 minute'"),
+        ("v", "SELECT count(*) AS n FROM s"),
+    ]);
+    append(&mut world, (0..30_000).map(|n| (1, n)));
+    world.commit_and_check(SECOND);
+    world.engine.commit(2 * MINUTE);
+    assert_eq!(world.show("recent"), BEHIND);
+    append(&mut world, [(1, -1)]);
+    work_off(&mut world, ("v", "30001"));
+}
+
+#[test]
+fn a_slow_call_delays_its_view_and_not_one_that_shares_its_groups() {
+    let slow =
+        "SELECT k, sum(length(n::text)) AS size, max(length(n::text)) AS most FROM s GROUP BY 1";
+    let mut world =
+        world_with(&[("slow", slow), ("v", "SELECT k, count(n) AS n FROM s GROUP BY 1")]);
+    append(&mut world, [(1, 7)]);
+    world.commit_and_check(SECOND);
+    let text = world.engine.planner.explain(&world.engine.catalog, world.engine.id("v")).unwrap();
+    assert!(text.contains("shared with 1 view"), "{text}");
+    world.engine.limits = without_time();
+    append(&mut world, (0..200).map(|n| (2, n)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("slow")], ["1 1, 2 200", BEHIND]);
+    work_off(&mut world, ("v", "1 1, 2 200"));
+    assert_eq!(world.show("slow"), "1 1 1, 2 490 3");
+}
+
+#[test]
+fn text_that_explodes_delays_only_the_views_that_read_it() {
+    let mut world = with_little_room(&[
+        ("rows", "SELECT repeat('x', n) AS x FROM s"),
+        ("longest", "SELECT k, max(repeat('x', n)) AS x FROM s GROUP BY 1"),
+        ("joined", "SELECT f, max(repeat('x', s.n)) AS x FROM s JOIN t ON k = id GROUP BY 1"),
+        ("keyed", "SELECT repeat('x', n) AS x FROM t"),
+        ("later", "SELECT count(x) AS n FROM longest"),
+        ("v", "SELECT f, count(*) AS n FROM s JOIN t ON k = id GROUP BY 1"),
+    ]);
+    append(&mut world, (0..200).map(|row| (1, 10_000 + row)));
+    world.insert(
+        "t",
+        (0..200).map(|id| vec![id.into(), (10_000 + id).into(), 0.5.into()]).collect(),
+    );
+    assert_eq!(after_epoch(&mut world, "v"), "0.5 200");
+    for view in ["rows", "longest", "joined", "keyed", "later"] {
+        assert_eq!(world.show(view), BEHIND, "{view}");
+    }
+    work_off(&mut world, ("v", "0.5 200"));
+}
+
+#[test]
+fn a_union_of_many_copies_takes_its_rows_in_slices() {
+    let copies = vec!["SELECT n FROM s"; 60].join(" UNION ALL ");
+    let mut world = with_little_room(&[("copies", &copies)]);
+    world.engine.shares_cohort = false;
+    world.create_view("v", "SELECT count(*) AS n FROM s");
+    append(&mut world, (0..20_000).map(|n| (1, n % 10)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("copies")], ["20000", BEHIND]);
+    world.engine.catch_up();
+    assert_eq!(world.engine.row_counts[&world.engine.id("copies")], 60 * 20_000);
+}
+
+#[test]
+fn a_row_that_is_deleted_while_it_waits_is_never_evaluated() {
+    let mut world = world_with(&[
+        ("rows", "SELECT n + 1 AS n FROM s"),
+        ("sums", "SELECT k, sum(n + 1) AS n FROM s GROUP BY 1"),
+    ]);
+    world.engine.limits = without_time();
+    append(&mut world, [(1, 1), (1, 2), (2, 3)]);
+    for view in ["rows", "sums"] {
+        world.engine.alter(Change::Pause(world.engine.id(view)));
+    }
+    world.engine.commit(SECOND);
+    world.engine.limits = Limits::default();
+    let doomed = world.tables.get_mut("s").unwrap().split_off(1);
+    let doomed = batch_of(world.engine.catalog.find("s").unwrap(), &doomed);
+    world.engine.write("s", Op::Delete { read_at: world.engine.epoch }, doomed);
+    world.engine.commit(SECOND);
+    // One row is left for each, and `sums` has yet to count its group.
+    assert_eq!(Vec::from_iter(world.engine.backlogs.values().copied()), [1, 2]);
+    world.catch_up_and_check();
+}
+
+#[test]
+fn a_join_that_never_ends_is_suspended_with_its_state_and_freed_when_dropped() {
+    let mut world = with_little_room(&[
+        ("pairs", "SELECT p.n, q.n AS other FROM s p JOIN s q ON p.k = q.k"),
+        ("heavy", "SELECT count(*) AS n FROM t, t t2, t t3, t t4, t t5, t t6, t t7, t t8, t t9"),
+    ]);
+    world.engine.limits.runaway_bytes = 4 * ROOM_BYTES as u64;
+    append(&mut world, (0..20_000).map(|n| (1, n)));
+    world.insert("t", (0..200).map(|id| vec![id.into(), 0.into(), 0.0.into()]).collect());
+    for view in ["pairs", "heavy"] {
+        assert!((0..20_000).any(|_| after_epoch(&mut world, view) == "53400"), "{view}");
+        world.engine.alter(Change::Pause(world.engine.id(view)));
+    }
+    world.delete("t", |row| row[0] > 1.into());
+    world.engine.alter(Change::Drop { ids: vec![world.engine.id("pairs")], cascade: false });
+    world.engine.catch_up();
+    assert_eq!(world.show("heavy"), "512");
+    assert!(world.engine.stored_entries() < 100);
+}
+
+/// `total` keeps what `by_minute` had, as in an unbroken run: all but the rows that came too late.
+#[test]
+fn rows_that_expire_in_a_view_while_it_is_held_up_still_reach_its_readers() {
+    let by_minute = life::BY_MINUTE.replace("count(*)", "sum(n + 0 * k)");
+    for held in ["by_minute", "total", "neither"] {
+        let mut world = life::world_with(&[("by_minute", Some(3), &by_minute)]);
+        world.create_view("total", "SELECT sum(c)::int AS c FROM by_minute");
+        world.engine.commit(SECOND);
+        match world.engine.catalog.find(held) {
+            Ok(view) => world.engine.alter(Change::Pause(view.id)),
+            Err(_) => world.engine.limits = without_time(),
+        }
+        for _ in 0..10 {
+            let row =
+                |age_s: i64| vec![time(world.engine.now.0 - age_s * 1_000_000), 1.into(), 1.into()];
+            let late = if held == "neither" { 6000 } else { 300 };
+            let rows = (0..20).map(row).chain([row(late)]).collect();
+            world.insert("s", rows);
+            world.engine.commit(MINUTE);
+            assert!(["53400", BEHIND].contains(&world.show("total").as_str()));
+        }
+        world.engine.limits = Limits::default();
+        world.engine.catch_up();
+        assert_eq!(world.show("total"), "200", "{held}");
+    }
+}
