@@ -232,6 +232,7 @@ impl Lane {
         let state = SessionStateBuilder::new()
             .with_config(config)
             .with_optimizer_rules(simplify::rules())
+            .with_physical_optimizer_rules(simplify::physical_rules())
             .with_runtime_env(environment.clone())
             .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
             .with_aggregate_functions(aggregates)

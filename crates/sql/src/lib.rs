@@ -16,7 +16,9 @@ mod types;
 pub mod value;
 mod view;
 
-pub use bind::{Action, Bound, Table, Tables, bind, undefined_table};
+pub use bind::{
+    Action, Bound, Table, Tables, as_subquery, bind, outer_references, undefined_table,
+};
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
@@ -24,7 +26,9 @@ pub use functions::{
     interpolate, is_recomputed, numerics_as_text, opaque, ordered_set, percentile_cont, ranking,
     recomputed,
 };
-pub use lower::{Arguments, compile, evaluate_constant, physical_expr};
+pub use lower::{
+    Arguments, compile, converted, evaluate_constant, fenced, only_row, physical_expr, weight,
+};
 pub use number::NumericSum;
 pub use parse::{MAX_SQL_BYTES, identifier, parse};
 pub use types::column_type;

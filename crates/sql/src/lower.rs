@@ -5,8 +5,10 @@
 
 use std::sync::{Arc, LazyLock};
 
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Volatility, lit,
@@ -101,6 +103,53 @@ pub(crate) fn checked(expr: Expr, returns: ColumnType) -> Expr {
         }
         other => other,
     }
+}
+
+/// A value as another type, as `CAST` gives it in UTC.
+pub fn converted(value: Expr, returns: ColumnType) -> Expr {
+    Function { kernel: Kernel::Cast { zone: Zone::UTC, explicit: true }, returns }.call(vec![value])
+}
+
+/// A scalar subquery's `value`, or an error where its count of `rows` is more than one.
+pub fn only_row(rows: Expr, value: Expr, value_type: &DataType) -> Result<Expr> {
+    let returns = ColumnType::holding(value_type)
+        .ok_or_else(|| Error::internal(format!("a subquery gives {value_type}")))?;
+    Ok(Function { kernel: Kernel::OnlyRow, returns }.call(vec![rows, value]))
+}
+
+pub(crate) fn check_one_row(counts: &ArrayRef) -> Result<()> {
+    let has_more = counts.as_primitive::<Int64Type>().iter().flatten().any(|rows| rows > 1);
+    if has_more { Err(crate::too_many_rows()) } else { Ok(()) }
+}
+
+/// A column's value, in whose place DataFusion never puts the column's definition: it moves no
+/// filter past a volatile call, and merges no projections if that would compute something twice.
+pub fn fenced(column: Expr, returns: ColumnType) -> Expr {
+    Function { kernel: Kernel::Opaque, returns }.call(vec![column.clone(), column])
+}
+
+/// How much work DataFusion has with an expression. That is its number of parts, but a `WHEN` counts
+/// twice, since asking whether a `CASE` can be NULL looks at it twice.
+#[recursive::recursive]
+pub fn weight(expr: &Expr, of_column: &dyn Fn(&Column) -> usize) -> usize {
+    let mut total: usize = match expr {
+        Expr::Column(column) => return of_column(column),
+        Expr::Alias(alias) => return weight(&alias.expr, of_column),
+        Expr::Case(case) => {
+            let arms = case.when_then_expr.iter();
+            let arms = arms.map(|(when, then)| {
+                weight(when, of_column).saturating_mul(2).saturating_add(weight(then, of_column))
+            });
+            let rest = case.expr.iter().chain(&case.else_expr).map(|it| weight(it, of_column));
+            return arms.chain(rest).fold(1, usize::saturating_add);
+        }
+        _ => 1,
+    };
+    let _never_fails = expr.apply_children(|part| {
+        total = total.saturating_add(weight(part, of_column));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    total
 }
 
 fn timestamp(time: Timestamp) -> Expr {

@@ -172,6 +172,7 @@ impl Builder<'_> {
             Op::Window { partition, calls } => {
                 self.window(&tree.inputs[0], partition, calls, needed)
             }
+            Op::Plan { .. } | Op::Group { .. } => unreachable!("only queries have these"),
         }
     }
 

@@ -20,6 +20,8 @@ use crate::tree::{JoinKind, Op, Tree, Types};
 pub const MAX_OPERATORS: usize = 1000;
 /// How deep a view's operators may nest. The rewrites recurse, on stacks of 2 MiB.
 const MAX_DEPTH: usize = 128;
+/// A query keeps no state, and is planned on stacks of 16 MiB. Its limits are this many times a view's.
+const QUERY_FACTOR: usize = 8;
 /// A larger expression is computed once, instead of being copied to each place that uses it.
 pub const MAX_INLINED_PARTS: usize = 64;
 
@@ -42,6 +44,10 @@ pub struct Converter {
     pub types: Types,
     /// The scopes of the queries that enclose the one at hand, innermost last.
     pub outer: Vec<Scope>,
+    /// Whether the trees become a query's plan again (`unnest`), and not a view's graph.
+    pub is_query: bool,
+    /// The number of the last column that was named for such a plan.
+    pub last_name: usize,
     operators: usize,
     /// How many operators of the plan enclose the one at hand.
     depth: usize,
@@ -54,26 +60,54 @@ impl Scope {
 }
 
 impl Converter {
+    pub fn for_queries() -> Self {
+        Self { is_query: true, ..Self::default() }
+    }
+
     /// Counts new operators against the view's limit.
     pub fn spend(&mut self, operators: usize) -> Result<()> {
         self.operators += operators;
-        if self.operators > MAX_OPERATORS {
-            let message = format!("the view needs more than {MAX_OPERATORS} operators");
-            return Err(Code::TOO_COMPLEX.error(message));
+        let (what, most) = match self.is_query {
+            true => ("query", MAX_OPERATORS * QUERY_FACTOR),
+            false => ("view", MAX_OPERATORS),
+        };
+        if self.operators > most {
+            return Err(
+                Code::TOO_COMPLEX.error(format!("the {what} needs more than {most} operators"))
+            );
         }
         Ok(())
+    }
+
+    fn check_depth(&self, depth: usize) -> Result<()> {
+        match self.is_query {
+            true if depth <= MAX_DEPTH * QUERY_FACTOR => Ok(()),
+            true => Err(Code::TOO_COMPLEX.error("the query's subqueries nest too deep")),
+            false => check_depth(depth),
+        }
+    }
+
+    /// Refuses a construct by name.
+    pub fn refuse(&self, construct: &str) -> Error {
+        match self.is_query {
+            true => Error::unsupported(format!("{construct}, in a correlated subquery,")),
+            false => refuse(construct),
+        }
     }
 
     pub fn query(&mut self, plan: &LogicalPlan) -> Result<Query> {
         self.spend(1)?;
         self.depth += 1;
-        check_depth(self.depth)?;
-        let query = self.operator(plan)?;
+        self.check_depth(self.depth)?;
+        let is_leaf = self.is_query
+            && !matches!(plan, LogicalPlan::EmptyRelation(_))
+            && tidemark_sql::outer_references(plan).is_empty();
+        let query = if is_leaf { self.leaf(plan)? } else { self.operator(plan)? };
         self.depth -= 1;
-        check_depth(query.tree.depth()).map(|()| query)
+        self.check_depth(query.tree.depth()).map(|()| query)
     }
 
-    fn operator(&mut self, plan: &LogicalPlan) -> Result<Query> {
+    pub fn operator(&mut self, plan: &LogicalPlan) -> Result<Query> {
         match plan {
             LogicalPlan::TableScan(scan) => self.scan(scan),
             LogicalPlan::Projection(node) => self.project(&node.input, &node.expr),
@@ -130,7 +164,7 @@ impl Converter {
                 })
             }
             Expr::ScalarFunction(call)
-                if call.func.signature().volatility == Volatility::Volatile =>
+                if !self.is_query && call.func.signature().volatility == Volatility::Volatile =>
             {
                 Err(refuse(format!("the volatile function {}()", call.name())))
             }
@@ -164,7 +198,9 @@ impl Converter {
     fn project(&mut self, input: &LogicalPlan, exprs: &[Expr]) -> Result<Query> {
         let (mut tree, scope) = self.input(input)?;
         let mut outputs = self.exprs(&mut tree, &scope, exprs)?;
-        for output in outputs.iter_mut().filter(|output| expr::size(output) > MAX_INLINED_PARTS) {
+        let is_kept =
+            |output: &Expr| expr::size(output) > MAX_INLINED_PARTS || output.is_volatile();
+        for output in outputs.iter_mut().filter(|output| is_kept(output)) {
             tree = tree.compute(std::slice::from_mut(output), &mut self.types)?;
         }
         Ok(Query { tree, outputs })
@@ -185,7 +221,11 @@ impl Converter {
         let (mut tree, scope) = self.input(&node.input)?;
         let keys = self.exprs(&mut tree, &scope, &node.group_expr)?;
         let calls = self.exprs(&mut tree, &scope, &node.aggr_expr)?;
-        self.group(tree, keys, calls)
+        if self.is_query {
+            self.query_group(tree, keys, calls)
+        } else {
+            self.group(tree, keys, calls)
+        }
     }
 
     fn join(&mut self, node: &df::Join) -> Result<Query> {
@@ -195,7 +235,7 @@ impl Converter {
             LogicalPlan::Subquery(subquery) => {
                 let scope =
                     Scope { schema: node.left.schema().clone(), outputs: left.outputs.clone() };
-                self.lateral(&left.tree, &scope, subquery)?
+                self.lateral(&mut left.tree, &scope, subquery)?
             }
             right => (self.query(right)?, Vec::new()),
         };
@@ -249,7 +289,7 @@ impl Converter {
                     return Ok(Some(value));
                 }
             }
-            Err(refuse("a subquery that refers to both sides of an outer join"))
+            Err(Error::unsupported("a subquery that refers to both sides of an outer join"))
         })
     }
 
@@ -284,7 +324,7 @@ impl Converter {
         Ok(Query { tree: Tree { op: Op::Union { columns, branches }, inputs }, outputs })
     }
 
-    fn columns_for(&mut self, schema: &DFSchema) -> Vec<usize> {
+    pub fn columns_for(&mut self, schema: &DFSchema) -> Vec<usize> {
         schema.fields().iter().map(|field| self.types.add(field.data_type().clone())).collect()
     }
 
@@ -292,7 +332,7 @@ impl Converter {
         let (Ok(SkipType::Literal(skip)), Ok(FetchType::Literal(limit))) =
             (node.get_skip_type(), node.get_fetch_type())
         else {
-            return Err(refuse("a LIMIT or OFFSET that is not a constant"));
+            return Err(self.refuse("a LIMIT, OFFSET or series whose length is not a constant"));
         };
         if skip == 0 && limit.is_none() {
             return self.query(&node.input);
@@ -386,7 +426,7 @@ fn is_subquery(expr: &Expr) -> bool {
     matches!(expr, Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_))
 }
 
-fn has_subquery(expr: &Expr) -> bool {
+pub fn has_subquery(expr: &Expr) -> bool {
     expr::any(expr, is_subquery)
 }
 

@@ -13,6 +13,7 @@ mod bucket;
 mod calls;
 mod cohort;
 mod convert;
+mod correlation;
 mod draft;
 mod eager;
 mod explain;
@@ -22,6 +23,7 @@ mod now;
 mod pushdown;
 mod subquery;
 mod tree;
+mod unnest;
 mod verdicts;
 
 use std::collections::BTreeMap;
@@ -36,6 +38,7 @@ use tidemark_sql::Zone;
 use crate::draft::Draft;
 use crate::explain::Explainer;
 use crate::normal::{Normal, normalize};
+pub use crate::unnest::unnest;
 
 /// How many catalogs' plans are kept: an epoch needs two, and readers of older epochs a few more.
 const CACHED_PLANS: usize = 8;

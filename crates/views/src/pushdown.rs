@@ -35,7 +35,7 @@ pub fn push_filters(tree: Tree, mut predicates: Vec<Expr>) -> Tree {
             below[0] = take(&mut predicates, |term| !uses_any(term, &added));
             op
         }
-        Op::Aggregate { ref keys, .. } if !keys.is_empty() => {
+        Op::Aggregate { ref keys, .. } | Op::Group { ref keys, .. } if !keys.is_empty() => {
             let ids = keys.iter().map(|&(id, _)| id).collect();
             let keys: Bindings = keys.iter().cloned().collect();
             // A now() filter keeps its input, and there are fewer groups than rows.
@@ -57,9 +57,9 @@ pub fn push_filters(tree: Tree, mut predicates: Vec<Expr>) -> Tree {
     Tree { op, inputs: inputs.collect() }.filter(predicates)
 }
 
-/// Removes and returns the terms that pass the test.
+/// Removes and returns the terms that pass the test. One with `random()` must stay where it is.
 pub fn take(terms: &mut Vec<Expr>, test: impl Fn(&Expr) -> bool) -> Vec<Expr> {
-    terms.extract_if(.., |term| test(term)).collect()
+    terms.extract_if(.., |term| test(term) && !term.is_volatile()).collect()
 }
 
 /// Whether the predicate discards every row in which `padded` are all NULL.

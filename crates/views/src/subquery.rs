@@ -1,4 +1,4 @@
-//! Subqueries as joins.
+//! Subqueries as joins, for views and for queries (`unnest`).
 //!
 //! A correlated subquery is computed once for each distinct value of the outer columns that it
 //! refers to (its *domain*), and joined back on those. Where the subquery equates each such column
@@ -18,10 +18,10 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_dataflow::Function;
 
 use crate::calls::{call, count};
-use crate::convert::{Converter, Query, Scope, refuse};
+use crate::convert::{Converter, Query, Scope};
 use crate::expr::{
-    Bindings, as_column, case, col, comparison, is_blurred_as_key, or_else, same, substitute,
-    substitute_all, uses_any, uses_now, uses_only,
+    Bindings, as_column, case, col, comparison, or_else, same, substitute, substitute_all,
+    uses_any, uses_now, uses_only,
 };
 use crate::pushdown::push_filters;
 use crate::tree::{Ids, JoinKind, Op, Tree};
@@ -55,13 +55,13 @@ impl Converter {
                 self.subquery_filter(tree, scope, left)
             }
             Expr::Exists(Exists { subquery, negated }) => {
-                let rows = self.rows_of(&tree, scope, subquery)?;
+                let rows = self.rows_of(&mut tree, scope, subquery)?;
                 let kind = if *negated == inverted { JoinKind::Semi } else { JoinKind::Anti };
                 Ok(tree.join(kind, rows.tree, rows.on))
             }
             Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
                 let value = self.expr(&mut tree, scope, expr)?;
-                let rows = self.rows_of(&tree, scope, subquery)?;
+                let rows = self.rows_of(&mut tree, scope, subquery)?;
                 let [equal, null_item, null_value] = rows.membership(value);
                 if *negated == inverted {
                     return Ok(tree.join(JoinKind::Semi, equal.tree, equal.on));
@@ -109,17 +109,20 @@ impl Converter {
     fn scalar(&mut self, tree: &mut Tree, scope: &Scope, subquery: &Subquery) -> Result<Expr> {
         let Query { tree: mut rows, mut outputs } = self.subquery(scope, subquery)?;
         let mut value = outputs.remove(0);
-        if !matches!(&rows.op, Op::Aggregate { keys, .. } if keys.is_empty()) {
+        if !is_total(&rows.op) {
             let value_type = self.types.of(&value)?;
             let calls = [count(Vec::new()), call(Function::Max, value, Vec::new(), &value_type)];
             let calls = calls.map(|call| (self.types.add(call.output.clone()), call));
-            value = only_row(col(calls[0].0), col(calls[1].0), value_type);
+            value = match self.is_query {
+                true => tidemark_sql::only_row(col(calls[0].0), col(calls[1].0), &value_type)?,
+                false => only_row(col(calls[0].0), col(calls[1].0), value_type),
+            };
             rows = Op::Aggregate { keys: Vec::new(), calls: calls.into() }.over(rows);
         }
         // The value is worked out above the join, from the totals of no rows where there is no match.
         let value = substitute(value, &counts_or_zero(&rows.op));
         let mut on = Vec::new();
-        if let Some(domain) = Domain::of(&rows, tree) {
+        if let Some(domain) = self.domain(&mut rows, tree)? {
             let bound;
             (rows, bound) = self.bind_unary(push_filters(rows, Vec::new()), &domain)?;
             on = pairing(bound);
@@ -131,13 +134,13 @@ impl Converter {
     /// A LATERAL subquery for all of `outer`'s rows at once, and the terms that pair it with them.
     pub fn lateral(
         &mut self,
-        outer: &Tree,
+        outer: &mut Tree,
         scope: &Scope,
         subquery: &Subquery,
     ) -> Result<(Query, Vec<Expr>)> {
         let Query { tree, mut outputs } = self.subquery(scope, subquery)?;
-        let tree = tree.compute(&mut outputs, &mut self.types)?;
-        let Some(domain) = Domain::of(&tree, outer) else {
+        let mut tree = tree.compute(&mut outputs, &mut self.types)?;
+        let Some(domain) = self.domain(&mut tree, outer)? else {
             return Ok((Query { tree, outputs }, Vec::new()));
         };
         let (tree, bound) = self.bind(push_filters(tree, Vec::new()), &domain)?;
@@ -153,19 +156,29 @@ impl Converter {
 
     /// The rows of a subquery of which only the existence matters. Its own WHERE becomes the
     /// join's condition.
-    fn rows_of(&mut self, outer: &Tree, scope: &Scope, subquery: &Subquery) -> Result<Paired> {
+    fn rows_of(&mut self, outer: &mut Tree, scope: &Scope, subquery: &Subquery) -> Result<Paired> {
         let Query { mut tree, outputs } = self.subquery(scope, subquery)?;
         let mut on = Vec::new();
         if let Op::Filter(predicates) = &mut tree.op {
             on = std::mem::take(predicates);
             tree = tree.inputs.remove(0);
         }
-        if let Some(domain) = Domain::of(&tree, outer) {
+        if let Some(domain) = self.domain(&mut tree, outer)? {
             let bound;
             (tree, bound) = self.bind(push_filters(tree, Vec::new()), &domain)?;
             on.extend(pairing(bound));
         }
         Ok(Paired { tree, on, outputs })
+    }
+
+    /// The domain of a subquery, if it refers to `outer` at all.
+    fn domain<'a>(
+        &mut self,
+        subquery: &mut Tree,
+        outer: &'a mut Tree,
+    ) -> Result<Option<Domain<'a>>> {
+        let columns = self.correlate(subquery, outer)?;
+        Ok((!columns.is_empty()).then(|| Domain { rows: narrowest(outer, &columns), columns }))
     }
 
     /// Computes `tree` for each row of the domain at once, and says which expressions over the
@@ -182,7 +195,7 @@ impl Converter {
         match &tree.op {
             Op::Join { .. } => self.bind_join(tree, domain),
             Op::Union { .. } => self.bind_union(tree, domain),
-            Op::Aggregate { keys, .. } if keys.is_empty() => self.bind_totals(tree, domain),
+            op if is_total(op) => self.bind_totals(tree, domain),
             _ => self.bind_unary(tree, domain),
         }
     }
@@ -210,7 +223,7 @@ impl Converter {
         };
         substitute_all(tree.op.exprs_mut(), &bound);
         match &mut tree.op {
-            Op::Aggregate { keys, .. } => {
+            Op::Aggregate { keys, .. } | Op::Group { keys, .. } => {
                 for inner in bound.values_mut() {
                     let id = self.types.add_for(inner)?;
                     keys.push((id, std::mem::replace(inner, col(id))));
@@ -227,9 +240,6 @@ impl Converter {
     fn values_of(&mut self, domain: &Domain) -> Result<(Tree, Bindings)> {
         self.spend(domain.rows.size())?;
         let columns = domain.columns.iter().copied();
-        if columns.clone().any(|id| is_blurred_as_key(&col(id), &self.types)) {
-            return Err(refuse("a subquery that aggregates or limits by an outer interval"));
-        }
         let (mut rows, mut names) = (domain.rows.clone(), Bindings::new());
         rows.rename(&mut names, &mut self.types);
         let keys = columns.clone().map(|id| substitute(col(id), &names)).collect();
@@ -287,13 +297,7 @@ impl Converter {
     }
 }
 
-impl<'a> Domain<'a> {
-    /// The domain of a subquery, if it refers to `outer` at all.
-    fn of(subquery: &Tree, outer: &'a Tree) -> Option<Self> {
-        let columns = &subquery.outer_references() & &outer.columns();
-        (!columns.is_empty()).then(|| Domain { rows: narrowest(outer, &columns), columns })
-    }
-
+impl Domain<'_> {
     fn is_used_by(&self, tree: &Tree) -> bool {
         !tree.outer_references().is_disjoint(&self.columns)
     }
@@ -322,6 +326,11 @@ impl Paired {
             test
         })
     }
+}
+
+/// Whether it is an aggregate without keys.
+fn is_total(op: &Op) -> bool {
+    matches!(op, Op::Aggregate { keys, .. } | Op::Group { keys, .. } if keys.is_empty())
 }
 
 fn is_never_true(term: &Expr) -> bool {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Column, ExprSchema, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr};
 use tidemark_base::Result;
 use tidemark_catalog::{Kind, Relation};
 use tidemark_dataflow::Call;
@@ -78,6 +78,16 @@ pub enum Op {
     Union {
         columns: Vec<Id>,
         branches: Vec<Vec<Expr>>,
+    },
+    /// Only in a query: a part of its plan that refers to no outer row.
+    Plan {
+        plan: Arc<LogicalPlan>,
+        columns: Vec<Id>,
+    },
+    /// Only in a query: an aggregate whose calls are as they were bound.
+    Group {
+        keys: Vec<(Id, Expr)>,
+        calls: Vec<(Id, Expr)>,
     },
 }
 
@@ -154,7 +164,8 @@ impl Op {
 
     pub fn exprs(&self) -> Vec<&Expr> {
         match self {
-            Op::Scan { .. } | Op::Constant { .. } | Op::Clock(_) => Vec::new(),
+            Op::Scan { .. } | Op::Constant { .. } | Op::Clock(_) | Op::Plan { .. } => Vec::new(),
+            Op::Group { keys, calls } => keys.iter().chain(calls).map(|(_, expr)| expr).collect(),
             Op::Map(columns) => columns.iter().map(|(_, expr)| expr).collect(),
             Op::Filter(exprs) | Op::Join { on: exprs, .. } => exprs.iter().collect(),
             Op::Aggregate { keys, calls } => {
@@ -181,9 +192,11 @@ impl Op {
             named.iter_mut().map(|(id, _)| id)
         }
         match self {
-            Op::Scan { columns, .. } | Op::Constant { columns, .. } | Op::Union { columns, .. } => {
-                columns.iter_mut().collect()
-            }
+            Op::Scan { columns, .. }
+            | Op::Constant { columns, .. }
+            | Op::Union { columns, .. }
+            | Op::Plan { columns, .. } => columns.iter_mut().collect(),
+            Op::Group { keys, calls } => ids(keys).chain(ids(calls)).collect(),
             Op::Clock(id) | Op::Join { kind: JoinKind::Mark(id), .. } => vec![id],
             Op::Map(added) | Op::Window { calls: added, .. } => ids(added).collect(),
             Op::Aggregate { keys, calls } => ids(keys).chain(ids(calls)).collect(),
@@ -196,7 +209,10 @@ impl Op {
 
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
-            Op::Scan { .. } | Op::Constant { .. } | Op::Clock(_) => Vec::new(),
+            Op::Scan { .. } | Op::Constant { .. } | Op::Clock(_) | Op::Plan { .. } => Vec::new(),
+            Op::Group { keys, calls } => {
+                keys.iter_mut().chain(calls).map(|(_, expr)| expr).collect()
+            }
             Op::Map(columns) => columns.iter_mut().map(|(_, expr)| expr).collect(),
             Op::Filter(exprs) | Op::Join { on: exprs, .. } => exprs.iter_mut().collect(),
             Op::Aggregate { keys, calls } => {
@@ -277,9 +293,11 @@ impl Tree {
     pub fn columns(&self) -> Ids {
         let ids = |named: &[(Id, Expr)]| named.iter().map(|&(id, _)| id).collect::<Ids>();
         match &self.op {
-            Op::Scan { columns, .. } | Op::Constant { columns, .. } | Op::Union { columns, .. } => {
-                columns.iter().copied().collect()
-            }
+            Op::Scan { columns, .. }
+            | Op::Constant { columns, .. }
+            | Op::Union { columns, .. }
+            | Op::Plan { columns, .. } => columns.iter().copied().collect(),
+            Op::Group { keys, calls } => &ids(keys) | &ids(calls),
             Op::Clock(now) => Ids::from([*now]),
             Op::Aggregate { keys, calls } => &ids(keys) | &calls.iter().map(|c| c.0).collect(),
             Op::Rollup { keys, calls, .. } => &ids(keys) | &calls.iter().map(|c| c.0).collect(),
@@ -348,7 +366,7 @@ impl Tree {
                 Kind::Keyed { primary_key } => primary_key.iter().all(|&at| has(columns[at])),
                 _ => false,
             },
-            Op::Aggregate { keys, .. } | Op::Rollup { keys, .. } => {
+            Op::Aggregate { keys, .. } | Op::Rollup { keys, .. } | Op::Group { keys, .. } => {
                 keys.iter().all(|&(id, _)| has(id))
             }
             Op::Clock(_) => true,
@@ -360,7 +378,7 @@ impl Tree {
                 self.inputs[0].is_unique_on(exprs)
             }
             Op::Constant { rows, .. } => rows.len() <= 1,
-            Op::Union { .. } => false,
+            Op::Union { .. } | Op::Plan { .. } => false,
         }
     }
 

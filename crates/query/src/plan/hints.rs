@@ -123,6 +123,12 @@ fn push(plan: LogicalPlan, hint: Expr) -> Result<LogicalPlan> {
             by_position(&alias.input.schema().iter().map(Expr::from).collect::<Vec<_>>())
         }
         LogicalPlan::Filter(_) => vec![Some(hint.clone())],
+        LogicalPlan::Window(window) => {
+            let keys = super::window_keys(window);
+            vec![rename(&hint, |column| {
+                keys.iter().find(|it| it.try_as_col() == Some(column)).cloned()
+            })]
+        }
         LogicalPlan::Join(join) => {
             [JoinSide::Left, JoinSide::Right].map(|side| into_side(join, side, &hint)).into()
         }

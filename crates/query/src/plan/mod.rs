@@ -8,7 +8,9 @@
 mod estimate;
 pub(crate) mod fragment;
 mod held;
+mod hiding;
 mod hints;
+mod inlining;
 mod joins;
 mod keys;
 pub(crate) mod launch;
@@ -16,6 +18,7 @@ mod order;
 pub(crate) mod percentile;
 mod preserving;
 mod seams;
+mod shared;
 pub(crate) mod simplify;
 mod subqueries;
 mod two_phase;
@@ -28,14 +31,12 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Projection, TableScan, TableSource, Window,
-    lit,
+    Expr, ExprSchemable, Limit, LogicalPlan, Projection, TableScan, TableSource, Window, lit,
 };
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_base::{Error, Result};
-use tidemark_catalog::ColumnType;
-use tidemark_sql::{error, opaque};
+use tidemark_sql::error;
 
 use self::estimate::Estimate;
 use self::fragment::{Fragment, Ground, Use};
@@ -82,51 +83,29 @@ impl Context {
 }
 
 /// The gateway's part of a bound plan.
-pub(crate) fn plan(
-    context: &Arc<Context>,
-    bound: LogicalPlan,
-) -> BoxFuture<'_, Result<LogicalPlan>> {
+pub(crate) async fn plan(context: &Arc<Context>, bound: LogicalPlan) -> Result<LogicalPlan> {
+    plan_parts(context, bound).await?.at_gateway(context)
+}
+
+/// A table of a bound plan's rows, under the plan's own names.
+async fn hold_bound(context: &Arc<Context>, bound: LogicalPlan) -> Result<LogicalPlan> {
+    let names = bound.schema().clone();
+    plan_parts(context, bound).await?.hold(context, &[]).await?.named(names).into_table()
+}
+
+fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
     async move {
-        let optimized = context.lane().optimize(subqueries::evaluate(context, bound).await?)?;
+        let plan = inlining::fence_heavy_columns(subqueries::remove(context, bound).await?);
+        let optimized = context.lane().optimize(plan.map_err(error)?)?;
+        let optimized = simplify::with_null_safe_keys(optimized).map_err(error)?;
         let ordered = order::reorder(optimized, context.snapshot().ok()).map_err(error)?;
         let plan = match ordered.transformed {
             true => context.lane().drop_unused_columns(ordered.data)?,
             false => ordered.data,
         };
-        cut(context, hide_padded_constants(plan)?).await?.at_gateway(context)
+        cut(context, hiding::hide_columns(plan, false).map_err(error)?).await
     }
     .boxed()
-}
-
-/// DataFusion takes a constant column for constant even after an outer join has padded it with
-/// NULLs, and then skips sorting by it.
-fn hide_padded_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let hidden = plan.transform_up(|node| {
-        let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
-        let left_columns = join.left.schema().fields().len();
-        let padded = match join.join_type {
-            JoinType::Left => left_columns..usize::MAX,
-            JoinType::Right => 0..left_columns,
-            JoinType::Full => 0..usize::MAX,
-            _ => return Ok(Transformed::no(node)),
-        };
-        let columns = node.schema().iter().enumerate().map(|(index, (table, field))| {
-            let column = Expr::from((table, field));
-            match ColumnType::holding(field.data_type())
-                .filter(|it| padded.contains(&index) && it.arrow() == *field.data_type())
-            {
-                Some(data_type) => {
-                    opaque(column, data_type).alias_qualified(table.cloned(), field.name())
-                }
-                None => column,
-            }
-        });
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(
-            columns.collect(),
-            Arc::new(node),
-        )?)))
-    });
-    Ok(hidden.map_err(error)?.data)
 }
 
 /// Starts the gateway's part of a plan, as a stage that EXPLAIN lists under `purpose`.
@@ -209,6 +188,18 @@ impl Part {
             Place::Gateway(plan) => Ok(plan),
             Place::Nodes(fragment) => fragment.gather(context, Gather::All, self.size.rows),
         }
+    }
+
+    /// Only some of its columns.
+    fn narrowed(self, columns: &DFSchema) -> Result<Self> {
+        let columns = columns.iter().map(Expr::from).collect();
+        let node = Projection::try_new(columns, Arc::new(self.place.plan().clone()));
+        let node = LogicalPlan::Projection(node.map_err(error)?);
+        let place = match self.place {
+            Place::Gateway(_) => Place::Gateway(node),
+            Place::Nodes(fragment) => Place::Nodes(Box::new(fragment.topped(node))),
+        };
+        Ok(Self { place, ..self })
     }
 
     /// Puts an operator on top, as near to the rows as it can run.
@@ -414,7 +405,13 @@ fn renamed(
 
 fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
     if let Some(held) = Held::of_scan(&scan) {
-        return held.clone().named(scan.projected_schema.clone()).into_part(context);
+        let whole = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &held.schema());
+        let part = held.clone().named(Arc::new(whole.map_err(error)?)).into_part(context)?;
+        return if scan.projection.is_some() {
+            part.narrowed(&scan.projected_schema)
+        } else {
+            Ok(part)
+        };
     }
     let source =
         Source::of(&scan).ok_or_else(|| Error::internal("a scan of an unknown source"))?.clone();

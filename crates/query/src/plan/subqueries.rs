@@ -1,20 +1,43 @@
-//! Scalar and EXISTS subqueries that do not depend on the outer row run first, and become
-//! constants. A filter that uses one can then prune its scan.
+//! A plan without subqueries.
+//!
+//! Scalar and EXISTS subqueries that do not depend on the outer row run first, and become constants.
+//! A filter that uses one can then prune its scan. The others become joins, as they do in a view.
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use futures::TryStreamExt;
-use tidemark_base::Result;
+use tidemark_base::{Code, Result};
 use tidemark_sql::{error, too_many_rows};
 
+use super::shared::hold_repeated;
 use crate::run::Context;
 
-pub(crate) async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<LogicalPlan> {
-    while let Some(subquery) = first_independent(&plan) {
-        let value = lit(value_of(context, &subquery).await?);
+pub(crate) async fn remove(context: &Arc<Context>, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = evaluate(context, hold_repeated(context, plan).await?).await?;
+    match tidemark_views::unnest(plan)? {
+        Transformed { data, transformed: false, .. } => Ok(data),
+        joined => evaluate(context, hold_repeated(context, joined.data).await?).await,
+    }
+}
+
+async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut failed = Vec::new();
+    while let Some(subquery) = first_independent(&plan, &failed) {
+        let value = match value_of(context, &subquery).await {
+            // No row may need the value. As a join, it fails only if one does.
+            Err(error)
+                if matches!(subquery, Expr::ScalarSubquery(_))
+                    && error.code == Code::CARDINALITY_VIOLATION =>
+            {
+                failed.push(subquery);
+                continue;
+            }
+            value => lit(value?),
+        };
         let replace = |expr| {
             Ok(if expr == subquery {
                 Transformed::yes(value.clone())
@@ -39,12 +62,12 @@ fn query_of(expr: &Expr) -> Option<&LogicalPlan> {
     subquery.outer_ref_columns.is_empty().then_some(&*subquery.subquery)
 }
 
-fn first_independent(plan: &LogicalPlan) -> Option<Expr> {
+fn first_independent(plan: &LogicalPlan, failed: &[Expr]) -> Option<Expr> {
     let mut found = None;
     let _never_fails = plan.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
-                found = query_of(expr).map(|_| expr.clone());
+                found = query_of(expr).filter(|_| !failed.contains(expr)).map(|_| expr.clone());
                 Ok(if found.is_some() {
                     TreeNodeRecursion::Stop
                 } else {
@@ -58,7 +81,8 @@ fn first_independent(plan: &LogicalPlan) -> Option<Expr> {
 
 async fn value_of(context: &Arc<Context>, subquery: &Expr) -> Result<ScalarValue> {
     let query = query_of(subquery).cloned().unwrap_or_default();
-    let null = ScalarValue::try_new_null(query.schema().field(0).data_type()).map_err(error)?;
+    let data_type = query.schema().fields().first().map_or(&DataType::Null, |it| it.data_type());
+    let null = ScalarValue::try_new_null(data_type).map_err(error)?;
     let enough = if matches!(subquery, Expr::Exists(_)) { 1 } else { 2 };
     let query =
         LogicalPlanBuilder::new(query).limit(0, Some(enough)).and_then(LogicalPlanBuilder::build);

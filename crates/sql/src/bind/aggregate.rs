@@ -20,7 +20,7 @@ use super::expr::{choose, may_fail};
 use super::scope::Place;
 use super::sums::is_of_sums;
 use super::window::Over;
-use super::{Binder, Typed, refuse, visit};
+use super::{Binder, Typed, refuse};
 use crate::extreme;
 use crate::functions::{Kernel, ordered_set, percentile_cont, recomputed};
 use crate::types::{Context, is_float, is_integer, is_text};
@@ -133,7 +133,8 @@ impl Clauses {
 }
 
 impl Binder<'_> {
-    pub(super) fn aggregate_call(&mut self, call: &Call, at: Place) -> Result<Typed> {
+    /// A call as if it belonged to the query in which it is written.
+    pub(super) fn own_aggregate_call(&mut self, call: &Call, at: Place) -> Result<Typed> {
         let over = call.syntax.over.as_ref().map(|over| self.over(over, at)).transpose()?;
         let (name, within_group) = (call.name.as_str(), &call.syntax.within_group);
         check_clauses(call, over.is_some())?;
@@ -169,7 +170,6 @@ impl Binder<'_> {
             }
             _ => order_by,
         };
-        self.check_own_columns(&args)?;
         if over.is_none() && !at.allows_aggregates {
             let message = format!("aggregate functions are not allowed in {}", at.clause);
             return Err(Code::GROUPING_ERROR.error(message));
@@ -188,21 +188,6 @@ impl Binder<'_> {
             }
             _ => value,
         })
-    }
-
-    fn check_own_columns(&self, args: &[Typed]) -> Result<()> {
-        let (mut outer, mut own) = (false, false);
-        for arg in args {
-            visit(&arg.expr, |node| {
-                outer |= matches!(node, Expr::OuterReferenceColumn(..));
-                own |= matches!(node, Expr::Column(_));
-            });
-        }
-        // With no column of its own query, an aggregate would belong to the outer one.
-        refuse(&[(
-            outer && !(own && self.for_view),
-            "an aggregate over a column of an outer query",
-        )])
     }
 
     /// Absent if no aggregate of the call's name takes such arguments.

@@ -9,7 +9,7 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::scope::Place;
 use super::sets::comparison;
 use super::subquery::as_subquery;
-use super::{Binder, Rows, Typed, excerpt, name_parts, visit};
+use super::{Binder, Typed, excerpt, name_parts, visit};
 use crate::lower::{no_parameter, parameter_index};
 use crate::types::Context;
 use crate::{column_type, identifier};
@@ -274,28 +274,8 @@ impl Binder<'_> {
         }
         results.extend(self.exprs(otherwise, at)?);
         let (results, data_type) = self.unify(results, "CASE")?;
+        self.check_weight(&conditions)?;
         Ok(choose(conditions, results, data_type))
-    }
-
-    pub(super) fn subquery(&mut self, query: &ast::Query, at: Place) -> Result<Rows> {
-        self.has_subqueries = true;
-        self.outer.push(at.scope.clone());
-        let rows = self.query(query);
-        self.outer.pop();
-        rows
-    }
-
-    pub(super) fn one_column(&mut self, query: &ast::Query, at: Place) -> Result<Rows> {
-        let rows = self.subquery(query, at)?;
-        match rows.outputs.len() {
-            1 => Ok(rows),
-            _ => Err(Code::SYNTAX_ERROR.error("subquery must return only one column")),
-        }
-    }
-
-    fn scalar_subquery(&mut self, query: &ast::Query, at: Place) -> Result<Typed> {
-        let rows = self.one_column(query, at)?;
-        self.only_value(rows.plan, rows.outputs[0].data_type)
     }
 }
 

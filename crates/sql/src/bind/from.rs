@@ -1,5 +1,6 @@
 //! FROM: tables, subqueries and joins.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -64,6 +65,15 @@ impl Scope {
         }
         Ok(Self { tables: table.into_iter().collect(), columns: Rc::new(columns) })
     }
+
+    /// Lets the first columns, which USING has merged, be reached through an alias too.
+    fn with_first_as(self, count: usize, alias: String) -> Result<Self> {
+        let (table, visibility) = (Some(alias.clone()), Visibility::Merged);
+        let aliased =
+            |it: &ScopeColumn| ScopeColumn { table: table.clone(), visibility, ..it.clone() };
+        let columns = Rc::new(self.columns.iter().take(count).map(aliased).collect());
+        self.beside(Self { tables: vec![alias], columns })
+    }
 }
 
 impl Binder<'_> {
@@ -74,7 +84,7 @@ impl Binder<'_> {
         let mut source = self.joined(first)?;
         for next in rest {
             let factors = next.joins.iter().map(|join| &join.relation).chain([&next.relation]);
-            if !{ factors }.any(is_lateral) {
+            if !{ factors }.any(|factor| self.is_lateral(factor)) {
                 let next = self.joined(next)?;
                 source = self.join(source, next, JoinType::Inner, &ast::JoinConstraint::None)?;
                 continue;
@@ -122,19 +132,35 @@ impl Binder<'_> {
         kind: JoinType,
         constraint: &ast::JoinConstraint,
     ) -> Result<Source> {
-        if !is_lateral(factor) {
+        let is_function = matches!(factor, TableFactor::Table { .. });
+        if !self.is_lateral(factor)
+            || is_function && matches!(kind, JoinType::Right | JoinType::Full)
+        {
             let right = self.factor(factor)?;
             return self.join(left, right, kind, constraint);
         }
-        refuse(&[
-            (!self.for_view, "LATERAL outside a materialized view"),
-            (!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a right or full join"),
-        ])?;
-        self.outer.push(left.1.clone());
-        let right = self.factor(factor);
-        self.outer.pop();
-        let (plan, scope) = right?;
+        refuse(&[(
+            !matches!(kind, JoinType::Inner | JoinType::Left),
+            "LATERAL in a right or full join",
+        )])?;
+        let at = left.1.at("FROM clause of their own query level");
+        let (plan, scope) = self.inside(at, |binder| binder.factor(factor))?;
         self.join(left, (LogicalPlan::Subquery(as_subquery(plan)), scope), kind, constraint)
+    }
+
+    /// A function sees the earlier entries without the key word, which matters if it names a column.
+    fn is_lateral(&self, factor: &TableFactor) -> bool {
+        let find_column = |part: &ast::Expr| match part {
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        match factor {
+            TableFactor::Derived { lateral, .. } => *lateral,
+            TableFactor::Table { args: Some(args), .. } if !self.format_1 => {
+                ast::visit_expressions(&args.args, find_column).is_break()
+            }
+            _ => false,
+        }
     }
 
     fn factor(&mut self, factor: &TableFactor) -> Result<Source> {
@@ -177,10 +203,12 @@ impl Binder<'_> {
             return Ok(rows);
         }
         let table = self.table(name)?;
-        self.scan(
-            &table,
-            &alias.map_or_else(|| parts[parts.len() - 1].clone(), |it| identifier(&it.name)),
-        )
+        let hint = alias.map_or_else(|| parts[parts.len() - 1].clone(), |it| identifier(&it.name));
+        let rows = self.scan(&table, &hint)?;
+        if let LogicalPlan::TableScan(scan) = &rows.plan {
+            self.scanned.insert(scan.table_name.table().into(), parts);
+        }
+        Ok(rows)
     }
 
     pub(super) fn table(&mut self, name: &ast::ObjectName) -> Result<Table> {
@@ -235,11 +263,14 @@ impl Binder<'_> {
                 (scope, Some(condition))
             }
             ast::JoinConstraint::Using(names) => {
-                let names = names
-                    .iter()
-                    .map(|name| Ok(name_parts(name)?.join(".")))
-                    .collect::<Result<Vec<_>>>()?;
-                self.using(left.1, right.1, kind, &names)?
+                // The parser gives `USING (a) AS u` as `USING (u.a)`.
+                let mut names = names.iter().map(name_parts).collect::<Result<Vec<_>>>()?;
+                let columns: Vec<_> = names.iter_mut().filter_map(Vec::pop).collect();
+                let (scope, condition) = self.using(left.1, right.1, kind, &columns)?;
+                match names.pop().and_then(|mut parts| parts.pop()) {
+                    Some(alias) => (scope.with_first_as(columns.len(), alias)?, condition),
+                    None => (scope, condition),
+                }
             }
             ast::JoinConstraint::Natural => {
                 let (mine, theirs) = (left.1.star(None)?, right.1.star(None)?);
@@ -288,10 +319,6 @@ impl Binder<'_> {
             Scope { tables: Vec::new(), columns: Rc::new(merged) }.beside(left)?.beside(right)?;
         Ok((scope, Some(self.connect(Operator::And, conditions)?.expr)))
     }
-}
-
-fn is_lateral(factor: &TableFactor) -> bool {
-    matches!(factor, TableFactor::Derived { lateral: true, .. })
 }
 
 fn join_kind(join: &ast::Join) -> Result<(JoinType, &ast::JoinConstraint)> {

@@ -3,6 +3,7 @@
 //! Equal intervals, and equal numerics without a scale, can be written differently. So they are
 //! grouped by their comparable form, and a group shows one of those that it was given.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::Column;
@@ -16,6 +17,9 @@ use super::coerce::{null_of, picked};
 use super::query::union_all;
 use super::scope::Scope;
 use super::select::{Item, referenced_item};
+use super::subquery::{
+    has_subquery, outer_column, outer_references, references_in, rename_outer, subquery_of,
+};
 use super::{Binder, Typed, projection};
 use crate::parse::too_deep;
 use crate::{error, external, extreme, identifier};
@@ -26,12 +30,14 @@ const MAX_GROUPING_SETS: usize = 64;
 pub(super) struct Grouping {
     keys: Vec<Typed>,
     sets: Vec<Vec<usize>>,
+    /// Its aggregates that are written in subqueries, and their names there.
+    pub(super) lifted: Vec<(Expr, Column)>,
 }
 
 impl Grouping {
     /// One group of all rows.
     pub(super) fn global() -> Self {
-        Self { keys: Vec::new(), sets: vec![Vec::new()] }
+        Self { keys: Vec::new(), sets: vec![Vec::new()], lifted: Vec::new() }
     }
 
     fn index_of(&mut self, key: Typed) -> usize {
@@ -46,7 +52,7 @@ impl Binder<'_> {
     pub(super) fn grouping(
         &mut self,
         clause: &ast::GroupByExpr,
-        items: &[Item],
+        items: &mut [Item],
         scope: &Scope,
     ) -> Result<Option<Grouping>> {
         let elements = match clause {
@@ -54,8 +60,11 @@ impl Binder<'_> {
             other => return Err(Error::unsupported(super::excerpt(other))),
         };
         let mut grouping = Grouping::global();
-        for element in elements {
-            let choices = grouping_sets(element)?;
+        let all_choices = elements.iter().map(grouping_sets).collect::<Result<Vec<_>>>()?;
+        if !self.format_1 && all_choices.iter().any(|choices| choices.len() > 1) {
+            self.tell_items_apart(all_choices.iter().flatten().flatten().copied(), items, scope)?;
+        }
+        for choices in all_choices {
             if choices.len() * grouping.sets.len() > MAX_GROUPING_SETS {
                 return Err(too_deep());
             }
@@ -72,12 +81,41 @@ impl Binder<'_> {
         Ok((!elements.is_empty()).then_some(grouping))
     }
 
-    /// A bare name is an input column if there is one, and else an output column.
+    /// Two items with one value are two keys, if both are keys: a set may have one without the
+    /// other. An alias makes the later one differ.
+    fn tell_items_apart<'s>(
+        &mut self,
+        keys: impl Iterator<Item = &'s Sql>,
+        items: &mut [Item],
+        scope: &Scope,
+    ) -> Result<()> {
+        let mut used = BTreeSet::new();
+        for key in keys {
+            match keyed_item(key, items, scope)? {
+                Some(index) => used.extend([index]),
+                None => {
+                    let value = self.expr(key, scope.at("GROUP BY"))?;
+                    used.extend(items.iter().position(|item| item.value == value));
+                }
+            }
+        }
+        for &index in used.iter().rev() {
+            if used.range(..index).any(|&earlier| items[earlier].value == items[index].value) {
+                let value = &mut items[index].value;
+                let own = Typed::new(
+                    value.expr.clone().alias(self.fresh_name("key")),
+                    value.type_or_text(),
+                );
+                *value = own;
+            }
+        }
+        Ok(())
+    }
+
     fn group_key(&mut self, sql: &Sql, items: &[Item], scope: &Scope) -> Result<Typed> {
-        let is_input =
-            matches!(sql, Sql::Identifier(name) if scope.find(None, &identifier(name))?.is_some());
-        let item = if is_input { None } else { referenced_item(sql, items, "GROUP BY")? };
-        let Some(item) = item else { return self.expr(sql, scope.at("GROUP BY")) };
+        let Some(item) = keyed_item(sql, items, scope)?.map(|index| &items[index]) else {
+            return self.expr(sql, scope.at("GROUP BY"));
+        };
         let calls =
             |expr: &Expr| matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
         if !collect(std::slice::from_ref(&item.value.expr), calls).is_empty() {
@@ -111,11 +149,18 @@ impl Binder<'_> {
             };
             columns.push((expr, column));
         }
+        columns.append(&mut grouping.lifted);
         self.count_relations(grouping.sets.len() - 1)?;
         let input = Arc::new(input);
         // DataFusion moves a filter without columns below an aggregate, though one without keys
         // gives a row for no rows. No filter passes a limit.
-        let fenced = !self.for_view && input.all_out_ref_exprs().is_empty();
+        let fenced = !self.for_view
+            && outer_references(&input).is_empty()
+            && columns
+                .iter()
+                .flat_map(|(expr, _)| references_in(expr))
+                .filter_map(outer_column)
+                .all(|it| input.schema().has_column(it));
         let plans = grouping.sets.iter().map(|set| {
             let input = Arc::new(plan_set(&input, &grouping, set, &columns)?);
             Ok(match fenced && set.is_empty() {
@@ -133,12 +178,17 @@ impl Binder<'_> {
             || !input.schema().has_column(column)
         {
             true => Ok(()),
-            false if columns.iter().any(|(key, _)| key.try_as_col() == Some(column)) => {
-                Err(Error::unsupported("a subquery that uses a key of several grouping sets"))
-            }
             false => Err(ungrouped(column, scope)),
         };
-        substitute(exprs, &columns, grouped)?;
+        // A subquery that repeats a key is that key, unless computing it again gives the same.
+        if (plain || self.format_1) && columns.iter().any(|(expr, _)| has_subquery(expr)) {
+            let mut again = exprs.to_vec();
+            if substitute(&mut again, &columns, PartialEq::eq, grouped).is_ok() {
+                exprs.swap_with_slice(&mut again);
+                return Ok(plan);
+            }
+        }
+        substitute(exprs, &columns, |known, part| self.are_alike(known, part), grouped)?;
         Ok(plan)
     }
 
@@ -149,7 +199,7 @@ impl Binder<'_> {
             return Ok(LogicalPlan::Distinct(Distinct::All(Arc::new(input))));
         }
         let mut exprs: Vec<_> = keys.iter().map(|key| key.expr.clone()).collect();
-        let grouping = Grouping { sets: vec![(0..keys.len()).collect()], keys };
+        let grouping = Grouping { sets: vec![(0..keys.len()).collect()], keys, lifted: Vec::new() };
         self.plan_groups(input, grouping, &mut exprs, &Scope::default())
     }
 
@@ -161,9 +211,14 @@ impl Binder<'_> {
         let is_key =
             |column: &Column| grouping.keys.iter().any(|key| key.expr.try_as_col() == Some(column));
         let mut dependent = Vec::new();
-        for found in
-            collect(exprs, |expr| matches!(expr, Expr::Column(_) | Expr::AggregateFunction(_)))
-        {
+        let mut used =
+            collect(exprs, |expr| matches!(expr, Expr::Column(_) | Expr::AggregateFunction(_)));
+        let subqueries = collect(exprs, |expr| {
+            subquery_of(expr).is_some() || matches!(expr, Expr::AggregateFunction(_))
+        });
+        let outer = subqueries.iter().filter_map(subquery_of).flat_map(|it| &it.outer_ref_columns);
+        used.extend(outer.filter_map(outer_column).cloned().map(Expr::Column));
+        for found in used {
             if let Expr::Column(Column { relation: Some(table), .. }) = &found
                 && self
                     .scans
@@ -195,10 +250,27 @@ pub(super) fn columns_of(plan: &LogicalPlan) -> Vec<Typed> {
         .collect()
 }
 
+/// The item that a key names. A bare name is an input column if there is one.
+fn keyed_item(key: &Sql, items: &[Item], scope: &Scope) -> Result<Option<usize>> {
+    match key {
+        Sql::Identifier(name) if scope.find(None, &identifier(name))?.is_some() => Ok(None),
+        _ => referenced_item(key, items, "GROUP BY"),
+    }
+}
+
 /// The sets that one element of a GROUP BY stands for.
 fn grouping_sets(element: &Sql) -> Result<Vec<Vec<&Sql>>> {
     Ok(match element {
-        Sql::GroupingSets(sets) => sets.iter().map(|set| set.iter().collect()).collect(),
+        Sql::GroupingSets(sets) => {
+            let mut all = Vec::new();
+            for set in sets {
+                match &set[..] {
+                    [only] => all.extend(grouping_sets(only)?),
+                    keys => all.push(keys.iter().collect()),
+                }
+            }
+            all
+        }
         Sql::Rollup(levels) if levels.len() < MAX_GROUPING_SETS => {
             (0..=levels.len()).rev().map(|end| levels[..end].iter().flatten().collect()).collect()
         }
@@ -253,7 +325,7 @@ fn plan_set(
         let named = if expr.try_as_col() == Some(column) {
             expr.clone()
         } else {
-            expr.clone().alias(&column.name)
+            expr.clone().unalias_nested().data.alias(&column.name)
         };
         if index < grouping.keys.len() { keys.push(named) } else { calls.push(named) }
     }
@@ -296,32 +368,27 @@ pub(super) fn collect(exprs: &[Expr], wanted: impl Fn(&Expr) -> bool) -> Vec<Exp
 pub(super) fn substitute(
     exprs: &mut [Expr],
     columns: &[(Expr, Column)],
+    is_same: impl Fn(&Expr, &Expr) -> bool,
     check: impl Fn(&Column) -> Result<()>,
 ) -> Result<()> {
     for expr in exprs {
         let replaced = std::mem::take(expr).transform_down(|node| {
-            if let Some((_, column)) = columns.iter().find(|(known, _)| *known == node) {
+            if let Some((_, column)) = columns.iter().find(|(known, _)| is_same(known, &node)) {
                 return Ok(Transformed::new(
                     Expr::Column(column.clone()),
                     true,
                     TreeNodeRecursion::Jump,
                 ));
             }
-            let used = match &node {
-                Expr::Exists(exists) => exists.subquery.outer_ref_columns.as_slice(),
-                Expr::InSubquery(test) => &test.subquery.outer_ref_columns,
-                Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns,
-                Expr::Column(column) => {
-                    return check(column).map(|()| Transformed::no(node.clone())).map_err(external);
-                }
-                _ => &[],
+            let key_name = |outer: &Column| {
+                let key = columns.iter().find(|(key, _)| key.try_as_col() == Some(outer));
+                key.map(|(_, name)| name.clone()).filter(|name| name != outer)
             };
-            for outer in used {
-                if let Expr::OuterReferenceColumn(_, column) = outer {
-                    check(column).map_err(external)?;
-                }
-            }
-            Ok(Transformed::no(node))
+            let node = rename_outer(node, &key_name)?;
+            let outer = subquery_of(&node).into_iter().flat_map(|it| &it.outer_ref_columns);
+            let mut used = outer.filter_map(outer_column).chain(node.try_as_col());
+            used.try_for_each(&check).map_err(external)?;
+            Ok(Transformed::yes(node))
         });
         *expr = replaced.map_err(error)?.data;
     }

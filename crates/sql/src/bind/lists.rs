@@ -51,12 +51,15 @@ impl Binder<'_> {
             order_by: &[],
             ..list
         };
-        let rows = self.aggregate_call(&counted, at)?;
         let joined = Call { name: call.name.clone(), args: vec![list.args[0], separator], ..list };
-        let joined = self.aggregate_call(&joined, at)?;
-        // A list of only NULLs is empty text, and only no list at all is NULL.
-        let empty = choose(vec![rows.expr.gt(lit(0i64))], vec![lit("")], Text);
-        self.scalar("coalesce", vec![joined, empty]).map(Some)
+        let text = self.at_own_level(at, |binder, at| {
+            let rows = binder.own_aggregate_call(&counted, at)?;
+            let joined = binder.own_aggregate_call(&joined, at)?;
+            // A list of only NULLs is empty text, and only no list at all is NULL.
+            let empty = choose(vec![rows.expr.gt(lit(0i64))], vec![lit("")], Text);
+            binder.scalar("coalesce", vec![joined, empty])
+        });
+        text.map(Some)
     }
 
     /// `text LIKE ANY (ARRAY[...])`.

@@ -7,6 +7,7 @@
 //! - Each value has the Arrow type of its [`ColumnType`].
 
 mod aggregate;
+mod alike;
 mod call;
 mod coerce;
 mod dml;
@@ -17,6 +18,7 @@ mod grouping;
 mod lists;
 mod numbers;
 mod operator;
+mod ordering;
 mod patterns;
 mod query;
 mod scalar;
@@ -40,7 +42,8 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
-use self::scope::Scope;
+use self::subquery::Enclosing;
+pub use self::subquery::{as_subquery, outer_references};
 use crate::parse::too_deep;
 use crate::{Zone, error};
 
@@ -100,7 +103,7 @@ pub enum Action {
     Delete(Arc<Relation>),
 }
 
-/// A bound statement. Its plan runs once [`crate::Arguments`] are applied to it.
+/// A bound statement. Its plan runs once it has its [`crate::Arguments`], and joins for subqueries.
 pub struct Bound {
     pub action: Action,
     pub plan: LogicalPlan,
@@ -127,12 +130,10 @@ pub fn bind(
         other => return Err(Error::unsupported(excerpt(other))),
     };
     let columns = rows.columns();
-    let plan =
-        if binder.has_subqueries { binder.rewrite_subqueries(rows.plan)? } else { rows.plan };
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
     Ok(Bound {
         action,
-        plan,
+        plan: rows.plan,
         columns,
         parameters: parameters.collect(),
         uses_epoch: binder.uses_epoch,
@@ -159,13 +160,16 @@ struct Binder<'a> {
     zone: Zone,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
-    has_subqueries: bool,
-    /// The scopes of the enclosing queries, innermost last.
-    outer: Vec<Scope>,
+    /// The enclosing queries, innermost last.
+    outer: Vec<Enclosing>,
+    /// The aggregates of the SELECT at hand that are written in its subqueries, and their names there.
+    lifted: Vec<(Expr, PlanColumn)>,
     /// The WITH queries in sight, innermost last.
     named_queries: Vec<Rc<query::NamedQuery>>,
     /// The primary key, if any, of each scan, by its qualifier.
     scans: BTreeMap<String, Vec<PlanColumn>>,
+    /// The name of each scan's table, by its qualifier.
+    scanned: BTreeMap<String, Vec<String>>,
     last_name: usize,
     depth: usize,
     relations: usize,
@@ -216,10 +220,11 @@ impl<'a> Binder<'a> {
             zone,
             parameters: Vec::new(),
             uses_epoch: false,
-            has_subqueries: false,
+            lifted: Vec::new(),
             outer: Vec::new(),
             named_queries: Vec::new(),
             scans: BTreeMap::new(),
+            scanned: BTreeMap::new(),
             last_name: 0,
             depth: 0,
             relations: 0,
@@ -255,6 +260,12 @@ impl<'a> Binder<'a> {
     fn count_relations(&mut self, count: usize) -> Result<()> {
         self.relations += count;
         if self.relations > MAX_RELATIONS { Err(too_deep()) } else { Ok(()) }
+    }
+
+    /// Each `CASE` within the condition of another doubles the work of planning.
+    fn check_weight(&self, conditions: &[Expr]) -> Result<()> {
+        let is_heavy = |condition| crate::weight(condition, &|_| 1) > MAX_COPIED_NODES;
+        if !self.format_1 && conditions.iter().any(is_heavy) { Err(too_deep()) } else { Ok(()) }
     }
 
     /// A second use of a value. Nested uses double, so they are counted.

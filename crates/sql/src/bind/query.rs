@@ -71,19 +71,12 @@ impl Binder<'_> {
         let inner = self.outer.split_off(named.outer_depth);
         let rows = self.query(&named.syntax.query);
         self.named_queries.extend(later);
-        let is_deeper = !inner.is_empty();
         self.outer.extend(inner);
         let mut rows = rows?;
-        refuse(&[
-            (
-                is_deeper && !self.for_view && !rows.plan.all_out_ref_exprs().is_empty(),
-                "a correlated WITH query in a subquery",
-            ),
-            (
-                named.uses.replace(1) > 0 && is_volatile(&rows.plan),
-                "random() in a WITH query that is used twice",
-            ),
-        ])?;
+        refuse(&[(
+            named.uses.replace(1) > 0 && is_volatile(&rows.plan),
+            "random() in a WITH query that is used twice",
+        )])?;
         rows.rename(&named.syntax.alias)?;
         Ok(Some(rows))
     }
@@ -97,7 +90,7 @@ impl Binder<'_> {
             Some(other) => return Err(Error::unsupported(excerpt(other))),
         };
         let Rows { plan, outputs } = match &*query.body {
-            SetExpr::Select(select) => self.select(select, order_by)?,
+            SetExpr::Select(select) => self.select(select, Some(order_by))?,
             body => {
                 let rows = self.body(body)?;
                 self.order(rows, order_by)?
@@ -113,7 +106,7 @@ impl Binder<'_> {
 
     fn body(&mut self, body: &SetExpr) -> Result<Rows> {
         match body {
-            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Select(select) => self.select(select, None),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {

@@ -7,7 +7,6 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::ColumnType;
 
 use super::{Binder, Typed};
 use crate::error;
@@ -90,6 +89,11 @@ impl Scope {
         Ok(self)
     }
 
+    /// Whether a column of the plan is one of these.
+    pub(super) fn has(&self, column: &datafusion::common::Column) -> bool {
+        self.columns.iter().any(|known| known.value.expr.try_as_col() == Some(column))
+    }
+
     fn has_table(&self, table: &str) -> bool {
         self.tables.iter().any(|name| name == table)
     }
@@ -97,13 +101,11 @@ impl Scope {
 
 impl Binder<'_> {
     pub(super) fn column(&self, scope: &Scope, table: Option<&str>, name: &str) -> Result<Typed> {
-        for (level, scope) in [scope].into_iter().chain(self.outer.iter().rev()).enumerate() {
+        let outer = self.outer.iter().rev().map(|query| &query.scope);
+        for (level, scope) in [scope].into_iter().chain(outer).enumerate() {
             match (scope.find(table, name)?, table) {
-                // A view's planner tells the levels apart by the columns' names.
-                (Some(column), _) if self.for_view => {
-                    return seen_from(level.min(1), column.value.clone());
-                }
-                (Some(column), _) => return seen_from(level, column.value.clone()),
+                (Some(column), _) if level == 0 => return Ok(column.value.clone()),
+                (Some(column), _) => return seen_from_inside(column.value.clone()),
                 (None, Some(table)) if scope.has_table(table) => {
                     let message = format!("column {table}.{name} does not exist");
                     return Err(Code::UNDEFINED_COLUMN.error(message));
@@ -121,23 +123,17 @@ impl Binder<'_> {
     }
 }
 
-/// A value of a query as a subquery refers to it from `level` queries further in.
-pub(super) fn seen_from(level: usize, value: Typed) -> Result<Typed> {
-    match level {
-        0 => Ok(value),
-        1 => {
-            let data_type = value.data_type.unwrap_or(ColumnType::Text);
-            let outer = value.expr.transform_up(|expr| match expr {
-                Expr::Column(column) => {
-                    let field = Field::new(&column.name, data_type.arrow(), true);
-                    Ok(Transformed::yes(Expr::OuterReferenceColumn(field.into(), column)))
-                }
-                other => Ok(Transformed::no(other)),
-            });
-            Ok(Typed::new(outer.map_err(error)?.data, data_type))
+/// A value of a query as its subqueries refer to it. Names are unique, so they tell the levels apart.
+pub(super) fn seen_from_inside(value: Typed) -> Result<Typed> {
+    let data_type = value.type_or_text();
+    let outer = value.expr.transform_up(|expr| match expr {
+        Expr::Column(column) => {
+            let field = Field::new(&column.name, data_type.arrow(), true);
+            Ok(Transformed::yes(Expr::OuterReferenceColumn(field.into(), column)))
         }
-        _ => Err(Error::unsupported("a reference to a query more than one level out")),
-    }
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(Typed::new(outer.map_err(error)?.data, data_type))
 }
 
 pub(super) fn ambiguous(what: &str, name: &str) -> Error {

@@ -13,7 +13,9 @@ use tidemark_catalog::ColumnType;
 
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of};
+use super::ordering::{inherit_order, take_order};
 use super::scope::{Place, Scope, ambiguous};
+use super::subquery::has_subquery;
 use super::window::sort_key;
 use super::{Binder, Output, Rows, Typed, excerpt, filter, name_parts, refuse};
 use crate::{error, identifier};
@@ -47,13 +49,28 @@ impl Computed {
 }
 
 impl Binder<'_> {
-    /// The plan may have more columns than outputs: those that it is ordered by.
+    /// The plan may have more columns than outputs: those that it is ordered by. A side of a set
+    /// operation has no order, not even an empty one.
     pub(super) fn select(
         &mut self,
         select: &ast::Select,
-        order_by: &[ast::OrderByExpr],
+        order_by: Option<&[ast::OrderByExpr]>,
     ) -> Result<Rows> {
         check_clauses(select)?;
+        let of_others = std::mem::take(&mut self.lifted);
+        let rows = self.select_here(select, order_by);
+        self.lifted = of_others;
+        rows
+    }
+
+    fn select_here(
+        &mut self,
+        select: &ast::Select,
+        order_by: Option<&[ast::OrderByExpr]>,
+    ) -> Result<Rows> {
+        let keeps_order =
+            !self.format_1 && order_by.is_some_and(<[_]>::is_empty) && select.distinct.is_none();
+        let order_by = order_by.unwrap_or_default();
         let series = self.listed_series(select)?;
         let (allows_aggregates, windows) = match series {
             // PostgreSQL would compute them before the series.
@@ -68,23 +85,41 @@ impl Binder<'_> {
             plan = filter(plan, self.predicate(condition, scope.at("WHERE"))?)?;
         }
         let at = Place { allows_aggregates, windows, ..scope.at("SELECT") };
-        let items = self.items(&list, at)?;
-        let grouping = self.grouping(&select.group_by, &items, &scope)?;
+        let mut items = self.items(&list, at)?;
+        let grouping = self.grouping(&select.group_by, &mut items, &scope)?;
         let mut computed = Computed(items.iter().map(|item| item.value.expr.clone()).collect());
-        let order = self.keys(order_by.iter().map(|key| &key.expr), &items, &mut computed, at)?;
+        let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
+        let listed: Vec<_> = (0..items.len()).filter(|_| is_distinct).collect();
+        let keys = order_by.iter().map(|key| &key.expr);
+        let order = self.keys(keys, &items, &mut computed, &listed, at)?;
         let distinct_on = match &select.distinct {
-            Some(ast::Distinct::On(keys)) => Some(self.keys(keys, &items, &mut computed, at)?),
+            Some(ast::Distinct::On(keys)) => {
+                Some(self.keys(keys, &items, &mut computed, &order, at)?)
+            }
             _ => None,
         };
         let mut exprs = computed.0;
         if let Some(condition) = &select.having {
             exprs.push(self.predicate(condition, Place { clause: "HAVING", windows: None, ..at })?);
         }
-        let aggregates =
-            !collect(&exprs, |expr| matches!(expr, Expr::AggregateFunction(_))).is_empty();
-        if let Some(grouping) =
-            grouping.or((aggregates || select.having.is_some()).then(Grouping::global))
-        {
+        let aggregates = !self.lifted.is_empty()
+            || !collect(&exprs, |expr| matches!(expr, Expr::AggregateFunction(_))).is_empty();
+        let grouping = grouping.or((aggregates || select.having.is_some()).then(Grouping::global));
+        let has_windows =
+            !collect(&exprs, |expr| matches!(expr, Expr::WindowFunction(_))).is_empty();
+        // Only a filter or a join would lose the order of a subquery's rows.
+        let is_shuffled =
+            select.selection.is_some() || !self.for_view && exprs.iter().any(has_subquery);
+        let inherited = match keeps_order && is_shuffled && grouping.is_none() && !has_windows {
+            true => take_order(&mut plan)?,
+            false => Vec::new(),
+        };
+        exprs.extend(inherited.iter().map(|key| key.expr.clone()));
+        if !self.format_1 {
+            inherit_order(&mut plan, &mut exprs, grouping.is_some())?;
+        }
+        if let Some(mut grouping) = grouping {
+            grouping.lifted = std::mem::take(&mut self.lifted);
             plan = self.plan_groups(plan, grouping, &mut exprs, &scope)?;
         }
         if let Some(condition) = exprs.pop_if(|_| select.having.is_some()) {
@@ -92,9 +127,11 @@ impl Binder<'_> {
         }
         plan = self.plan_windows(plan, &mut exprs)?;
         plan = self.project_items(plan, &items, exprs)?;
-        let keys = sort_keys(&plan, &order, order_by);
-        plan = match (&select.distinct, distinct_on) {
-            (_, Some(on)) => {
+        let mut keys = sort_keys(&plan, &order, order_by);
+        let hidden = plan.schema().columns().into_iter().skip(items.len());
+        keys.extend(inherited.iter().zip(hidden).map(|(key, column)| key.with_expr(column.into())));
+        plan = match distinct_on {
+            Some(on) => {
                 let keys = keys.into_iter().enumerate();
                 let keys = keys.map(
                     |(place, key)| if place < on.len() { key } else { self.by_value(key, &plan) },
@@ -102,16 +139,13 @@ impl Binder<'_> {
                 let keys = keys.collect();
                 first_of_each(plan, &on, keys)?
             }
-            (Some(ast::Distinct::Distinct), _) => {
-                if plan.schema().fields().len() > items.len() {
-                    let message =
-                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
-                    return Err(INVALID_COLUMN_REFERENCE.error(message));
-                }
-                let plan = self.distinct(plan)?;
-                self.sorted(plan, keys)
+            None if is_distinct && plan.schema().fields().len() > items.len() => {
+                let message =
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+                return Err(INVALID_COLUMN_REFERENCE.error(message));
             }
-            _ => self.sorted(plan, keys),
+            None if is_distinct => self.distinct(plan).map(|plan| self.sorted(plan, keys))?,
+            None => self.sorted(plan, keys),
         };
         Ok(Rows { plan, outputs: items.iter().map(Item::output).collect() })
     }
@@ -130,6 +164,7 @@ impl Binder<'_> {
             order_by.iter().map(|key| &key.expr),
             &items,
             &mut computed,
+            &[],
             scope.at("ORDER BY"),
         )?;
         let more = computed.0.len() > items.len();
@@ -206,20 +241,24 @@ impl Binder<'_> {
         Ok(items)
     }
 
-    /// The keys of an ORDER BY or DISTINCT ON, as indexes into what is computed.
+    /// The keys of an ORDER BY or DISTINCT ON, as indexes into what is computed. A key that
+    /// repeats the subqueries of one at the indexes `required` is that one.
     fn keys<'s>(
         &mut self,
         keys: impl IntoIterator<Item = &'s Sql>,
         items: &[Item],
         computed: &mut Computed,
+        required: &[usize],
         at: Place,
     ) -> Result<Vec<usize>> {
         let index = |sql| {
             let value = match referenced_item(sql, items, "ORDER BY")? {
-                Some(item) => item.value.clone(),
+                Some(item) => items[item].value.clone(),
                 None => self.expr(sql, at)?,
             };
-            Ok(computed.index_of(value.expr))
+            let is_alike = |index: &&usize| self.are_alike(&computed.0[**index], &value.expr);
+            let alike = required.iter().find(is_alike).filter(|_| has_subquery(&value.expr));
+            Ok(alike.copied().unwrap_or_else(|| computed.index_of(value.expr)))
         };
         keys.into_iter().map(index).collect()
     }
@@ -240,18 +279,14 @@ fn check_clauses(select: &ast::Select) -> Result<()> {
     ])
 }
 
-/// The item that a key names by its number or its bare name.
-pub(super) fn referenced_item<'a>(
-    key: &Sql,
-    items: &'a [Item],
-    clause: &str,
-) -> Result<Option<&'a Item>> {
+/// The index of the item that a key names by its number or its bare name.
+pub(super) fn referenced_item(key: &Sql, items: &[Item], clause: &str) -> Result<Option<usize>> {
     match key {
         Sql::Nested(inner) => referenced_item(inner, items, clause),
         Sql::Value(value) => match &value.value {
             ast::Value::Placeholder(_) => Ok(None),
             ast::Value::Number(text, _) if let Ok(number) = text.parse::<usize>() => {
-                let item = number.checked_sub(1).and_then(|index| items.get(index));
+                let item = number.checked_sub(1).filter(|&index| index < items.len());
                 let message = || format!("{clause} position {number} is not in select list");
                 item.map(Some).ok_or_else(|| INVALID_COLUMN_REFERENCE.error(message()))
             }
@@ -259,9 +294,11 @@ pub(super) fn referenced_item<'a>(
         },
         Sql::Identifier(name) => {
             let name = identifier(name);
-            let mut named = items.iter().filter(|item| item.name == name);
+            let mut named = (0..items.len()).filter(|&index| items[index].name == name);
             let first = named.next();
-            match first.is_some_and(|first| named.any(|other| other.value != first.value)) {
+            match first
+                .is_some_and(|first| named.any(|other| items[other].value != items[first].value))
+            {
                 true => Err(ambiguous(clause, &name)),
                 false => Ok(first),
             }

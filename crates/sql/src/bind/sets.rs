@@ -11,7 +11,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::Boolean;
 
 use super::coerce::null_of;
-use super::scope::{Place, seen_from};
+use super::scope::{Place, seen_from_inside};
 use super::subquery::{as_subquery, exists, first_column};
 use super::{Binder, Rows, Typed, filter, refuse, visit};
 use crate::extreme;
@@ -129,12 +129,14 @@ impl Binder<'_> {
         for (value, column) in row.into_iter().zip(rows.values()) {
             let mut is_plain = true;
             visit(&value.expr, |node| {
-                is_plain &= !matches!(node, Expr::AggregateFunction(_) | Expr::WindowFunction(_))
-                    && (self.for_view || !matches!(node, Expr::OuterReferenceColumn(..)));
+                is_plain &= !matches!(node, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
             });
-            refuse(&[(!is_plain, "IN for a row with an aggregate or an outer query's column")])?;
-            let value =
-                if value.data_type.is_some() { seen_from(1, self.copy(&value)?)? } else { value };
+            refuse(&[(!is_plain, "IN for a row with an aggregate or a window function")])?;
+            let value = if value.data_type.is_some() {
+                seen_from_inside(self.copy(&value)?)?
+            } else {
+                value
+            };
             tests.push(self.compare(column, Operator::Eq, value)?.expr);
         }
         self.count_copies(&rows.plan, 2)?;

@@ -1,32 +1,118 @@
-//! Subqueries of a query, in the forms that DataFusion turns into joins correctly.
+//! Subqueries, and what they use of the queries around them.
 //!
-//! Its joins know only true and false, and it takes IN and EXISTS only in a filter. So:
-//! - `x IN (S)` stays only as a conjunct of a filter. Elsewhere it is true if a match exists, else
-//!   NULL if a comparison was NULL, else false.
-//! - A correlated EXISTS outside a filter is a count.
-//! - A correlated scalar subquery that is no aggregate is its first value, checked by its count.
+//! They stay subqueries in the bound plan. `tidemark-views` turns them into joins, for queries too.
+//! A subquery lists every outer column that it uses, from any level and at any depth.
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, ExprSchema};
-use datafusion::functions_aggregate::count::count;
-use datafusion::functions_aggregate::first_last::first_value;
+use arrow::datatypes::Field;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
-use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Subquery, lit};
-use tidemark_base::{Error, Result};
-use tidemark_catalog::ColumnType::{self, Boolean};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Subquery};
+use datafusion::sql::sqlparser::ast;
+use tidemark_base::{Code, Error, Result};
 
-use super::coerce::null_of;
-use super::expr::choose;
-use super::{Binder, Typed, filter, projection, refuse};
-use crate::functions::Kernel;
-use crate::{error, external};
+use super::call::Call;
+use super::scope::{Place, Scope};
+use super::{Binder, Rows, Typed, projection, visit};
+use crate::error;
 
-pub(super) fn as_subquery(plan: LogicalPlan) -> Subquery {
-    let outer_ref_columns = plan.all_out_ref_exprs();
+/// A query, as its subquery sees it.
+pub(super) struct Enclosing {
+    pub(super) scope: Scope,
+    /// Where in it the subquery stands.
+    clause: &'static str,
+    allows_aggregates: bool,
+    /// Its aggregates that are written in the subquery, and their names there.
+    lifted: Vec<(Expr, Column)>,
+}
+
+pub fn as_subquery(plan: LogicalPlan) -> Subquery {
+    let outer_ref_columns = outer_references(&plan);
     Subquery { subquery: Arc::new(plan), outer_ref_columns, spans: Default::default() }
+}
+
+/// The columns of enclosing queries that a plan refers to, itself or in its subqueries.
+#[recursive::recursive]
+pub fn outer_references(plan: &LogicalPlan) -> Vec<Expr> {
+    if let LogicalPlan::Subquery(subquery) = plan {
+        return subquery.outer_ref_columns.clone();
+    }
+    let inputs = plan.inputs();
+    let mut all: Vec<_> = inputs.iter().flat_map(|input| outer_references(input)).collect();
+    let _never_fails = plan.apply_expressions(|expr| {
+        all.extend(references_in(expr).into_iter().cloned());
+        Ok(TreeNodeRecursion::Continue)
+    });
+    let mut outer = Vec::new();
+    for reference in all {
+        let is_own = |column| inputs.iter().any(|input| input.schema().has_column(column));
+        if !outer.contains(&reference) && !outer_column(&reference).is_some_and(is_own) {
+            outer.push(reference);
+        }
+    }
+    outer
+}
+
+/// An expression's references to outer columns, and those of its subqueries.
+pub(super) fn references_in(expr: &Expr) -> Vec<&Expr> {
+    let mut found = Vec::new();
+    visit(expr, |part| {
+        found.extend(outer_column(part).map(|_| part));
+        found.extend(subquery_of(part).iter().flat_map(|it| &it.outer_ref_columns));
+    });
+    found
+}
+
+pub(super) fn outer_column(expr: &Expr) -> Option<&Column> {
+    if let Expr::OuterReferenceColumn(_, column) = expr { Some(column) } else { None }
+}
+
+pub(super) fn subquery_of(expr: &Expr) -> Option<&Subquery> {
+    match expr {
+        Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::ScalarSubquery(subquery) => Some(subquery),
+        _ => None,
+    }
+}
+
+pub(super) fn has_subquery(expr: &Expr) -> bool {
+    expr.exists(|part| Ok(subquery_of(part).is_some())).unwrap_or(true)
+}
+
+/// Makes one part of an expression, and the subquery that it may be, refer to other outer columns.
+pub(super) fn rename_outer(
+    mut part: Expr,
+    new_name: &dyn Fn(&Column) -> Option<Column>,
+) -> datafusion::error::Result<Expr> {
+    match &mut part {
+        Expr::OuterReferenceColumn(_, column) => {
+            *column = new_name(column).unwrap_or_else(|| column.clone());
+        }
+        Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::ScalarSubquery(subquery)
+            if subquery
+                .outer_ref_columns
+                .iter()
+                .filter_map(outer_column)
+                .any(|it| new_name(it).is_some()) =>
+        {
+            let rename = |part| rename_outer(part, new_name).map(Transformed::yes);
+            let plan = LogicalPlan::clone(&subquery.subquery).transform_up(|node| match node {
+                LogicalPlan::Subquery(lateral) => {
+                    let plan = Arc::unwrap_or_clone(lateral.subquery);
+                    Ok(Transformed::yes(LogicalPlan::Subquery(as_subquery(plan))))
+                }
+                node => node.map_expressions(|expr| expr.transform_up(rename)),
+            });
+            *subquery = as_subquery(plan?.data);
+        }
+        _ => {}
+    }
+    Ok(part)
 }
 
 pub(super) fn exists(plan: LogicalPlan, negated: bool) -> Expr {
@@ -38,104 +124,100 @@ pub(super) fn first_column(plan: &LogicalPlan) -> Expr {
 }
 
 impl Binder<'_> {
-    pub(super) fn rewrite_subqueries(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| {
-            let is_filter = matches!(node, LogicalPlan::Filter(_));
-            let schema = merge_schema(&node.inputs());
-            node.map_expressions(|expr| {
-                check_tests(&expr).map_err(external)?;
-                let rewritten = match is_filter {
-                    true => self.rewrite_filter(expr, &schema),
-                    false => {
-                        self.rewrite_tests(expr, &schema).and_then(|expr| self.count_matches(expr))
-                    }
-                };
-                rewritten.map(Transformed::yes).map_err(external)
-            })
-        });
-        Ok(rewritten.map_err(error)?.data)
+    /// Binds something for which the query of `at` is an outer one.
+    pub(super) fn inside<T>(
+        &mut self,
+        at: Place,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let Place { scope, clause, allows_aggregates, .. } = at;
+        let (scope, lifted) = (scope.clone(), Vec::new());
+        self.outer.push(Enclosing { scope, clause, allows_aggregates, lifted });
+        let bound = bind(self);
+        self.lifted.extend(self.outer.pop().into_iter().flat_map(|query| query.lifted));
+        bound
     }
 
-    fn rewrite_filter(&mut self, predicate: Expr, schema: &DFSchema) -> Result<Expr> {
-        let is_test = |expr: &Expr| Ok(matches!(expr, Expr::InSubquery(_)));
-        if !predicate.exists(is_test).map_err(error)? {
-            return Ok(predicate);
+    pub(super) fn subquery(&mut self, query: &ast::Query, at: Place) -> Result<Rows> {
+        self.inside(at, |binder| binder.query(query))
+    }
+
+    pub(super) fn one_column(&mut self, query: &ast::Query, at: Place) -> Result<Rows> {
+        let rows = self.subquery(query, at)?;
+        match rows.outputs.len() {
+            1 => Ok(rows),
+            _ => Err(Code::SYNTAX_ERROR.error("subquery must return only one column")),
         }
-        let mut conjuncts = Vec::new();
-        for conjunct in split_conjunction_owned(predicate) {
-            conjuncts.push(match conjunct {
-                Expr::InSubquery(test) if !test.negated => Expr::InSubquery(test),
-                Expr::InSubquery(test) => {
-                    let (matching, is_unknown) = self.outcomes(test, schema)?;
-                    exists(matching, true).and(Expr::Not(Box::new(is_unknown)))
+    }
+
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query, at: Place) -> Result<Typed> {
+        let Rows { plan, outputs } = self.one_column(query, at)?;
+        Ok(Typed::new(Expr::ScalarSubquery(as_subquery(plan)), outputs[0].data_type))
+    }
+
+    pub(super) fn aggregate_call(&mut self, call: &Call, at: Place) -> Result<Typed> {
+        match call.syntax.over {
+            Some(_) => self.own_aggregate_call(call, at),
+            None => self.at_own_level(at, |binder, at| binder.own_aggregate_call(call, at)),
+        }
+    }
+
+    /// Binds an aggregate. It belongs to the innermost query whose columns it uses. If that is an
+    /// outer one, it is computed there, and is one more outer column here.
+    pub(super) fn at_own_level(
+        &mut self,
+        at: Place,
+        bind: impl FnOnce(&mut Self, Place) -> Result<Typed>,
+    ) -> Result<Typed> {
+        if self.outer.is_empty() || self.format_1 {
+            return bind(self, at);
+        }
+        let value = bind(self, Place { allows_aggregates: true, ..at })?;
+        let level = self.outer_level(&value.expr, at.scope)?;
+        let (allows_aggregates, clause) = match level {
+            Some(level) => (self.outer[level].allows_aggregates, self.outer[level].clause),
+            None => (at.allows_aggregates, at.clause),
+        };
+        if !allows_aggregates {
+            let message = format!("aggregate functions are not allowed in {clause}");
+            return Err(Code::GROUPING_ERROR.error(message));
+        }
+        let Some(level) = level else { return Ok(value) };
+        let lifted = value.expr.transform_down(|part| {
+            let Expr::AggregateFunction(call) = &part else { return Ok(Transformed::no(part)) };
+            let name = self.fresh_name(call.func.name());
+            let field = Field::new(&name, part.get_type(&DFSchema::empty())?, true);
+            let query = &mut self.outer[level];
+            let call = part.transform_up(|part| match part {
+                Expr::OuterReferenceColumn(_, column) if query.scope.has(&column) => {
+                    Ok(Transformed::yes(Expr::Column(column)))
                 }
-                other => self.rewrite_tests(other, schema)?,
+                part => Ok(Transformed::no(part)),
             });
+            query.lifted.push((call?.data, Column::from_name(&name)));
+            Ok(Transformed::yes(Expr::OuterReferenceColumn(field.into(), Column::from_name(name))))
+        });
+        Ok(Typed { expr: lifted.map_err(error)?.data, ..value })
+    }
+
+    /// The enclosing query that an aggregate belongs to, unless it is the one of `own`.
+    fn outer_level(&self, call: &Expr, own: &Scope) -> Result<Option<usize>> {
+        let used: Vec<_> = references_in(call).into_iter().filter_map(outer_column).collect();
+        if call.any_column_refs() || used.iter().any(|column| own.has(column)) {
+            return Ok(None);
         }
-        Ok(conjunction(conjuncts).unwrap_or(lit(true)))
-    }
-
-    fn rewrite_tests(&mut self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
-        let rewritten = expr.transform_up(|expr| {
-            let Expr::InSubquery(test) = expr else { return Ok(Transformed::no(expr)) };
-            let results = vec![lit(!test.negated), null_of(Boolean), lit(test.negated)];
-            let (matching, is_unknown) = self.outcomes(test, schema).map_err(external)?;
-            Ok(Transformed::yes(
-                choose(vec![exists(matching, false), is_unknown], results, Boolean).expr,
-            ))
-        });
-        Ok(rewritten.map_err(error)?.data)
-    }
-
-    /// The rows that equal an IN's value, and whether any comparison with it is NULL.
-    fn outcomes(&mut self, test: InSubquery, schema: &DFSchema) -> Result<(LogicalPlan, Expr)> {
-        let (value, rows) = (*test.expr, Arc::unwrap_or_clone(test.subquery.subquery));
-        self.count_copies(&rows, 3)?;
-        let outer = value.clone().transform_up(|expr| match expr {
-            Expr::Column(column) => {
-                let field = schema.field_from_column(&column)?.clone();
-                Ok(Transformed::yes(Expr::OuterReferenceColumn(field, column)))
+        for (level, query) in self.outer.iter().enumerate().rev() {
+            if query.lifted.iter().any(|(_, name)| used.contains(&name)) {
+                return Err(Code::GROUPING_ERROR.error("aggregate function calls cannot be nested"));
             }
-            Expr::OuterReferenceColumn(..) => {
-                Err(external(Error::unsupported("this IN over a column of an outer query")))
+            if used.iter().any(|column| query.scope.has(column)) {
+                return Ok(Some(level));
             }
-            other => Ok(Transformed::no(other)),
-        });
-        let member = first_column(&rows);
-        let matching = filter(rows.clone(), member.clone().eq(outer.map_err(error)?.data))?;
-        let has_null = exists(filter(rows.clone(), member.is_null())?, false);
-        Ok((matching, has_null.or(value.is_null().and(exists(rows, false)))))
-    }
-
-    fn count_matches(&mut self, expr: Expr) -> Result<Expr> {
-        let rewritten = expr.transform_up(|expr| match expr {
-            Expr::Exists(test) if !test.subquery.outer_ref_columns.is_empty() => {
-                let rows =
-                    self.aggregated(&test.subquery.subquery, count(lit(1i64))).map_err(external)?;
-                Ok(Transformed::yes(if test.negated {
-                    rows.eq(lit(0i64))
-                } else {
-                    rows.gt(lit(0i64))
-                }))
-            }
-            other => Ok(Transformed::no(other)),
-        });
-        Ok(rewritten.map_err(error)?.data)
-    }
-
-    /// The one value of a subquery, or NULL if it has no row.
-    pub(super) fn only_value(&mut self, plan: LogicalPlan, data_type: ColumnType) -> Result<Typed> {
-        if self.for_view || is_global_aggregate(&plan) || plan.all_out_ref_exprs().is_empty() {
-            return Ok(Typed::new(Expr::ScalarSubquery(as_subquery(plan)), data_type));
         }
-        self.count_copies(&plan, 2)?;
-        let rows = self.aggregated(&plan, count(lit(1i64)))?;
-        let value = self.aggregated(&plan, first_value(first_column(&plan), Vec::new()))?;
-        Ok(choose(
-            vec![Typed::call(Kernel::AtMostOne, vec![rows], Boolean).expr],
-            vec![value],
-            data_type,
-        ))
+        match used.first() {
+            Some(column) => Err(Error::internal(format!("no query has {column}"))),
+            None => Ok(None),
+        }
     }
 
     /// One aggregate of a plan's rows, as a scalar subquery.
@@ -153,33 +235,8 @@ impl Binder<'_> {
         let mut leaves = 0;
         let _never_fails = plan.apply_with_subqueries(|node| {
             leaves += usize::from(node.inputs().is_empty());
-            Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
+            Ok(TreeNodeRecursion::Continue)
         });
         self.count_relations(leaves * (copies - 1))
-    }
-}
-
-/// As a join, an aggregate without keys would lose the row that it gives when nothing matches.
-fn check_tests(expr: &Expr) -> Result<()> {
-    let is_correlated_total =
-        |node: &LogicalPlan| Ok(is_global_aggregate(node) && !node.all_out_ref_exprs().is_empty());
-    let tests_total = expr.exists(|node| match node {
-        Expr::Exists(Exists { subquery, .. }) | Expr::InSubquery(InSubquery { subquery, .. }) => {
-            subquery.subquery.exists(is_correlated_total)
-        }
-        _ => Ok(false),
-    });
-    refuse(&[(
-        tests_total.map_err(error)?,
-        "EXISTS or IN over a correlated aggregate without GROUP BY",
-    )])
-}
-
-fn is_global_aggregate(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
-        LogicalPlan::Projection(projection) => is_global_aggregate(&projection.input),
-        LogicalPlan::Filter(filter) => is_global_aggregate(&filter.input),
-        _ => false,
     }
 }

@@ -270,7 +270,7 @@ impl Binder<'_> {
             }
             plan = LogicalPlan::Window(Window::try_new(named, Arc::new(plan)).map_err(error)?);
         }
-        substitute(exprs, &columns, |_| Ok(()))?;
+        substitute(exprs, &columns, PartialEq::eq, |_| Ok(()))?;
         Ok(plan)
     }
 }

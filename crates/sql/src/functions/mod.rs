@@ -85,8 +85,8 @@ pub(crate) enum Kernel {
     Canonical,
     /// Its first argument, of which the optimizer then knows nothing.
     Opaque,
-    /// True of a subquery's count of rows, or an error.
-    AtMostOne,
+    /// Its second argument, or an error if the first, a subquery's count of rows, is over one.
+    OnlyRow,
     Lower,
     Upper,
     Repeat,
@@ -202,10 +202,7 @@ impl Function {
                 Ok(Arc::new(BooleanArray::from(vec![true; args.rows])))
             }
             Kernel::Opaque => args.array(0),
-            Kernel::AtMostOne => match args.values::<i64>(0)?.0.iter().any(|&rows| rows > 1) {
-                true => Err(crate::too_many_rows()),
-                false => Ok(Arc::new(BooleanArray::from(vec![true; args.rows]))),
-            },
+            Kernel::OnlyRow => crate::lower::check_one_row(&args.array(0)?).and(args.array(1)),
             Kernel::Pad { left } => strings::pad(args, left),
             Kernel::DateTrunc(zone) => time::date_trunc(args, zone, returns),
             Kernel::DateBin => time::date_bin(args, returns),
@@ -257,7 +254,7 @@ impl ScalarUDFImpl for Function {
             Kernel::Round(rounding) => rounding.name(),
             Kernel::Cast { .. } => "cast",
             Kernel::Canonical => "canonical",
-            Kernel::AtMostOne => "at_most_one",
+            Kernel::OnlyRow => "only_row",
             Kernel::Opaque => "opaque",
             Kernel::Lower => "lower",
             Kernel::Upper => "upper",
@@ -328,7 +325,8 @@ impl ScalarUDFImpl for Function {
     }
 
     fn is_strict(&self) -> bool {
-        true
+        // A planner could otherwise check the rows of groups that no outer row asks for.
+        self.kernel != Kernel::OnlyRow
     }
 
     fn invoke_with_args(

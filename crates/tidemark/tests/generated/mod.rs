@@ -5,6 +5,8 @@
 
 #[path = "../../../views/tests/views/generator.rs"]
 mod generator;
+mod grammar;
+mod statements;
 
 use fastrand::Rng;
 use generator::{Generator, Table};
@@ -41,14 +43,31 @@ async fn types_of(client: &Client, view: &str) -> Vec<Type> {
     statement.columns().iter().map(|column| column.type_().clone()).collect()
 }
 
-/// A view's rows, sorted. A numeric column has one scale here, so numbers go by their values.
-async fn contents(client: &Client, view: &str, types: &[Type]) -> Result<Vec<String>, String> {
-    let messages = client.simple_query(&format!("SELECT * FROM {view}")).await;
+async fn judge() -> Client {
+    let url = std::env::var("TIDEMARK_POSTGRES").expect("scripts/with-postgres sets it");
+    let postgres = connect(&url).await.unwrap();
+    run(&postgres, "SET TIME ZONE 'UTC'").await;
+    postgres
+}
+
+async fn create_table(ours: &Client, postgres: &Client, table: &Table) {
+    let definition = format!("TABLE {} ({})", table.name, table.definition());
+    let options = table.shard_by.map(|column| format!("WITH (shard_by = 'c{column}')"));
+    run(postgres, &format!("CREATE TEMP {definition}")).await;
+    run(ours, &format!("CREATE {definition} {}", options.unwrap_or_default())).await;
+}
+
+/// Each row as text. Numbers go by their values, as either of two equal ones may stand for both.
+fn row_texts(messages: Vec<SimpleQueryMessage>, types: &[Type]) -> Vec<String> {
     let cell = |text: Option<&str>, data_type: &Type| match (text, data_type) {
-        (Some(text), &Type::NUMERIC | &Type::FLOAT8) => {
-            (text.parse::<f64>().unwrap() + 0.0).to_string()
+        (Some(text), &Type::FLOAT4 | &Type::FLOAT8) => {
+            format!("{:?}", text.parse::<f64>().unwrap() + 0.0)
         }
-        _ => format!("{text:?}"),
+        (Some(text), &Type::NUMERIC) if text.contains('.') => {
+            text.trim_end_matches('0').trim_end_matches('.').into()
+        }
+        (Some(text), &Type::TEXT) => format!("{text:?}"),
+        _ => text.unwrap_or("NULL").into(),
     };
     let row = |message| match message {
         SimpleQueryMessage::Row(row) => {
@@ -56,29 +75,27 @@ async fn contents(client: &Client, view: &str, types: &[Type]) -> Result<Vec<Str
         }
         _ => None,
     };
-    Ok(messages
-        .map_err(|error| format!("{error:?}"))?
-        .into_iter()
-        .filter_map(row)
-        .sorted()
-        .collect())
+    messages.into_iter().filter_map(row).collect()
+}
+
+/// A view's rows, sorted.
+async fn contents(client: &Client, view: &str, types: &[Type]) -> Result<Vec<String>, String> {
+    let messages = client.simple_query(&format!("SELECT * FROM {view}")).await;
+    let messages = messages.map_err(|error| format!("{error:?}"))?;
+    Ok(row_texts(messages, types).into_iter().sorted().collect())
 }
 
 impl Pair {
     async fn new(cluster: &Cluster, seed: u64) -> Self {
-        let url = std::env::var("TIDEMARK_POSTGRES").expect("scripts/with-postgres sets it");
-        let (postgres, mut nodes) = (connect(&url).await.unwrap(), Vec::new());
+        let (postgres, mut nodes) = (judge().await, Vec::new());
         for node in 0..cluster.nodes.len() {
             nodes.push(cluster.connect(node).await);
         }
         let mut random = Rng::with_seed(seed);
         let generator = Generator::new(random.fork(), true);
-        run(&postgres, "SET TIME ZONE 'UTC'; CREATE TEMP TABLE clock AS SELECT now() AS t").await;
+        run(&postgres, "CREATE TEMP TABLE clock AS SELECT now() AS t").await;
         for table in &generator.tables {
-            let definition = format!("TABLE {} ({})", table.name, table.definition());
-            let options = table.shard_by.map(|column| format!("WITH (shard_by = 'c{column}')"));
-            run(&postgres, &format!("CREATE TEMP {definition}")).await;
-            run(&nodes[0], &format!("CREATE {definition} {}", options.unwrap_or_default())).await;
+            create_table(&nodes[0], &postgres, table).await;
         }
         let (views, now_micros) = (Vec::new(), chrono::Utc::now().timestamp_micros());
         Self { nodes, postgres, generator, random, seed, views, now_micros, rows_compared: 0 }

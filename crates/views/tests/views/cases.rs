@@ -179,8 +179,6 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("WITH RECURSIVE r AS (SELECT 1 AS n) SELECT n FROM r", "RECURSIVE"),
         ("SELECT sum(n) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM t", "EXCLUDE"),
         ("SELECT rank(3) WITHIN GROUP (ORDER BY n) FROM t", "hypothetical-set aggregate rank"),
-        ("SELECT (SELECT count(*) FROM s WHERE s.n < max(t.n)) FROM t", "outer query"),
-        ("SELECT (SELECT 1 FROM s WHERE k = t.n) AS x FROM t GROUP BY ROLLUP (n)", "grouping sets"),
         ("SELECT n FROM t GROUP BY DISTINCT ROLLUP (n), ROLLUP (n)", "GROUP BY DISTINCT"),
         ("SELECT n BETWEEN SYMMETRIC 2 AND 1 FROM t", "SYMMETRIC"),
         ("SELECT n FROM t ORDER BY n USING < LIMIT 1", "USING"),

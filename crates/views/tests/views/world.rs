@@ -201,6 +201,7 @@ impl World {
         let bound = tidemark_sql::bind(&tidemark_sql::parse(query)?[0], contents, &[], zone)?;
         let (epoch, now) = (self.engine.epoch, self.engine.now);
         let plan = Arguments { parameters: &[], epoch, now, zone }.apply(bound.plan)?;
+        let plan = tidemark_views::unnest(plan)?.data;
         let rows = async { self.session.execute_logical_plan(plan).await?.collect().await };
         self.runtime.block_on(rows).map_err(tidemark_sql::error)
     }

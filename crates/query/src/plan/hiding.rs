@@ -1,0 +1,54 @@
+//! Columns about whose order DataFusion draws wrong conclusions. Each is passed through a call that
+//! gives its argument, and of which DataFusion knows nothing.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Projection, SkipType};
+use tidemark_catalog::ColumnType;
+use tidemark_sql::opaque;
+
+/// `is_sorted_later` says whether an operator above the plan may sort its rows.
+pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<LogicalPlan> {
+    let sorts = is_sorted_later
+        || matches!(
+            plan,
+            LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Aggregate(_)
+        );
+    let plan = plan.map_children(|input| hide_columns(input, sorts).map(Transformed::yes))?.data;
+    let hidden = match &plan {
+        // It takes a constant column for constant even after an outer join has padded it with
+        // NULLs, and then skips sorting by it.
+        LogicalPlan::Join(join) => match (join.join_type, join.left.schema().fields().len()) {
+            (JoinType::Left, left_columns) => left_columns..usize::MAX,
+            (JoinType::Right, left_columns) => 0..left_columns,
+            (JoinType::Full, _) => 0..usize::MAX,
+            _ => return Ok(plan),
+        },
+        // It moves a later sort below an OFFSET, which then skips other rows.
+        LogicalPlan::Limit(limit)
+            if is_sorted_later && !matches!(limit.get_skip_type()?, SkipType::Literal(0)) =>
+        {
+            0..usize::MAX
+        }
+        _ => return Ok(plan),
+    };
+    hide(plan, hidden)
+}
+
+fn hide(plan: LogicalPlan, hidden: Range<usize>) -> Result<LogicalPlan> {
+    let columns = plan.schema().iter().enumerate().map(|(index, (table, field))| {
+        let column = Expr::from((table, field));
+        match ColumnType::holding(field.data_type())
+            .filter(|it| hidden.contains(&index) && it.arrow() == *field.data_type())
+        {
+            Some(data_type) => {
+                opaque(column, data_type).alias_qualified(table.cloned(), field.name())
+            }
+            None => column,
+        }
+    });
+    Projection::try_new(columns.collect(), Arc::new(plan)).map(LogicalPlan::Projection)
+}

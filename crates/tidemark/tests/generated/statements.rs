@@ -1,0 +1,236 @@
+//! Generated queries, UPDATEs and DELETEs, each judged by PostgreSQL. Some queries also become views.
+//!
+//! Rows and types must be equal. Either system may fail on a value that the other never computes,
+//! so a statement that overflows or has a second row for a scalar is only counted, as is a refusal.
+//! Any other error is a fault.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use super::generator::{self, Generator, Table};
+use super::grammar::Grammar;
+use super::{judge, row_texts, run};
+use crate::harness::Cluster;
+
+const STATEMENTS_PER_SEED: usize = 100;
+const SEEDS_AT_ONCE: usize = 8;
+
+/// The ends of each type's range, and values that are equal without being the same.
+fn extremes(data_type: &str) -> &'static [&'static str] {
+    match data_type {
+        "smallint" => &["32767", "-32768", "-1"],
+        "int" => &["2147483647", "-2147483648", "32768", "-1"],
+        "bigint" => &["9223372036854775807", "-9223372036854775808", "9007199254740993", "-1"],
+        "float8" => &["NaN", "Infinity", "-Infinity", "-0", "1.7976931348623157e308", "5e-324"],
+        "real" => &["NaN", "Infinity", "-Infinity", "-0", "3.4028235e38"],
+        "numeric(8,2)" => &["999999.99", "-999999.99", "0.01"],
+        "numeric(4,1)" => &["999.9", "-999.9"],
+        "text" => &[" ", "A", "a ", "\u{10ffff}", "NULL"],
+        "timestamptz" => {
+            &["0001-01-02 00:00Z", "9999-12-30 23:59:59.999999Z", "1969-12-31 23:59:59.999999Z"]
+        }
+        _ => &[],
+    }
+}
+
+/// How many statements ended in each way, and what went wrong.
+#[derive(Default)]
+struct Findings {
+    outcomes: BTreeMap<String, usize>,
+    faults: Vec<String>,
+}
+
+/// The same tables in both systems.
+struct Pair {
+    ours: Client,
+    postgres: Client,
+    seed: u64,
+    random: Rng,
+    is_extreme: bool,
+    findings: Findings,
+}
+
+/// The types of a statement's columns, and its rows or their count.
+type Answer = Result<(Vec<Type>, Vec<String>), tokio_postgres::Error>;
+
+async fn answer(client: &Client, sql: &str, is_ordered: bool) -> Answer {
+    let statement = client.prepare(sql).await?;
+    let types = statement.columns().iter().map(|column| column.type_().clone()).collect_vec();
+    let messages = client.simple_query(sql).await?;
+    let mut rows = match messages.last() {
+        Some(SimpleQueryMessage::CommandComplete(count)) if types.is_empty() => {
+            vec![count.to_string()]
+        }
+        _ => row_texts(messages, &types),
+    };
+    if !is_ordered {
+        rows.sort();
+    }
+    Ok((types, rows))
+}
+
+impl Pair {
+    async fn insert(&mut self, table: &Table, count: usize) {
+        let mut value = |column: usize| {
+            let extreme = self.random.choice(extremes(table.columns[column].0));
+            let value = match extreme.filter(|_| self.is_extreme && self.random.u8(..4) == 0) {
+                Some(extreme) => Some(extreme.to_string()),
+                None => table.value(column, &mut self.random, 1_711_846_800_000_000),
+            };
+            value.map_or("NULL".into(), |text| format!("'{text}'"))
+        };
+        let rows = (0..count).map(|_| (0..table.columns.len()).map(&mut value).collect_vec());
+        let rows = rows
+            .unique_by(|row| row[..if table.keys == 0 { row.len() } else { table.keys }].to_vec());
+        let rows = rows.map(|row| format!("({})", row.join(", "))).join(", ");
+        for client in [&self.ours, &self.postgres] {
+            run(client, &format!("INSERT INTO {} VALUES {rows}", table.name)).await;
+        }
+    }
+
+    /// Records how a statement ended, and says whether both systems answered alike.
+    fn judge(&mut self, sql: &str, ours: Answer, theirs: &Answer) -> bool {
+        let code =
+            |error: &tokio_postgres::Error| error.code().map_or("lost", |it| it.code()).to_owned();
+        let is_about_data = |error| matches!(&code(error)[..2], "21" | "22" | "23");
+        let outcome = match (&ours, theirs) {
+            (Ok(ours), Ok(theirs)) if ours == theirs => "equal".into(),
+            (_, Err(error)) if ours.as_ref().err().is_none_or(|it| code(it) != "XX000") => {
+                format!("{} in PostgreSQL", code(error))
+            }
+            (Err(error), _) if is_about_data(error) => format!("{} only here", code(error)),
+            (Err(error), _) if matches!(&*code(error), "0A000" | "54001") => {
+                error.as_db_error().map(|it| it.message().into()).unwrap_or_default()
+            }
+            _ => {
+                let show = |answer: &Answer| match answer {
+                    Ok((types, rows)) => format!(
+                        "{types:?}, {} rows: {}",
+                        rows.len(),
+                        rows.iter().take(20).join("; ")
+                    ),
+                    Err(error) => {
+                        format!("{} {:?}", code(error), error.as_db_error().map(|it| it.message()))
+                    }
+                };
+                let (seed, ours, theirs) = (self.seed, show(&ours), show(theirs));
+                self.findings
+                    .faults
+                    .push(format!("seed {seed}: {sql}\n  ours: {ours}\n  PostgreSQL: {theirs}"));
+                "fault".into()
+            }
+        };
+        let is_equal = outcome == "equal";
+        *self.findings.outcomes.entry(outcome).or_default() += 1;
+        is_equal
+    }
+
+    async fn query(&mut self, sql: &str, width: usize, is_ordered: bool) {
+        let theirs = answer(&self.postgres, sql, is_ordered).await;
+        // Rows that PostgreSQL took too long for would take as long here.
+        if theirs.as_ref().is_err_and(|error| error.code().is_some_and(|it| it.code() == "57014")) {
+            return;
+        }
+        let ours = answer(&self.ours, sql, is_ordered).await;
+        if !self.judge(sql, ours, &theirs) || is_ordered || self.random.u8(..10) > 0 {
+            return;
+        }
+        let (view, names) =
+            (format!("v{}", self.seed), (0..width).map(|at| format!("c{at}")).join(", "));
+        let create =
+            format!("CREATE MATERIALIZED VIEW {view} AS SELECT * FROM ({sql}) z ({names})");
+        let kept = match self.ours.batch_execute(&create).await {
+            Ok(()) => answer(&self.ours, &format!("SELECT * FROM {view}"), false).await,
+            Err(error) => Err(error),
+        };
+        self.judge(&create, kept, &theirs);
+        run(&self.ours, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}")).await;
+    }
+
+    async fn change(&mut self, table: &Table, sql: &str) {
+        run(&self.postgres, "BEGIN").await;
+        let theirs = answer(&self.postgres, sql, false).await;
+        let ours = if theirs.is_ok() { Some(answer(&self.ours, sql, false).await) } else { None };
+        run(&self.postgres, if matches!(ours, Some(Ok(_))) { "COMMIT" } else { "ROLLBACK" }).await;
+        let Some(ours) = ours else { return };
+        let (all, faults) = (format!("SELECT * FROM {}", table.name), self.findings.faults.len());
+        let (rows, their_rows) =
+            (answer(&self.ours, &all, false).await, answer(&self.postgres, &all, false).await);
+        let is_short = their_rows.as_ref().is_ok_and(|(_, rows)| rows.len() < 4);
+        match rows.as_ref().ok() == their_rows.as_ref().ok() {
+            true => self.judge(sql, ours, &theirs),
+            false => self.judge(&format!("{sql}; {all}"), rows, &their_rows),
+        };
+        if is_short || self.findings.faults.len() > faults {
+            for client in [&self.ours, &self.postgres] {
+                run(client, &format!("DELETE FROM {}", table.name)).await;
+            }
+            self.insert(table, 8).await;
+        }
+    }
+}
+
+async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
+    let (ours, postgres) =
+        (cluster.connect(seed as usize % cluster.nodes.len()).await, judge().await);
+    run(&postgres, "SET statement_timeout = '1s'").await;
+    let (mut random, is_extreme) = (Rng::with_seed(seed), seed.is_multiple_of(3));
+    let mut generator = Generator::new(random.fork(), true);
+    generator.tables.iter_mut().for_each(|table| table.name += &format!("_{seed}"));
+    let tables = generator.tables.clone();
+    let mut grammar = Grammar::new(random.fork(), tables.clone(), is_extreme);
+    let mut pair = Pair { ours, postgres, seed, random, is_extreme, findings: Findings::default() };
+    for table in &tables {
+        super::create_table(&pair.ours, &pair.postgres, table).await;
+        let count = pair.random.usize(4..12);
+        pair.insert(table, count).await;
+    }
+    for number in 0..STATEMENTS_PER_SEED {
+        match pair.random.u8(..20) {
+            0..3 => {
+                let table = pair.random.choice(&tables).unwrap();
+                pair.change(table, &grammar.change(table)).await;
+            }
+            // The queries of generated views, whose sums are exact only for ordinary values.
+            3 if !is_extreme => {
+                let query =
+                    generator.view(number % 2).replace("now()", "timestamptz '2024-03-31 01:00Z'");
+                pair.query(&query, 6, false).await;
+            }
+            _ => {
+                let (query, width, is_ordered) = grammar.query();
+                pair.query(&query, width, is_ordered).await;
+            }
+        }
+    }
+    run(&pair.ours, &format!("DROP TABLE {}", tables.iter().map(|it| &it.name).join(", "))).await;
+    pair.findings
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn generated_statements_match_postgres() {
+    let cluster = Cluster::start(&[]).await;
+    run(&cluster.connect(0).await, "ALTER SYSTEM SET epoch_interval = '100ms'").await;
+    let seeds = stream::iter(generator::seeds().unwrap_or(0..8));
+    let mut runs = seeds.map(|seed| run_seed(&cluster, seed)).buffer_unordered(SEEDS_AT_ONCE);
+    let mut outcomes = BTreeMap::<_, usize>::new();
+    while let Some(findings) = runs.next().await {
+        findings.faults.iter().for_each(|fault| println!("{fault}"));
+        findings
+            .outcomes
+            .into_iter()
+            .for_each(|(how, count)| *outcomes.entry(how).or_default() += count);
+    }
+    println!("{outcomes:#?}");
+    assert!(!outcomes.contains_key("fault"), "the faults are printed above");
+    assert!(
+        outcomes["equal"] * 5 > outcomes.values().sum::<usize>() * 4,
+        "too few could be judged"
+    );
+}
