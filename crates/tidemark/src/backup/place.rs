@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::{File, Permissions};
 use std::future::ready;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, Error, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt};
 use tidemark_base::env;
 use tokio::time::sleep;
 
@@ -25,6 +26,10 @@ use crate::process::warn;
 const REQUEST_PATIENCE: &str = "10min";
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
+const CLAIM_PREFIX: &str = "unfinished-";
+const CLAIM_TEXT: &[u8] = b"A backup is being written here.\n";
+const CLAIM_TRIES: u32 = 5;
+const CLAIM_PAUSE: Duration = Duration::from_millis(3);
 
 #[derive(clap::Args)]
 pub struct PlaceArgs {
@@ -40,6 +45,8 @@ pub struct Place {
     store: Arc<dyn ObjectStore>,
     /// Present for a folder, whose files the store does not sync.
     folder: Option<LocalFileSystem>,
+    /// The name of the file with which this process claims the place.
+    claim: String,
 }
 
 impl fmt::Display for Place {
@@ -61,33 +68,63 @@ impl Place {
                 (Arc::new(files.clone()), Some(files))
             }
         };
-        Ok(Self { name: name.to_owned(), store, folder })
+        let claim = format!("{CLAIM_PREFIX}{:016x}", getrandom::u64()?);
+        Ok(Self { name: name.to_owned(), store, folder, claim })
     }
 
-    /// Opens a place that holds nothing. A new folder is for its owner alone.
+    /// Opens a place that holds nothing, and claims it until [`Self::release`]. A new folder is for
+    /// its owner alone.
+    ///
+    /// Not every store can create an object only if it is absent. So each backup writes a claim of
+    /// its own and then lists the place: of two that race, at least one sees the other.
     pub async fn create(args: &PlaceArgs) -> anyhow::Result<Self> {
         let name = &args.place;
         if !name.contains("://") {
             create_folder(name.as_ref()).with_context(|| format!("cannot create {name}"))?;
         }
         let place = Self::open(args)?;
-        // A folder that was made in a store's console is an object with the prefix's own name.
-        let is_inside = |file: &ObjectMeta| ready(!file.location.as_ref().is_empty());
-        let first = place.store.list(None).try_filter(is_inside).try_next().await.map_err(once);
-        let first = first.with_context(|| format!("cannot list {place}"))?;
-        ensure!(first.is_none(), "{place} is not empty; each backup needs a place of its own");
-        Ok(place)
+        let mut other = None;
+        for _ in 0..CLAIM_TRIES {
+            other = place.other_file().await?;
+            if other.is_none() {
+                place.put(&place.claim, Bytes::from_static(CLAIM_TEXT)).await?;
+                other = place.other_file().await?;
+                if other.is_none() {
+                    return Ok(place);
+                }
+                place.release().await?;
+            }
+            if !other.as_ref().is_some_and(|path| path.starts_with(CLAIM_PREFIX)) {
+                break;
+            }
+            // Both may have stepped back.
+            sleep(CLAIM_PAUSE * (getrandom::u32()? % 100)).await;
+        }
+        let other = other.unwrap_or_default();
+        bail!("{place} is not empty: it has {other}; each backup needs a place of its own")
     }
 
-    /// Returns once the file would survive a power cut.
+    /// Any file but this backup's claim.
+    async fn other_file(&self) -> anyhow::Result<Option<String>> {
+        // A folder that was made in a store's console is an object with the prefix's own name.
+        let is_other = |path: &String| ready(!path.is_empty() && *path != self.claim);
+        let paths = self.store.list(None).map_ok(|file| String::from(file.location));
+        let first = paths.try_filter(is_other).try_next().await.map_err(once);
+        first.with_context(|| format!("cannot list {self}"))
+    }
+
+    /// Gives up the claim. Any file that has been written keeps other backups out from then on.
+    pub async fn release(&self) -> anyhow::Result<()> {
+        self.delete(&self.claim).await
+    }
+
+    /// Returns once the file would survive a power cut. In a folder, only its owner can read it.
     pub async fn put(&self, path: &str, contents: Bytes) -> anyhow::Result<()> {
         let put = async {
             let path = Path::parse(path)?;
             let Some(files) = &self.folder else { return self.upload(&path, contents).await };
-            files.put(&path, contents.into()).await.map_err(once)?;
             let (file, depth) = (files.path_to_filesystem(&path)?, path.parts().count());
-            let sync = |path: &std::path::Path| File::open(path)?.sync_all();
-            Ok(env::blocking(move || file.ancestors().take(depth + 1).try_for_each(sync)).await?)
+            Ok(env::blocking(move || write_private(&file, depth, &contents)).await?)
         };
         put.await.with_context(|| format!("cannot write {path} in {self}"))
     }
@@ -135,6 +172,18 @@ fn once(error: Error) -> anyhow::Error {
     let error = anyhow::Error::from(error);
     let (text, cause) = (error.to_string(), error.root_cause().to_string());
     if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
+}
+
+/// Writes a file whole, and syncs it and the `depth` folders above it.
+fn write_private(file: &std::path::Path, depth: usize, contents: &[u8]) -> std::io::Result<()> {
+    let folder = file.parent().unwrap_or(file);
+    std::fs::create_dir_all(folder)?;
+    let prefix = file.file_name().unwrap_or_default();
+    let mut draft = tempfile::NamedTempFile::with_prefix_in(prefix, folder)?;
+    draft.write_all(contents)?;
+    draft.as_file().sync_all()?;
+    draft.persist(file)?;
+    folder.ancestors().take(depth).try_for_each(|folder| File::open(folder)?.sync_all())
 }
 
 fn create_folder(path: &std::path::Path) -> std::io::Result<()> {

@@ -39,14 +39,22 @@ pub struct Args {
 
 pub async fn run(Args { place, jobs, target }: Args) -> anyhow::Result<()> {
     let (addresses, secret) = target.resolve()?;
-    let (place, net) = (Place::create(&place).await?, Net::client(&secret));
+    let place = Place::create(&place).await?;
+    let outcome = take(&place, &jobs, &addresses, Net::client(&secret)).await;
+    if let Err(error) = place.release().await {
+        warn(format_args!("{error:#}"));
+    }
+    outcome
+}
+
+async fn take(place: &Place, jobs: &Jobs, addresses: &[String], net: Net) -> anyhow::Result<()> {
     let begin = |node| net.call_address(node, BeginBackup);
-    let begun = first_answer(&addresses, BEGIN_PATIENCE, begin).await;
+    let begun = first_answer(addresses, BEGIN_PATIENCE, begin).await;
     let Begun { outline, shares, nodes } = begun.context("no node could begin a backup")?;
     say(format_args!("backing up epoch {} to {place}", outline.epoch));
     let copying = async {
         let (progress, loads) = (Progress::start(), RefCell::default());
-        let copier = Copier { net: &net, place: &place, outline: &outline, progress, loads };
+        let copier = Copier { net: &net, place, outline: &outline, progress, loads };
         let copies = stream::iter(&shares).map(|(share, holders)| copier.copy(*share, holders));
         copies.buffer_unordered(jobs.in_all(nodes.len())).try_concat().await
     };
@@ -65,7 +73,7 @@ pub async fn run(Args { place, jobs, target }: Args) -> anyhow::Result<()> {
     let mut files = files.with_context(|| format!("{place} is unfinished, and can be deleted"))?;
     files.sort_by(|a, b| a.path.cmp(&b.path));
     let manifest = Manifest { outline, files };
-    manifest.write(&place).await?;
+    manifest.write(place).await?;
     say(format_args!("backed up {manifest}"));
     Ok(())
 }

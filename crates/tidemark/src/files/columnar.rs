@@ -1,53 +1,97 @@
 //! Parquet. Values pass through their text, so that they are checked and rounded as in COPY.
+//! A type that has no such text is refused by name.
 
+use std::fmt::Write;
 use std::fs::File;
+use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeZone};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 use super::source::Source;
 use super::spelling::whole;
 use super::table::Kind;
 
+const SECONDS_PER_DAY: i64 = 86_400;
+const NANOS_PER_SECOND: i64 = 1_000_000_000;
+const JULIAN_DAY_OF_1970: i64 = 2_440_588;
+const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
+
+/// How a column's values become text.
+#[derive(Clone, Copy)]
+enum Form {
+    /// As Arrow shows them.
+    Plain,
+    /// Some writers store text without saying so.
+    Bytes,
+    Uuid,
+    Date {
+        units_per_day: i64,
+    },
+    Timestamp {
+        units_per_second: i64,
+        zone: Option<Tz>,
+    },
+    Duration {
+        units_per_second: i64,
+    },
+    /// Nanoseconds of the day, then the Julian day.
+    Int96 {
+        zone: Option<Tz>,
+    },
+    /// Months, days and milliseconds.
+    Interval,
+}
+
 pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
+    let described = ArrowReaderMetadata::load(&file, Default::default())?;
     let (table, skips_extra) = (source.table, source.options.skip_extra_columns);
-    let places =
-        reader.schema().fields().iter().map(|field| table.place(field.name(), skips_extra));
+    let fields = described.schema().fields();
+    let places = fields.iter().map(|field| table.place(field.name(), skips_extra));
     let places: Vec<_> = places.collect::<anyhow::Result<_>>()?;
     source.take_header(&places)?;
-    let rows = reader.metadata().file_metadata().num_rows() as u64;
+    let (stored, mut columns) = (described.parquet_schema().root_schema().get_fields(), Vec::new());
+    for ((field, stored), place) in fields.iter().zip(stored).zip(&places) {
+        let Some(place) = *place else { continue };
+        let form = Form::of(stored, field.data_type());
+        columns.push((place, form.with_context(|| format!("column {}", field.name()))?));
+    }
+    let raw = with_raw_times(described.metadata())?;
+    let used = (0..places.len()).filter(|index| places[*index].is_some());
+    let used = ProjectionMask::roots(raw.parquet_schema(), used);
+    let rows = raw.metadata().file_metadata().num_rows() as u64;
+    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, raw);
     let (mut number, mut text) = (0, String::new());
-    for batch in reader.build()? {
-        let batch = batch?;
-        let mut columns = Vec::new();
-        for (array, place) in batch.columns().iter().zip(&places) {
-            let Some(place) = *place else { continue };
-            // Some writers store text without saying so, and bytes would be shown in hexadecimal.
-            let strict = CastOptions { safe: false, ..Default::default() };
-            let array = match array.data_type().is_binary() {
-                true => cast_with_options(array, &DataType::Utf8, &strict)?,
-                false => array.clone(),
-            };
-            columns.push((place, array));
+    for batch in reader.with_projection(used).build()? {
+        let (batch, mut arrays) = (batch?, Vec::new());
+        for (array, (place, form)) in batch.columns().iter().zip(&columns) {
+            let at = || format!("column {}", table.columns[*place].name);
+            arrays.push(form.prepare(array).with_context(at)?);
         }
         let mut shown = Vec::new();
-        for (place, array) in &columns {
+        for (array, &(place, form)) in arrays.iter().zip(&columns) {
             let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
-            shown.push((*place, array.logical_nulls(), formatter));
+            shown.push((place, form, array, array.logical_nulls(), formatter));
         }
         for row in 0..batch.num_rows() {
             number += 1;
-            for (place, nulls, formatter) in &shown {
+            for (place, form, array, nulls, formatter) in &shown {
                 if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
                     continue;
                 }
                 text.clear();
                 let column = &table.columns[*place];
-                let written = formatter.value(row).write(&mut text);
+                let written = form.write(array, formatter, row, &mut text);
                 written.with_context(|| format!("row {number}: column {}", column.name))?;
                 source.set(*place, if column.kind == Kind::Integer { whole(&text) } else { &text });
             }
@@ -56,4 +100,168 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
         source.progress.show(number, rows);
     }
     Ok(())
+}
+
+fn is_int96(stored: &Type) -> bool {
+    stored.is_primitive() && stored.get_physical_type() == Physical::INT96
+}
+
+fn is_interval(stored: &Type) -> bool {
+    stored.get_basic_info().converted_type() == ConvertedType::INTERVAL
+}
+
+/// Declares INT96 and INTERVAL as the twelve bytes that they are. The library would wrap the first
+/// around outside the years 1677 to 2262, and drop the months of the second.
+fn with_raw_times(metadata: &ParquetMetaData) -> anyhow::Result<ArrowReaderMetadata> {
+    let file = metadata.file_metadata();
+    let raw = |field: &TypePtr| {
+        if !is_int96(field) && !is_interval(field) {
+            return Ok(field.clone());
+        }
+        let bytes = Type::primitive_type_builder(field.name(), Physical::FIXED_LEN_BYTE_ARRAY);
+        let bytes = bytes.with_length(12).with_repetition(field.get_basic_info().repetition());
+        bytes.build().map(Arc::new)
+    };
+    let fields = file.schema().get_fields().iter().map(raw).collect::<Result<_, _>>()?;
+    let root = Type::group_type_builder(file.schema().name()).with_fields(fields).build()?;
+    let file = FileMetaData::new(
+        file.version(),
+        file.num_rows(),
+        None,
+        file.key_value_metadata().cloned(),
+        Arc::new(SchemaDescriptor::new(Arc::new(root))),
+        None,
+    );
+    let metadata = ParquetMetaData::new(file, metadata.row_groups().to_vec());
+    Ok(ArrowReaderMetadata::try_new(Arc::new(metadata), Default::default())?)
+}
+
+impl Form {
+    fn of(stored: &Type, data_type: &DataType) -> anyhow::Result<Self> {
+        let zone = |name: &Option<Arc<str>>| name.as_deref().map(str::parse::<Tz>).transpose();
+        let per_second = |unit: &TimeUnit| match unit {
+            TimeUnit::Second => 1,
+            TimeUnit::Millisecond => 1_000,
+            TimeUnit::Microsecond => 1_000_000,
+            TimeUnit::Nanosecond => NANOS_PER_SECOND,
+        };
+        let refuse = |name: &dyn std::fmt::Display| {
+            bail!("its type, {name}, cannot be loaded; write it as text, or leave it out")
+        };
+        Ok(match data_type {
+            DataType::Dictionary(_, values) => Self::of(stored, values)?,
+            nested if nested.is_nested() => return refuse(nested),
+            DataType::Timestamp(_, name) if is_int96(stored) => Self::Int96 { zone: zone(name)? },
+            DataType::Timestamp(unit, name) => {
+                Self::Timestamp { units_per_second: per_second(unit), zone: zone(name)? }
+            }
+            DataType::Date32 => Self::Date { units_per_day: 1 },
+            DataType::Date64 => Self::Date { units_per_day: SECONDS_PER_DAY * 1_000 },
+            DataType::Duration(unit) => Self::Duration { units_per_second: per_second(unit) },
+            DataType::Interval(_) => Self::Interval,
+            bytes if bytes.is_binary() => match stored.get_basic_info().logical_type_ref() {
+                Some(LogicalType::Uuid) => Self::Uuid,
+                None | Some(LogicalType::Enum | LogicalType::Json | LogicalType::String) => {
+                    Self::Bytes
+                }
+                Some(other) => return refuse(&format_args!("{other:?}")),
+            },
+            _ => Self::Plain,
+        })
+    }
+
+    /// The array as [`Self::write`] takes it.
+    fn prepare(self, array: &ArrayRef) -> anyhow::Result<ArrayRef> {
+        let cast = |array: &ArrayRef, to: &DataType| cast_with_options(array, to, &STRICT);
+        let array = match array.data_type() {
+            DataType::Dictionary(_, values) => cast(array, values)?,
+            _ => array.clone(),
+        };
+        Ok(match self {
+            Self::Bytes => cast(&cast(&array, &DataType::Binary)?, &DataType::Utf8)
+                .context("it holds bytes that are not text")?,
+            Self::Date { .. } | Self::Timestamp { .. } | Self::Duration { .. } => {
+                cast(&array, &DataType::Int64)?
+            }
+            Self::Plain | Self::Uuid | Self::Int96 { .. } | Self::Interval => array,
+        })
+    }
+
+    fn write(
+        self,
+        array: &ArrayRef,
+        formatter: &ArrayFormatter,
+        row: usize,
+        out: &mut String,
+    ) -> anyhow::Result<()> {
+        let number = || array.as_primitive::<Int64Type>().value(row);
+        let bytes = || array.as_fixed_size_binary().value(row);
+        match self {
+            Self::Plain | Self::Bytes => formatter.value(row).write(out)?,
+            Self::Uuid => {
+                let parts = [0..4, 4..6, 6..8, 8..10, 10..16].map(|at| hex::encode(&bytes()[at]));
+                out.push_str(&parts.join("-"));
+            }
+            Self::Date { units_per_day } => {
+                let seconds = number().div_euclid(units_per_day) * SECONDS_PER_DAY;
+                let era = write_day(time_at(seconds, 0)?.date(), out)?;
+                out.push_str(era);
+            }
+            Self::Timestamp { units_per_second, zone } => {
+                let nanos = number().rem_euclid(units_per_second);
+                let nanos = nanos * (NANOS_PER_SECOND / units_per_second);
+                write_time(time_at(number().div_euclid(units_per_second), nanos)?, zone, out)?;
+            }
+            Self::Int96 { zone } => {
+                let nanos = i64::from_le_bytes(bytes()[..8].try_into()?);
+                let day = i64::from(i32::from_le_bytes(bytes()[8..].try_into()?));
+                let seconds = (day - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY
+                    + nanos.div_euclid(NANOS_PER_SECOND);
+                write_time(time_at(seconds, nanos.rem_euclid(NANOS_PER_SECOND))?, zone, out)?;
+            }
+            Self::Duration { units_per_second } => write_span(number(), units_per_second, out)?,
+            Self::Interval => {
+                // The format calls them unsigned, but writers that have negative ones wrap them.
+                let part = |at: usize| i32::from_le_bytes(bytes().as_chunks().0[at]);
+                write!(out, "{} months {} days ", part(0), part(1))?;
+                write_span(part(2).into(), 1_000, out)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn time_at(seconds: i64, nanos: i64) -> anyhow::Result<NaiveDateTime> {
+    let time = DateTime::from_timestamp(seconds, nanos as u32);
+    Ok(time.context("the date is out of range, or stands for infinity")?.naive_utc())
+}
+
+/// Returns the suffix for its era.
+fn write_day(date: NaiveDate, out: &mut String) -> anyhow::Result<&'static str> {
+    let (is_common_era, year) = date.year_ce();
+    write!(out, "{year:04}-{:02}-{:02}", date.month(), date.day())?;
+    Ok(if is_common_era { "" } else { " BC" })
+}
+
+/// With a zone the time is an instant, and is shown as that zone's clocks show it.
+fn write_time(time: NaiveDateTime, zone: Option<Tz>, out: &mut String) -> anyhow::Result<()> {
+    let offset = zone.map(|zone| zone.offset_from_utc_datetime(&time).fix());
+    let local = offset.map_or(Some(time), |offset| time.checked_add_offset(offset));
+    let local = local.context("the date is out of range")?;
+    let era = write_day(local.date(), out)?;
+    write!(out, "T{:?}", local.time())?;
+    match offset {
+        Some(offset) if offset.local_minus_utc() == 0 => out.push('Z'),
+        Some(offset) => write!(out, "{offset}")?,
+        None => {}
+    }
+    out.push_str(era);
+    Ok(())
+}
+
+fn write_span(units: i64, units_per_second: i64, out: &mut String) -> std::fmt::Result {
+    let (sign, size) = (if units < 0 { '-' } else { '+' }, units.unsigned_abs());
+    let (seconds, rest) = (size / units_per_second as u64, size % units_per_second as u64);
+    let nanos = rest * (NANOS_PER_SECOND / units_per_second) as u64;
+    write!(out, "{sign}{}:{:02}:{:02}.{nanos:09}", seconds / 3600, seconds / 60 % 60, seconds % 60)
 }

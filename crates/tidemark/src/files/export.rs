@@ -1,24 +1,28 @@
 //! `tidemark export`: a query's result, at one epoch, as a file that appears whole or not at all.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use arrow::array::{RecordBatch, StringBuilder};
-use arrow::compute::{CastOptions, cast_with_options};
+use anyhow::{Context, bail, ensure};
+use arrow::array::{ArrayRef, RecordBatch, make_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::TryStreamExt;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
+use tempfile::NamedTempFile;
+use tidemark_catalog::ColumnType;
+use tidemark_sql::Zone;
+use tidemark_sql::value::ColumnReader;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Column, SimpleQueryMessage};
+use tokio_postgres::{Client, Column, SimpleQueryMessage, SimpleQueryRow};
 
-use super::{Server, explain, has_extension};
+use super::session::Server;
+use super::table::column_type;
+use super::{explain, has_extension};
 use crate::process::say;
 
 /// How much of a result is gathered, as text, before it is turned into columns.
@@ -29,31 +33,39 @@ const ROW_GROUP_BYTES: usize = 128 << 20;
 pub struct Args {
     /// A query, or the name of a table or view
     query: String,
-    /// Its extension, .csv or .parquet, gives the format. A file that exists is replaced
+    /// Its extension, .csv, .jsonl or .parquet, gives the format. A file that exists is replaced
     file: PathBuf,
     #[command(flatten)]
     server: Server,
 }
 
 pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
-    let is_csv = has_extension(&file, &["csv"]);
-    let is_known = is_csv || has_extension(&file, &["parquet"]);
-    ensure!(is_known, "{} must end in .csv or .parquet", file.display());
+    let Some(format) =
+        ["csv", "jsonl", "parquet"].into_iter().find(|it| has_extension(&file, &[it]))
+    else {
+        bail!("{} must end in .csv, .jsonl or .parquet", file.display());
+    };
     let query = match query.trim().trim_end_matches(';') {
         query if query.contains(char::is_whitespace) && !query.starts_with('"') => query.to_owned(),
         name => format!("SELECT * FROM {name}"),
     };
-    let client = server.connect().await?;
+    let client = server.connect().await?.client;
     let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
     let cannot_write = || format!("cannot write {}", file.display());
     // The user's umask applies to these permissions, as for any new file.
-    let draft =
-        tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o666)).tempfile_in(folder);
-    let draft = draft.with_context(cannot_write)?;
-    match is_csv {
-        true => write_csv(&client, &query, draft.as_file()).await?,
-        false => write_parquet(&client, &query, draft.as_file()).await?,
-    }
+    let new_draft = || {
+        let mut builder = tempfile::Builder::new();
+        builder.permissions(PermissionsExt::from_mode(0o666));
+        builder.tempfile_in(folder).with_context(cannot_write)
+    };
+    let statement = client.prepare(&query).await.map_err(explain)?;
+    let result = Rows { client: &client, query: &query, columns: statement.columns() };
+    ensure!(!result.columns.is_empty(), "the statement gives no rows");
+    let draft = match format {
+        "csv" => result.write_csv(new_draft).await?,
+        "jsonl" => result.write_json(new_draft()?).await?,
+        _ => result.write_parquet(new_draft()?).await?,
+    };
     draft.as_file().sync_all().with_context(cannot_write)?;
     draft.persist(&file).with_context(cannot_write)?;
     tidemark_base::fs::sync_parent(&file).with_context(cannot_write)?;
@@ -61,72 +73,145 @@ pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn write_csv(client: &Client, query: &str, file: &File) -> anyhow::Result<()> {
-    // The new line ends any comment at the query's end.
-    let sql = format!("COPY ({query}\n) TO STDOUT (FORMAT csv, HEADER)");
-    let (mut data, mut file) =
-        (pin!(client.copy_out(&sql).await.map_err(explain)?), BufWriter::new(file));
-    while let Some(bytes) = data.try_next().await.map_err(explain)? {
-        file.write_all(&bytes)?;
-    }
-    Ok(file.flush()?)
+struct Rows<'a> {
+    client: &'a Client,
+    query: &'a str,
+    columns: &'a [Column],
 }
 
-async fn write_parquet(client: &Client, query: &str, file: &File) -> anyhow::Result<()> {
-    let statement = client.prepare(query).await.map_err(explain)?;
-    ensure!(!statement.columns().is_empty(), "the statement gives no rows");
-    let schema = Arc::new(Schema::new(statement.columns().iter().map(field).collect::<Vec<_>>()));
-    let properties =
-        WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-    let mut writer = ArrowWriter::try_new(file, schema.clone(), Some(properties.build()))?;
-    let mut columns: Vec<_> = schema.fields().iter().map(|_| StringBuilder::new()).collect();
-    let mut messages = pin!(client.simple_query_raw(query).await.map_err(explain)?);
-    let mut bytes = 0;
-    while let Some(message) = messages.try_next().await.map_err(explain)? {
-        let SimpleQueryMessage::Row(row) = message else { continue };
-        for (index, column) in columns.iter_mut().enumerate() {
-            let text = row.try_get(index)?;
-            bytes += size_of::<i32>() + text.map_or(0, str::len);
-            column.append_option(text);
+impl Rows<'_> {
+    /// A line of empty fields looks like a spreadsheet's gap. If there is one, every name in the
+    /// header is quoted, which tells `load` that it is a row and means nothing to other readers.
+    async fn write_csv(
+        &self,
+        new_draft: impl Fn() -> anyhow::Result<NamedTempFile>,
+    ) -> anyhow::Result<NamedTempFile> {
+        // The new line ends any comment at the query's end.
+        let sql = format!("COPY ({}\n) TO STDOUT (FORMAT csv)", self.query);
+        let mut data = pin!(self.client.copy_out(&sql).await.map_err(explain)?);
+        let (mut file, header) = (BufWriter::new(new_draft()?), self.header(false));
+        file.write_all(header.as_bytes())?;
+        let is_blank =
+            |line: &[u8]| line.iter().all(|it| b",\"".contains(it) || it.is_ascii_whitespace());
+        let mut has_blank = false;
+        while let Some(rows) = data.try_next().await.map_err(explain)? {
+            has_blank |= rows.split_inclusive(|byte| *byte == b'\n').any(is_blank);
+            file.write_all(&rows)?;
         }
-        if bytes >= BATCH_BYTES {
-            bytes = 0;
-            writer.write(&typed(&mut columns, &schema)?)?;
-            if writer.memory_size() >= ROW_GROUP_BYTES {
-                writer.flush()?;
+        let mut draft = file.into_inner()?;
+        if !has_blank {
+            return Ok(draft);
+        }
+        let mut marked = new_draft()?;
+        marked.write_all(self.header(true).as_bytes())?;
+        draft.seek(SeekFrom::Start(header.len() as u64))?;
+        io::copy(draft.as_file_mut(), marked.as_file_mut())?;
+        Ok(marked)
+    }
+
+    fn header(&self, quotes_all: bool) -> String {
+        let name = |column: &Column| match column.name() {
+            name if quotes_all
+                || name.contains([',', '"', '\r', '\n'])
+                || name.starts_with(' ') =>
+            {
+                format!("\"{}\"", name.replace('"', "\"\""))
+            }
+            name => name.to_owned(),
+        };
+        self.columns.iter().map(name).collect::<Vec<_>>().join(",") + "\n"
+    }
+
+    /// Numbers keep their digits. What JSON has no form for, such as NaN, is a string.
+    async fn write_json(&self, draft: NamedTempFile) -> anyhow::Result<NamedTempFile> {
+        const NUMBERS: [Type; 6] =
+            [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
+        let mut file = BufWriter::new(draft);
+        self.for_each(|row| {
+            for (index, column) in self.columns.iter().enumerate() {
+                file.write_all(if index == 0 { b"{" } else { b"," })?;
+                serde_json::to_writer(&mut file, column.name())?;
+                let is_finite = |text: &str| text.ends_with(|c: char| c.is_ascii_digit());
+                match (row.try_get(index)?, column.type_()) {
+                    (None, _) => write!(file, ":null")?,
+                    (Some(text), &Type::BOOL) => write!(file, ":{}", text == "t")?,
+                    (Some(text), of) if NUMBERS.contains(of) && is_finite(text) => {
+                        write!(file, ":{text}")?
+                    }
+                    (Some(text), _) => write!(file, ":{}", serde_json::Value::from(text))?,
+                }
+            }
+            Ok(file.write_all(b"}\n")?)
+        })
+        .await?;
+        Ok(file.into_inner()?)
+    }
+
+    async fn write_parquet(&self, draft: NamedTempFile) -> anyhow::Result<NamedTempFile> {
+        let types: Vec<_> = self.columns.iter().map(parquet_type).collect();
+        let field = |(column, of): (&Column, &ColumnType)| match of {
+            ColumnType::TimestampTz => {
+                let instant = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+                Field::new(column.name(), instant, true)
+            }
+            of => Field::new(column.name(), of.arrow(), true),
+        };
+        let fields: Vec<_> = self.columns.iter().zip(&types).map(field).collect();
+        let schema = Arc::new(Schema::new(fields));
+        let properties =
+            WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+        let mut writer = ArrowWriter::try_new(draft, schema.clone(), Some(properties.build()))?;
+        let mut readers: Vec<_> =
+            types.iter().map(|of| ColumnReader::new(*of, Zone::UTC)).collect();
+        let mut bytes = 0;
+        self.for_each(|row| {
+            for (index, reader) in readers.iter_mut().enumerate() {
+                let text = row.try_get(index)?;
+                bytes += size_of::<i64>() + text.map_or(0, str::len);
+                match text {
+                    Some(text) => reader.push_text(text.as_bytes())?,
+                    None => reader.push_null(),
+                }
+            }
+            if bytes >= BATCH_BYTES {
+                bytes = 0;
+                writer.write(&batch(&mut readers, &schema)?)?;
+                if writer.memory_size() >= ROW_GROUP_BYTES {
+                    writer.flush()?;
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        writer.write(&batch(&mut readers, &schema)?)?;
+        Ok(writer.into_inner()?)
+    }
+
+    async fn for_each(
+        &self,
+        mut take: impl FnMut(SimpleQueryRow) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut messages = pin!(self.client.simple_query_raw(self.query).await.map_err(explain)?);
+        while let Some(message) = messages.try_next().await.map_err(explain)? {
+            if let SimpleQueryMessage::Row(row) = message {
+                take(row)?;
             }
         }
+        Ok(())
     }
-    writer.write(&typed(&mut columns, &schema)?)?;
-    writer.close()?;
-    Ok(())
 }
 
 /// Intervals, lists and numerics without a stated scale stay text, which loses nothing.
-fn field(column: &Column) -> Field {
-    let data_type = match (column.type_().clone(), column.type_modifier() - 4) {
-        (Type::BOOL, _) => DataType::Boolean,
-        (Type::INT2, _) => DataType::Int16,
-        (Type::INT4, _) => DataType::Int32,
-        (Type::INT8, _) => DataType::Int64,
-        (Type::FLOAT4, _) => DataType::Float32,
-        (Type::FLOAT8, _) => DataType::Float64,
-        (Type::NUMERIC, digits @ 0..) => DataType::Decimal128((digits >> 16) as u8, digits as i8),
-        (Type::DATE, _) => DataType::Date32,
-        (Type::TIMESTAMP, _) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        (Type::TIMESTAMPTZ, _) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-        _ => DataType::Utf8,
-    };
-    Field::new(column.name(), data_type, true)
+fn parquet_type(column: &Column) -> ColumnType {
+    let of = column_type(column.type_(), column.type_modifier());
+    of.filter(|of| *of != ColumnType::Interval).unwrap_or(ColumnType::Text)
 }
 
-fn typed(columns: &mut [StringBuilder], schema: &SchemaRef) -> anyhow::Result<RecordBatch> {
-    let strict = CastOptions { safe: false, ..Default::default() };
-    let cast = |(texts, field): (&mut StringBuilder, &Arc<Field>)| {
-        let cast = cast_with_options(&texts.finish(), field.data_type(), &strict);
-        cast.with_context(|| format!("column {}", field.name()))
+fn batch(readers: &mut [ColumnReader], schema: &SchemaRef) -> anyhow::Result<RecordBatch> {
+    let finish = |(reader, field): (&mut ColumnReader, &Arc<Field>)| -> anyhow::Result<ArrayRef> {
+        let data = reader.finish().to_data().into_builder();
+        Ok(make_array(data.data_type(field.data_type().clone()).build()?))
     };
-    let arrays =
-        columns.iter_mut().zip(schema.fields()).map(cast).collect::<anyhow::Result<_>>()?;
+    let arrays = readers.iter_mut().zip(schema.fields()).map(finish).collect::<Result<_, _>>()?;
     Ok(RecordBatch::try_new(schema.clone(), arrays)?)
 }

@@ -66,10 +66,26 @@ impl Fingerprint {
             .is_some_and(|it| *it == Some(earlier.digest.clone()))
     }
 
-    /// Of a load that began after these rows were read, only the two samples can be compared.
+    /// Whether these are mostly an earlier load's rows, and equal rows are too rare for that to be
+    /// chance.
+    pub fn is_edition_of(&self, earlier: &Record) -> bool {
+        let distinct_rows = match self.sample.last() {
+            Some(&largest) if self.sample.len() == SAMPLE_ROWS => {
+                SAMPLE_ROWS as f64 * u64::MAX as f64 / largest as f64
+            }
+            _ => return false,
+        };
+        let shared = sample_of(earlier).filter(|hash| self.has(*hash)).count();
+        shared > SAMPLE_ROWS / 2 && distinct_rows > self.rows as f64 / 2.0
+    }
+
     pub fn shares_rows_with(&self, earlier: &Record) -> bool {
-        sample_of(earlier)
-            .any(|hash| self.sampled.get(&hash) == Some(&true) || self.sample.contains(&hash))
+        sample_of(earlier).any(|hash| self.has(hash))
+    }
+
+    /// Of a load that began after these rows were read, only the two samples can be compared.
+    fn has(&self, hash: u64) -> bool {
+        self.sampled.get(&hash) == Some(&true) || self.sample.contains(&hash)
     }
 }
 

@@ -12,20 +12,25 @@ use super::table::Kind;
 
 pub fn read(text: Text, source: &mut Source) -> anyhow::Result<()> {
     let row_bytes = text.row_bytes;
-    let mut spelling = Spelling::new(source.options.decimal, source.options.date_order);
+    let mut spelling = Spelling::new(source.options, false);
     for (line, bytes) in (1..).zip(BufReader::new(text).split(b'\n')) {
         row_bytes.set(0);
         let at = || format!("line {line}");
         let bytes = bytes.with_context(at)?;
         if !bytes.trim_ascii().is_empty() {
-            read_object(&bytes, &mut spelling, source).with_context(at)?;
+            read_object(&bytes, line, &mut spelling, source).with_context(at)?;
             source.end_row(line)?;
         }
     }
     Ok(())
 }
 
-fn read_object(line: &[u8], spelling: &mut Spelling, source: &mut Source) -> anyhow::Result<()> {
+fn read_object(
+    line: &[u8],
+    number: u64,
+    spelling: &mut Spelling,
+    source: &mut Source,
+) -> anyhow::Result<()> {
     let object: BTreeMap<String, &RawValue> =
         serde_json::from_str(utf8(line)?).map_err(|error| {
             let cause = error.to_string().replace("at line 1 column", "at character");
@@ -45,7 +50,7 @@ fn read_object(line: &[u8], spelling: &mut Spelling, source: &mut Source) -> any
             quoted if quoted.starts_with('"') => {
                 let text: String = serde_json::from_str(quoted).with_context(at)?;
                 if column.kind == Kind::Text || !is_no_value(&text) {
-                    source.set(place, &spelling.plain(column.kind, &text).with_context(at)?);
+                    source.set(place, &spelling.plain(column, &text, number).with_context(at)?);
                 }
             }
             number if column.kind == Kind::Integer => {

@@ -67,11 +67,11 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// The loads of a file with this path, and of these rows under any path.
-    pub async fn find(&self, file: &str, digest: &str) -> Result<Vec<Record>, Error> {
+    /// The loads into the table: all of them, or the one of these rows.
+    pub async fn find(&self, digest: Option<&str>) -> Result<Vec<Record>, Error> {
         let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
-            WHERE table_id = $1 AND (file = $2 OR digest = $3) AND digest <> ''";
-        let texts = [&self.table.id.as_str(), &file, &digest];
+            WHERE table_id = $1 AND digest = coalesce($2, digest) AND digest <> ''";
+        let texts = [&Some(self.table.id.as_str()), &digest];
         let values = texts.map(|text| (text as &(dyn ToSql + Sync), Type::TEXT));
         let record = |row: &Row| {
             Ok(Record {
@@ -85,7 +85,7 @@ impl Ledger<'_> {
         self.client.query_typed(sql, &values).await?.iter().map(record).collect()
     }
 
-    /// Shows `decide` the records that [`Self::find`] gives, and writes the new one if it says so.
+    /// Shows `decide` the table's records, and writes the new one if it says so.
     /// No other load starts in between.
     ///
     /// A row that does not exist cannot be guarded, so each start puts a ticket there and deletes it.
@@ -98,7 +98,7 @@ impl Ledger<'_> {
         self.until_committed(async || {
             self.client.execute(ticket, &[&self.table.id]).await?;
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-            let (opening, outcome) = decide(self.find(&new.file, &new.digest).await?);
+            let (opening, outcome) = decide(self.find(None).await?);
             if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
                 return Ok(None);
             }
@@ -124,7 +124,7 @@ impl Ledger<'_> {
     ) -> anyhow::Result<i64> {
         let saved = self.until_committed(async || {
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-            let saved = self.find("", digest).await?.first().map(|record| record.rows_saved);
+            let saved = self.find(Some(digest)).await?.first().map(|record| record.rows_saved);
             if let Some(saved) = saved.filter(|saved| (start..end).contains(saved)) {
                 copy(saved).await?;
                 self.advance(digest, end).await?;

@@ -4,6 +4,7 @@
 //! rolled back, so a wrong value saves nothing and the corrected file starts afresh. It also takes
 //! the rows' fingerprint, which with the table identifies the load. The second pass saves each chunk
 //! in one transaction with the load's record in the ledger, which so always says where to go on.
+//! Rows with a primary key cannot count twice, and may have been changed since, so all are sent again.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -12,15 +13,15 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::SinkExt;
 use tokio::runtime::Runtime;
-use tokio_postgres::Client;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::explain;
 use super::fingerprint::Fingerprint;
 use super::ledger::{self, Ledger, Opening, Record};
 use super::progress::Progress;
-use super::source::{self, Chunk, Format, Options};
+use super::session::{Server, Session};
+use super::source::{self, Chunk, Findings, Options};
 use super::table::Table;
-use super::{Server, explain};
 use crate::process::{say, warn};
 
 #[derive(clap::Args)]
@@ -35,9 +36,6 @@ pub struct Args {
     /// Loads all the rows, even those that were loaded into this table before
     #[arg(long)]
     again: bool,
-    /// The zone of times that name none, such as Europe/Oslo
-    #[arg(long, value_name = "ZONE", default_value = "UTC")]
-    time_zone: String,
     #[command(flatten)]
     options: Options,
 }
@@ -45,7 +43,7 @@ pub struct Args {
 /// One file on its way into the table.
 struct Load<'a> {
     runtime: &'a Runtime,
-    client: &'a Client,
+    session: &'a Session,
     table: &'a Table,
     ledger: &'a Ledger<'a>,
     path: &'a Path,
@@ -66,16 +64,17 @@ enum Start {
 }
 
 pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
-    let client = runtime.block_on(args.server.connect())?;
-    let table = runtime.block_on(Table::find(&client, &args.table))?;
-    let zone = format!("SET TIME ZONE '{}'", args.time_zone.replace('\'', "''"));
+    let session = &runtime.block_on(args.server.connect())?;
+    let client = &session.client;
+    let table = runtime.block_on(Table::find(client, &args.table))?;
+    let zone = format!("SET TIME ZONE '{}'", args.options.time_zone.replace('\'', "''"));
     runtime.block_on(client.batch_execute(&zone)).map_err(explain)?;
-    let ledger = Ledger { client: &client, table: &table };
+    let ledger = Ledger { client, table: &table };
     runtime.block_on(ledger.create())?;
     for path in &args.files {
         let name = path.display().to_string();
-        let (client, table, ledger, options) = (&client, &table, &ledger, &args.options);
-        let load = Load { runtime, client, table, ledger, path, options };
+        let (table, ledger, options) = (&table, &ledger, &args.options);
+        let load = Load { runtime, session, table, ledger, path, options };
         let outcome = load.run(args.again).with_context(|| name.clone())?;
         say(format_args!("{name}: {outcome}"));
     }
@@ -85,10 +84,9 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 impl Load<'_> {
     fn run(self, again: bool) -> anyhow::Result<String> {
         let file = self.path.canonicalize()?.display().to_string();
-        let earlier =
-            self.runtime.block_on(self.ledger.find(&file, "")).map_err(ledger::explain)?;
+        let earlier = self.runtime.block_on(self.ledger.find(None)).map_err(ledger::explain)?;
         let mut print = Fingerprint::comparing_with(&earlier);
-        let chunks = self.check(&mut print)?;
+        let (chunks, replaced) = self.check(&mut print)?;
         if print.rows == 0 {
             return Ok("no rows".into());
         }
@@ -107,7 +105,8 @@ impl Load<'_> {
             ),
             Start::Known(saved) if saved == rows_in_file => {
                 return Ok(format!(
-                    "these {saved} rows are in {table} already; --again adds them again"
+                    "these {saved} rows are in {table} already, unless they have been deleted or \
+                     have expired; --again adds them again"
                 ));
             }
             Start::New => (0, ""),
@@ -116,13 +115,20 @@ impl Load<'_> {
             Start::Grown(saved) => (saved, "; the file has grown"),
         };
         let loaded = self.save(&new.digest, before, &chunks);
-        let loaded = loaded.context("stopped; run it again, without --again, to go on")?;
-        Ok(match rows_in_file - loaded {
-            0 => format!("{loaded} rows loaded into {table}{remark}"),
-            others => {
-                format!("{loaded} rows loaded into {table}, and {others} by another run{remark}")
-            }
-        })
+        let (loaded, expired) =
+            loaded.context("stopped; run it again, without --again, to go on")?;
+        let mut outcome = format!("{} rows loaded into {table}", loaded - replaced - expired);
+        if loaded < rows_in_file {
+            outcome += &format!(", and {} by another run", rows_in_file - loaded);
+        }
+        if expired > 0 {
+            outcome +=
+                &format!("; {expired} more had already expired, and only its views have them");
+        }
+        if replaced > 0 {
+            outcome += &format!("; {replaced} more were replaced by later rows with the same key");
+        }
+        Ok(outcome + remark)
     }
 
     /// How the load's record begins, if it needs a new one, and what kind of load it is.
@@ -132,15 +138,16 @@ impl Load<'_> {
         new: &Record,
         earlier: Vec<Record>,
     ) -> (Option<Opening>, Start) {
-        let is_keyed = self.table.is_keyed;
-        match earlier.iter().find(|record| record.digest == new.digest) {
-            // Other files may have replaced its rows since, and loading it again doubles nothing.
-            Some(same) if is_keyed && same.rows_saved == same.rows_in_file => {
-                return (Some(Opening::default()), Start::New);
-            }
-            Some(same) => return (None, Start::Known(same.rows_saved)),
+        let is_related = |record: &Record| {
+            record.file == new.file || print.begins_with(record) || print.is_edition_of(record)
+        };
+        let saved = earlier.iter().find(|it| it.digest == new.digest).map(|it| it.rows_saved);
+        let earlier: Vec<_> = earlier.into_iter().filter(is_related).collect();
+        match saved {
+            Some(_) if self.table.is_keyed => return (None, Start::New),
+            Some(saved) => return (None, Start::Known(saved)),
             None if earlier.is_empty() => return (Some(Opening::default()), Start::New),
-            None if is_keyed => return (Some(Opening::default()), Start::Changed),
+            None if self.table.is_keyed => return (Some(Opening::default()), Start::Changed),
             None => {}
         }
         let (beginnings, others): (Vec<_>, Vec<_>) =
@@ -166,61 +173,75 @@ impl Load<'_> {
         &self,
         doing: &'static str,
         mut take: impl AsyncFnMut(Chunk) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Vec<String>> {
+    ) -> anyhow::Result<Findings> {
         let progress = Progress::new(format!("{doing} {}", self.path.display()));
         let take = &mut |chunk| self.runtime.block_on(take(chunk));
         source::read(self.path, self.table, self.options, &progress, take)
     }
 
-    /// Returns the length and the hash of each chunk.
-    fn check(&self, print: &mut Fingerprint) -> anyhow::Result<Vec<(usize, u128)>> {
+    /// Returns the length and the hash of each chunk, and how many rows later ones replace.
+    fn check(&self, print: &mut Fingerprint) -> anyhow::Result<(Vec<(usize, u128)>, i64)> {
         let mut chunks = Vec::new();
-        let notes = self.read("checking", async |chunk| {
+        let Findings { notes, replaced_rows } = self.read("checking", async |chunk| {
             chunk.rows().for_each(|row| print.add(row));
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
-            self.client.batch_execute("BEGIN").await.map_err(explain)?;
+            self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
             if let Err(error) = self.copy(chunk.data.into()).await.map_err(explain) {
                 return Err(self
                     .locate(&error.to_string(), &chunk.lines)
                     .map_or(error, anyhow::Error::msg));
             }
-            self.client.batch_execute("ROLLBACK").await.map_err(explain)
+            self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
         for note in notes {
             warn(format_args!("{}: {note}", self.path.display()));
         }
-        Ok(chunks)
+        Ok((chunks, replaced_rows))
     }
 
     /// Saves the rows that were checked, from row `saved` on, and counts those that no other
-    /// command saves first. Rows that have been appended since are left for another time.
-    fn save(&self, digest: &str, mut saved: i64, checked: &[(usize, u128)]) -> anyhow::Result<i64> {
+    /// command saves first, and those of them that had expired. Rows that have been appended since
+    /// are left for another time.
+    fn save(
+        &self,
+        digest: &str,
+        mut saved: i64,
+        checked: &[(usize, u128)],
+    ) -> anyhow::Result<(i64, i64)> {
         const CHANGED: &str = "the file has changed since it was checked";
-        let (mut checked, mut start, mut loaded) = (checked.iter(), 0, 0);
+        let (mut checked, mut start, mut loaded, mut expired) = (checked.iter(), 0, 0, 0);
         self.read("loading", async |mut chunk| {
             let Some(&(bytes, hash)) = checked.next() else { return Ok(()) };
             chunk.data.truncate(bytes);
             ensure!(xxh3_128(&chunk.data) == hash, CHANGED);
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
             let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
-            if saved < end {
+            if self.table.is_keyed {
+                self.copy(data).await.map_err(explain)?;
+                loaded += end - start;
+            } else if saved < end {
                 let copy = async |from: i64| {
                     let skipped: usize = lengths[..(from - start) as usize].iter().sum();
                     self.copy(data.slice(skipped..)).await
                 };
                 saved = self.ledger.save(digest, (start, end), copy).await?;
-                loaded += (end - saved).max(0);
+                if saved < end {
+                    loaded += end - saved;
+                    expired += self.session.take_expired_rows();
+                }
             }
             start = end;
             Ok(())
         })?;
         ensure!(checked.next().is_none(), CHANGED);
-        Ok(loaded)
+        Ok((loaded, expired))
     }
 
     async fn copy(&self, data: Bytes) -> Result<(), tokio_postgres::Error> {
         let sql = format!("COPY \"{}\" FROM STDIN", self.table.name.replace('"', "\"\""));
-        let mut sink = pin!(self.client.copy_in(&sql).await?);
+        // An earlier try may have been rolled back.
+        self.session.take_expired_rows();
+        let mut sink = pin!(self.session.client.copy_in(&sql).await?);
         // A message is limited in size, and a chunk may be twice its usual size.
         for piece in data.chunks(1 << 20) {
             sink.feed(data.slice_ref(piece)).await?;
@@ -233,7 +254,6 @@ impl Load<'_> {
         let rest = message.strip_prefix(&format!("COPY {}, line ", self.table.name))?;
         let (number, cause) = rest.split_once([',', ':'])?;
         let line = lines.get(number.parse::<usize>().ok()?.checked_sub(1)?)?;
-        let is_parquet = self.options.format_of(self.path) == Format::Parquet;
-        Some(format!("{} {line}:{cause}", if is_parquet { "row" } else { "line" }))
+        Some(format!("{} {line}:{cause}", self.options.unit_of(self.path)))
     }
 }

@@ -4,9 +4,13 @@
 //! |---|---|
 //! | `source` | the rows of a file, in the table's order of columns, whatever its format |
 //! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
+//! | `records` | the fields of CSV |
+//! | `local_times` | times that clocks repeat or skip |
+//! | `keys` | rows that replace one another |
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `load` | checking a file, then saving it exactly once |
 //! | `ledger`, `fingerprint` | what has been loaded, and whether a file has those rows |
+//! | `session`, `table` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
 mod columnar;
@@ -14,60 +18,23 @@ mod delimited;
 pub mod export;
 mod fingerprint;
 mod json;
+mod keys;
 mod ledger;
 pub mod load;
+mod local_times;
 mod progress;
+mod records;
+mod session;
 mod source;
 mod spelling;
 mod table;
 
-use std::path::{Path, PathBuf};
-
-use anyhow::{Context, anyhow};
-use tokio_postgres::Client;
-
-use crate::up::Layout;
-
-#[derive(clap::Args)]
-struct Server {
-    /// A node's SQL address. A password is taken from its passfile, or from TIDEMARK_PASSWORD
-    #[arg(long, value_name = "URL", env = "TIDEMARK_URL", hide_env_values = true)]
-    #[arg(default_value = "postgresql://tidemark@127.0.0.1:5433/tidemark")]
-    connect: String,
-    /// The folder of a cluster that `tidemark up` runs, in place of a URL and a password
-    #[arg(long)]
-    dir: Option<PathBuf>,
-}
-
-impl Server {
-    async fn connect(&self) -> anyhow::Result<Client> {
-        let Some(dir) = &self.dir else { return connect(&self.connect).await };
-        let mut outcome = Err(anyhow!("the cluster has no nodes"));
-        for url in Layout::existing(dir)?.urls()? {
-            outcome = connect(&url).await;
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        outcome
-    }
-}
-
-async fn connect(url: &str) -> anyhow::Result<Client> {
-    let server = tidemark_client::parse(url).context("--connect")?;
-    let failure = match server.password() {
-        Some(_) => "cannot connect",
-        None => "cannot connect without a password (give the --dir of `tidemark up`)",
-    };
-    let (client, driver) = server.connect().await.map_err(explain).context(failure)?;
-    tokio::spawn(driver);
-    Ok(client)
-}
+use std::path::Path;
 
 /// The driver's own message for a refusal is only "db error".
 fn explain(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
-        Some(refusal) => anyhow!("{}", refusal.message()),
+        Some(refusal) => anyhow::anyhow!("{}", refusal.message()),
         None => error.into(),
     }
 }

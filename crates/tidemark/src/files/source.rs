@@ -6,11 +6,16 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
+use tidemark_catalog::ColumnType;
+use tidemark_sql::Zone;
 
+use super::delimited::EmptyRows;
+use super::keys::Keys;
+use super::local_times::{ClockChange, LocalTimes};
 use super::progress::Progress;
 use super::spelling::{DateOrder, DecimalMark};
 use super::table::Table;
@@ -42,7 +47,7 @@ pub struct Options {
     /// CSV has no header, and all the table's columns in their order
     #[arg(long)]
     pub no_header: bool,
-    /// This text in CSV means NULL, as an empty field does
+    /// This text in CSV means NULL, as an empty field without quotes does
     #[arg(long, value_name = "TEXT")]
     pub null: Option<String>,
     /// Whether 1,234 is about one or over a thousand
@@ -51,6 +56,15 @@ pub struct Options {
     /// Whether 01/02/2027 is in February or in January
     #[arg(long, value_enum)]
     pub date_order: Option<DateOrder>,
+    /// Whether a line of CSV with only empty fields is a gap or a row of NULLs
+    #[arg(long, value_enum)]
+    pub empty_rows: Option<EmptyRows>,
+    /// The zone of times that name none, such as Europe/Oslo
+    #[arg(long, value_name = "ZONE", default_value = "UTC")]
+    pub time_zone: String,
+    /// What a time means that the zone's clocks repeat or skip
+    #[arg(long, value_enum)]
+    clock_change: Option<ClockChange>,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
@@ -62,6 +76,11 @@ fn is_compressed(path: &Path) -> bool {
 }
 
 impl Options {
+    /// What a place in this file is counted in.
+    pub fn unit_of(&self, path: &Path) -> &'static str {
+        if self.format_of(path) == Format::Parquet { "row" } else { "line" }
+    }
+
     pub fn format_of(&self, path: &Path) -> Format {
         let path = path.file_stem().filter(|_| is_compressed(path)).map_or(path, Path::new);
         self.format.unwrap_or(match path {
@@ -94,18 +113,29 @@ pub struct Source<'a> {
     pub notes: Vec<String>,
     /// The row that is being filled, with a cell for each of the table's columns.
     cells: Vec<(bool, String)>,
+    unit: &'static str,
+    local_times: Vec<(usize, LocalTimes)>,
+    keys: Option<Keys<'a>>,
     chunk: Chunk,
     take: &'a mut dyn FnMut(Chunk) -> anyhow::Result<()>,
 }
 
-/// Hands each chunk to `take`, and returns any notes for the user.
+/// What reading a whole file has shown.
+pub struct Findings {
+    /// What the user should hear of.
+    pub notes: Vec<String>,
+    /// The rows that have the primary key of a later one.
+    pub replaced_rows: i64,
+}
+
+/// Hands each chunk to `take`.
 pub fn read(
     path: &Path,
     table: &Table,
     options: &Options,
     progress: &Progress,
     take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<Findings> {
     // Opening a pipe would wait for its writer.
     ensure!(path.metadata()?.is_file(), "this is not a regular file");
     let file = File::open(path)?;
@@ -118,12 +148,18 @@ pub fn read(
         take(chunk)
     };
     let cells = vec![Default::default(); table.columns.len()];
+    let zone = Zone::parse_setting(&options.time_zone).context("--time-zone is not known")?;
+    let zoned = |at: &usize| table.columns[*at].data_type == Some(ColumnType::TimestampTz);
+    let follow = |at| Some((at, LocalTimes::new(zone, options.clock_change)?));
     let mut source = Source {
         table,
         options,
         progress,
         notes: Vec::new(),
         cells,
+        unit: options.unit_of(path),
+        local_times: (0..table.columns.len()).filter(zoned).filter_map(follow).collect(),
+        keys: table.is_keyed.then(|| Keys::new(table, zone)),
         chunk: Chunk::default(),
         take,
     };
@@ -143,7 +179,7 @@ pub fn read(
         Format::Parquet => columnar::read(file, &mut source)?,
     }
     source.hand_over()?;
-    Ok(source.notes)
+    Ok(Findings { notes: source.notes, replaced_rows: source.keys.map_or(0, Keys::replaced_rows) })
 }
 
 impl Source<'_> {
@@ -167,6 +203,17 @@ impl Source<'_> {
     }
 
     pub fn end_row(&mut self, line: u64) -> anyhow::Result<()> {
+        for (column, times) in &mut self.local_times {
+            if let (true, cell) = &mut self.cells[*column] {
+                let name = &self.table.columns[*column].name;
+                times
+                    .settle(cell)
+                    .with_context(|| format!("{} {line}: column {name}", self.unit))?;
+            }
+        }
+        if let Some(keys) = &mut self.keys {
+            keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
+        }
         let data = &mut self.chunk.data;
         for (is_set, cell) in &mut self.cells {
             if std::mem::take(is_set) {

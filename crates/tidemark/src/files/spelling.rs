@@ -4,12 +4,16 @@
 //! learned from the first value that can be read only one way. A value that can be read both ways
 //! before then fails, and so does one that contradicts it. What is not recognized here is left for
 //! the server to read or refuse.
+//!
+//! `1.234` is first taken as SQL takes it. Where commas do not part the fields they may well mark
+//! decimals, so such a file must show a decimal point somewhere.
 
 use std::borrow::Cow;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 
-use super::table::Kind;
+use super::source::Options;
+use super::table::{Column, Kind};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum DecimalMark {
@@ -23,6 +27,7 @@ pub enum DateOrder {
     Mdy,
 }
 
+const TWO_WAYS: &str = "can be read in two ways; say --decimal point or --decimal comma";
 /// These separate thousands, whatever the decimal mark is.
 const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
@@ -34,14 +39,43 @@ pub fn is_no_value(text: &str) -> bool {
 pub struct Spelling {
     decimal: Option<DecimalMark>,
     date_order: Option<DateOrder>,
+    doubts_points: bool,
+    /// Where a point was first taken for the decimal mark, while no value has shown that it is.
+    doubt: Option<String>,
 }
 
 impl Spelling {
-    pub fn new(decimal: Option<DecimalMark>, date_order: Option<DateOrder>) -> Self {
-        Self { decimal, date_order }
+    pub fn new(&Options { decimal, date_order, .. }: &Options, doubts_points: bool) -> Self {
+        Self { decimal, date_order, doubts_points, doubt: None }
     }
 
-    pub fn plain<'a>(&mut self, kind: Kind, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
+    /// Fails if the file has ended without settling what was taken on trust.
+    pub fn finish(self) -> anyhow::Result<()> {
+        self.doubt.map_or(Ok(()), |place| Err(anyhow!("{place} {TWO_WAYS}")))
+    }
+
+    pub fn plain<'a>(
+        &mut self,
+        column: &Column,
+        value: &'a str,
+        line: u64,
+    ) -> anyhow::Result<Cow<'a, str>> {
+        let was_open = self.decimal.is_none();
+        let plain = self.rewrite(column.kind, value)?;
+        if self.doubts_points && (was_open || self.doubt.is_some()) && column.kind == Kind::Fraction
+        {
+            match [DecimalMark::Point, DecimalMark::Comma].map(|mark| read_number(value, mark)) {
+                [Some(_), None] => self.doubt = None,
+                _ if was_open && self.decimal == Some(DecimalMark::Point) => {
+                    self.doubt = Some(format!("line {line}: column {}: {value:?}", column.name));
+                }
+                _ => {}
+            }
+        }
+        Ok(plain)
+    }
+
+    fn rewrite<'a>(&mut self, kind: Kind, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
         Ok(match kind {
             Kind::Fraction => self.number(value)?,
             Kind::Integer => match self.integer(value)? {
@@ -55,9 +89,9 @@ impl Spelling {
 
     /// In a column of integers, `1.200` is as likely to have a thousands mark as to be wrong.
     fn integer<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
-        let is_open = self.decimal.is_none() && value.contains('.');
+        let is_open = (self.decimal.is_none() || self.doubt.is_some()) && value.contains('.');
         if is_open && read_number(value, DecimalMark::Comma).is_some() {
-            bail!("{value:?} can be read in two ways; say --decimal point or --decimal comma");
+            bail!("{value:?} {TWO_WAYS}");
         }
         self.number(value)
     }
@@ -86,7 +120,7 @@ impl Spelling {
                 (DecimalMark::Comma, comma)
             }
             (.., None) => {
-                bail!("{value:?} can be read in two ways; say --decimal point or --decimal comma")
+                bail!("{value:?} {TWO_WAYS}")
             }
             _ => bail!(
                 "{value:?} has another decimal mark than the numbers before it; see --decimal"
@@ -98,6 +132,10 @@ impl Spelling {
 
     /// Puts the year first in `31.01.2027`, `31/01/2027` and `1-31-2027`, and keeps any time.
     fn date<'a>(&mut self, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
+        ensure!(
+            value.len() <= "20270131".len() || !value.bytes().all(|byte| byte.is_ascii_digit()),
+            "{value:?} is a number, perhaps a Unix time; load it into a bigint, and use to_timestamp"
+        );
         let (date, time) = value.split_at(value.find([' ', 'T', ',']).unwrap_or(value.len()));
         let mut parts = date.splitn(3, ['.', '/', '-']);
         let mut part = |digits: std::ops::RangeInclusive<usize>| {
@@ -142,6 +180,7 @@ fn read_number(value: &str, mark: DecimalMark) -> Option<String> {
     let (integer, fraction) = digits.split_at(digits.find(decimal).unwrap_or(digits.len()));
     let groups: Vec<_> = integer.split(|c| c == thousands || SPACERS.contains(&c)).collect();
     let is_grouped = (1..=3).contains(&groups[0].len())
+        && exponent.is_empty()
         && !groups[0].starts_with('0')
         && groups[1..].iter().all(|group| group.len() == 3);
     let number =

@@ -1,6 +1,7 @@
 //! The table that is loaded, and which of its columns a name in a file means.
 
 use anyhow::{Context, bail};
+use tidemark_catalog::ColumnType;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
@@ -17,7 +18,9 @@ pub struct Table {
 pub struct Column {
     pub name: String,
     pub kind: Kind,
+    pub data_type: Option<ColumnType>,
     pub is_required: bool,
+    pub is_key: bool,
 }
 
 /// What matters of a column's type to how its values are spelled.
@@ -35,17 +38,26 @@ impl Table {
     /// `name` is taken as it is, or else in lower case as SQL would.
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
         let sql = "SELECT c.oid::text, a.attname::text, a.atttypid::bigint, a.attnotnull, \
-            c.relhasindex \
+            c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
+            LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
         let bare = name.strip_prefix("public.").unwrap_or(name);
         for name in [name.to_owned(), bare.to_owned(), bare.to_lowercase()] {
             let rows = client.query_typed(sql, &[(&name, Type::TEXT)]).await.map_err(explain)?;
             let Some(first) = rows.first() else { continue };
-            let column = |row: &tokio_postgres::Row| Column {
-                name: row.get(1),
-                kind: Kind::of(Type::from_oid(row.get::<_, i64>(2) as u32)),
-                is_required: row.get(3),
+            let key = first.get::<_, Option<&str>>(7).unwrap_or_default();
+            let column = |row: &tokio_postgres::Row| {
+                let of = Type::from_oid(row.get::<_, i64>(2) as u32).unwrap_or(Type::UNKNOWN);
+                Column {
+                    name: row.get(1),
+                    kind: Kind::of(&of),
+                    data_type: column_type(&of, row.get(5)),
+                    is_required: row.get(3),
+                    is_key: key
+                        .split(['{', ',', '}'])
+                        .any(|it| it.parse() == Ok(row.get::<_, i32>(6))),
+                }
             };
             let (id, is_keyed) = (first.get(0), first.get(4));
             return Ok(Self { name, id, columns: rows.iter().map(column).collect(), is_keyed });
@@ -94,9 +106,30 @@ impl Table {
     }
 }
 
+/// The type that a result or the catalog describes. `None` is text, a list, or a `numeric` in which
+/// each value has its own scale.
+pub fn column_type(of: &Type, modifier: i32) -> Option<ColumnType> {
+    Some(match (of.clone(), modifier - 4) {
+        (Type::BOOL, _) => ColumnType::Boolean,
+        (Type::INT2, _) => ColumnType::SmallInt,
+        (Type::INT4, _) => ColumnType::Int,
+        (Type::INT8, _) => ColumnType::BigInt,
+        (Type::FLOAT4, _) => ColumnType::Real,
+        (Type::FLOAT8, _) => ColumnType::Double,
+        (Type::NUMERIC, digits @ 0..) => {
+            ColumnType::Numeric { precision: (digits >> 16) as u8, scale: digits as i8 }
+        }
+        (Type::DATE, _) => ColumnType::Date,
+        (Type::TIMESTAMP, _) => ColumnType::Timestamp,
+        (Type::TIMESTAMPTZ, _) => ColumnType::TimestampTz,
+        (Type::INTERVAL, _) => ColumnType::Interval,
+        _ => return None,
+    })
+}
+
 impl Kind {
-    fn of(data_type: Option<Type>) -> Self {
-        match data_type.unwrap_or(Type::UNKNOWN) {
+    fn of(data_type: &Type) -> Self {
+        match *data_type {
             Type::TEXT | Type::VARCHAR => Self::Text,
             Type::INT2 | Type::INT4 | Type::INT8 => Self::Integer,
             Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => Self::Fraction,

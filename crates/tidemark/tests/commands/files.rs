@@ -1,5 +1,10 @@
 //! `load` and `export`.
 
+#[path = "files/counting.rs"]
+mod counting;
+#[path = "files/identity.rs"]
+mod identity;
+
 use std::fmt::Write;
 use std::fs;
 use std::io::Read;
@@ -246,27 +251,4 @@ async fn a_load_by_folder_finds_a_node_that_is_up() {
     assert!(refusal.contains("--skip-extra-columns"), "{refusal}");
     desk.run(&["load", "t", "t.csv", "--dir", ".", "--skip-extra-columns"]).unwrap();
     assert_eq!(desk.rows("SELECT n FROM t").await, ["7"]);
-}
-
-#[tokio::test]
-async fn an_export_loads_back_unchanged() {
-    let columns = "(a boolean, b smallint, c bigint, d real, e double precision, f numeric(38,4), \
-        g text, h date, i timestamp, j timestamptz, k interval)";
-    let desk = Desk::start(&format!("CREATE TABLE t {columns}")).await;
-    let insert = "INSERT INTO t VALUES (true, -3, 9223372036854775807, 0.1, 1.234e-300, \
-        1234567890123456789012345678901234.5678, E'a\\tb\\\\N\\n\"ø', '1066-10-14', \
-        '2027-01-05 12:00:00.000001', '2027-01-05 12:00+01', '1 mon 2 days 03:04:05.6'), \
-        (false, NULL, NULL, 'NaN', '-Infinity', NULL, NULL, NULL, NULL, NULL, NULL)";
-    desk.client.batch_execute(insert).await.unwrap();
-    let original = desk.rows("SELECT * FROM t ORDER BY a").await;
-    for (query, table) in [("t", "csv"), ("SELECT * FROM t;", "parquet")] {
-        let file = format!("t.{table}");
-        desk.run(&["export", query, &file]).unwrap();
-        desk.client.batch_execute(&format!("CREATE TABLE {table} {columns}")).await.unwrap();
-        desk.run(&["load", table, &file]).unwrap();
-        assert_eq!(desk.rows(&format!("SELECT * FROM {table} ORDER BY a")).await, original);
-    }
-    let failed = desk.run(&["export", "SELECT 1 / (b + 3) FROM t", "none.csv"]);
-    assert!(failed.unwrap_err().contains("zero"));
-    assert!(!desk.cluster.dir.path().join("none.csv").exists());
 }

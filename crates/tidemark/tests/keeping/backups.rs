@@ -217,3 +217,23 @@ async fn restored_views_know_what_time_has_passed_and_which_rows_are_gone() {
     run(&client, ["CREATE MATERIALIZED VIEW live AS SELECT count(*) FROM t"]).await;
     assert_eq!(rows(&client, "SELECT * FROM due, low, live").await.unwrap(), ["3 1 2"]);
 }
+
+#[tokio::test]
+async fn of_backups_that_race_for_one_place_one_gets_it_and_only_its_owner_can_read_it() {
+    use std::os::unix::fs::PermissionsExt;
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    run(&cluster.connect(0).await, ["CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)"]).await;
+    for _ in 0..5 {
+        let place = TempDir::new().unwrap();
+        let arguments = ["backup", text(place.path()), "--dir", text(cluster.dir.path())];
+        let outputs = std::thread::scope(|threads| {
+            let backups = [(); 3].map(|()| threads.spawn(|| tidemark().args(arguments).output()));
+            backups.map(|backup| backup.join().unwrap().unwrap())
+        });
+        let refused: Vec<_> = outputs.into_iter().filter(|it| !it.status.success()).collect();
+        assert_eq!(refused.len(), 2);
+        refused.into_iter().for_each(|output| fails_with(output, "a place of its own"));
+        let manifest = fs::metadata(place.path().join("manifest.json")).unwrap();
+        assert_eq!(manifest.permissions().mode() & 0o077, 0);
+    }
+}

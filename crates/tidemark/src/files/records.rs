@@ -1,0 +1,140 @@
+//! The records of CSV, with what a plain reader forgets: blank lines, and which fields had quotes.
+
+use std::io::{BufRead, BufReader, Read};
+
+use anyhow::{Context, bail};
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+
+#[derive(Default)]
+pub struct Record {
+    /// The line on which it starts.
+    pub line: u64,
+    bytes: Vec<u8>,
+    /// Where each field ends, and whether it was quoted.
+    ends: Vec<(usize, bool)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Field<'a> {
+    pub bytes: &'a [u8],
+    pub is_quoted: bool,
+}
+
+impl Record {
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn fields(&self) -> impl Iterator<Item = Field<'_>> {
+        let mut start = 0;
+        self.ends.iter().map(move |&(end, is_quoted)| Field {
+            bytes: &self.bytes[std::mem::replace(&mut start, end)..end],
+            is_quoted,
+        })
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.bytes.trim_ascii().is_empty()
+    }
+
+    /// For a file whose header has a space behind each delimiter. Such a space hides a quote from
+    /// the parser, so the quotes are taken off here.
+    pub fn unspaced(&self) -> Self {
+        let mut plain = Self { line: self.line, ..Self::default() };
+        for (index, Field { bytes, is_quoted }) in self.fields().enumerate() {
+            let is_spaced = index > 0 && !is_quoted;
+            let (bytes, is_quoted) = match bytes {
+                [b' ', b'"', quoted @ .., b'"'] if is_spaced => match str::from_utf8(quoted) {
+                    Ok(text) => (text.replace("\"\"", "\"").into_bytes(), true),
+                    Err(_) => (quoted.to_vec(), true),
+                },
+                [b' ', rest @ ..] if index > 0 => (rest.to_vec(), is_quoted),
+                _ => (bytes.to_vec(), is_quoted),
+            };
+            plain.bytes.extend(bytes);
+            plain.ends.push((plain.bytes.len(), is_quoted));
+        }
+        plain
+    }
+}
+
+pub struct Records<R> {
+    input: BufReader<R>,
+    parser: Reader,
+    output: Box<[u8; 4096]>,
+    pub record: Record,
+    next_line: u64,
+    /// The last record ended with a CR, to which an LF may belong.
+    is_after_cr: bool,
+}
+
+impl<R: Read> Records<R> {
+    pub fn new(text: R, delimiter: u8) -> Self {
+        Self {
+            input: BufReader::with_capacity(64 << 10, text),
+            parser: ReaderBuilder::new().delimiter(delimiter).build(),
+            output: Box::new([0; _]),
+            record: Record::default(),
+            next_line: 1,
+            is_after_cr: false,
+        }
+    }
+
+    /// Moves to the next record, if there is one. An empty line is a record of one empty field.
+    pub fn advance(&mut self) -> anyhow::Result<bool> {
+        let line = self.next_line;
+        self.record.line = line;
+        self.read().with_context(|| format!("line {line}"))
+    }
+
+    /// The same, but passes over blank records.
+    pub fn advance_to_text(&mut self) -> anyhow::Result<bool> {
+        while self.advance()? {
+            if !self.record.is_blank() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn read(&mut self) -> anyhow::Result<bool> {
+        self.record.bytes.clear();
+        self.record.ends.clear();
+        if self.is_after_cr && self.input.fill_buf()?.starts_with(b"\n") {
+            self.input.consume(1);
+        }
+        match self.input.fill_buf()?.first() {
+            None => return Ok(false),
+            Some(&end @ (b'\r' | b'\n')) => {
+                self.is_after_cr = end == b'\r';
+                self.input.consume(1);
+                self.record.ends.push((0, false));
+            }
+            Some(_) => while !self.read_field()? {},
+        }
+        self.next_line += 1 + self.record.bytes.iter().filter(|it| **it == b'\n').count() as u64;
+        Ok(true)
+    }
+
+    /// Returns whether the field is its record's last.
+    fn read_field(&mut self) -> anyhow::Result<bool> {
+        let is_quoted = self.input.fill_buf()?.starts_with(b"\"");
+        loop {
+            // The last line may lack its end. Only an open quote takes this one as text.
+            let buffered = self.input.fill_buf()?;
+            let is_at_end = buffered.is_empty();
+            let input = if is_at_end { b"\n" } else { buffered };
+            let (result, read, written) = self.parser.read_field(input, &mut self.output[..]);
+            self.is_after_cr = input[..read].ends_with(b"\r");
+            self.input.consume(if is_at_end { 0 } else { read });
+            self.record.bytes.extend_from_slice(&self.output[..written]);
+            if let ReadFieldResult::Field { record_end } = result {
+                self.record.ends.push((self.record.bytes.len(), is_quoted));
+                return Ok(record_end);
+            }
+            if is_at_end {
+                bail!("a quote is not closed");
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A load keeps the rows that it reports, and no row twice.
+
+use super::Desk;
+
+#[tokio::test]
+async fn a_file_is_known_under_another_name() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let numbers = |range: std::ops::Range<i32>| range.map(|n| format!("\n{n}")).collect::<String>();
+    let steps = [
+        ("a.csv", 0..1000, "1000 rows loaded", "1000"),
+        ("b.csv", 0..1001, "1 rows loaded into t, and 1000 by another run", "1001"),
+        ("c.csv", 100..1100, "it has been edited", "1001"),
+        ("d.csv", 2000..3000, "1000 rows loaded", "2001"),
+    ];
+    for (name, range, expected, count) in steps {
+        desk.write(name, format!("n{}", numbers(range)));
+        let (Ok(said) | Err(said)) = desk.run(&["load", "t", name]);
+        assert!(said.contains(expected), "{said}");
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, [count]);
+    }
+    // Where rows repeat within a file, it is no sign that another has them too.
+    for (name, range) in [("e.csv", 5000..5100), ("f.csv", 5001..5100)] {
+        desk.write(name, format!("n{}", numbers(range).repeat(10)));
+        desk.run(&["load", "t", name]).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3991"]);
+}
+
+#[tokio::test]
+async fn rows_that_replace_one_another_are_not_counted() {
+    let desk = Desk::start("CREATE TABLE k (v int, n numeric, d date, PRIMARY KEY (d, n))").await;
+    desk.write("k.csv", "v,n,d\n1,1.5,2027-01-01\n2,2,2027-01-01\n3,1.50,1 Jan 2027\n");
+    let said = "k.csv: 2 rows loaded into k; 1 more were replaced by later rows with the same key";
+    assert_eq!(desk.run(&["load", "k", "k.csv"]).unwrap(), said);
+    assert_eq!(desk.rows("SELECT v FROM k ORDER BY 1").await, ["2", "3"]);
+}
+
+#[tokio::test]
+async fn a_time_that_clocks_repeat_or_skip_is_not_guessed() {
+    let desk = Desk::start("CREATE TABLE k (at timestamptz PRIMARY KEY)").await;
+    let cases = [
+        (
+            "10-25 02:00,10-25 02:00",
+            "",
+            Err("line 2: column at: \"2026-10-25 02:00\" happens twice"),
+        ),
+        ("03-29 02:30", "in-order", Err("never happens in Europe/Oslo")),
+        ("10-25 02:00,10-25 02:00,10-25 02:00", "in-order", Err("line 4")),
+        ("10-25 01:59,10-25 02:00+02,10-25 03:00", "", Ok("23:59 00:00 02:00")),
+        (
+            "10-25 02:00,10-25 02:30,10-25 02:00,10-25 02:30",
+            "in-order",
+            Ok("00:00 00:30 01:00 01:30"),
+        ),
+        ("03-29 02:30,10-25 02:00", "earlier", Ok("00:30 00:00")),
+        ("03-29 02:30,10-25 02:00", "later", Ok("01:30 01:00")),
+    ];
+    for (times, choice, expected) in cases {
+        desk.write("k.csv", format!("at,{times}").replace(',', "\n2026-"));
+        let mut arguments = vec!["load", "k", "k.csv", "--time-zone", "Europe/Oslo"];
+        arguments.extend(["--clock-change", choice].iter().filter(|_| !choice.is_empty()));
+        match (desk.run(&arguments), expected) {
+            (Ok(_), Ok(utc)) => {
+                let rows = desk.rows("SELECT to_char(at, 'HH24:MI') FROM k ORDER BY at").await;
+                assert_eq!(rows.join(" "), utc);
+                desk.client.batch_execute("TRUNCATE k").await.unwrap();
+            }
+            (Err(said), Err(cause)) => assert!(said.contains(cause), "{said}"),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn points_and_empty_rows_are_read_only_where_the_file_settles_them() {
+    let desk = Desk::start("CREATE TABLE t (shop int, amount float8, at timestamp)").await;
+    let cases = [
+        ("shop;amount\n1;1.234\n2;12.500", "", Err("line 2: column amount: \"1.234\" can be read")),
+        ("shop,amount\n1,2\n,\n", "", Err("line 3: it has only empty fields")),
+        ("at\n1700000000000", "", Err("perhaps a Unix time")),
+        ("shop;amount\n1;1.234\n2;12.5", "", Ok("2 13.734")),
+        ("shop;amount\n1;1.234\n;\n2;12.500", "--decimal=comma", Ok("2 13734")),
+        ("shop;amount\n1;7.251E+02", "", Ok("1 725.1")),
+        ("shop,amount\n1,3\n,\n\n", "--empty-rows=keep", Ok("2 3")),
+        ("shop,amount\n1,4\n,\n", "--empty-rows=skip", Ok("1 4")),
+        ("shop,amount\r\n1,5\r\n,\r\n", "", Ok("1 5")),
+    ];
+    for (content, flag, expected) in cases {
+        desk.write("t.csv", content);
+        let arguments = ["load", "t", "t.csv", "--again", flag];
+        match (desk.run(&arguments[..4 + usize::from(!flag.is_empty())]), expected) {
+            (Ok(_), Ok(sums)) => {
+                assert_eq!(desk.rows("SELECT count(*), sum(amount) FROM t").await, [sums]);
+                desk.client.batch_execute("TRUNCATE t").await.unwrap();
+            }
+            (Err(said), Err(cause)) => assert!(said.contains(cause), "{said}"),
+            other => panic!("{other:?}"),
+        }
+    }
+}
