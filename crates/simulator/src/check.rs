@@ -33,6 +33,8 @@ pub enum Check {
     EpochsInOrder,
     /// Promise 3: a query that ends well has all its blocks, in sequence.
     QueryIsWhole,
+    /// While partitions and pauses move about, a group serves wherever it has a majority.
+    MajorityServes,
     /// Once faults stop, everything works again.
     Recovers,
 }

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::check::{self, ensure};
 use crate::disk::Disk;
+use crate::roaming::Service;
 use crate::toy::{Histories, Toy};
 use crate::world::Scenario;
 use crate::{one_in, pick, random_time};
@@ -143,6 +144,8 @@ impl Groups {
 }
 
 impl Scenario for Groups {
+    const HAS_EPOCHS: bool = false;
+
     fn new(nodes: usize) -> Self {
         let groups = GROUPS.iter().take(fastrand::usize(1..=GROUPS.len()));
         let targets = groups.map(|&group| (group, random_target(nodes))).collect();
@@ -152,6 +155,18 @@ impl Scenario for Groups {
 
     fn groups(&self) -> Vec<GroupId> {
         self.shared.lock().targets.keys().copied().collect()
+    }
+
+    fn placed(&self, group: GroupId) -> Vec<usize> {
+        self.shared.lock().targets[&group].iter().map(|node| node.index() - 1).collect()
+    }
+
+    fn probe(&self, node: usize, service: Service) -> impl Future<Output = bool> + Send + use<> {
+        let (groups, host) = (self.clone(), self.host(node));
+        async move {
+            let (Some(host), Service::Group(group)) = (host, service) else { return false };
+            groups.write(&host, group).await.is_some()
+        }
     }
 
     fn boot(&mut self, node: usize, network: &Network, disk: Disk) -> Net {

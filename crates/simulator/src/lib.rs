@@ -2,7 +2,8 @@
 //!
 //! A run is a function of its seed. Each node is a paused Tokio runtime, and one thread steps them
 //! in turn (`world`). A run is one or two *rounds*: a storm of faults (`storm`), then calm, in
-//! which the system must recover. Checks (`check`) are made all along.
+//! which the system must recover. Checks (`check`) are made all along. A run can instead be one
+//! partition after another, through which the majority must serve (`roaming`).
 //!
 //! There are two scenarios. `groups` runs bare replication hosts, and moves their groups about far
 //! more than a cluster would. `cluster` runs whole nodes around a toy computation.
@@ -11,6 +12,7 @@ mod check;
 mod cluster;
 mod disk;
 mod groups;
+mod roaming;
 mod storm;
 mod toy;
 mod world;
@@ -54,19 +56,32 @@ pub struct Report {
 
 /// Runs one seed on this thread.
 pub fn run(seed: u64) -> Report {
+    run_under(seed, storm::run, storm::run)
+}
+
+/// Runs one seed under partitions and pauses alone, and demands service all along.
+pub fn run_roaming(seed: u64) -> Report {
+    run_under(seed, roaming::run, roaming::run)
+}
+
+fn run_under(
+    seed: u64,
+    for_groups: fn(&mut World<groups::Groups>),
+    for_nodes: fn(&mut World<cluster::Nodes>),
+) -> Report {
     env::simulate(<_>::default());
     env::seed_random(seed);
     match Kind::of(seed) {
-        Kind::Groups => run_scenario::<groups::Groups>(),
-        Kind::Cluster => run_scenario::<cluster::Nodes>(),
+        Kind::Groups => run_scenario(for_groups),
+        Kind::Cluster => run_scenario(for_nodes),
     }
 }
 
-fn run_scenario<S: Scenario>() -> Report {
+fn run_scenario<S: Scenario>(faults: fn(&mut World<S>)) -> Report {
     check::begin();
     let mut world = World::<S>::new();
     // A panic has been noted as a violation by the time that it gets here.
-    _ = catch_unwind(AssertUnwindSafe(|| storm::run(&mut world)));
+    _ = catch_unwind(AssertUnwindSafe(|| faults(&mut world)));
     let (simulated, slowest_recovery) = (world.now, world.slowest_recovery);
     drop(world);
     Report { simulated, slowest_recovery, ..check::end() }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use tidemark_simulator::{Counts, Kind, Report, Violation, run, where_and_when};
+use tidemark_simulator::{Counts, Kind, Report, Violation, run, run_roaming, where_and_when};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -26,6 +26,9 @@ struct Args {
     /// Skips the seeds of the other scenario.
     #[arg(long)]
     only: Option<Kind>,
+    /// Only partitions and pauses, one after another, through which each majority must serve.
+    #[arg(long)]
+    roaming: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -80,7 +83,7 @@ fn main() -> ExitCode {
         let seeds = offsets.take_while(|&it| it < args.seeds).map(|it| args.from.wrapping_add(it));
         let wanted = seeds.filter(|&seed| args.only.is_none_or(|kind| kind == Kind::of(seed)));
         for seed in wanted.take_while(|_| totals.lock().failures < args.max_failures) {
-            let report = run(seed);
+            let report = if args.roaming { run_roaming(seed) } else { run(seed) };
             totals.lock().add(seed, report);
         }
     };

@@ -107,7 +107,7 @@ pub fn run<S: Scenario>(world: &mut World<S>) {
     world.scenario.conclude();
 }
 
-fn recover<S: Scenario>(world: &mut World<S>) {
+pub fn recover<S: Scenario>(world: &mut World<S>) {
     tracing::info!("calm");
     world.scenario.calm();
     let deadline = world.now + RECOVERY_LIMIT;

@@ -14,6 +14,7 @@ use tidemark_replication::{Host, Member, Status};
 use tokio::runtime::{Builder, RngSeed, Runtime};
 
 use crate::disk::Disk;
+use crate::roaming::Service;
 use crate::{check, pick};
 
 const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -31,10 +32,21 @@ pub fn where_and_when() -> (u32, Duration) {
 }
 
 /// What runs on the nodes. They are numbered from zero.
-pub trait Scenario {
+pub trait Scenario: 'static {
+    const HAS_EPOCHS: bool;
+
     fn new(nodes: usize) -> Self;
 
     fn groups(&self) -> Vec<GroupId>;
+
+    /// The nodes that should hold a group.
+    fn placed(&self, group: GroupId) -> Vec<usize>;
+
+    /// Called before any node starts.
+    fn keep_default_settings(&mut self) {}
+
+    /// Asks a running node for something, and tells whether it was given.
+    fn probe(&self, node: usize, service: Service) -> impl Future<Output = bool> + Send + use<Self>;
 
     /// Binds a node's address and spawns its tasks, on the current runtime.
     fn boot(&mut self, node: usize, network: &Network, disk: Disk) -> Net;
@@ -163,6 +175,10 @@ impl<S: Scenario> World<S> {
             let _context = runtime.enter();
             self.scenario.operate(node);
         }
+    }
+
+    pub fn spawn(&self, node: usize, work: impl Future<Output = ()> + Send + 'static) {
+        self.nodes[node].process.as_ref().map(|(runtime, _)| runtime.spawn(work));
     }
 
     /// Every replica's status. A learner has a `?`, and a member that is caught up a `+`.

@@ -1,6 +1,6 @@
 //! The quick seeds.
 
-use tidemark_simulator::{Counts, run};
+use tidemark_simulator::{Counts, run, run_roaming};
 
 fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
     let mut counts = Counts::new();
@@ -23,6 +23,15 @@ fn whole_nodes_keep_the_promises() {
         (0..100).step_by(2),
         &["writes", "flushes", "queries", "partitions compared", "truncations"],
     );
+}
+
+#[test]
+fn a_majority_serves_while_partitions_move() {
+    for seed in 0..40 {
+        let report = run_roaming(seed);
+        assert_eq!(report.violation, None, "seed {seed}");
+        assert!(report.counts.keys().any(|kind| kind.starts_with("fault")), "seed {seed}");
+    }
 }
 
 #[test]

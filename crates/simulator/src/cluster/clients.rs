@@ -36,6 +36,10 @@ requests! {
     Scan => (), 600, Control;
 }
 
+pub fn entry(write: u64, padding_bytes: usize) -> bytes::Bytes {
+    codec::to_vec(&(write, vec![0u8; padding_bytes])).into()
+}
+
 pub struct Client {
     pub nodes: Nodes,
     pub cluster: Arc<Cluster>,
@@ -83,7 +87,7 @@ impl Client {
     }
 
     pub async fn save(&self, region: RegionId, write: u64) -> Result<WriteAt> {
-        let entry = codec::to_vec(&(write, vec![0u8; pick(&[0, 100])])).into();
+        let entry = entry(write, pick(&[0, 100]));
         let proposed = self.cluster.propose(GroupId::Region(region), &[entry]).await;
         let applied = proposed.map_err(|why| {
             self.nodes.shared.lock().refused.extend((!why.in_doubt).then_some(write));

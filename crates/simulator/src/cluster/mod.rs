@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Budget, Epoch, GroupId, PartitionId, Position, RegionId, WriteAt};
-use tidemark_cluster::{Cluster, Config, DIRECT_NODES, Found};
+use tidemark_cluster::{Cluster, Config, DIRECT_NODES, Found, Need};
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_meta::{Command, EpochRecord, Setting};
 use tidemark_net::Net;
@@ -25,6 +25,7 @@ use self::views::Database;
 use crate::check::ensure;
 use crate::disk::Disk;
 use crate::pick;
+use crate::roaming::Service;
 use crate::toy::Histories;
 use crate::world::{Scenario, address};
 
@@ -41,6 +42,7 @@ pub struct Nodes {
 struct Shared {
     clusters: Vec<Option<Arc<Cluster>>>,
     is_founding_begun: bool,
+    keeps_default_settings: bool,
     last_number: u64,
     /// The newest acknowledged write of each region.
     acknowledged: Vec<WriteAt>,
@@ -91,7 +93,7 @@ impl Nodes {
         database.attach(&cluster);
         tidemark_epoch::start(cluster.clone(), exchange.clone(), database.clone());
         self.shared.lock().clusters[node] = Some(cluster.clone());
-        if is_founder {
+        if is_founder && !self.shared.lock().keeps_default_settings {
             let replace_after = Duration::from_secs(pick(&[1, 3, 60]));
             tokio::spawn(command(
                 cluster.clone(),
@@ -108,6 +110,8 @@ async fn command(cluster: Arc<Cluster>, command: Command) {
 }
 
 impl Scenario for Nodes {
+    const HAS_EPOCHS: bool = true;
+
     fn new(nodes: usize) -> Self {
         let (regions, partitions) = (fastrand::u32(1..=3), fastrand::u32(1..=2));
         let nothing = |region| WriteAt { region: RegionId(region), position: Position(0) };
@@ -126,6 +130,38 @@ impl Scenario for Nodes {
         let regions = (0..self.regions).map(|id| GroupId::Region(RegionId(id)));
         let partitions = (0..self.partitions).map(|id| GroupId::State(PartitionId(id)));
         regions.chain(partitions).chain([GroupId::Meta]).collect()
+    }
+
+    fn placed(&self, group: GroupId) -> Vec<usize> {
+        let shared = self.shared.lock();
+        let clusters = || shared.clusters.iter().flatten();
+        let topology = clusters().map(|it| it.topology()).max_by_key(|it| it.version);
+        let is_placed = |id| topology.as_ref().is_some_and(|it| it.replicas(group).contains(&id));
+        let placed = (0..).zip(clusters()).filter(|(_, cluster)| is_placed(cluster.id()));
+        placed.map(|(node, _)| node).collect()
+    }
+
+    fn keep_default_settings(&mut self) {
+        self.shared.lock().keeps_default_settings = true;
+    }
+
+    fn probe(&self, node: usize, service: Service) -> impl Future<Output = bool> + Send + use<> {
+        let mut shared = self.shared.lock();
+        let (cluster, write) = (shared.clusters[node].clone(), shared.new_number());
+        async move {
+            let Some(cluster) = cluster else { return false };
+            match service {
+                Service::Group(GroupId::Meta) => cluster.current().await.is_ok(),
+                Service::Group(region @ GroupId::Region(_)) => {
+                    cluster.propose(region, &[clients::entry(write, 0)]).await.is_ok()
+                }
+                Service::Group(partition) => cluster.host().read_index(partition).await.is_ok(),
+                Service::Epoch => {
+                    let Ok(covering) = cluster.read_indexes().await else { return false };
+                    cluster.await_epoch(Need { covering, ..Need::default() }, None).await.is_ok()
+                }
+            }
+        }
     }
 
     fn boot(&mut self, node: usize, network: &Network, disk: Disk) -> Net {

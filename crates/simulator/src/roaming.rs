@@ -1,0 +1,109 @@
+//! Partitions and pauses that follow one another with no calm between them, and no restart.
+//!
+//! Here progress is demanded *during* each fault: every group that has a majority among the nodes
+//! that reach each other must serve, as it would under plain Raft.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_base::GroupId;
+
+use crate::check::{self, ensure};
+use crate::storm::recover;
+use crate::world::{Scenario, World, address};
+use crate::{one_in, random_time};
+
+const SERVES_WITHIN: Duration = Duration::from_secs(3);
+/// After the elections, the coordinator must find who is gone, and try an epoch without them.
+const COMMITS_WITHIN: Duration = Duration::from_secs(6);
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// With the last fault, this is less than the default `replace_after`.
+const RUN_FOR: Duration = Duration::from_secs(35);
+
+/// What a client can ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Service {
+    Group(GroupId),
+    /// An epoch that covers every saved write. It needs all the groups.
+    Epoch,
+}
+
+pub fn run<S: Scenario>(world: &mut World<S>) {
+    world.scenario.keep_default_settings();
+    (0..world.nodes.len()).for_each(|node| world.start(node));
+    recover(world);
+    let end = world.now + RUN_FOR;
+    while world.now < end && !check::has_failed() {
+        let side = divide(world);
+        let until = world.now + random_time(500, 16_000);
+        demand_service(world, &side, until);
+        world.run_until(until);
+    }
+    reconnect(world);
+    recover(world);
+    world.scenario.conclude();
+}
+
+fn reconnect<S: Scenario>(world: &mut World<S>) {
+    world.network.heal();
+    (0..world.nodes.len()).for_each(|node| world.resume(node, one_in(2)));
+}
+
+/// Ends the last fault and begins another. Returns the larger side, whose nodes reach each other.
+fn divide<S: Scenario>(world: &mut World<S>) -> Vec<usize> {
+    reconnect(world);
+    let mut side: Vec<_> = (0..world.nodes.len()).collect();
+    fastrand::shuffle(&mut side);
+    let away = side.split_off(fastrand::usize(side.len() / 2 + 1..side.len()));
+    tracing::info!(?side, "the fault moves");
+    for far in away {
+        if one_in(3) {
+            check::note("fault: pause", ());
+            world.nodes[far].paused_at = Some(world.now);
+            continue;
+        }
+        check::note("fault: split", ());
+        for &near in &side {
+            world.network.cut(&address(near), &address(far));
+            world.network.cut(&address(far), &address(near));
+        }
+    }
+    side
+}
+
+fn demand_service<S: Scenario>(world: &mut World<S>, side: &[usize], until: Duration) {
+    let (began, groups) = (world.now, world.scenario.groups());
+    let has_majority = |group: &&GroupId| {
+        let placed = world.scenario.placed(**group);
+        2 * placed.iter().filter(|node| side.contains(node)).count() > placed.len()
+    };
+    let mut owed: BTreeSet<_> =
+        groups.iter().filter(has_majority).copied().map(Service::Group).collect();
+    if owed.len() == groups.len() && S::HAS_EPOCHS {
+        owed.insert(Service::Epoch);
+    }
+    let owed = Arc::new(Mutex::new(owed));
+    while world.now < until && !check::has_failed() {
+        let (waited, services) = (world.now - began, owed.lock().clone());
+        for service in services {
+            let limit = if service == Service::Epoch { COMMITS_WITHIN } else { SERVES_WITHIN };
+            ensure!(
+                MajorityServes,
+                waited <= limit,
+                "{service:?} has not been served for {waited:?} among {side:?}{}",
+                world.describe()
+            );
+            for &node in side {
+                let (probe, owed) = (world.scenario.probe(node, service), owed.clone());
+                world.spawn(node, async move {
+                    if probe.await && owed.lock().remove(&service) {
+                        check::note("served during a fault", ());
+                    }
+                });
+            }
+        }
+        world.run_until(world.now + PROBE_EVERY);
+    }
+}
