@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp};
-use tidemark_meta::{NodeRecord, Settings, Topology};
+use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
 use tidemark_replication::Member;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -274,13 +274,17 @@ impl Cluster {
     /// Acts on the news, apart from the reports so that a slow disk or fetch never delays one.
     pub(crate) async fn keep_following(self: Arc<Self>) {
         let mut updates = self.known();
-        let mut targeted: Option<Arc<Topology>> = None;
+        let (mut targeted, mut write_off) = (None::<Arc<Topology>>, None);
         while updates.changed().await.is_ok() {
             let Known { mut topology, news, current, heard_at, .. } =
                 updates.borrow_and_update().clone();
             // The topology on this node's disk may be old, and must move no replica.
             if heard_at.is_none() {
                 continue;
+            }
+            let replace_after = news.settings.get(Setting::ReplaceAfter);
+            if write_off.replace(replace_after) != Some(replace_after) {
+                self.host.write_off_after(replace_after);
             }
             if topology.version < news.topology_version {
                 if let Err(error) = self.catch_up_with(news.topology_version).await {

@@ -140,6 +140,7 @@ impl Cluster {
             cluster.remember(topology).await?;
         }
         cluster.serve_proposals();
+        cluster.serve_routing();
         cluster.serve_lookups();
         cluster.serve_fills();
         cluster.serve_reports();

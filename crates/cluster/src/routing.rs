@@ -3,18 +3,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, GroupId, NodeId, Result};
 use tidemark_net::{Lane, Request, Service};
 use tidemark_replication::Refusal;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Cluster;
+use crate::{Cluster, requests};
 
 /// How long a client's request looks for a leader: several elections' worth.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// While a leader has been silent for this long, its peers are asked this often whether they lead.
+const SUSPECT_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Serialize, Deserialize)]
+struct Leads(GroupId);
+
+requests! {
+    Leads => bool, 325, Control;
+}
 
 /// Why no leader answered.
 #[derive(Clone, Debug)]
@@ -66,7 +77,16 @@ impl Cluster {
                 continue;
             };
             tried.push(node);
-            match timeout_at(deadline, try_on(node)).await {
+            let answer = tokio::select! {
+                biased;
+                answer = timeout_at(deadline, try_on(node)) => answer,
+                successor = self.successor_of(node, group) => {
+                    (hint, in_doubt) = (Some(successor), true);
+                    tried.retain(|node| *node != successor);
+                    continue;
+                }
+            };
+            match answer {
                 Ok(Ok(Ok(answer))) => {
                     self.hints.lock().insert(group, node);
                     return Ok(answer);
@@ -86,6 +106,36 @@ impl Cluster {
             }
         }
         Err(Unanswered { cause: overload.unwrap_or_else(|| self.leaderless(group)), in_doubt })
+    }
+
+    /// Resolves once a node has fallen silent and another leads the group. The connection would
+    /// take far longer to fail.
+    async fn successor_of(&self, suspect: NodeId, group: GroupId) -> NodeId {
+        let mut next_look = Instant::now();
+        loop {
+            next_look = (next_look + SUSPECT_AFTER).max(Instant::now());
+            tokio::time::sleep_until(next_look).await;
+            if suspect == self.id() || self.net.has_heard(suspect, SUSPECT_AFTER) {
+                continue;
+            }
+            let ask = |node| async move {
+                let answer = timeout(4 * SUSPECT_AFTER, self.net.call(node, Leads(group))).await;
+                matches!(answer, Ok(Ok(true))).then_some(node)
+            };
+            let peers = self.replicas_up_first(group).into_iter().filter(|node| *node != suspect);
+            let mut answers: FuturesUnordered<_> = peers.map(ask).collect();
+            while let Some(answer) = answers.next().await {
+                if let Some(leader) = answer {
+                    return leader;
+                }
+            }
+        }
+    }
+
+    pub(crate) fn serve_routing(self: &Arc<Self>) {
+        self.net.serve_with(self, |cluster, _, Leads(group)| async move {
+            Ok(cluster.term_of(group).is_ok())
+        });
     }
 
     /// Has the next request begin with another replica, which will know if this one is replaced.

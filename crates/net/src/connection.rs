@@ -90,8 +90,11 @@ impl Outgoing {
             sleep_until(not_before).await;
         }
         let dialed = self.router.dialer.dial(&self.router.address, address).await;
-        let mut stream = dialed.map_err(frame::broken)?;
         let wanted = if let Target::Node(node) = self.to { Some(node) } else { None };
+        if dialed.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused) {
+            self.router.refused.lock().extend(wanted);
+        }
+        let mut stream = dialed.map_err(frame::broken)?;
         handshake::dial(&self.router, &mut stream, wanted, self.lane, || self.link.progressed())
             .await?;
         pump(stream, &self.link, || _ = self.link.heard(), |frame| self.handle(frame)).await

@@ -118,6 +118,17 @@ impl Net {
         self.router().set_peer(node, address);
     }
 
+    /// Whether a peer has lately sent anything on a connection that this node dialed.
+    pub fn has_heard(&self, node: NodeId, within: std::time::Duration) -> bool {
+        self.router().has_heard(node, within)
+    }
+
+    /// The peers whose hosts have said, since the last call, that nothing listens at their address.
+    /// Silence never counts: such a peer may still be running.
+    pub fn take_refusals(&self) -> impl Iterator<Item = NodeId> + use<> {
+        std::mem::take(&mut *self.router().refused.lock()).into_iter()
+    }
+
     /// Queues a message, made of the parts end to end, and never blocks. It may yet be lost.
     /// Returns false if it certainly is: the peer is unknown or its queue is full.
     pub fn send(&self, to: NodeId, lane: Lane, service: Service, payload: Vec<Bytes>) -> bool {

@@ -1,13 +1,13 @@
 //! What a node knows: its identity, its peers' addresses, its links and its handlers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use ring::hmac;
 use tidemark_base::{ClusterId, Code, Error, NodeId, Result};
 use tokio::runtime::Handle;
@@ -54,6 +54,8 @@ pub struct Router {
     /// All connections tick at whole periods from here, so that one wake-up serves them all.
     pub started: Instant,
     routes: RwLock<Routes>,
+    /// The peers whose hosts have refused a connection, since this was last emptied.
+    pub refused: Mutex<BTreeSet<NodeId>>,
     handlers: RwLock<Handlers>,
 }
 
@@ -85,7 +87,7 @@ impl Router {
     pub fn new(dialer: Dialer, address: String, secret: &[u8]) -> Arc<Self> {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let runtime = Handle::try_current().ok();
-        let (stopped, raft_runtime, routes, handlers) = Default::default();
+        let (stopped, raft_runtime, routes, refused, handlers) = Default::default();
         let started = Instant::now();
         Arc::new(Self {
             address,
@@ -96,6 +98,7 @@ impl Router {
             raft_runtime,
             started,
             routes,
+            refused,
             handlers,
         })
     }
@@ -176,6 +179,11 @@ impl Router {
         let task = connection::Outgoing { router: self.clone(), link: link.clone(), to, lane };
         self.runtime(lane).spawn(task.run(address, not_before));
         Ok(link)
+    }
+
+    pub fn has_heard(&self, node: NodeId, within: Duration) -> bool {
+        let lanes = (Target::Node(node), Lane::Raft)..=(Target::Node(node), Lane::Bulk);
+        self.routes.read().links.range(lanes).any(|(_, link)| link.is_heard_within(within))
     }
 
     /// Takes an idle link out of use.

@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub transfers: usize,
     /// How many more groups may begin a move toward their targets in this tick.
     pub moves_left: usize,
+    /// A voter that is merely silent keeps its vote for this long.
+    pub write_off_ticks: u32,
     last_number: u64,
     pub writes: Vec<(Write, Ticket)>,
     /// That of the most pressing of `writes`.
@@ -66,6 +68,7 @@ impl Context {
             unsynced_bytes: 0,
             transfers: 0,
             moves_left: 0,
+            write_off_ticks: u32::MAX,
             last_number: 0,
             writes: Vec::new(),
             write_pace: Pace::Prompt,

@@ -30,7 +30,7 @@ use crate::writer::Writer;
 use crate::{Machines, Status, wire};
 
 /// The unit of every timeout in this crate.
-const TICK: Duration = Duration::from_millis(100);
+pub(crate) const TICK: Duration = Duration::from_millis(100);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Patient proposals cause at most one turn in this time.
 const PATIENT_SPACING: Duration = Duration::from_millis(20);
@@ -198,6 +198,7 @@ impl Driver {
     }
 
     fn tick(&mut self) {
+        self.net.take_refusals().for_each(|node| self.core.context.links.note_exit(node));
         self.core.tick();
         let unsynced_ticks = self.core.context.links.own.unsynced_ticks;
         if unsynced_ticks == PROBE_TICKS {

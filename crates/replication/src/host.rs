@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -13,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::core::Core;
 use crate::courier::Courier;
-use crate::driver::{Board, Driver, Inbox};
+use crate::driver::{Board, Driver, Inbox, TICK};
 use crate::lifecycle::Done;
 use crate::log::{Log, Stored, Write};
 use crate::membership::Membership;
@@ -205,6 +206,13 @@ impl Host {
         let mut seen = BTreeSet::from([NodeId(0)]);
         nodes.retain(|&node| seen.insert(node));
         self.0.inbox.post(move |driver| driver.core.set_target(group, nodes));
+    }
+
+    /// Says how long a voter that is silent, and not known to have exited, keeps its vote. Until
+    /// this is called, that is for ever.
+    pub fn write_off_after(&self, silence: Duration) {
+        let ticks = silence.div_duration_f64(TICK) as u32;
+        self.0.inbox.post(move |driver| driver.core.context.write_off_ticks = ticks);
     }
 
     /// While it drains, a node hands its leaderships over, and takes one only if nobody else does.

@@ -56,6 +56,8 @@ struct Link {
     silent_ticks: u32,
     /// Since the peer last came alive.
     alive_ticks: u32,
+    /// Its host has refused a connection since it was last heard.
+    has_exited: bool,
     unsent_ticks: u32,
     is_wanted_here: bool,
     is_wanted_there: bool,
@@ -82,6 +84,7 @@ impl Link {
             unheard_ticks: DEAD_TICKS,
             silent_ticks: DEAD_TICKS,
             alive_ticks: 0,
+            has_exited: false,
             unsent_ticks: 0,
             is_wanted_here: false,
             is_wanted_there: false,
@@ -118,6 +121,15 @@ impl Links {
 
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.silent_ticks(node) < DEAD_TICKS
+    }
+
+    pub fn note_exit(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|link| link.has_exited = true);
+    }
+
+    /// Whether its process is known to have ended, so that it can come back only on probation.
+    pub fn has_exited(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|link| link.has_exited)
     }
 
     pub fn alive_ticks(&self, node: NodeId) -> u32 {
@@ -186,7 +198,7 @@ impl Links {
             link.make_due(node, &mut self.due);
         }
         if heard.is_current {
-            link.unheard_ticks = 0;
+            (link.unheard_ticks, link.has_exited) = (0, false);
             link.condition = header.condition;
             link.is_wanted_there = header.wants_pulses;
             let (ours, theirs) = (self.own.unsynced_ticks, header.condition.unsynced_ticks);

@@ -1,7 +1,8 @@
 //! Partitions and pauses that follow one another with no calm between them, and no restart.
 //!
 //! Here progress is demanded *during* each fault: every group that has a majority among the nodes
-//! that reach each other must serve, as it would under plain Raft.
+//! that reach each other must serve, as it would under plain Raft. As there, the time that a
+//! replica spends copying what it missed before the fault is not counted.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -74,7 +75,7 @@ fn divide<S: Scenario>(world: &mut World<S>) -> Vec<usize> {
 }
 
 fn demand_service<S: Scenario>(world: &mut World<S>, side: &[usize], until: Duration) {
-    let (began, groups) = (world.now, world.scenario.groups());
+    let groups = world.scenario.groups();
     let has_majority = |group: &&GroupId| {
         let placed = world.scenario.placed(**group);
         2 * placed.iter().filter(|node| side.contains(node)).count() > placed.len()
@@ -85,8 +86,15 @@ fn demand_service<S: Scenario>(world: &mut World<S>, side: &[usize], until: Dura
         owed.insert(Service::Epoch);
     }
     let owed = Arc::new(Mutex::new(owed));
+    let applied = |world: &World<S>, group| -> Vec<_> {
+        let statuses = side.iter().filter_map(|node| world.scenario.host(*node)?.status(group));
+        statuses.map(|status| status.applied).collect()
+    };
+    let hindmost = |world: &World<S>, group| applied(world, group).into_iter().min();
+    let goals: Vec<_> = groups.iter().map(|it| applied(world, *it).into_iter().max()).collect();
+    let mut waited = Duration::ZERO;
     while world.now < until && !check::has_failed() {
-        let (waited, services) = (world.now - began, owed.lock().clone());
+        let services = owed.lock().clone();
         for service in services {
             let limit = if service == Service::Epoch { COMMITS_WITHIN } else { SERVES_WITHIN };
             ensure!(
@@ -104,6 +112,11 @@ fn demand_service<S: Scenario>(world: &mut World<S>, side: &[usize], until: Dura
                 });
             }
         }
+        let before: Vec<_> = groups.iter().map(|group| hindmost(world, *group)).collect();
         world.run_until(world.now + PROBE_EVERY);
+        let is_copying = |at: usize| before[at] < goals[at].min(hindmost(world, groups[at]));
+        if !(0..groups.len()).any(is_copying) {
+            waited += PROBE_EVERY;
+        }
     }
 }

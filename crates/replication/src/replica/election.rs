@@ -26,6 +26,8 @@ const RETRY_TICKS: u32 = 2;
 const MAX_RETRY_TICKS: u32 = 15;
 /// The time given to a real election, which takes two syncs.
 const BALLOT_TICKS: u32 = 10;
+/// The time left for a third voter to decide between two candidates.
+const SPLIT_TICKS: u32 = 3;
 /// A follower joins a trial once its leader's node has been silent for this long. It is a little
 /// short of death, because the followers' last pulses came at different times.
 const DOUBTFUL_TICKS: u32 = DEAD_TICKS - 3;
@@ -164,7 +166,7 @@ impl Replica {
     }
 
     pub(super) fn on_campaign(&mut self, envelope: Envelope, context: &mut Context) {
-        let Body::Campaign { is_trial, .. } = envelope.body else { return };
+        let Body::Campaign { is_trial, last, .. } = envelope.body else { return };
         let (from, term) = (envelope.from, envelope.term);
         if is_trial && term <= self.term() {
             // The library would grant this to the replica that it voted for. But that one may have
@@ -177,6 +179,12 @@ impl Replica {
         });
         if is_trial && keeps_leader {
             return;
+        }
+        let is_split = !is_trial && term == self.term() && self.raft().state == StateRole::Candidate;
+        let own = (self.raft().raft_log.last_term(), self.last_position(), from);
+        if is_split && own > (last.term, last.position, self.id) {
+            // Of two candidates, the one that the other would vote for tries again first.
+            self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
         }
         self.step(envelope);
         if !is_trial && self.term() == term && self.raft().vote == from.to_raft() {

@@ -106,6 +106,16 @@ impl Follower {
         context.links.is_alive(self.id.node) && self.unanswered_ticks < UNANSWERED_TICKS
     }
 
+    /// Whether waiting for it is of no use to a majority. One that is out of reach may come back
+    /// with its memory whole, just as another goes away.
+    pub fn is_written_off(&self, context: &Context) -> bool {
+        let (links, node) = (&context.links, self.id.node);
+        links.has_exited(node)
+            || self.probation.is_some()
+            || self.unanswered_ticks >= UNANSWERED_TICKS
+            || links.silent_ticks(node) >= context.write_off_ticks
+    }
+
     pub fn nudge(&mut self) {
         (self.needs_heartbeat, self.needs_probe, self.stalled_ticks) = (true, true, 0);
     }

@@ -2,8 +2,9 @@
 //!
 //! A new replica joins as a learner, and votes once it is caught up and off probation. An old one
 //! keeps its vote until another can take it, and is a learner again before it is removed. A voter
-//! that stays dead loses its vote, so that the others can be unanimous without it; but a group
-//! that has two voters never has fewer. A leader never removes itself: it hands over first.
+//! that is written off loses its vote, so that the others can be unanimous without it; but a group
+//! that has two voters never has fewer. One that is merely out of reach keeps it, or two voters
+//! would be left to face the next partition. A leader never removes itself: it hands over first.
 //!
 //! The lead goes to the target's first node, but away from any that is draining, damaged, or shorter
 //! of space than another.
@@ -18,7 +19,7 @@ use crate::log::Space;
 use crate::membership::{MAX_MEMBERS, Membership, ReplicaId};
 use crate::wire::{Mark, new_entry};
 
-/// A voter that has been dead for this long loses its vote.
+/// No voter loses its vote before it has been dead for this long.
 const DEMOTION_TICKS: u32 = 40;
 /// Unless it is in trouble, a leader hands over only after this long, and to a node that has been
 /// alive for as long.
@@ -136,13 +137,16 @@ impl Replica {
     fn change_of_voters(&self, leader: &Leader, context: &Context) -> Option<Membership> {
         let now = &self.membership;
         let is_caught_up = |id: &ReplicaId| self.is_member_caught_up(*id, context);
-        let keeps_vote =
-            |id: &ReplicaId| leader.follower(*id).is_none_or(|it| it.dead_ticks < DEMOTION_TICKS);
-        let (mut voters, spares): (Vec<_>, Vec<_>) = (now.voters.iter().copied())
+        let keeps_vote = |id: &ReplicaId| {
+            let follower = leader.follower(*id);
+            follower.is_none_or(|it| it.dead_ticks < DEMOTION_TICKS || !it.is_written_off(context))
+        };
+        let (mut voters, mut spares): (Vec<_>, Vec<_>) = (now.voters.iter().copied())
             .filter(keeps_vote)
             .partition(|&id| id == self.id || self.is_wanted(id.node));
         voters.extend(now.learners.iter().filter(|id| self.is_wanted(id.node) && is_caught_up(id)));
         let missing = self.target.len().max(2).saturating_sub(voters.len());
+        spares.sort_by_key(|id| !is_caught_up(id));
         voters.extend(spares.into_iter().take(missing));
         let is_same = voters.len() == now.voters.len() && voters.iter().all(|&id| now.is_voter(id));
         // A change must not leave the group in the hands of replicas that cannot carry it.
