@@ -91,7 +91,8 @@ impl Outgoing {
         }
         let dialed = self.router.dialer.dial(&self.router.address, address).await;
         let wanted = if let Target::Node(node) = self.to { Some(node) } else { None };
-        if dialed.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused) {
+        if dialed.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+        {
             self.router.refused.lock().extend(wanted);
         }
         let mut stream = dialed.map_err(frame::broken)?;

@@ -46,7 +46,8 @@ pub trait Scenario: 'static {
     fn keep_default_settings(&mut self) {}
 
     /// Asks a running node for something, and tells whether it was given.
-    fn probe(&self, node: usize, service: Service) -> impl Future<Output = bool> + Send + use<Self>;
+    fn probe(&self, node: usize, service: Service)
+    -> impl Future<Output = bool> + Send + use<Self>;
 
     /// Binds a node's address and spawns its tasks, on the current runtime.
     fn boot(&mut self, node: usize, network: &Network, disk: Disk) -> Net;

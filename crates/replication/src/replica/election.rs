@@ -180,7 +180,8 @@ impl Replica {
         if is_trial && keeps_leader {
             return;
         }
-        let is_split = !is_trial && term == self.term() && self.raft().state == StateRole::Candidate;
+        let is_split =
+            !is_trial && term == self.term() && self.raft().state == StateRole::Candidate;
         let own = (self.raft().raft_log.last_term(), self.last_position(), from);
         if is_split && own > (last.term, last.position, self.id) {
             // Of two candidates, the one that the other would vote for tries again first.

@@ -39,7 +39,10 @@ fn find_layout(head: &[u8], table: &Table, has_header: bool) -> anyhow::Result<(
                 false => usize::from(record.len() == table.columns.len()),
             };
             // Such a first line is no title, whatever the values below it look like.
-            if row == 0 && score == record.len() && (score > 1 || table.columns.len() == 1 && delimiter == b',') {
+            if row == 0
+                && score == record.len()
+                && (score > 1 || table.columns.len() == 1 && delimiter == b',')
+            {
                 return Ok((delimiter, 0));
             }
             if score > best.0 {

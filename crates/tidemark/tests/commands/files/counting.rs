@@ -27,6 +27,16 @@ async fn a_file_is_known_under_another_name() {
 }
 
 #[tokio::test]
+async fn rows_that_had_expired_are_not_counted() {
+    let create = "CREATE TABLE t (at date) WITH (time_column = 'at', retention = '1 day')";
+    let desk = Desk::start(create).await;
+    desk.write("t.csv", "at\n1970-01-01\n3000-01-01\n1971-01-01\n");
+    let said = desk.run(&["load", "t", "t.csv"]).unwrap();
+    assert!(said.contains("1 rows loaded into t; 2 more had already expired"), "{said}");
+    assert_eq!(desk.rows("TABLE t").await, ["3000-01-01"]);
+}
+
+#[tokio::test]
 async fn rows_that_replace_one_another_are_not_counted() {
     let desk = Desk::start("CREATE TABLE k (v int, n numeric, d date, PRIMARY KEY (d, n))").await;
     desk.write("k.csv", "v,n,d\n1,1.5,2027-01-01\n2,2,2027-01-01\n3,1.50,1 Jan 2027\n");
