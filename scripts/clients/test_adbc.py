@@ -68,3 +68,13 @@ def test_pandas(cursor: dbapi.Cursor) -> None:
     for if_exists in ("fail", "replace", "append"):
         frame.to_sql("t", cursor.connection, if_exists=if_exists, index=False)  # type: ignore[arg-type]
     assert sorted(pd.read_sql("t", cursor.connection).word) == ["a", "a", "b", "b"]  # type: ignore[call-overload]
+
+
+def test_the_default_is_a_transaction(cursor: dbapi.Cursor) -> None:
+    cursor.adbc_ingest("t", TABLE)
+    with cursor.connection.adbc_clone() as db, db.cursor() as writer:
+        for end, count in [(db.rollback, 2), (db.commit, 5), (db.rollback, 5)]:
+            writer.execute("INSERT INTO t (id) VALUES ($1)", (3,))
+            writer.adbc_ingest("t", TABLE, mode="append")
+            end()
+            assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(count,)]

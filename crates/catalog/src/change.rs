@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
 use crate::access::{AccessChange, RoleId};
-use crate::{Catalog, Column, Expired, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED};
+use crate::{
+    Catalog, Column, Expired, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED, TransactionStep,
+};
 
 const SKIPPED_IDS: u32 = 1000;
 
@@ -47,9 +49,18 @@ pub enum Change {
     TruncateKeepingHistory(Vec<RelationId>),
     /// Suspends a view and those that read it.
     Pause(RelationId),
+    Transaction(TransactionStep),
 }
 
 impl Change {
+    /// The streams that it empties.
+    pub fn truncates(&self) -> &[RelationId] {
+        match self {
+            Self::Truncate(streams) | Self::TruncateKeepingHistory(streams) => streams,
+            _ => &[],
+        }
+    }
+
     pub fn truncation(streams: Vec<RelationId>, forgets_expired: bool) -> Self {
         if forgets_expired {
             Self::Truncate(streams)
@@ -83,6 +94,7 @@ impl Catalog {
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
+            Change::Transaction(step) => next.take_step(step)?,
             Change::StopMerges => next.stop_merges(),
             Change::Access(author, change) => next.access = self.access_after(author, change)?,
             Change::Truncate(streams) => {
@@ -235,12 +247,17 @@ impl Catalog {
                 return Err(Error::internal("only a stream is truncated in the catalog"));
             }
             // A truncation that is under way does not reach the rows that came after its start.
-            let is_outdated = |filling: &crate::Filling| filling.truncates.contains_key(&id);
-            self.cohorts.retain(|_, cohort| !cohort.filling.as_ref().is_some_and(is_outdated));
+            self.stop_truncating(id);
             self.truncating.insert(id);
             self.failures.retain(|(failed, _)| *failed != id);
         }
         Ok(())
+    }
+
+    pub(crate) fn stop_truncating(&mut self, stream: RelationId) {
+        let is_for_it = |filling: &crate::Filling| filling.truncates.contains_key(&stream);
+        self.cohorts.retain(|_, cohort| !cohort.filling.as_ref().is_some_and(is_for_it));
+        self.truncating.remove(&stream);
     }
 
     fn add_column(&mut self, id: RelationId, column: Column) -> Result<()> {

@@ -174,9 +174,9 @@ impl Catalog {
         self.forget_unused();
     }
 
-    fn remove_truncated_rows(&mut self, filling: Filling, at: Timestamp) {
+    pub(crate) fn remove_truncated_rows(&mut self, filling: Filling, at: Timestamp) {
         for (stream, ends) in filling.truncates {
-            if self.truncating.remove(&stream) {
+            if self.truncating.remove(&stream) && !self.is_held(stream) {
                 self.relations.entry(stream).and_modify(|it| {
                     Arc::make_mut(it).truncated = Some(Arc::new(Truncation { ends, at }))
                 });

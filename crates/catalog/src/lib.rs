@@ -13,6 +13,7 @@ mod restoring;
 mod suspension;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -32,6 +33,10 @@ pub use filling::{Purpose, Refill};
 pub use history::{Emptying, Expired, Loss};
 pub use restoring::Origin;
 pub use suspension::Backlog;
+pub use transactions::{
+    Admission, Definitions, Transaction, TransactionId, TransactionStep, Transactions, aborted,
+    overtaken,
+};
 pub use types::{ColumnType, UTC};
 
 pub const MAX_COLUMNS: usize = 1600;
@@ -61,6 +66,8 @@ pub struct Catalog {
     failures: VecDeque<(RelationId, Error)>,
     last_relation: RelationId,
     last_cohort: CohortId,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub transactions: Transactions,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,7 +173,8 @@ impl Catalog {
 
     /// Whether a relation is gone for good, as opposed to live or not yet created.
     pub fn was_dropped(&self, id: RelationId) -> bool {
-        id <= self.last_relation && self.relations.get(&id).is_none_or(|known| known.dropped)
+        id <= self.last_relation
+            && self.relations.get(&id).map_or_else(|| !self.is_reserved(id), |it| it.dropped)
     }
 
     /// The live relation with that id, or `42P01`.
@@ -261,6 +269,13 @@ pub enum Op {
     },
     /// Not rows, but view state from a backup.
     State,
+    /// As `Insert` into a keyed table, but guarded: its write is rejected if the table has gained a
+    /// column, or if the key's row was written after `read_at`.
+    Upsert {
+        read_at: Option<Epoch>,
+    },
+    /// Not rows: this transaction's definitions take effect in the epoch that accepts the write.
+    Commit(TransactionId),
 }
 
 impl Op {

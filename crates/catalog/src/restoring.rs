@@ -31,6 +31,7 @@ impl Catalog {
         self.check_open()?;
         let mut kept = Self { origin: None, failures: Default::default(), ..self.clone() };
         kept.truncating.clear();
+        kept.transactions = Default::default();
         kept.cohorts.retain(|_, cohort| cohort.filling.is_none());
         // The backup has none of the rows that a cohort lacks.
         for cohort in kept.cohorts.values_mut() {

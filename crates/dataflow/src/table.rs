@@ -3,7 +3,8 @@
 //! A row is stored as `primary key -> the rest | the epoch that last wrote it`. A guarded write is
 //! rejected if one of its guarded keys is gone, was written after the epoch that it read, or is
 //! touched by an earlier write of the same epoch. The last holds even if that earlier write is
-//! itself rejected, so that each partition can judge its own keys alone, in one round.
+//! itself rejected, so that each partition can judge its own keys alone, in one round. An upsert's
+//! key may be absent.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,11 @@ use crate::codec::{self, put_varint, take_varint};
 use crate::mail::{Address, Letters, Outbox};
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout};
 
+/// What a row does, as its letter has it.
+const REPLACE: i64 = 0;
+const DELETE: i64 = 1;
+const UPSERT: i64 = 2;
+
 /// One row of one write. Rows sort in the order in which they take effect.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Written<'a> {
@@ -21,6 +27,7 @@ struct Written<'a> {
     at: WriteAt,
     sequence: i64,
     read_at: Option<Epoch>,
+    is_upsert: bool,
     /// Absent in a delete.
     rest: Option<&'a [u8]>,
 }
@@ -30,9 +37,16 @@ impl<'a> Written<'a> {
         let mut number = || take_varint(&mut value);
         let at =
             WriteAt { region: RegionId(number()? as u32), position: Position(number()? as u64) };
-        let (sequence, read_at, is_delete) = (number()?, number()?, number()? != 0);
+        let (sequence, read_at, action) = (number()?, number()?, number()?);
         let read_at = u64::try_from(read_at).ok().map(Epoch);
-        Ok(Self { key, at, sequence, read_at, rest: (!is_delete).then_some(value) })
+        Ok(Self {
+            key,
+            at,
+            sequence,
+            read_at,
+            is_upsert: action == UPSERT,
+            rest: (action != DELETE).then_some(value),
+        })
     }
 
     fn decode_all(letters: &'a Letters) -> Result<Vec<Self>> {
@@ -59,16 +73,16 @@ impl Table {
         from: Address,
         outbox: &mut Outbox,
     ) {
-        let (read_at, is_delete) = match op {
-            Op::Insert | Op::Note | Op::State | Op::Arrive { .. } => (-1, 0),
-            Op::Replace { read_at } => (read_at.0 as i64, 0),
-            Op::Delete { read_at } => (read_at.0 as i64, 1),
+        let (read_at, action) = match op {
+            Op::Insert | Op::Note | Op::State | Op::Arrive { .. } | Op::Commit(_) => (-1, UPSERT),
+            Op::Upsert { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), UPSERT),
+            Op::Replace { read_at } => (read_at.0 as i64, REPLACE),
+            Op::Delete { read_at } => (read_at.0 as i64, DELETE),
         };
         for (key, rest) in self.0.encode_keys(rows).iter().zip(self.0.encode_rest(rows).iter()) {
             *sequence += 1;
             outbox.post(from, codec::partition_of(key, outbox.partitions()), key, |value| {
-                for number in
-                    [at.region.0.into(), at.position.0 as i64, *sequence, read_at, is_delete]
+                for number in [at.region.0.into(), at.position.0 as i64, *sequence, read_at, action]
                 {
                     put_varint(value, number);
                 }
@@ -98,8 +112,9 @@ impl Table {
         for (run, written_at) in runs.into_iter().zip(epochs) {
             let written_at = written_at?;
             for row in run {
-                let is_stale =
-                    |read_at| written_at.is_none_or(|epoch| epoch > read_at) || run[0].at < row.at;
+                let is_stale = |read_at| {
+                    written_at.map_or(!row.is_upsert, |epoch| epoch > read_at) || run[0].at < row.at
+                };
                 if row.read_at.is_some_and(is_stale) {
                     rejected.insert(row.at);
                 }

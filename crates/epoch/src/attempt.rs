@@ -135,7 +135,7 @@ impl<'a> Attempt<'a> {
         let read = started.elapsed();
         let (owners, owning) = self.own(tasks).await?;
         let staged = started.elapsed();
-        let Reading { mut pins, settled, intake, fed, has_backlog } = all;
+        let Reading { mut pins, settled, intake, fed, has_backlog, due } = all;
         pins.sort();
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
@@ -147,6 +147,7 @@ impl<'a> Attempt<'a> {
             settled,
             intake,
             has_backlog,
+            due,
             fed,
             owners,
             committed_at: self.cluster.wall_clock().map_err(deposed)?,

@@ -9,7 +9,7 @@ use tidemark_base::{
     ArrangementId, Attempt, NodeId, Parcel, PartitionId, Pin, Position, RegionId, RelationId,
     Result, WriteAt, env,
 };
-use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged};
+use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged, TransactionId};
 
 /// One attempt at an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct Reading {
     pub fed: Fed,
     /// A range was cut short by the cap on an epoch's width.
     pub has_backlog: bool,
+    /// The writes before which pins have ended, because they wait for these transactions.
+    pub due: Vec<(TransactionId, WriteAt)>,
 }
 
 impl Reading {
@@ -58,6 +60,7 @@ impl Reading {
             self.intake.entry(table).or_default().add(intake);
         }
         self.fed.merge(more.fed);
+        self.due.extend(more.due);
         self.has_backlog |= more.has_backlog;
     }
 }

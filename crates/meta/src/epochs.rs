@@ -14,7 +14,7 @@ use tidemark_base::{
     PartitionId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
     stable_hash,
 };
-use tidemark_catalog::{Backlog, SUSPENDED, Slice, ViewReport};
+use tidemark_catalog::{Backlog, SUSPENDED, Slice, TransactionId, ViewReport};
 
 use crate::Fed;
 
@@ -127,6 +127,9 @@ pub struct Commit {
     pub committed_at: Timestamp,
     /// Time since the last commit, as far as the coordinator witnessed it.
     pub elapsed: Duration,
+    /// The writes before which pins have ended, because they wait for these transactions.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub due: Vec<(TransactionId, WriteAt)>,
 }
 
 /// What the surviving replicas hold, where that is not what the last epoch recorded.

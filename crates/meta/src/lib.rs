@@ -15,6 +15,7 @@ mod strays;
 #[cfg(test)]
 mod tests;
 mod topology;
+mod transactions;
 mod views;
 
 pub use epochs::{
@@ -28,4 +29,5 @@ pub use restoring::Restore;
 pub use settings::{Setting, Settings};
 pub use state::{Command, MetaState, Reply};
 pub use strays::Strays;
+pub use tidemark_catalog::TransactionId;
 pub use topology::{NodeRecord, Topology};

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, Change};
+use tidemark_catalog::{Catalog, Change, TransactionStep};
 
 use crate::epochs::LISTED_FOR;
+use crate::transactions::Transactions;
 use crate::views::Views;
 use crate::{
     Commit, Epochs, Intake, NodeRecord, OpenAttempt, Rebase, RelationStats, Restore, Setting,
@@ -59,6 +60,8 @@ pub enum Reply {
     /// some region may still take writes for. Those writes would seem to go to the new relation.
     Unfenced(CatalogVersion, RelationId),
     Begun(OpenAttempt),
+    /// Nothing was changed: another connection's transaction must end first.
+    Busy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,8 @@ pub struct MetaState {
     pub(crate) catalogs: BTreeMap<CatalogVersion, Arc<Catalog>>,
     changes: VecDeque<(u64, Result<Reply>)>,
     unfenced: BTreeMap<String, RelationId>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub(crate) transactions: Transactions,
     /// Whether the entry at hand was written in format 1. It must then do what it did there.
     #[serde(skip)]
     pub(crate) is_replaying_format_1: bool,
@@ -88,6 +93,7 @@ impl Default for MetaState {
             changes: VecDeque::new(),
             unfenced: BTreeMap::new(),
             views: Views::default(),
+            transactions: Transactions::default(),
             is_replaying_format_1: false,
         }
     }
@@ -134,6 +140,7 @@ impl MetaState {
             Command::Begin { now, setback } => {
                 // Time does not go back across a restore either.
                 let now = self.catalog().origin.as_ref().map_or(now, |it| it.pinned_at.max(now));
+                self.begin_trial();
                 let slice = self.prepare(now, setback);
                 let catalog = self.catalog().version;
                 return Ok(Reply::Begun(self.epochs.begin(now, catalog, slice)));
@@ -166,17 +173,14 @@ impl MetaState {
 
     fn alter(&mut self, change: Change) -> Result<Reply> {
         let old = self.catalog().clone();
-        if let Change::Create(relation)
-        | Change::Replace(relation)
-        | Change::Redefine { view: relation, .. } = &change
-            && let Some(table) = self.unfenced.get(&relation.name)
-        {
+        if self.is_on_trial() || old.must_wait(&change) {
+            return Ok(Reply::Busy);
+        }
+        if let Some(table) = self.find_unfenced(&change) {
             return Ok(Reply::Unfenced(old.version, *table));
         }
         let yields = change == Change::StopMerges;
         let new = old.altered_given(change, &self.expired(self.epochs.current().pinned_at))?;
-        let dropped = old.live().filter(|table| !table.is_view() && new.was_dropped(table.id));
-        self.unfenced.extend(dropped.map(|table| (table.name.clone(), table.id)));
         let now = self.epochs.current().clock;
         match yields {
             true if old.fillings().any(|(id, _)| old.is_merge(id)) => {
@@ -186,10 +190,31 @@ impl MetaState {
             false => self.views.await_quiet(now),
         }
         self.adopt(new);
+        self.note_dropped_tables(&old);
         Ok(Reply::Altered(self.catalog().version))
     }
 
+    /// A dropped table whose name the change would use, and which some region may not refuse yet.
+    fn find_unfenced(&self, change: &Change) -> Option<&RelationId> {
+        match change {
+            Change::Create(relation)
+            | Change::Replace(relation)
+            | Change::Redefine { view: relation, .. } => self.unfenced.get(&relation.name),
+            Change::Transaction(TransactionStep::Prepare(_, definitions)) => {
+                definitions.changes.iter().find_map(|change| self.find_unfenced(change))
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn note_dropped_tables(&mut self, old: &Catalog) {
+        let new = self.catalog().clone();
+        let dropped = old.live().filter(|table| !table.is_view() && new.was_dropped(table.id));
+        self.unfenced.extend(dropped.map(|table| (table.name.clone(), table.id)));
+    }
+
     fn rebase(&mut self, rebase: &Rebase) {
+        self.roll_back_trial();
         let rebuilding = Code::RETRY.error("the view is being rebuilt after a loss of data");
         let views = self.catalogs.values().flat_map(|catalog| catalog.live());
         let errors = views.filter(|r| r.is_view()).map(|view| (view.id, rebuilding.clone()));
@@ -205,6 +230,9 @@ impl MetaState {
                 format!("attempt {} cannot commit: its slice is out of turn", commit.attempt);
             return Err(Code::RETRY.error(message));
         }
+        if is_open {
+            self.check_transactions(commit)?;
+        }
         if !self.epochs.commit(commit)? {
             return Ok(());
         }
@@ -218,6 +246,7 @@ impl MetaState {
         if !self.is_replaying_format_1 {
             self.revise_holds(commit);
         }
+        self.advance_transactions(commit);
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));

@@ -199,8 +199,8 @@ impl MetaState {
             None => {
                 let next = self.catalog().clone();
                 self.stats.retain(|id, _| {
-                    let has_failed = next.failure(*id).is_some();
-                    next.truncating.contains(id) || !catalog.truncating.contains(id) || has_failed
+                    let has_rows = next.failure(*id).is_some() || next.is_held(*id);
+                    next.truncating.contains(id) || !catalog.truncating.contains(id) || has_rows
                 });
             }
         }
@@ -284,6 +284,7 @@ impl MetaState {
                 (fill.has_read_all() && !fill.is_busy && !importing.contains(id)).then_some(*id),
             );
         }
+        ran.retain(|cohort| !self.hold(*cohort));
         ran.into_iter().for_each(|cohort| self.finish_fill(cohort));
     }
 
@@ -315,7 +316,7 @@ impl MetaState {
         }
     }
 
-    fn finish_fill(&mut self, cohort: CohortId) {
+    pub(crate) fn finish_fill(&mut self, cohort: CohortId) {
         let Some(fill) = self.views.fills.remove(&cohort) else { return };
         for view in self.catalog().clone().members(cohort) {
             let rows = fill.view_rows.get(&view).copied().unwrap_or(0);

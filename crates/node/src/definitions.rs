@@ -5,23 +5,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, env};
+use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env};
 use tidemark_catalog::access::{AccessChange, RoleId};
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, Kind, Relation};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, expired};
 use tidemark_sql::{Zone, plan_view};
-use tidemark_storage::drop_tables_entry;
 use tidemark_views::Planner;
 
 use crate::Node;
 use crate::reads::EPOCH_PATIENCE;
 use crate::writes::in_doubt;
 
-/// How many regions are told of a dropped table at a time.
-const FENCES_AT_ONCE: usize = 256;
+/// How long a change waits before it asks again whether another's transaction has ended.
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_BINDINGS: u32 = 8;
 
 #[derive(Clone, Debug, Default)]
@@ -40,7 +38,7 @@ pub struct ViewOptions {
 #[derive(Debug)]
 pub struct NewView {
     pub id: RelationId,
-    need: Need,
+    pub(crate) need: Need,
 }
 
 impl ViewOptions {
@@ -163,7 +161,8 @@ impl Node {
 
     pub async fn add_column(&self, table: RelationId, column: Column) -> Result<()> {
         let version = self.alter(Change::AddColumn(table, column)).await?;
-        self.take_effect(version).await.map_err(in_doubt)
+        self.take_effect(version).await.map_err(in_doubt)?;
+        self.outdate(&[table]).await.map_err(in_doubt)
     }
 
     pub async fn change_access(&self, author: RoleId, change: AccessChange) -> Result<()> {
@@ -228,28 +227,12 @@ impl Node {
         Ok(())
     }
 
-    /// Has every region refuse writes to dropped tables, which a gateway that has not heard of
-    /// the drop would otherwise confirm as saved.
-    async fn fence(&self, tables: Vec<RelationId>) -> Result<()> {
-        let cluster = self.cluster()?;
-        let entries = &[drop_tables_entry(&tables)];
-        let fence = |region| async move {
-            cluster
-                .propose(GroupId::Region(region), entries)
-                .await
-                .map(drop)
-                .map_err(|why| why.cause)
-        };
-        let regions = stream::iter(cluster.topology().region_ids()).map(Ok);
-        regions.try_for_each_concurrent(FENCES_AT_ONCE, fence).await?;
-        cluster.command(&Command::Fenced(tables)).await.map(drop)
-    }
-
     pub(crate) async fn alter(&self, change: Change) -> Result<CatalogVersion> {
         loop {
             let command = Command::Alter { request: env::random(), change: change.clone() };
             match self.cluster()?.command(&command).await? {
                 Reply::Altered(version) => return Ok(version),
+                Reply::Busy => tokio::time::sleep(BUSY_PAUSE).await,
                 // Whoever dropped the table of this name did not finish.
                 Reply::Unfenced(version, table) => {
                     self.take_effect(version).await?;

@@ -3,6 +3,7 @@
 //! This crate gives meaning to what the crates below it only carry. It makes a region and a state
 //! store the machines of their Raft groups, and the dataflow the computation of an epoch.
 
+mod admission;
 mod asking;
 mod backlog;
 pub mod backup;
@@ -11,6 +12,7 @@ mod compute;
 mod corrections;
 mod cutoff;
 mod definitions;
+mod fences;
 mod history;
 mod memory;
 mod paces;
@@ -23,6 +25,7 @@ mod replicas;
 mod shipping;
 mod status;
 mod system;
+mod transactions;
 mod turns;
 mod upkeep;
 mod usage;
@@ -54,8 +57,10 @@ pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
 pub use tidemark_cluster::Found as Founding;
 pub use tidemark_meta::Setting;
+pub use transactions::OpenTransaction;
 pub use turns::{Renewal, Turn};
 pub use usage::{Files, Traffic};
+pub use writes::{Saved, check_bindings};
 
 use crate::compute::Dataflow;
 use crate::memory::Budgets;

@@ -17,6 +17,7 @@ use tidemark_epoch::{Job, Reading, compute_off_thread};
 use tidemark_meta::Intake;
 use tidemark_storage::{Part, Range, SavedWrite, all_at_home};
 
+use crate::admission::{rejection, stop_before_due};
 use crate::compute::{Dataflow, Planned};
 use crate::corrections::read_note;
 use crate::replicas::Replicas;
@@ -82,10 +83,14 @@ impl Dataflow {
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
         let (mut reading, mut shares) = (Reading::default(), Vec::new());
-        for Pinned { id, start, range, is_cut } in self.pin(starts)? {
+        for Pinned { id, start, mut range, is_cut } in self.pin(starts)? {
+            if range.writes.iter().any(|write| write.transaction().is_some()) {
+                let catalog = self.cluster.catalog_at(job.open.catalog).await?;
+                reading.due.extend(stop_before_due(&catalog, id, &mut range));
+            }
             reading.pins.push(Pin { region: id, start, end: range.end });
             reading.settled.extend(range.settled.map(|position| WriteAt { region: id, position }));
-            reading.has_backlog |= is_cut;
+            reading.has_backlog |= is_cut || !reading.due.is_empty();
             shares.push(Share { region: id, writes: range.writes });
         }
         if let Some(parcels) = uncombined(&mut shares) {
@@ -212,6 +217,10 @@ impl Feed {
         let mut waiting = BTreeMap::new();
         for write in writes {
             let at = WriteAt { region, position: write.position };
+            if let Some(parcels) = rejection(&self.planned, at, write)? {
+                self.noted.extend(parcels);
+                continue;
+            }
             self.noted.extend(read_note(&self.planned, region, write, self.max_threads)?);
             for part in &write.parts {
                 if let Some(state) = part.state() {

@@ -13,7 +13,7 @@ use tidemark_dataflow::Plan;
 use tidemark_meta::EpochRecord;
 use tidemark_meta::Topology;
 use tidemark_state::StateRead;
-use tidemark_storage::Piece;
+use tidemark_storage::{NamesThrough, Piece};
 
 use crate::Node;
 
@@ -165,6 +165,17 @@ impl Node {
         let cut = record.cut(region);
         self.reach(GroupId::Region(region), cut.reach()).await?;
         self.replicas.region(region)?.scan(table, &cut)
+    }
+
+    /// The names of the writes that an epoch has, from the local replica of a region.
+    pub(crate) async fn names_in(
+        &self,
+        snapshot: &Snapshot,
+        region: RegionId,
+    ) -> Result<NamesThrough> {
+        let cut = snapshot.record().cut(region);
+        self.reach(GroupId::Region(region), cut.end).await?;
+        self.replicas.region(region)?.names(&cut)
     }
 
     /// The local replica of a partition of view state. `RETRY` if it is absent or stays behind.

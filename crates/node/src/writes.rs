@@ -5,11 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env};
+use tidemark_base::{
+    CatalogVersion, Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env,
+};
+use tidemark_catalog::{Catalog, TransactionId};
 use tidemark_cluster::{Need, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
-use tidemark_storage::{Header, Outcome, Token, Write, producer_of};
+use tidemark_storage::{
+    Bindings, Header, Outcome, Token, Write, find_name_entry, producer_of, rechecked_entry,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
@@ -18,6 +23,22 @@ use crate::reads::EPOCH_PATIENCE;
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
 const UNDECIDED_PAUSE: Duration = Duration::from_millis(50);
 const UNDECIDED_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Saved {
+    /// Where the write stands. For a repeat it is a later place.
+    pub at: WriteAt,
+    /// Another write had saved its name, so it has changed nothing.
+    pub is_repeat: bool,
+}
+
+/// What a write takes for granted of the catalog.
+#[derive(Clone, Copy)]
+struct Terms<'a> {
+    bindings: &'a Bindings,
+    transaction: Option<TransactionId>,
+}
+
 /// Numbers this process's writes, so that a region drops its retries.
 pub(crate) struct Tokens {
     source: u64,
@@ -40,8 +61,23 @@ pub(crate) fn in_doubt(cause: Error) -> Error {
     Unanswered { cause, in_doubt: true }.of_write()
 }
 
+fn table_dropped() -> Error {
+    Code::RETRY.error("the table was dropped during the write")
+}
+
+/// Fails with `40001` if a write would mean something else by this catalog.
+pub fn check_bindings(bindings: &Bindings, catalog: &Catalog) -> Result<()> {
+    bindings.iter().try_for_each(|(&id, width)| match catalog.relations.get(&id) {
+        _ if catalog.was_dropped(id) => Err(table_dropped()),
+        Some(table) if width.is_some_and(|width| width < table.columns.len()) => {
+            Err(Code::RETRY.error(format!("\"{}\" gained a column during the write", table.name)))
+        }
+        _ => Ok(()),
+    })
+}
+
 impl Node {
-    /// Saves a write, and returns where it stands, or a later place if it repeats a name.
+    /// Saves a write in its producer's region.
     ///
     /// Any error but `OUTCOME_UNKNOWN` means that it was not saved. For a guarded write, `RETRY`
     /// may mean a conflict.
@@ -50,40 +86,35 @@ impl Node {
         write: Write,
         name: Option<String>,
         connection_producer: &str,
-    ) -> Result<WriteAt> {
-        self.cluster()?;
-        let producer = name.as_deref().map_or(connection_producer, producer_of);
-        let region = RegionId::home_of(producer, self.regions());
-        self.save_in(region, write, name, connection_producer).await
-    }
-
-    pub(crate) async fn save_in(
-        &self,
-        region: RegionId,
-        write: Write,
-        name: Option<String>,
-        connection_producer: &str,
-    ) -> Result<WriteAt> {
+    ) -> Result<Saved> {
+        let region = self.region_of(name.as_deref().map_or(connection_producer, producer_of))?;
         let retention = self.cluster()?.news().settings.get(Setting::WriteIdRetention);
         self.save_for(region, write, name, connection_producer, retention).await
     }
 
-    /// As [`Self::save_in`], keeping the name for this long.
+    /// Saves a write without a name.
+    pub(crate) async fn save_in(&self, region: RegionId, write: Write) -> Result<WriteAt> {
+        Ok(self.save_for(region, write, None, "", Duration::ZERO).await?.at)
+    }
+
+    /// Saves a write in a region, and keeps its name for this long.
     pub(crate) async fn save_for(
         &self,
         region: RegionId,
-        write: Write,
+        mut write: Write,
         name: Option<String>,
         connection_producer: &str,
         name_retention: Duration,
-    ) -> Result<WriteAt> {
-        let cluster = self.cluster()?;
+    ) -> Result<Saved> {
+        let (cluster, bindings) = (self.cluster()?, std::mem::take(&mut write.bindings));
+        let terms = Terms { bindings: &bindings, transaction: write.transaction() };
         let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
         let header = Header {
             name,
+            catalog: self.check_terms(terms).await?,
+            tables: bindings.keys().copied().collect(),
             token: self.tokens.next(region),
-            // Names expire by the cluster's own clock, which no node's wall clock can move.
-            logged_at: Timestamp(cluster.clock()?.as_micros() as i64),
+            logged_at: self.log_time()?,
             name_retention,
         };
         let (entries, is_guarded) = (write.entries(&header), write.is_guarded());
@@ -91,48 +122,111 @@ impl Node {
         // The entries are a copy, and a write's memory is reserved only once.
         drop(write);
         let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer) };
-        let (at, is_repeat) = self.append(region, &entries, pace).await?;
+        let saved = self.append(region, entries, pace, terms).await?;
+        let saved = saved.ok_or_else(|| Error::internal("a write got the answer to a question"))?;
         self.paces.end(&producer);
         if awaits_epoch {
-            let need = Need { covering: vec![at], ..Need::default() };
-            cluster.await_epoch(need, EPOCH_PATIENCE).await.map_err(in_doubt)?;
+            self.await_covering(saved.at).await.map_err(in_doubt)?;
         }
-        if !is_guarded || is_repeat {
-            return Ok(at);
+        if !is_guarded || saved.is_repeat {
+            return Ok(saved);
         }
-        match cluster.verdict(at).await.map_err(in_doubt)? {
-            Some(true) => Ok(at),
+        match cluster.verdict(saved.at).await.map_err(in_doubt)? {
+            Some(true) => Ok(saved),
             Some(false) => {
+                check_bindings(&bindings, &self.known_catalog())?;
                 Err(Code::RETRY.error("could not serialize access due to concurrent update"))
             }
             None => Err(in_doubt(Code::EPOCH_TOO_OLD.error("its epoch is no longer listed"))),
         }
     }
 
-    /// Returns a position that covers the write, and whether another write had saved its name.
+    /// What saving a write of this name would return, if it would be a repeat.
+    pub async fn find_repeat(&self, name: &str, bindings: &Bindings) -> Result<Option<Saved>> {
+        let question = find_name_entry(name, bindings.keys().copied().collect());
+        let (region, terms) =
+            (self.region_of(producer_of(name))?, Terms { bindings, transaction: None });
+        let repeat = self.append(region, vec![question], Pace::Prompt, terms).await?;
+        if let Some(repeat) = repeat {
+            self.await_covering(repeat.at).await?;
+        }
+        Ok(repeat)
+    }
+
+    pub(crate) fn region_of(&self, producer: &str) -> Result<RegionId> {
+        self.cluster().map(|_| RegionId::home_of(producer, self.regions()))
+    }
+
+    /// Names expire by the cluster's own clock, which no node's wall clock can move.
+    pub(crate) fn log_time(&self) -> Result<Timestamp> {
+        Ok(Timestamp(self.cluster()?.clock()?.as_micros() as i64))
+    }
+
+    async fn await_covering(&self, write: WriteAt) -> Result<()> {
+        let need = Need { covering: vec![write], ..Need::default() };
+        self.cluster()?.await_epoch(need, EPOCH_PATIENCE).await.map(drop)
+    }
+
+    /// Checks a write against the catalog that this node knows, and returns that one's version. It
+    /// waits while another's transaction is about to give one of the tables' names to a new table.
+    async fn check_terms(&self, terms: Terms<'_>) -> Result<CatalogVersion> {
+        let is_decided = |catalog: &Catalog| {
+            let others =
+                catalog.transactions.open.iter().filter(|it| Some(*it.0) != terms.transaction);
+            !others.flat_map(|it| &it.1.replaces).any(|table| terms.bindings.contains_key(table))
+        };
+        let mut catalog = self.known_catalog();
+        if !is_decided(&catalog) {
+            let need = Need { catalog: catalog.version.next(), ..Need::default() };
+            let decided = Box::pin(self.await_catalog(need, is_decided)).await;
+            catalog =
+                decided.map_err(|_| Code::RETRY.error("a table of the write is being replaced"))?;
+        }
+        check_bindings(terms.bindings, &catalog).map(|()| catalog.version)
+    }
+
+    /// Logs a write, or a question about a name, to which the answer may be `None`.
     async fn append(
         &self,
         region: RegionId,
-        entries: &[Bytes],
+        mut entries: Vec<Bytes>,
         pace: Pace,
-    ) -> Result<(WriteAt, bool)> {
+        terms: Terms<'_>,
+    ) -> Result<Option<Saved>> {
         let cluster = self.cluster()?;
         let started = Instant::now();
         let mut is_retry = false;
         loop {
             let applied =
-                cluster.propose_at(pace, GroupId::Region(region), entries).await.map_err(
+                cluster.propose_at(pace, GroupId::Region(region), &entries).await.map_err(
                     |why| Unanswered { in_doubt: why.in_doubt || is_retry, ..why }.of_write(),
                 )?;
+            let saved = |position, is_repeat| {
+                Ok(Some(Saved { at: WriteAt { region, position }, is_repeat }))
+            };
             match Outcome::decode(&applied.reply).map_err(in_doubt)? {
-                Outcome::Saved(position) => return Ok((WriteAt { region, position }, false)),
-                Outcome::Duplicate => {
-                    return Ok((WriteAt { region, position: applied.position }, true));
+                Outcome::Saved(position) => return saved(position, false),
+                Outcome::NameIsFree => return Ok(None),
+                Outcome::Duplicate => return saved(applied.position, true),
+                Outcome::DuplicateFor(tables) => {
+                    let catalog = self.catalog().await?;
+                    if tables.iter().any(|table| catalog.was_dropped(*table)) {
+                        return Err(Code::WRONG_STATE.error(
+                            "this write_id was saved by a write to a table that has since been \
+                             dropped; give this write another name",
+                        ));
+                    }
+                    return saved(applied.position, true);
                 }
                 Outcome::TableDropped => {
                     // The caller's next try then binds to the table that has the name now, if any.
                     let _ = cluster.current().await;
-                    return Err(Code::RETRY.error("the table was dropped during the write"));
+                    return Err(table_dropped());
+                }
+                Outcome::Outdated => {
+                    cluster.current().await?;
+                    let (catalog, last) = (self.check_terms(terms).await?, entries.len() - 1);
+                    entries[last] = rechecked_entry(&entries[last], catalog)?;
                 }
                 Outcome::Undecided if started.elapsed() >= UNDECIDED_PATIENCE => {
                     return Err(in_doubt(

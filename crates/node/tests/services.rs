@@ -57,7 +57,7 @@ async fn save(node: &Node, name: &str, parts: &[(&str, Op, [i64; 2])]) -> Result
         let columns = row.map(|value| Arc::new(Int64Array::from(vec![value])) as _);
         write.push(table, *op, &RecordBatch::try_new(table.schema(), columns.into()).unwrap())?;
     }
-    node.save(write.finish(), Some(name.into()), "").await
+    node.save(write.finish(), Some(name.into()), "").await.map(|saved| saved.at)
 }
 
 async fn rows(node: &Node, snapshot: &Snapshot, name: &str) -> Vec<Vec<i64>> {

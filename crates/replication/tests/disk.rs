@@ -145,11 +145,45 @@ async fn a_sync_that_is_torn_in_the_middle_counts_for_nothing() {
     drop(log);
     let reopened = || DiskLog::open(dir.path()).unwrap().stored();
     assert!(reopened().iter().all(|it| it.record == "2" && it.positions == (1..3)));
+    // A sync that has not returned has no marker after it.
+    let bytes = std::fs::read(&files_in(dir.path())[0]).unwrap();
+    flip(&files_in(dir.path())[0], bytes.windows(6).rposition(|it| it == b"synced").unwrap());
     flip(&files_in(dir.path())[0], 25_000);
     let stored = reopened();
     assert!(
         stored.len() == 2 && stored.iter().all(|it| it.record == "1" && it.positions == (1..2))
     );
+}
+
+#[tokio::test]
+async fn no_flipped_byte_of_the_last_sync_passes_for_a_torn_write() {
+    let root = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(&root.path().join("sound")).unwrap();
+    log.write(Arc::new(vec![append(BUSY, 1..2, 1, 10)])).await.unwrap();
+    drop(log);
+    let file = files_in(&root.path().join("sound")).remove(0);
+    for offset in 69..file.metadata().unwrap().len() as usize {
+        let dir = root.path().join(offset.to_string());
+        std::fs::create_dir(&dir).unwrap();
+        std::fs::copy(&file, dir.join(file.file_name().unwrap())).unwrap();
+        flip(&files_in(&dir)[0], offset);
+        // Each thread keeps the last batch that it read, whichever engine it was from.
+        let check = move || {
+            let log = DiskLog::open(&dir).unwrap();
+            if !dir.with_extension("damaged").exists() {
+                assert_eq!(
+                    log.stored(),
+                    [Stored { group: BUSY, record: "1".into(), positions: 1..2 }]
+                );
+                let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+                match runtime.block_on(log.read(BUSY, 1..2, 1)) {
+                    Ok(entries) => assert_eq!(entries[0].data, vec![1; 10]),
+                    Err(error) => assert_eq!(error.code, Code::CORRUPTED),
+                }
+            }
+        };
+        assert!(std::thread::spawn(check).join().is_ok(), "offset {offset}");
+    }
 }
 
 #[tokio::test]

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Map, Position, Set, Timestamp};
+use tidemark_base::{Map, Position, RelationId, Timestamp};
 
 use crate::entry::Token;
+use crate::names::{Names, SavedNames, Tables};
 
 /// How long a token is remembered. A gateway must stop retrying a write well before that.
 pub const TOKEN_RETENTION: Duration = Duration::from_secs(300);
@@ -21,12 +22,55 @@ const GENERATIONS: u64 = 8;
 const MAX_STEP: Duration = Duration::from_secs(60);
 /// After this long with every entry behind the latest time seen, that time is taken to be wrong.
 const MAX_STALL: Duration = Duration::from_secs(600);
+/// Longer than a backup may take to find its epoch.
+const WATCH_FOR: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Dedup {
     clock: Clock,
     names: Generations<Names>,
     tokens: Generations<Map<u64, Map<u64, Position>>>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    watch: Option<Watch>,
+}
+
+/// The positions of the newest names. A backup must have none whose write is after its epoch, as
+/// that write would be dropped when it is sent again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Watch {
+    since: Position,
+    until_us: u64,
+    names: Vec<(Position, String, Tables)>,
+}
+
+/// A region's names as of an epoch. It shares their memory with the region.
+#[derive(Clone)]
+pub struct NamesThrough {
+    all: Generations<Names>,
+    later: Vec<(Position, String, Tables)>,
+    now_us: u64,
+    /// Those of the writes that the epoch has accepted, and the region has not settled.
+    pub(crate) unsettled: Vec<SavedNames>,
+}
+
+impl NamesThrough {
+    pub fn is_empty(&self) -> bool {
+        self.all.0.is_empty() && self.unsettled.is_empty()
+    }
+
+    pub fn visit<E>(&self, mut visit: impl FnMut(SavedNames) -> Result<(), E>) -> Result<(), E> {
+        for (expires_us, names) in &self.all.0 {
+            let mut names = names.clone();
+            for (_, name, tables) in &self.later {
+                if names.find(name).any(|own| *own == **tables) {
+                    Arc::make_mut(&mut names).remove(name, tables);
+                }
+            }
+            let left = Duration::from_micros(expires_us.saturating_sub(self.now_us));
+            names.list(left).try_for_each(&mut visit)?;
+        }
+        self.unsettled.iter().cloned().try_for_each(visit)
+    }
 }
 
 impl Dedup {
@@ -35,14 +79,44 @@ impl Dedup {
         self.clock.advance(logged_at);
         self.names.expire(self.clock.elapsed_us);
         self.tokens.expire(self.clock.elapsed_us);
+        self.watch.take_if(|watch| watch.until_us < self.clock.elapsed_us);
     }
 
-    pub fn has_name(&self, name: &str) -> bool {
-        self.names.iter().any(|names| names.contains(name))
+    /// The tables of each write that has saved the name.
+    pub fn find_name<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a [RelationId]> {
+        self.names.iter().flat_map(move |names| names.find(name))
     }
 
-    pub fn save_name(&mut self, name: &str, retention: Duration) {
-        self.names.lasting(self.clock.elapsed_us, retention).insert(name);
+    /// Saves the name of the write at a position.
+    pub fn save_name(&mut self, at: Position, name: String, tables: Tables, retention: Duration) {
+        self.insert(SavedNames::of(&name, tables.clone(), retention));
+        if let Some(watch) = &mut self.watch {
+            watch.names.push((at, name, tables));
+        }
+    }
+
+    /// Takes in names from a backup. Rounding their times up keeps the generations few.
+    pub fn adopt(&mut self, names: SavedNames) {
+        let seconds = (names.retention.as_secs().min(1 << 40) + 1).next_power_of_two();
+        self.insert(SavedNames { retention: Duration::from_secs(seconds), ..names });
+    }
+
+    fn insert(&mut self, names: SavedNames) {
+        self.names.lasting(self.clock.elapsed_us, names.retention).insert(names);
+    }
+
+    /// Lets [`Self::names_through`] answer for this position and later ones, for a while.
+    pub fn watch(&mut self, since: Position) {
+        let until_us = self.clock.elapsed_us + WATCH_FOR.as_micros() as u64;
+        self.watch.get_or_insert(Watch { since, until_us, names: Vec::new() }).until_us = until_us;
+    }
+
+    /// The names that the writes up to `end` have saved, if the later ones can be told from them.
+    pub fn names_through(&self, end: Position) -> Option<NamesThrough> {
+        let watch = self.watch.as_ref().filter(|watch| watch.since <= end)?;
+        let later = watch.names.iter().filter(|(at, ..)| *at > end).cloned().collect();
+        let (all, now_us) = (self.names.clone(), self.clock.elapsed_us);
+        Some(NamesThrough { all, later, now_us, unsettled: Vec::new() })
     }
 
     pub fn position_of(&self, token: Token) -> Option<Position> {
@@ -102,47 +176,8 @@ impl<T: Clone + Default> Generations<T> {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Names {
-    /// For each producer, the first and last number of each run.
-    numbered: Map<String, BTreeMap<u64, u64>>,
-    others: Set<String>,
-}
-
-/// Splits a name whose end is a number in its only spelling: `p:007` and `p:+7` are not `p:7`.
-fn split_numbered(name: &str) -> Option<(&str, u64)> {
-    let (producer, digits) = name.rsplit_once(':')?;
-    let is_canonical = digits == "0" || digits.starts_with(|c| matches!(c, '1'..='9'));
-    Some((producer, digits.parse().ok().filter(|_| is_canonical)?))
-}
-
-impl Names {
-    fn contains(&self, name: &str) -> bool {
-        let Some((producer, number)) = split_numbered(name) else {
-            return self.others.contains(name);
-        };
-        let run = self.numbered.get(producer).and_then(|runs| runs.range(..=number).next_back());
-        run.is_some_and(|(_, &last)| number <= last)
-    }
-
-    fn insert(&mut self, name: &str) {
-        let Some((producer, number)) = split_numbered(name) else {
-            self.others.insert(name.to_owned());
-            return;
-        };
-        let runs = self.numbered.entry(producer.to_owned()).or_default();
-        let last = number.checked_add(1).and_then(|next| runs.remove(&next)).unwrap_or(number);
-        match runs.range_mut(..=number).next_back() {
-            Some((_, end)) if end.saturating_add(1) >= number => *end = last.max(*end),
-            _ => drop(runs.insert(number, last)),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
-
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
@@ -156,29 +191,16 @@ mod tests {
         let mut seconds = (0..100_000).step_by(10);
         let is_gone = |&second: &i64| {
             dedup.advance(at(from + second));
-            !dedup.has_name(name)
+            dedup.find_name(name).next().is_none()
         };
         seconds.find(is_gone).expect("the name expires")
-    }
-
-    #[test]
-    fn other_spellings_of_a_number_are_other_names() {
-        let mut names = Names::default();
-        names.insert("p:7");
-        names.insert(&format!("p:{}", u64::MAX));
-        for other in ["p:007", "p:+7", "p:7 ", "P:7", "p::7", "7", "p:0", "p:18446744073709551616"]
-        {
-            assert!(!names.contains(other), "{other}");
-        }
-        names.insert("p:007");
-        assert!(names.contains("p:007") && names.contains("p:7") && !names.contains("p:07"));
     }
 
     #[test]
     fn a_name_outlives_its_retention_and_then_goes() {
         let mut dedup = Dedup::default();
         dedup.advance(at(0));
-        dedup.save_name("p:1", HOUR);
+        dedup.save_name(Position(1), "p:1".into(), Tables::default(), HOUR);
         assert!((3600..=4510).contains(&lifetime(&mut dedup, "p:1", 0)));
     }
 
@@ -186,21 +208,8 @@ mod tests {
     fn a_clock_that_jumps_neither_expires_names_nor_keeps_them_for_ever() {
         let mut dedup = Dedup::default();
         dedup.advance(at(0));
-        dedup.save_name("p:1", HOUR);
+        dedup.save_name(Position(1), "p:1".into(), Tables::default(), HOUR);
         dedup.advance(at(1_000_000_000));
         assert!((3600..=5200).contains(&lifetime(&mut dedup, "p:1", 0)));
-    }
-
-    proptest! {
-        #[test]
-        fn runs_hold_exactly_the_numbers_saved(numbers in prop::collection::vec(0..40u64, 1..80)) {
-            let mut names = Names::default();
-            numbers.iter().for_each(|number| names.insert(&format!("p:{number}")));
-            for number in 0..42 {
-                prop_assert_eq!(names.contains(&format!("p:{number}")), numbers.contains(&number));
-            }
-            let ends = (0..40).filter(|n| numbers.contains(n) && !numbers.contains(&(n + 1)));
-            prop_assert_eq!(names.numbered["p"].len(), ends.count());
-        }
     }
 }

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Decision, Position, RelationId, Result, Timestamp, codec};
+use tidemark_base::{
+    CatalogVersion, Decision, Error, Position, RelationId, Result, Timestamp, codec,
+};
 
 use crate::intents::Intent;
+use crate::names::{SavedNames, Tables};
 
 /// The longest name of a write.
 pub const MAX_NAME_BYTES: usize = 512;
@@ -24,6 +27,10 @@ pub(crate) enum Entry {
     DropTables(Vec<RelationId>),
     Intend(Intent),
     Decide(Decision),
+    Outdate { tables: Vec<RelationId>, before: CatalogVersion },
+    FindName { name: String, tables: Tables },
+    WatchNames,
+    AdoptNames { names: Vec<SavedNames>, logged_at: Timestamp },
 }
 
 impl Entry {
@@ -45,6 +52,12 @@ pub struct Header {
     /// The gateway's clock, by which names and tokens expire.
     pub logged_at: Timestamp,
     pub name_retention: Duration,
+    /// The tables that its statements name, whether or not it has rows for them.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub tables: Tables,
+    /// The newest catalog in which its gateway has found them as it took them to be.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub catalog: CatalogVersion,
 }
 
 /// Marks a gateway's own retries of one write. `source` is random for each process.
@@ -59,14 +72,18 @@ pub fn scoped_name(scope: &str, name: &str) -> String {
     format!("{scope}\0{name}")
 }
 
+pub(crate) fn unscoped(name: &str) -> &str {
+    name.split_once('\0').map_or(name, |(_scope, name)| name)
+}
+
 /// The producer of a named write: the text before the last `:`, or the whole name.
 pub fn producer_of(name: &str) -> &str {
-    let name = name.split_once('\0').map_or(name, |(_scope, name)| name);
+    let name = unscoped(name);
     name.rsplit_once(':').map_or(name, |(producer, _)| producer)
 }
 
 /// A region's reply to the last entry of a write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Saved at this position, now or by an earlier try with the same token.
     Saved(Position),
@@ -76,6 +93,12 @@ pub enum Outcome {
     Undecided,
     /// One of the tables was dropped. Nothing was saved.
     TableDropped,
+    /// Another write has saved the name, and was for these tables, which lack one of this write's.
+    DuplicateFor(Vec<RelationId>),
+    /// Its gateway has missed a change to one of the tables. Nothing was saved.
+    Outdated,
+    /// No write has the name that was asked about.
+    NameIsFree,
 }
 
 impl Outcome {
@@ -108,4 +131,32 @@ pub fn decide_entry(decision: Decision) -> Bytes {
 /// Refuses later writes to these tables, and lets their rows be deleted.
 pub fn drop_tables_entry(tables: &[RelationId]) -> Bytes {
     Entry::DropTables(tables.to_vec()).seal(&[])
+}
+
+/// Refuses later writes to these tables from gateways whose catalog is older than `before`.
+pub fn outdate_entry(tables: &[RelationId], before: CatalogVersion) -> Bytes {
+    Entry::Outdate { tables: tables.to_vec(), before }.seal(&[])
+}
+
+/// Asks whether a write of this name, to these tables, would be a repeat.
+pub fn find_name_entry(name: &str, tables: Tables) -> Bytes {
+    Entry::FindName { name: name.into(), tables }.seal(&[])
+}
+
+/// Readies the region to give its names as of a later epoch, for a backup.
+pub fn watch_names_entry() -> Bytes {
+    Entry::WatchNames.seal(&[])
+}
+
+/// Saves names from a backup.
+pub fn adopt_names_entry(names: Vec<SavedNames>, logged_at: Timestamp) -> Bytes {
+    Entry::AdoptNames { names, logged_at }.seal(&[])
+}
+
+/// A write's last entry, for a gateway that has checked the write against a newer catalog.
+pub fn rechecked_entry(last: &[u8], catalog: CatalogVersion) -> Result<Bytes> {
+    let (Entry::Write { header, chunks }, payload) = codec::split(codec::unseal(last)?)? else {
+        return Err(Error::internal("the entry closes no write"));
+    };
+    Ok(Entry::Write { header: Header { catalog, ..header }, chunks }.seal(payload))
 }

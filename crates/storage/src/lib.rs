@@ -25,6 +25,7 @@ mod filter;
 mod guests;
 mod home;
 mod intents;
+mod names;
 mod policy;
 mod purge;
 mod region;
@@ -37,21 +38,23 @@ mod tail;
 mod upkeep;
 mod write;
 
-pub use dedup::TOKEN_RETENTION;
+pub use dedup::{NamesThrough, TOKEN_RETENTION};
 pub use departure::Departure;
 pub use entry::{
-    Header, MAX_NAME_BYTES, Outcome, Token, decide_entry, drop_tables_entry, intend_entry,
-    producer_of, scoped_name, settle_entry,
+    Header, MAX_NAME_BYTES, Outcome, Token, adopt_names_entry, decide_entry, drop_tables_entry,
+    find_name_entry, intend_entry, outdate_entry, producer_of, rechecked_entry, scoped_name,
+    settle_entry, watch_names_entry,
 };
 pub use expiry::{Remains, Summarize};
 pub use filter::{Condition, Filter, Test, Value};
 pub use guests::{IDENTITY_COLUMNS, guests_of, identities};
 pub use home::{all_at_home, homes};
 pub use intents::{Intent, MOVE_LIFE};
+pub use names::{SavedNames, Tables};
 pub use region::{Region, Stats};
 pub use rows::{MAX_ROW_BYTES, Part};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, slice_start};
 pub use tail::{Range, SavedWrite};
-pub use write::{MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};
+pub use write::{Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};

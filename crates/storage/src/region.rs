@@ -17,6 +17,7 @@ use tidemark_base::{
 use tidemark_catalog::Relation;
 
 use crate::checkpoint::{Saved, Segments};
+use crate::dedup::NamesThrough;
 use crate::guests::guests_of;
 use crate::policy::Schedule;
 use crate::scan::Piece;
@@ -132,6 +133,12 @@ impl Region {
             pieces.extend(visible.map(|piece| piece.with_deleted(deleted.clone())));
         }
         Ok(pieces)
+    }
+
+    /// The names of the writes at a cut, which must be soon after a
+    /// [`watch_names_entry`](crate::watch_names_entry). Else it fails with `40001`.
+    pub fn names(&self, cut: &Cut) -> Result<NamesThrough> {
+        self.contents.lock().tail.names_at(cut)
     }
 
     /// Whether the tails of the regions that share the budget are past it, so that the node

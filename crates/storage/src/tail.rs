@@ -13,12 +13,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Cut, Decision, Error, Position, RelationId, Result, codec};
-use tidemark_catalog::Op;
+use tidemark_base::{
+    CatalogVersion, Code, Cut, Decision, Error, Position, RelationId, Result, codec,
+};
+use tidemark_catalog::{Op, TransactionId};
 
-use crate::dedup::Dedup;
+use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
 use crate::intents::Intents;
+use crate::names::{SavedNames, Tables};
 use crate::rows::Part;
 use crate::segment::WriteSpan;
 
@@ -41,6 +44,16 @@ pub struct SavedWrite {
     /// A hash of a named write's producer. One producer's writes tend to hold the same keys.
     pub producer: Option<u32>,
     pub parts: Vec<Part>,
+}
+
+impl SavedWrite {
+    /// The transaction whose definitions take effect with this write, if there is one.
+    pub fn transaction(&self) -> Option<TransactionId> {
+        self.parts.iter().filter(|_| self.guarded).find_map(|part| match part.op {
+            Op::Commit(transaction) => Some(transaction),
+            _ => None,
+        })
+    }
 }
 
 /// How much some writes hold.
@@ -84,6 +97,12 @@ pub(crate) struct Tail {
     pub intents: Intents,
     dedup: Dedup,
     run: Option<Run>,
+    /// The tables of the unsettled writes that hold a name.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    unsettled_tables: BTreeMap<Position, Tables>,
+    /// The oldest catalog by which each table that has been altered may be written.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    oldest_catalogs: BTreeMap<RelationId, CatalogVersion>,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -144,9 +163,22 @@ impl Tail {
                 return Outcome::encode(&parts.map(|parts| self.save(header, parts)));
             }
             Ok((Entry::Settle { through, rejected }, _)) => self.settle(through, &rejected),
-            Ok((Entry::DropTables(tables), _)) => self.dropped.extend(tables),
+            Ok((Entry::DropTables(tables), _)) => {
+                self.oldest_catalogs.retain(|table, _| !tables.contains(table));
+                self.dropped.extend(tables);
+            }
             Ok((Entry::Intend(intent), _)) => self.intents.open(position, intent),
             Ok((Entry::Decide(decision), _)) => self.decide(&decision),
+            Ok((Entry::Outdate { tables, before }, _)) => self.outdate(tables, before),
+            Ok((Entry::FindName { name, tables }, _)) => {
+                let outcome = self.find_name(&name, &tables).unwrap_or(Outcome::NameIsFree);
+                return Outcome::encode(&Ok(outcome));
+            }
+            Ok((Entry::WatchNames, _)) => self.dedup.watch(position),
+            Ok((Entry::AdoptNames { names, logged_at }, _)) => {
+                self.dedup.advance(logged_at);
+                names.into_iter().for_each(|names| self.dedup.adopt(names));
+            }
             Err(error) => return Outcome::encode(&Err(error)),
         }
         Bytes::new()
@@ -157,8 +189,13 @@ impl Tail {
         if let Some(refusal) = self.find_repeat(&header) {
             return refusal;
         }
-        if parts.iter().any(|part| self.dropped.contains(&part.table)) {
+        let mut tables = parts.iter().map(|part| &part.table).chain(&*header.tables);
+        if tables.any(|table| self.dropped.contains(table)) {
             return Outcome::TableDropped;
+        }
+        let mut oldest = header.tables.iter().filter_map(|table| self.oldest_catalogs.get(table));
+        if oldest.any(|oldest| header.catalog < *oldest) {
+            return Outcome::Outdated;
         }
         let position = self.applied;
         let guarded = parts.iter().any(|part| !part.op.adds_rows());
@@ -169,9 +206,10 @@ impl Tail {
         let producer = header.name.as_deref().map(hash);
         let name = header.name.map(|name| (name, header.name_retention));
         if guarded {
+            self.unsettled_tables.extend(name.is_some().then_some((position, header.tables)));
             self.unsettled.insert(position, name);
         } else if let Some((name, retention)) = name {
-            self.dedup.save_name(&name, retention);
+            self.dedup.save_name(position, name, header.tables, retention);
         }
         self.dedup.save_token(header.token, position);
         parts.shrink_to_fit();
@@ -184,9 +222,21 @@ impl Tail {
         if let Some(position) = self.dedup.position_of(header.token) {
             return Some(Outcome::Saved(position));
         }
-        let name = header.name.as_ref()?;
-        if self.dedup.has_name(name) {
-            return Some(Outcome::Duplicate);
+        self.find_name(header.name.as_ref()?, &header.tables)
+    }
+
+    /// A name is forgotten once all its write's tables are dropped, since no row of it is left.
+    fn find_name(&self, name: &str, tables: &[RelationId]) -> Option<Outcome> {
+        let is_left = |own: &&[RelationId]| {
+            own.is_empty() || own.iter().any(|table| !self.dropped.contains(table))
+        };
+        if let Some(own) = self.dedup.find_name(name).find(is_left) {
+            let is_alike = own.is_empty() || tables.iter().all(|table| own.contains(table));
+            return Some(if is_alike {
+                Outcome::Duplicate
+            } else {
+                Outcome::DuplicateFor(own.into())
+            });
         }
         self.unsettled
             .values()
@@ -195,17 +245,41 @@ impl Tail {
             .then_some(Outcome::Undecided)
     }
 
+    fn outdate(&mut self, tables: Vec<RelationId>, before: CatalogVersion) {
+        for table in tables.into_iter().filter(|table| !self.dropped.contains(table)) {
+            let oldest = self.oldest_catalogs.entry(table).or_default();
+            *oldest = before.max(*oldest);
+        }
+    }
+
+    /// The names of the writes that a cut has.
+    pub fn names_at(&self, cut: &Cut) -> Result<NamesThrough> {
+        self.check_applied(cut.end)?;
+        let unwatched = || Code::RETRY.error("the region cannot tell which names the epoch has");
+        let mut names = self.dedup.names_through(cut.end).ok_or_else(unwatched)?;
+        for (position, name) in self.unsettled.range(..=cut.end) {
+            if let Some((name, retention)) =
+                name.as_ref().filter(|_| !cut.rejected.contains(position))
+            {
+                let tables = self.unsettled_tables.get(position).cloned().unwrap_or_default();
+                names.unsettled.push(SavedNames::of(name, tables, *retention));
+            }
+        }
+        Ok(names)
+    }
+
     /// The first verdict on a write stands, so a repeated or late entry changes nothing.
     fn settle(&mut self, through: Position, rejected: &[Position]) {
         while let Some(first) = self.unsettled.first_entry().filter(|first| *first.key() <= through)
         {
             let (position, name) = first.remove_entry();
+            let tables = self.unsettled_tables.remove(&position).unwrap_or_default();
             if rejected.contains(&position) {
                 let index = self.writes.partition_point(|write| write.position < position);
                 let write = self.writes.remove(index).expect("unsettled writes are not flushed");
                 self.size.subtract(Size::of(&write.parts));
             } else if let Some((name, retention)) = name {
-                self.dedup.save_name(&name, retention);
+                self.dedup.save_name(position, name, tables, retention);
             }
         }
         self.settles.push_back((self.applied, through));

@@ -1,10 +1,12 @@
 //! The gateway's side of a write: rows are checked and encoded as they arrive, once.
 
+use std::collections::BTreeMap;
+
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{Decimal128Type, DecimalType};
 use bytes::Bytes;
-use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, ColumnType, Op, Relation};
+use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
 
 use crate::entry::{Entry, Header};
 use crate::rows::{Part, encode_parts, working_bytes};
@@ -17,6 +19,10 @@ pub const MAX_WRITE_ROWS: u64 = 1 << 28;
 const MAX_KEYED_BYTES: usize = 512 << 20;
 /// How much of a write one entry carries.
 const CHUNK_BYTES: usize = 1 << 20;
+
+/// The tables that a write's statements name. Where another column would change what a statement
+/// means, the table has the number of columns that the statement saw.
+pub type Bindings = BTreeMap<RelationId, Option<usize>>;
 
 /// Gathers the rows of one statement or transaction.
 #[derive(Debug, Default)]
@@ -94,7 +100,12 @@ impl WriteBuilder {
     }
 
     pub fn finish(self) -> Write {
-        Write { parts: self.parts.into(), summary: self.summary }
+        Write {
+            parts: self.parts.into(),
+            summary: self.summary,
+            bindings: Bindings::new(),
+            transaction: None,
+        }
     }
 }
 
@@ -149,6 +160,8 @@ fn check_column(table: &Relation, column: &Column, array: &dyn Array) -> Result<
 pub struct Write {
     parts: Bytes,
     summary: Summary,
+    pub bindings: Bindings,
+    transaction: Option<TransactionId>,
 }
 
 impl Write {
@@ -171,7 +184,19 @@ impl Write {
 
     /// The same write with a note for its epoch, which makes it guarded.
     pub fn with_note(&self, note: Bytes) -> Result<Self> {
-        self.with_guarded(&Part::of_note(note))
+        self.clone().with_guarded(&Part::of_note(note))
+    }
+
+    pub fn transaction(&self) -> Option<TransactionId> {
+        self.transaction
+    }
+
+    /// The same write as the commit of a transaction's definitions, which makes it guarded.
+    pub fn committing(self, transaction: TransactionId) -> Result<Self> {
+        Ok(Self {
+            transaction: Some(transaction),
+            ..self.with_guarded(&Part::of_commit(transaction))?
+        })
     }
 
     /// A write that only gives view state to its epoch.
@@ -179,11 +204,15 @@ impl Write {
         WriteBuilder::new().finish().with_guarded(&Part::of_state(state))
     }
 
-    fn with_guarded(&self, part: &Part) -> Result<Self> {
-        let mut parts = self.parts.to_vec();
+    fn with_guarded(self, part: &Part) -> Result<Self> {
+        let mut parts = Vec::from(self.parts);
         part.encode(&mut parts);
         check_size(parts.len(), self.summary.rows)?;
-        Ok(Self { parts: parts.into(), summary: Summary { is_guarded: true, ..self.summary } })
+        Ok(Self {
+            parts: parts.into(),
+            summary: Summary { is_guarded: true, ..self.summary },
+            ..self
+        })
     }
 
     /// The log entries that save this write. They must be proposed contiguously.

@@ -3,6 +3,8 @@
 mod harness;
 #[path = "crashes/views.rs"]
 mod views;
+#[path = "crashes/writes.rs"]
+mod writes;
 
 use harness::Cluster;
 use harness::ledger::Ledger;

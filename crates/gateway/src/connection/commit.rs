@@ -1,114 +1,93 @@
-//! The commit of a transaction that has definitions. It is several steps, and a fault can come
-//! between any two, so the order is such that no row is lost which the client cannot send again.
-//!
-//! Everything is checked first. Then come the definitions, in their order, with the write among
-//! them: before the first DROP or TRUNCATE, unless its rows need that step or a later one. A
-//! removal that must so come first is refused if the write's rows were read from what it removes,
-//! or if a conflict could reject the write.
+//! The commit of a transaction that has definitions. They take effect in the epoch that accepts its
+//! write, so the commit is one step. Only its new views come later, once they are filled.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::Catalog;
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
+use tidemark_catalog::{Catalog, Change};
 use tidemark_sql::refusal;
 
-use super::draft::Step;
-use super::unsaved::Unsaved;
+use super::draft::Draft;
 use super::{Connection, offload};
-
-/// What a transaction's writes depend on.
-#[derive(Default)]
-pub struct Basis {
-    pub reads: BTreeSet<RelationId>,
-    pub is_guarded: bool,
-}
+use crate::lease;
+use crate::statement::Definition;
 
 impl Connection {
     pub(super) async fn commit_draft(&mut self) -> Result<()> {
         let draft = std::mem::take(&mut self.transaction.draft);
-        let (steps, catalog) = (draft.steps().to_vec(), self.shared.node.catalog().await?);
-        let (early, late) = steps.split_at(self.place_of_write(&steps));
-        self.check_removals(&steps, early, &catalog)?;
-        let after = offload(move || Ok(draft.repeated(&catalog)?.over(catalog))).await?;
+        if self.transaction.repeat.is_some() {
+            return self.save().await;
+        }
+        let (node, catalog) = (self.shared.node.clone(), self.shared.node.catalog().await?);
+        self.check_removals(&draft, &catalog)?;
+        let (own, before) = (draft.clone(), catalog.clone());
+        let after = offload(move || Ok(own.repeated(&before, None)?.over(before))).await?;
         for (table, privilege) in self.transaction.needed_privileges() {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
-        let unsaved = self.transaction.unsaved.take();
-        self.carry_out_steps(early).await?;
-        if let Some(unsaved) = unsaved {
-            self.save_drafted(unsaved).await?;
-        }
-        self.carry_out_steps(late).await
-    }
-
-    /// How many of the steps come before the write.
-    fn place_of_write(&self, steps: &[Arc<Step>]) -> usize {
-        let Some(unsaved) = &self.transaction.unsaved else { return steps.len() };
-        let is_needed = |(index, step): (usize, &Arc<Step>)| {
-            let created = super::draft::provisional_id(index);
-            step.targets.iter().chain([&created]).any(|&table| unsaved.has_rows_of(table))
-        };
-        let needed = steps.iter().enumerate().rposition(is_needed).map_or(0, |index| index + 1);
-        let first_removal = steps.iter().position(|step| step.definition.removes_rows());
-        first_removal.unwrap_or(steps.len()).max(needed)
-    }
-
-    fn check_removals(
-        &self,
-        all: &[Arc<Step>],
-        early: &[Arc<Step>],
-        catalog: &Catalog,
-    ) -> Result<()> {
-        let removed = |steps: &[Arc<Step>]| {
-            let removals = steps.iter().filter(|step| step.definition.removes_rows());
-            catalog.with_dependents(removals.flat_map(|step| step.targets.clone()).collect())
-        };
-        if !self.has_unsaved_writes() || removed(all).is_empty() {
+        if let ([only], false) = (draft.steps(), self.has_unsaved_writes()) {
+            let (notices, zone) = (self.take_notices(), self.settings.zone);
+            self.settings.zone = only.zone;
+            self.carry_out(&only.definition).await?;
+            (self.settings.zone, self.notices) = (zone, notices);
             return Ok(());
         }
-        // Sent again, it would remove the rows of its first try, and its name would skip the new.
-        if self.settings.write_id.is_some() {
+
+        let mut unsaved = self.take_unsaved();
+        let mut open = node.begin_transaction(draft.creates(), unsaved.memory.bytes()).await?;
+        let (first_id, before, role) = (open.first_id, catalog.clone(), self.user.role);
+        let (definitions, unsaved) = offload(move || {
+            let draft = draft.repeated(&before, Some(first_id))?;
+            let after = draft.over(before);
+            for table in unsaved.place_drafted(&after, first_id)? {
+                after.rights(role)?.check(&table, Privilege::Insert)?;
+            }
+            Ok((draft.definitions(), unsaved))
+        })
+        .await?;
+        let changes_access = definitions.changes.iter().any(|it| matches!(it, Change::Access(..)));
+        open.prepare(definitions).await?;
+        self.transaction.unsaved = Some(unsaved);
+        if !self.save_with(Some(open.id)).await? {
+            return Ok(());
+        }
+        self.transaction.is_committed = true;
+        let views = open.finish(&catalog).await?;
+        match changes_access {
+            true => lease::outlast(&node).await,
+            false => self.announce_definition().await,
+        }
+        for view in views {
+            node.await_view(view).await?;
+        }
+        Ok(())
+    }
+
+    fn check_removals(&self, draft: &Draft, catalog: &Arc<Catalog>) -> Result<()> {
+        let Some(unsaved) = &self.transaction.unsaved else { return Ok(()) };
+        let removals = || draft.steps().iter().filter(|step| step.definition.removes_rows());
+        // Sent again, its statements may not find what they name.
+        if self.settings.write_id.is_some() && removals().any(|step| !step.targets.is_empty()) {
             return Err(Error::unsupported("a write_id for a transaction with DROP or TRUNCATE"));
         }
-        let (Basis { reads, is_guarded }, removed) = (&self.transaction.basis, removed(early));
-        if !removed.is_disjoint(reads) || *is_guarded && !removed.is_empty() {
+        // A correction waits for the views that are being filled, and those would wait for it.
+        let truncations =
+            removals().filter(|it| matches!(it.definition, Definition::Truncate { .. }));
+        let mut streams = truncations.flat_map(|step| &step.targets);
+        let has_views = |stream: &_| catalog.with_dependents([*stream].into()).len() > 1;
+        if !unsaved.deletions.is_empty() && streams.any(has_views) {
             return Err(refusal(
-                "a transaction that must DROP or TRUNCATE before it can save an UPDATE, a DELETE, \
-                 or rows from what it removes",
+                "a transaction that truncates a stream with views, and has an UPDATE or DELETE of \
+                 another stream",
                 "COMMIT those first",
             ));
         }
         Ok(())
     }
-
-    async fn carry_out_steps(&mut self, steps: &[Arc<Step>]) -> Result<()> {
-        let (notices, zone) = (self.take_notices(), self.settings.zone);
-        for step in steps {
-            self.settings.zone = step.zone;
-            self.carry_out(&step.definition).await?;
-            self.transaction.is_half_committed = true;
-        }
-        (self.settings.zone, self.notices) = (zone, notices);
-        Ok(())
-    }
-
-    async fn save_drafted(&mut self, mut unsaved: Unsaved) -> Result<()> {
-        let catalog = self.shared.node.catalog().await?;
-        let place = move || unsaved.place_drafted(&catalog).map(|tables| (unsaved, tables));
-        let (unsaved, tables) = offload(place).await?;
-        self.transaction.unsaved = Some(unsaved);
-        for table in tables {
-            self.authorize_write(&table, Privilege::Insert).await?;
-        }
-        self.save().await?;
-        self.transaction.is_half_committed = true;
-        Ok(())
-    }
 }
 
-/// What an error becomes once a part of the commit is done.
-pub fn stopped_halfway(error: Error) -> Error {
-    Code::OUTCOME_UNKNOWN.error(format!("the commit stopped halfway: {error}"))
+/// What an error becomes once the commit itself is done.
+pub fn after_commit(error: Error) -> Error {
+    Code::OUTCOME_UNKNOWN.error(format!("the transaction is committed, but then: {error}"))
 }

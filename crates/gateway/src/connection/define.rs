@@ -1,5 +1,6 @@
 //! The commands that act on the cluster: definitions and FLUSH.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Error, RelationId, Result};
@@ -12,8 +13,8 @@ use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 use crate::statement::Needless;
 
-/// Writes trust their node's catalog, to keep the meta group off their path. A node that misses a
-/// drop would bind a reused name to the old table, whose regions refuse the write with `40001`.
+/// Writes trust their node's catalog, to keep the meta group off their path. If a node misses a
+/// change to a table, the regions refuse its write, which may cost its client a `40001`.
 const ANNOUNCE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Connection {
@@ -75,18 +76,43 @@ impl Connection {
             Access(command) => self.change_access(command).await,
         };
         if outcome.is_ok() && matches!(definition, Drop { .. } | AddColumn { .. }) {
-            announce(node, ANNOUNCE_PATIENCE).await;
+            self.announce_definition().await;
         }
         self.awaits_outcome = false;
         if self.unless_skipped(definition, outcome)?.is_some() {
             self.transaction.has_defined = true;
-        } else if let CreateTable { table, .. } = definition
-            && node.catalog().await?.find(&table.name).is_err()
-        {
-            // Another connection has created it, but no epoch has it yet.
-            node.flush().await?;
+        } else if !self.await_existing(definition).await? {
+            return Box::pin(self.carry_out(definition)).await;
         }
         Ok(())
+    }
+
+    pub(super) async fn announce_definition(&self) {
+        announce(&self.shared.node, ANNOUNCE_PATIENCE).await;
+    }
+
+    /// After IF NOT EXISTS has applied, waits until what was found can be used, as another
+    /// connection may still be creating it. False if that has failed, so that it must be made here.
+    pub(super) async fn await_existing(&mut self, definition: &Definition) -> Result<bool> {
+        let node = &self.shared.node;
+        let name = match definition {
+            CreateTable { table, .. } => &table.name,
+            CreateView { name, .. } => name,
+            AddColumn { table, column, .. } => {
+                let catalog = self.catalog().await?;
+                if !catalog.find(table)?.columns.iter().any(|own| own.name == column.name) {
+                    node.await_definitions().await?;
+                }
+                return Ok(true);
+            }
+            _ => return Ok(true),
+        };
+        let own = self.transaction.draft.over(Arc::default());
+        let exists = own.find(name).is_ok() || node.await_relation(name).await?;
+        if !exists {
+            self.notices.pop();
+        }
+        Ok(exists)
     }
 
     /// A definition's outcome, or `None` where its IF NOT EXISTS applies.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, RelationId, Result, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
-use tidemark_catalog::{Catalog, Change, Relation};
+use tidemark_catalog::{Catalog, Change, Definitions, Relation, overtaken};
 use tidemark_sql::Zone;
 
 use super::{Connection, offload};
@@ -18,9 +18,9 @@ const MAX_DEFINITIONS: usize = 10_000;
 /// Real ids count up from 1, and may be given out while the block lasts.
 const FIRST_PROVISIONAL_ID: u32 = u32::MAX - MAX_DEFINITIONS as u32;
 
-/// The id of the relation that a draft's step creates.
-pub fn provisional_id(step: usize) -> RelationId {
-    RelationId(FIRST_PROVISIONAL_ID + step as u32)
+/// The id that a relation has at the commit, given the one of the first that the draft creates.
+pub fn real_id(relation: RelationId, first: RelationId) -> RelationId {
+    relation.0.checked_sub(FIRST_PROVISIONAL_ID).map_or(relation, |nth| RelationId(first.0 + nth))
 }
 
 /// Whether a relation exists only in a draft.
@@ -31,6 +31,9 @@ pub fn is_provisional(relation: RelationId) -> bool {
 #[derive(Clone, Default)]
 pub struct Draft {
     steps: Vec<Arc<Step>>,
+    /// One for each step.
+    changes: Vec<Arc<Change>>,
+    first_id: Option<RelationId>,
     /// The relations that the steps create, alter, empty or drop, as they leave them.
     relations: BTreeMap<RelationId, Arc<Relation>>,
     /// The roles and grants as the steps found them, and as they leave them.
@@ -47,9 +50,9 @@ pub struct Step {
 
 impl Step {
     /// The catalog itself checks who creates a relation or changes a right.
-    fn authorize(&self, catalog: &Catalog) -> Result<()> {
+    fn authorize(&self, targets: &[RelationId], catalog: &Catalog) -> Result<()> {
         let rights = catalog.rights(self.author)?;
-        self.targets.iter().try_for_each(|&id| match self.definition {
+        targets.iter().try_for_each(|&id| match self.definition {
             Truncate { .. } => rights.check(catalog.get(id)?, Privilege::Truncate),
             _ => rights.check_owner(catalog.get(id)?),
         })
@@ -87,8 +90,9 @@ impl Draft {
     /// The draft with one more step, if that can follow the others in this catalog.
     fn with(mut self, step: Arc<Step>, catalog: Arc<Catalog>) -> Result<Self> {
         let found = catalog.access.clone();
-        let (catalog, ids) = (self.over(catalog), step.targets.clone());
-        step.authorize(&catalog)?;
+        let targets: Vec<_> = step.targets.iter().map(|id| self.id_of(*id)).collect();
+        let (catalog, ids) = (self.over(catalog), targets.clone());
+        step.authorize(&targets, &catalog)?;
         let mut change = match &step.definition {
             CreateTable { table, .. } => Change::Create(table.clone()),
             CreateView { name, query, options, .. } if !options.replaces => {
@@ -109,14 +113,15 @@ impl Draft {
             }
         };
         if let Change::Create(relation) = &mut change {
-            relation.id = provisional_id(self.steps.len());
+            relation.id = self.id_of(RelationId(FIRST_PROVISIONAL_ID + self.creates()));
             relation.creator = step.author;
             self.relations.insert(relation.id, Arc::new(relation.clone()));
         }
-        let altered = catalog.altered(change)?;
+        self.changes.push(Arc::new(change.clone()));
+        let altered = catalog.altered_keeping_id(change)?;
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {
-                Some(new) if step.targets.contains(&old.id) => new.clone(),
+                Some(new) if targets.contains(&old.id) => new.clone(),
                 Some(_) => continue,
                 None => Arc::new(Relation { dropped: true, ..Relation::clone(old) }),
             };
@@ -126,18 +131,35 @@ impl Draft {
         Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
     }
 
-    /// The same steps over a newer catalog, if they still do what the block saw them do.
-    pub fn repeated(&self, catalog: &Arc<Catalog>) -> Result<Self> {
+    /// The same steps over a newer catalog, if they still do what the block saw them do. With
+    /// `first_id`, the relations that they create get their real ids.
+    pub fn repeated(&self, catalog: &Arc<Catalog>, first_id: Option<RelationId>) -> Result<Self> {
         let mut steps = self.steps.iter().cloned();
-        let again =
-            steps.try_fold(Self::default(), |draft, step| draft.with(step, catalog.clone()));
-        let why = match again {
-            Ok(again) if again.relations.keys().eq(self.relations.keys()) => return Ok(again),
-            Ok(_) => "other views depend on a relation".into(),
-            Err(error) if error.code == Code::INSUFFICIENT_PRIVILEGE => return Err(error),
-            Err(error) => error.message,
-        };
-        Err(Code::RETRY.error(format!("another connection's definition came first: {why}")))
+        let empty = Self { first_id, ..Self::default() };
+        let again = steps.try_fold(empty, |draft, step| draft.with(step, catalog.clone()));
+        let again = again.map_err(overtaken)?;
+        if !self.relations.keys().map(|id| again.id_of(*id)).eq(again.relations.keys().copied()) {
+            return Err(overtaken(Code::RETRY.error("other views depend on a relation")));
+        }
+        Ok(again)
+    }
+
+    fn id_of(&self, relation: RelationId) -> RelationId {
+        self.first_id.map_or(relation, |first| real_id(relation, first))
+    }
+
+    /// How many relations the steps create.
+    pub fn creates(&self) -> u32 {
+        self.changes.iter().filter(|change| matches!(***change, Change::Create(_))).count() as u32
+    }
+
+    /// What the catalog is asked to do.
+    pub fn definitions(&self) -> Definitions {
+        let tables = self.relations.values().filter(|it| !it.dropped && !it.is_view());
+        Definitions {
+            changes: self.changes.iter().map(|change| Change::clone(change)).collect(),
+            widths: tables.map(|table| (table.id, table.columns.len())).collect(),
+        }
     }
 }
 
@@ -170,7 +192,7 @@ impl Connection {
         let (draft, catalog) = (self.transaction.draft.clone(), self.shared.node.catalog().await?);
         let outcome = offload(move || match &draft.access {
             Some([found, _]) if *found != catalog.access => {
-                draft.repeated(&catalog)?.with(Arc::new(step), catalog)
+                draft.repeated(&catalog, None)?.with(Arc::new(step), catalog)
             }
             _ => draft.with(Arc::new(step), catalog),
         });
@@ -178,6 +200,8 @@ impl Connection {
         if let Some(draft) = self.unless_skipped(definition, outcome)? {
             self.transaction.draft = draft;
             self.draft_definitions();
+        } else if !self.await_existing(definition).await? {
+            return Box::pin(self.draft(definition)).await;
         }
         Ok(())
     }

@@ -6,8 +6,8 @@
 //!
 //! - A transaction's rows stay in this process until it commits, and then are one write.
 //! - A statement that would have to see those rows is refused.
-//! - The definitions in a block wait for its commit too. So do those of an implicit transaction,
-//!   from the first that removes rows, if other statements follow it.
+//! - The definitions in a block wait for its commit too, and take effect in that write's epoch. So
+//!   do those of an implicit transaction, from the first that removes rows, if other statements follow.
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
@@ -18,6 +18,7 @@ mod define;
 mod draft;
 mod late_rows;
 mod lists;
+mod naming;
 mod own_rows;
 mod plan;
 mod rights;
@@ -36,9 +37,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
-use tidemark_base::{Code, Epoch, Error, Position, RegionId, Result, WriteAt};
+use tidemark_base::{Code, Epoch, Error, Position, RegionId, Result};
 use tidemark_catalog::Column;
 use tidemark_catalog::access::User;
+use tidemark_node::Saved;
 use tidemark_query::Rows;
 use tokio::time::timeout;
 
@@ -72,7 +74,9 @@ pub struct Connection {
     contention: Contention,
     /// The newest saved write in each region, until a read has covered it.
     unread_writes: BTreeMap<RegionId, Position>,
-    last_write: Option<WriteAt>,
+    last_write: Option<Saved>,
+    /// The name of a write that got `40003`, until a named write is saved or `write_id` is reset.
+    name_in_doubt: Option<String>,
     last_read_epoch: Option<Epoch>,
     /// Whether the node has a write or definition whose outcome it has not reported.
     awaits_outcome: bool,
@@ -124,6 +128,7 @@ impl Connection {
             contention: Contention::default(),
             unread_writes: BTreeMap::new(),
             last_write: None,
+            name_in_doubt: None,
             last_read_epoch: None,
             awaits_outcome: false,
             unfilled_view: None,
@@ -200,8 +205,9 @@ impl Connection {
             }
             Statement::Planned(..) => self.read(prepared, parameters).await.map(Reply::Rows),
             Statement::CopyFrom { table, columns, options } => {
-                let (table, zone) = (self.table_to_write(table).await?, self.settings.zone);
-                Ok(Reply::CopyIn(Box::new(Decoder::new(table, columns, options.clone(), zone)?)))
+                let table = self.table_to_write(table, columns).await?;
+                let decoder = Decoder::new(table, columns, options.clone(), self.settings.zone)?;
+                Ok(Reply::CopyIn(Box::new(decoder)))
             }
             Statement::CopyTo { options, subscription: Some((view, after)), .. } => {
                 let (first, later) = self.subscribe(prepared, view, *after).await?;
@@ -250,7 +256,12 @@ impl Connection {
     /// Fails the transaction, and returns the error as the client should see it.
     pub fn fail(&mut self, error: Error) -> Error {
         self.shared.metrics.errors.add(1);
-        let is_half_committed = self.transaction.is_half_committed;
+        let is_committed = self.transaction.is_committed;
+        let is_in_doubt =
+            self.awaits_outcome || is_committed || error.code == Code::OUTCOME_UNKNOWN;
+        if is_in_doubt && self.transaction.is_writing && self.settings.write_id.is_some() {
+            self.name_in_doubt = self.settings.write_id.clone();
+        }
         self.abort();
         self.unfilled_view = None;
         if std::mem::take(&mut self.awaits_outcome) {
@@ -258,7 +269,7 @@ impl Connection {
                 .error(format!("{error}; the statement may yet take effect"));
         }
         match error.code {
-            _ if is_half_committed => commit::stopped_halfway(error),
+            _ if is_committed => commit::after_commit(error),
             // Drivers take this code to mean that their own connection is broken.
             Code::CONNECTION_FAILURE => Code::RETRY.error(error.message),
             _ => error,

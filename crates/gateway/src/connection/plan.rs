@@ -32,6 +32,9 @@ pub struct Prepared {
     /// Which of the parameters are lists of values of their types.
     pub list_parameters: Vec<usize>,
     bound: Mutex<Option<Bound>>,
+    /// What its client declared, until a run has shown that the other parameters' types were not
+    /// taken from an old catalog.
+    unconfirmed: Mutex<Option<Shape>>,
 }
 
 impl Prepared {
@@ -39,12 +42,29 @@ impl Prepared {
         self.bound.lock().as_ref().map(|bound| bound.plan.clone()).ok_or_else(has_no_plan)
     }
 
-    /// The table of an UPDATE or DELETE.
-    pub(super) fn table_to_correct(&self) -> Option<RelationId> {
-        match &self.bound.lock().as_ref()?.plan.action {
+    /// Notes that it has run by a catalog which was current.
+    pub(super) fn confirm(&self) {
+        *self.unconfirmed.lock() = None;
+    }
+
+    /// The table of a write that reads the rows which it changes.
+    pub(super) fn table_to_correct(&self, catalog: &Catalog) -> Option<RelationId> {
+        let plan = self.plan().ok()?;
+        match &plan.action {
             Action::Update(table) | Action::Delete(table) => Some(table.id),
+            Action::Insert(table) if is_made_from_itself(&plan, table, catalog) => Some(table.id),
             _ => None,
         }
+    }
+
+    /// Whether it is an INSERT into a table that has been dropped or altered since it was bound.
+    pub(super) fn is_outdated(&self, catalog: &Catalog) -> bool {
+        self.plan().is_ok_and(|plan| match &plan.action {
+            Action::Insert(old) if plan.catalog_version < catalog.version => {
+                !catalog.get(old.id).is_ok_and(|table| table.columns == old.columns)
+            }
+            _ => false,
+        })
     }
 }
 
@@ -93,7 +113,8 @@ impl Connection {
         let statement = Arc::new(statement);
         let list_parameters = statement.query().map(lists::find).unwrap_or_default();
         let lists = list_parameters.iter().map(|&index| (index, 1)).collect();
-        let bound = self.bind_first(&statement, &Shape { hints: hints.to_vec(), lists }).await;
+        let shape = Shape { hints: hints.to_vec(), lists };
+        let bound = self.bind_first(&statement, &shape).await;
         let bound = bound.inspect_err(|_| self.note_write(statement.is_write()))?;
         let parameters = match &bound {
             Some(bound) => bound.plan.parameters.clone(),
@@ -115,7 +136,8 @@ impl Connection {
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,
         };
-        let bound = Mutex::new(bound);
+        let is_inferred = hints.iter().flatten().count() < parameters.len();
+        let (bound, unconfirmed) = (Mutex::new(bound), Mutex::new(is_inferred.then_some(shape)));
         Ok(Prepared {
             statement,
             parameters,
@@ -124,6 +146,7 @@ impl Connection {
             list_parameters,
             is_truncation: false,
             bound,
+            unconfirmed,
         })
     }
 
@@ -212,6 +235,12 @@ impl Connection {
             (None, known) if known.version >= bound.plan.catalog_version => known,
             (None, _) => self.shared.node.catalog().await?,
         };
+        if bound.plan.catalog_version < catalog.version {
+            self.check_parameters(prepared, &catalog).await?;
+        }
+        if snapshot.is_some() {
+            prepared.confirm();
+        }
         let types = parameter_types(&planned, &mut parameters);
         let own = (bound.plan.catalog_version, &bound.lists, &bound.plan.parameters);
         if own != (catalog.version, &lists, &types) || !bound.suits(self) {
@@ -235,6 +264,19 @@ impl Connection {
         let rows =
             rows.map(|batch| batch.unwrap_or_else(|_| Err(Error::internal("a query panicked"))));
         Ok(Running { plan, snapshot, rows: rows.boxed() })
+    }
+
+    /// Refuses a statement whose values were read as the types of columns that are gone, which may
+    /// have rounded them. One that has run keeps its types, as in PostgreSQL.
+    async fn check_parameters(&self, prepared: &Prepared, catalog: &Arc<Catalog>) -> Result<()> {
+        let Some(declared) = prepared.unconfirmed.lock().clone() else { return Ok(()) };
+        let again = self.bind(&prepared.statement, &declared, catalog).await;
+        if again.is_ok_and(|again| again.plan.parameters != prepared.parameters) {
+            return Err(Code::NOT_SUPPORTED.error(
+                "cached plan must not change parameter types; prepare the statement again",
+            ));
+        }
+        Ok(())
     }
 
     /// The epoch that the transaction holds or `read_epoch` names, if any.
@@ -282,6 +324,14 @@ fn has_no_plan() -> Error {
 
 pub(super) fn is_guarded(plan: &Plan) -> bool {
     matches!(plan.action, Action::Update(_) | Action::Delete(_))
+}
+
+/// Whether an INSERT reads the keyed table that it writes, or a view of it.
+pub(super) fn is_made_from_itself(plan: &Plan, table: &Relation, catalog: &Catalog) -> bool {
+    !table.is_stream() && !plan.reads.is_empty() && {
+        let own = catalog.with_dependents([table.id].into());
+        plan.reads.iter().any(|read| own.contains(&read.id))
+    }
 }
 
 /// UPDATE and DELETE act on every saved write. So does INSERT's query, or a DELETE after it would

@@ -180,7 +180,7 @@ impl Settings {
 fn find(name: &str) -> Result<(&'static str, &'static str, Rule)> {
     let known = KNOWN.iter().rev().find(|(known, ..)| known.eq_ignore_ascii_case(name));
     known.copied().ok_or_else(|| match name {
-        "last_write" | "last_read_epoch" => cannot_change(name),
+        "last_write" | "last_write_was_repeat" | "last_read_epoch" => cannot_change(name),
         _ if Setting::named(name).is_some() => {
             CANNOT_CHANGE.error(format!("{name} belongs to the cluster; use ALTER SYSTEM SET"))
         }

@@ -49,6 +49,9 @@ impl Connection {
             }
             _ => {}
         }
+        if name == "write_id" && value.is_none_or(str::is_empty) {
+            self.name_in_doubt = None;
+        }
         let value = value.map_or_else(|| self.initial_settings.get(name), Ok)?;
         match &mut transaction.lasting_settings {
             Some(lasting) if !is_local => lasting.set(name, value)?,
@@ -65,7 +68,7 @@ impl Connection {
         }
         let write_id = self.settings.write_id.take().filter(|_| self.transaction.is_writing);
         self.settings = Settings { write_id, ..self.initial_settings.clone() };
-        self.transaction.lasting_settings = None;
+        (self.transaction.lasting_settings, self.name_in_doubt) = (None, None);
         Ok(())
     }
 
@@ -84,19 +87,22 @@ impl Connection {
         Ok(Output { columns, rows: stream::iter([batch]).boxed(), tag: Some("SHOW") })
     }
 
-    pub fn last_write(&self) -> Option<tidemark_base::WriteAt> {
+    pub fn last_write(&self) -> Option<tidemark_node::Saved> {
         self.last_write
     }
 
     async fn value_of(&mut self, name: &str) -> Result<String> {
         Ok(match name {
-            "last_write" if self.has_unsaved_writes() => {
+            "last_write" | "last_write_was_repeat" if self.has_unsaved_writes() => {
                 return Err(Error::unsupported("SHOW last_write before the writes' commit"));
             }
             "last_write" => self
                 .last_write
-                .map(|at| format!("{}/{}", at.region, at.position))
+                .map(|it| format!("{}/{}", it.at.region, it.at.position))
                 .unwrap_or_default(),
+            "last_write_was_repeat" => {
+                on_or_off(self.last_write.is_some_and(|it| it.is_repeat)).into()
+            }
             "last_read_epoch" => {
                 self.last_read_epoch.map(|epoch| epoch.to_string()).unwrap_or_default()
             }

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
-use tidemark_node::Snapshot;
+use tidemark_node::{Saved, Snapshot};
 
-use super::commit::Basis;
 use super::cursor::Cursor;
 use super::draft::Draft;
 use super::savepoint::Savepoint;
@@ -48,9 +47,12 @@ pub struct Transaction {
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
     pub has_defined: bool,
-    pub basis: Basis,
-    /// Whether its commit has done something that cannot be undone.
-    pub is_half_committed: bool,
+    /// Whether another's write to the same rows could have it rejected.
+    pub may_conflict: bool,
+    /// Present once its name has turned out to be saved, so that nothing of it will be.
+    pub repeat: Option<Saved>,
+    /// Whether its definitions and its write have taken effect.
+    pub is_committed: bool,
     settings_at_start: Settings,
     /// The settings without the effects of SET LOCAL, if it was used.
     pub lasting_settings: Option<Settings>,
@@ -73,8 +75,9 @@ impl Transaction {
             cursors: HashMap::new(),
             must_flush: false,
             has_defined: false,
-            basis: Basis::default(),
-            is_half_committed: false,
+            may_conflict: false,
+            repeat: None,
+            is_committed: false,
             settings_at_start: settings.clone(),
             lasting_settings: None,
         }
@@ -168,7 +171,7 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn begin(&mut self, modes: Modes) -> Result<()> {
+    pub fn begin(&mut self, modes: Modes) -> Result<()> {
         if self.block() == Block::Open {
             self.notices
                 .push(Code::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
@@ -179,7 +182,7 @@ impl Connection {
     }
 
     /// Runs COMMIT or ROLLBACK, and returns the tag of what happened.
-    pub(super) async fn end_block(&mut self, commit: bool) -> Result<&'static str> {
+    pub async fn end_block(&mut self, commit: bool) -> Result<&'static str> {
         let block = std::mem::replace(&mut self.transaction.block, Block::None);
         if block == Block::None {
             self.notices.push(NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));

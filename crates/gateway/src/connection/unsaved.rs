@@ -14,7 +14,9 @@ use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_node::Deletions;
 use tidemark_sql::batch::size_bytes;
-use tidemark_storage::{Write, WriteBuilder, WriteMark};
+use tidemark_storage::{Bindings, Write, WriteBuilder, WriteMark};
+
+use super::draft::real_id;
 
 /// A batch up to this size joins the run, and the run ends with this many of them.
 const MAX_SMALL_BYTES: usize = 4 << 10;
@@ -26,10 +28,11 @@ pub struct Unsaved {
     builder: WriteBuilder,
     /// Each table, and whether it is keyed.
     pub tables: BTreeMap<RelationId, bool>,
+    pub bindings: Bindings,
     pub deletions: Deletions,
     pub memory: Reservation,
     run: Option<(Target, Vec<RecordBatch>)>,
-    drafted: Vec<(Arc<Relation>, RecordBatch)>,
+    drafted: Vec<(Target, RecordBatch)>,
     /// The same rows under their provisional ids, so that too many fail before the commit.
     rehearsal: WriteBuilder,
     /// The rows that statements have chosen by their keys alone, each with how many came before it.
@@ -54,6 +57,7 @@ pub struct Mark {
     builder: WriteMark,
     rehearsal: WriteMark,
     tables: BTreeMap<RelationId, bool>,
+    bindings: Bindings,
     deletions: Deletions,
     drafted: usize,
     keys: usize,
@@ -63,8 +67,25 @@ pub struct Mark {
 impl Unsaved {
     pub fn new(memory: Reservation) -> Self {
         let (builder, rehearsal, run, drafted) = Default::default();
-        let (tables, deletions, keys, unlisted) = Default::default();
-        Self { builder, tables, deletions, memory, run, drafted, rehearsal, keys, unlisted }
+        let (tables, bindings, deletions, keys, unlisted) = Default::default();
+        Self {
+            builder,
+            tables,
+            bindings,
+            deletions,
+            memory,
+            run,
+            drafted,
+            rehearsal,
+            keys,
+            unlisted,
+        }
+    }
+
+    /// Notes the table of a statement. `needs_width` says that another column would change its meaning.
+    pub fn bind(&mut self, table: &Relation, needs_width: bool) {
+        let width = self.bindings.entry(table.id).or_default();
+        *width = width.or(needs_width.then_some(table.columns.len()));
     }
 
     pub fn has_rows_of(&self, table: RelationId) -> bool {
@@ -85,10 +106,14 @@ impl Unsaved {
             self.unlisted.insert(table.id);
         }
         self.tables.insert(table.id, !table.is_stream());
-        let is_small = target.op == Op::Insert && size_bytes(&rows) <= MAX_SMALL_BYTES;
+        let is_small = matches!(target.op, Op::Insert | Op::Upsert { .. })
+            && size_bytes(&rows) <= MAX_SMALL_BYTES;
         match &mut self.run {
             Some((own, run))
-                if is_small && Arc::ptr_eq(&own.table, table) && run.len() < MAX_RUN_BATCHES =>
+                if is_small
+                    && own.op == target.op
+                    && Arc::ptr_eq(&own.table, table)
+                    && run.len() < MAX_RUN_BATCHES =>
             {
                 run.push(rows);
                 return Ok(());
@@ -140,7 +165,7 @@ impl Unsaved {
         builder.push(&target.table, target.op, &rows)?;
         let reserved = self.memory.try_grow(builder.memory_bytes() - old_bytes + drafted_bytes);
         reserved.inspect_err(|_| builder.rewind(before))?;
-        self.drafted.extend(target.is_drafted.then(|| (target.table.clone(), rows)));
+        self.drafted.extend(target.is_drafted.then(|| (target.clone(), rows)));
         Ok(())
     }
 
@@ -150,6 +175,7 @@ impl Unsaved {
             builder: self.builder.mark(),
             rehearsal: self.rehearsal.mark(),
             tables: self.tables.clone(),
+            bindings: self.bindings.clone(),
             deletions: self.deletions.clone(),
             drafted: self.drafted.len(),
             keys: self.keys.len(),
@@ -162,22 +188,28 @@ impl Unsaved {
         self.rehearsal.rewind(mark.rehearsal);
         self.drafted.truncate(mark.drafted);
         self.keys.retain(|_, number| *number < mark.keys);
-        self.unlisted = mark.unlisted;
+        (self.unlisted, self.bindings) = (mark.unlisted, mark.bindings);
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
     }
 
-    /// Encodes the drafted tables' rows for the tables that `catalog` now has under their names,
-    /// and returns those.
-    pub fn place_drafted(&mut self, catalog: &Catalog) -> Result<Vec<Arc<Relation>>> {
+    /// Encodes the drafted tables' rows for the tables as the commit leaves them in `catalog`, and
+    /// returns those. `first_id` is that of the first relation that it creates.
+    pub fn place_drafted(
+        &mut self,
+        catalog: &Catalog,
+        first_id: RelationId,
+    ) -> Result<Vec<Arc<Relation>>> {
         let mut placed = BTreeMap::new();
         self.end_run()?;
         self.rehearsal = WriteBuilder::new();
-        for (drafted, rows) in std::mem::take(&mut self.drafted) {
-            let table = catalog.find(&drafted.name)?;
+        self.bindings =
+            self.bindings.iter().map(|(id, width)| (real_id(*id, first_id), *width)).collect();
+        for (Target { table: drafted, op, .. }, rows) in std::mem::take(&mut self.drafted) {
+            let table = catalog.get(real_id(drafted.id, first_id))?;
             if table.columns != drafted.columns {
                 return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
             }
-            self.builder.push(table, Op::Insert, &rows)?;
+            self.builder.push(table, op, &rows)?;
             self.tables.remove(&drafted.id);
             self.tables.insert(table.id, !table.is_stream());
             placed.insert(table.id, table.clone());
@@ -187,6 +219,8 @@ impl Unsaved {
 
     pub fn finish(&mut self) -> Result<Write> {
         self.end_run()?;
-        Ok(std::mem::take(&mut self.builder).finish())
+        let mut write = std::mem::take(&mut self.builder).finish();
+        write.bindings = std::mem::take(&mut self.bindings);
+        Ok(write)
     }
 }

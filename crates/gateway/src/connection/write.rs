@@ -6,35 +6,48 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use tidemark_base::{Code, Error, Result, WriteAt, env};
+use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Op, Relation};
-use tidemark_node::Snapshot;
+use tidemark_catalog::{Op, Relation, TransactionId};
+use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::size_bytes;
+use tidemark_sql::sqlparser::ast;
 use tidemark_storage::IDENTITY_COLUMNS;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::own_rows::is_by_key;
-use super::plan::Running;
+use super::plan::{Running, is_made_from_itself};
 use super::unsaved::{Target, Unsaved};
 use super::{Block, Connection, Prepared, Reply, WARNING, offload};
-use crate::copy::Decoder;
+use crate::copy::{Decoder, find_columns};
+use crate::statement::Statement;
 
 /// More than this is decoded and encoded off the threads that serve sockets.
 const MAX_INLINE_BYTES: usize = 256 << 10;
 /// How long an UPDATE or DELETE that is a whole transaction is tried again once it has its turn.
 const CONFLICT_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
+/// How long a write's error waits for the meta group to say whether its table has changed.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Connection {
-    /// Begins a statement that brings its own rows for a table.
-    pub async fn table_to_write(&mut self, name: &str) -> Result<Arc<Relation>> {
+    /// Begins a statement that brings its own rows for these columns of a table, or else for all.
+    pub async fn table_to_write(
+        &mut self,
+        name: &str,
+        columns: &[String],
+    ) -> Result<Arc<Relation>> {
         self.note_write(true);
         self.begin_write()?;
         let draft = &self.transaction.draft;
         let table = match draft.over(self.shared.node.known_catalog()).find(name) {
-            Ok(table) if !table.is_view() => table.clone(),
+            Ok(table)
+                if !table.is_view()
+                    && (columns.is_empty() || find_columns(table, columns).is_ok()) =>
+            {
+                table.clone()
+            }
             _ => draft.over(self.shared.node.catalog().await?).find(name)?.clone(),
         };
         if table.is_view() {
@@ -42,6 +55,7 @@ impl Connection {
                 .error(format!("cannot copy to materialized view \"{name}\"")));
         }
         self.authorize_write(&table, Privilege::Insert).await?;
+        self.bind_table(&table, columns.is_empty() || !table.is_stream());
         Ok(table)
     }
 
@@ -55,12 +69,21 @@ impl Connection {
         let decode = move || Ok((decoder.decode(is_last), decoder));
         let (rows, mut decoder) = if is_small { decode() } else { offload(decode).await }?;
         self.notices.extend(decoder.take_warning().map(|warning| WARNING.error(warning)));
-        let count = self.push(decoder.table(), Op::Insert, rows?).await?;
+        let rows = match rows {
+            Ok(rows) => rows,
+            Err(error) => return Err(Box::pin(self.unless_outdated(error)).await),
+        };
+        let count = self.insert(decoder.table(), rows).await?;
         Ok((decoder, count))
     }
 
     /// Adds rows that have exactly the table's columns to the transaction, and counts them.
-    pub async fn push(&mut self, table: &Arc<Relation>, op: Op, rows: RecordBatch) -> Result<u64> {
+    pub async fn insert(&mut self, table: &Arc<Relation>, rows: RecordBatch) -> Result<u64> {
+        let op = self.insertion(table, None, false);
+        self.push(table, op, rows).await
+    }
+
+    async fn push(&mut self, table: &Arc<Relation>, op: Op, rows: RecordBatch) -> Result<u64> {
         self.push_to(self.target(table, op), rows).await
     }
 
@@ -92,60 +115,116 @@ impl Connection {
         parameters: Vec<ScalarValue>,
         is_last: bool,
     ) -> Result<Reply> {
-        if !is_last || self.block() != Block::None || self.transaction.has_begun {
-            return self.gather(prepared, parameters, true).await.map(|(reply, _)| reply);
+        let follows_others = self.transaction.has_begun || !self.transaction.draft.is_empty();
+        if !is_last || self.block() != Block::None || follows_others {
+            return self.gather(prepared, parameters, true).await;
         }
         let (mut deadline, mut pause) = (None, Duration::from_millis(2));
         let late_rows = self.late_rows.clone();
         loop {
             self.late_rows = late_rows.clone();
-            let (reply, is_guarded) = self.gather(prepared, parameters.clone(), false).await?;
+            let gathered = self.gather(prepared, parameters.clone(), false).await;
             if self.contention.has_turn() {
                 deadline.get_or_insert(Instant::now() + CONFLICT_PATIENCE);
             }
-            let is_patient = || deadline.is_none_or(|deadline| Instant::now() < deadline);
-            match self.save().await {
-                Err(error) if error.code == Code::RETRY && is_guarded && is_patient() => {}
-                saved => return saved.map(|()| reply),
+            let may_conflict = gathered.is_ok() && self.transaction.may_conflict;
+            let error = match gathered {
+                Ok(reply) => match self.save().await {
+                    Ok(()) => {
+                        prepared.confirm();
+                        return Ok(reply);
+                    }
+                    Err(error) => error,
+                },
+                Err(error) => error,
+            };
+            let is_patient = deadline.is_none_or(|deadline| Instant::now() < deadline);
+            let is_outdated = || prepared.is_outdated(&self.shared.node.known_catalog());
+            if error.code != Code::RETRY || !(may_conflict && is_patient || is_outdated()) {
+                return Err(error);
             }
             self.shared.metrics.conflict_retries.add(1);
-            self.transaction.held = None;
+            (self.transaction.held, self.transaction.unsaved) = (None, None);
             // Writers that met once would meet again if they all came back together.
             tokio::time::sleep(pause.mul_f64(env::random() as f64 / u64::MAX as f64)).await;
             pause = MAX_CONFLICT_PAUSE.min(pause * 2);
         }
     }
 
-    /// Adds a statement's rows to the transaction, and says whether they are guarded.
+    /// Adds a statement's rows to the transaction.
     async fn gather(
         &mut self,
         prepared: &Prepared,
         parameters: Vec<ScalarValue>,
         may_be_followed: bool,
-    ) -> Result<(Reply, bool)> {
+    ) -> Result<Reply> {
         self.begin_write()?;
-        let _turn = match prepared.table_to_correct() {
+        let _turn = match prepared.table_to_correct(&self.shared.node.known_catalog()) {
             Some(table) => self.contention.await_turn(&self.shared.node, table).await,
             None => None,
         };
         let Running { plan, snapshot, mut rows } = self.start(prepared, parameters).await?;
         let (tag, table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
-            (Action::Insert(table), _) => ("INSERT 0", table, Op::Insert),
+            (Action::Insert(table), _) => {
+                let read_at =
+                    snapshot.as_ref().filter(|it| is_made_from_itself(&plan, table, &it.catalog));
+                let read_at =
+                    read_at.map(|it| it.epoch).filter(|_| self.settings.read_epoch.is_none());
+                (
+                    "INSERT 0",
+                    table,
+                    self.insertion(table, read_at, has_on_conflict(&prepared.statement)),
+                )
+            }
             (Action::Update(table), Some(read_at)) => ("UPDATE", table, Op::Replace { read_at }),
             (Action::Delete(table), Some(read_at)) => ("DELETE", table, Op::Delete { read_at }),
             _ => return Err(Error::internal("a write was planned as a read")),
         };
-        self.transaction.basis.reads.extend(plan.reads.iter().map(|read| read.id));
-        self.transaction.basis.is_guarded |= op != Op::Insert;
+        self.bind_table(table, !table.is_stream());
+        let is_correction = matches!(op, Op::Replace { .. } | Op::Delete { .. });
+        self.transaction.may_conflict |= is_correction;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
         let mut count = 0;
-        while let Some(batch) = rows.try_next().await? {
-            count += match snapshot.as_ref().filter(|_| op != Op::Insert && table.is_stream()) {
-                Some(snapshot) => self.correct(table, snapshot, batch).await?,
-                None => self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?,
-            };
+        let pushed = async {
+            while let Some(batch) = rows.try_next().await? {
+                count += match snapshot.as_ref().filter(|_| is_correction && table.is_stream()) {
+                    Some(snapshot) => self.correct(table, snapshot, batch).await?,
+                    None => {
+                        self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?
+                    }
+                };
+            }
+            Ok(())
+        };
+        if let Err(error) = pushed.await {
+            let error = Box::pin(self.unless_outdated(error)).await;
+            Box::pin(self.unless_repeat(error)).await?;
         }
-        Ok((Reply::Wrote(tag, count), op != Op::Insert))
+        Ok(Reply::Wrote(tag, count))
+    }
+
+    /// What an INSERT or COPY does with its rows. Those of a keyed table must not replace a row that
+    /// is newer than what they were made from: `read_at`, or the epoch that the transaction holds.
+    fn insertion(&mut self, table: &Relation, read_at: Option<Epoch>, has_on_conflict: bool) -> Op {
+        let read_at = read_at.or(self.transaction.held.as_ref().map(|held| held.epoch));
+        if table.is_stream() || read_at.is_none() && !has_on_conflict {
+            return Op::Insert;
+        }
+        self.transaction.may_conflict |= read_at.is_some();
+        Op::Upsert { read_at }
+    }
+
+    fn bind_table(&mut self, table: &Relation, needs_width: bool) {
+        self.transaction.unsaved.iter_mut().for_each(|unsaved| unsaved.bind(table, needs_width));
+    }
+
+    /// A write may fail only because this node has missed a change to its table. The error is then
+    /// one that has it sent again.
+    pub async fn unless_outdated(&self, error: Error) -> Error {
+        let Some(unsaved) = &self.transaction.unsaved else { return error };
+        let current = timeout(CATALOG_PATIENCE, self.shared.node.catalog()).await;
+        let current = current.ok().and_then(Result::ok);
+        current.and_then(|it| check_bindings(&unsaved.bindings, &it).err()).unwrap_or(error)
     }
 
     /// Deletes a stream's rows, given their columns and identities. Any further columns are the
@@ -174,35 +253,50 @@ impl Connection {
     /// Makes the transaction one that has a write to save, even if no rows follow: its name counts.
     fn begin_write(&mut self) -> Result<()> {
         self.transaction.check_writable()?;
+        self.check_not_in_doubt()?;
         self.transaction.has_begun = true;
         self.transaction.unsaved = Some(self.take_unsaved());
         Ok(())
     }
 
-    fn take_unsaved(&mut self) -> Unsaved {
+    pub(super) fn take_unsaved(&mut self) -> Unsaved {
         let new = || Unsaved::new(self.shared.node.write_budget().charge(0));
         self.transaction.unsaved.take().unwrap_or_else(new)
     }
 
     pub(super) async fn save(&mut self) -> Result<()> {
+        self.save_with(None).await.map(drop)
+    }
+
+    /// Saves the transaction's rows, as the commit of these definitions if there are any. Says
+    /// whether that has changed anything, which a repeat does not.
+    pub(super) async fn save_with(&mut self, definitions: Option<TransactionId>) -> Result<bool> {
+        if let Some(repeat) = self.transaction.repeat.take() {
+            self.transaction.unsaved = None;
+            self.note_saved(repeat);
+        }
         if self.has_unsaved_writes() {
             self.authorize_commit().await?;
         }
-        let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };
-        let (write, name) = (unsaved.finish()?, self.write_name());
+        let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(false) };
+        // Definitions alone are no write, and leave the name for the next.
+        let is_write = definitions.is_none() || !unsaved.bindings.is_empty();
+        let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
         // Left set, a name that is saved would drop the next write, whatever brought these rows.
         self.note_write(name.is_some());
         let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
-        if rows == 0 && name.is_none() {
+        if let Some(definitions) = definitions {
+            write = write.committing(definitions)?;
+        } else if rows == 0 && name.is_none() {
             self.contention.conclude(false);
-            return Ok(());
+            return Ok(false);
         }
         let node = &self.shared.node;
         // A correction is kept while a copy of it is sent, because it may have to be sent again.
         memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
-        let (is_guarded, _turn) = (write.is_guarded(), self.contention.keep_turn());
+        let (may_conflict, _turn) = (self.transaction.may_conflict, self.contention.keep_turn());
         // Plain writes never conflict, but could keep an UPDATE of their keys from ever succeeding.
-        for (table, _) in tables.into_iter().filter(|(_, is_keyed)| *is_keyed && !is_guarded) {
+        for (table, _) in tables.into_iter().filter(|(_, is_keyed)| *is_keyed && !may_conflict) {
             self.contention.await_turn(node, table).await;
         }
         self.awaits_outcome = true;
@@ -212,13 +306,18 @@ impl Connection {
         };
         self.awaits_outcome = false;
         self.contention
-            .conclude(is_guarded && outcome.as_ref().is_err_and(|e| e.code == Code::RETRY));
-        let at @ WriteAt { region, position } = outcome?;
-        let newest = self.unread_writes.entry(region).or_default();
-        *newest = position.max(*newest);
-        self.last_write = Some(at);
-        self.shared.metrics.writes.add(1);
-        self.shared.metrics.rows_written.add(rows);
-        Ok(())
+            .conclude(may_conflict && outcome.as_ref().is_err_and(|e| e.code == Code::RETRY));
+        let saved = outcome?;
+        if is_write {
+            self.note_saved(saved);
+            self.shared.metrics.writes.add(1);
+            self.shared.metrics.rows_written.add(rows);
+        }
+        Ok(!saved.is_repeat)
     }
+}
+
+/// Whether an INSERT says what becomes of each column of the rows that it replaces.
+fn has_on_conflict(statement: &Statement) -> bool {
+    matches!(statement.query(), Some(ast::Statement::Insert(insert)) if insert.on.is_some())
 }

@@ -1,7 +1,8 @@
 //! Reading COPY's text and CSV formats.
 //!
-//! A line ends with LF, CRLF or CR. A CSV library would not do here: the format tells NULL from an
-//! empty string by whether the field was quoted, and lets a quote open anywhere in a field.
+//! Lines end with LF, CRLF or CR, all as the first does. A CSV library would not do here: the format
+//! tells NULL from an empty string by whether the field was quoted, and lets a quote open anywhere
+//! in a field.
 
 use std::ops::Range;
 
@@ -14,6 +15,13 @@ use crate::value::excerpt;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const END_MARKER: &[u8] = b"\\.";
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum LineEnd {
+    Lf,
+    CrLf,
+    Cr,
+}
+
 /// One row, split into fields.
 struct Record<'a> {
     input: &'a [u8],
@@ -25,6 +33,8 @@ struct Record<'a> {
     resolved: Vec<u8>,
     /// Line ends inside the fields.
     inner_lines: u64,
+    /// Absent at the end of the data.
+    line_end: Option<LineEnd>,
 }
 
 struct RawField {
@@ -64,6 +74,11 @@ pub fn decode(
             };
         };
         *progress = Progress::Rows;
+        // A line that is skipped has no value that a stray CR or LF could have cut short.
+        if record.line_end != target.line_end && !record.is_blank(target) && !record.is_end_marker()
+        {
+            record.check_line_end(target)?;
+        }
         if record.is_end_marker() {
             *progress = Progress::Ended;
         } else if !is_first || options.header == Header::Absent {
@@ -97,6 +112,7 @@ impl<'a> Record<'a> {
             fields: Vec::new(),
             resolved: Vec::new(),
             inner_lines: 0,
+            line_end: None,
         }
     }
 
@@ -107,13 +123,39 @@ impl<'a> Record<'a> {
         self.inner_lines = 0;
         loop {
             let end = self.split_field(start)?;
-            match self.input[end..] {
-                [b'\r', b'\n', ..] => return Some(end + 2),
-                [] | [b'\r'] => return is_last.then_some(self.input.len()),
-                [b'\r' | b'\n', ..] => return Some(end + 1),
-                _ => start = end + 1,
-            }
+            let (line_end, bytes) = match self.input[end..] {
+                [b'\r', b'\n', ..] => (Some(LineEnd::CrLf), 2),
+                [] | [b'\r'] if !is_last => return None,
+                [] => (None, 0),
+                [b'\r', ..] => (Some(LineEnd::Cr), 1),
+                [b'\n', ..] => (Some(LineEnd::Lf), 1),
+                _ => {
+                    start = end + 1;
+                    continue;
+                }
+            };
+            self.line_end = line_end;
+            return Some(end + bytes);
         }
+    }
+
+    /// A line end of another kind than the first is more likely part of a value.
+    #[cold]
+    fn check_line_end(&self, target: &mut Target) -> Result<()> {
+        let Some(own) = self.line_end else { return Ok(()) };
+        let (what, escape) = match (*target.line_end.get_or_insert(own), own) {
+            (first, own) if first == own => return Ok(()),
+            (LineEnd::Lf, _) | (_, LineEnd::Cr) => ("carriage return", "\\r"),
+            _ => ("newline", "\\n"),
+        };
+        Err(target.malformed(match self.options.layout {
+            Layout::Csv => {
+                format!("unquoted {what} found in data; quote the field, or end all lines alike")
+            }
+            _ => format!(
+                "literal {what} found in data; write it as {escape}, or end all lines alike"
+            ),
+        }))
     }
 
     /// Adds the field that begins at `start`, and returns its end unless a quote is left open.

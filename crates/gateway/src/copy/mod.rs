@@ -15,6 +15,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, Relation};
 
 use crate::value::{ColumnReader, Zone};
+use delimited::LineEnd;
 pub use encode::Encoder;
 pub use options::{Columns, Header, Layout, Options};
 
@@ -56,6 +57,8 @@ struct Target {
     rows: usize,
     /// Where the current row starts. In the binary format each row counts as a line.
     line: u64,
+    /// How the first line of delimited data ended.
+    line_end: Option<LineEnd>,
     warning: Option<String>,
 }
 
@@ -85,7 +88,14 @@ impl Decoder {
                 force_null: options.force_null.contains(name),
                 force_not_null: options.force_not_null.contains(name),
             });
-        let target = Target { fields: fields.collect(), table, rows: 0, line: 1, warning: None };
+        let target = Target {
+            fields: fields.collect(),
+            table,
+            rows: 0,
+            line: 1,
+            line_end: None,
+            warning: None,
+        };
         let progress = Progress::BeforeHeader;
         let (pending, left_over_bytes, direct_bytes, failure) = Default::default();
         Ok(Self { options, target, pending, left_over_bytes, direct_bytes, failure, progress })

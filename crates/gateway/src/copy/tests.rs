@@ -95,6 +95,11 @@ fn delimited_data_loads_as_in_postgresql() {
 fn a_bad_row_is_named_by_line_column_and_cause() {
     let cases = [
         ("FROM STDIN CSV", "1,\"a\nb\"\nx,c\n", "22P02 COPY t, line 3, column id: invalid input"),
+        ("FROM STDIN", "1\ta\n2\tb\r3\tc\n", "22P04 COPY t, line 2: literal carriage return"),
+        ("FROM STDIN", "1\ta\n2\tb\r", "22P04 COPY t, line 2: literal carriage return"),
+        ("FROM STDIN", "1\ta\r2\tb\r\n", "22P04 COPY t, line 2: literal newline"),
+        ("FROM STDIN CSV", "1,a\r\n2,b\n3,c\r\n", "22P04 COPY t, line 2: unquoted newline"),
+        ("FROM STDIN CSV HEADER", "id,note\n1,a\r\n", "22P04 COPY t, line 2: unquoted carriage"),
         ("FROM STDIN CSV", "1,a\n,b\n", "23502 COPY t, line 2, column id: null value"),
         ("(note) FROM STDIN", "a\n", "23502 COPY t, line 1, column id: null value"),
         ("FROM STDIN CSV", "1;a\n", "22P04 COPY t, line 1: missing data for column \"note\"; the"),

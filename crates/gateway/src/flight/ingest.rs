@@ -12,7 +12,7 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, ColumnType, Op, Relation};
+use tidemark_catalog::{Column, ColumnType, Relation};
 use tidemark_sql::batch::batch_of;
 
 use super::batches::Incoming;
@@ -31,25 +31,30 @@ pub async fn run(
     call.connection().note_write(true);
     named?;
     command.schema.as_deref().filter(|schema| !schema.is_empty()).map_or(Ok(()), check_schema)?;
-    if command.temporary || command.transaction_id.is_some() {
-        return Err(Error::unsupported("ingest into a temporary table or with a transaction id"));
+    call.check_transaction(command.transaction_id.as_ref())?;
+    if command.temporary {
+        return Err(Error::unsupported("ingest into a temporary table"));
     }
     let first = batches.try_next().await?;
     let first = first.ok_or_else(|| Code::PROTOCOL_VIOLATION.error("an ingest needs a schema"))?;
     create_if_asked(call, &command, &first.schema()).await?;
-    let table = call.connection().table_to_write(&command.table).await?;
+    let names: Vec<_> = first.schema_ref().fields().iter().map(|it| it.name().clone()).collect();
+    let table = call.connection().table_to_write(&command.table, &names).await?;
     let (mut batches, mut total) = (stream::iter([Ok(first)]).chain(batches), 0);
     while let Some(batch) = batches.try_next().await? {
         if is_exact(&batch, &table) {
-            total += call.connection().push(&table, Op::Insert, batch).await?;
+            total += call.connection().insert(&table, batch).await?;
             continue;
         }
         let (target, zone) = (table.clone(), call.connection().settings().zone);
         let is_ready = |(array, column): (&ArrayRef, &Column)| fits(array, column.data_type);
         let is_quick = batch.columns().iter().zip(&table.columns).all(is_ready);
         let conform = move || conform(&normalize(&batch)?, &target, zone, total);
-        let rows = if is_quick { conform() } else { offload(conform).await }?;
-        total += call.connection().push(&table, Op::Insert, rows).await?;
+        let rows = if is_quick { conform() } else { offload(conform).await };
+        total += match rows {
+            Ok(rows) => call.connection().insert(&table, rows).await?,
+            Err(error) => return Err(call.connection().unless_outdated(error).await),
+        };
     }
     Ok(total as i64)
 }
@@ -66,7 +71,10 @@ async fn create_if_asked(
             call.run_text(&format!("DROP TABLE IF EXISTS {}", quote(&command.table))).await?;
             ""
         }
-        (TableNotExistOption::Create, TableExistsOption::Fail) => "",
+        (TableNotExistOption::Create, TableExistsOption::Fail) => {
+            call.connection().draft_definitions();
+            ""
+        }
         (_, TableExistsOption::Fail) => {
             return Err(Error::unsupported("ingest that can neither create nor append"));
         }

@@ -19,7 +19,7 @@ pub fn server(command: CommandGetSqlInfo) -> Result<RecordBatch> {
     facts.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
     facts.append(SqlInfo::FlightSqlServerReadOnly, false);
     facts.append(SqlInfo::FlightSqlServerSql, true);
-    facts.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    facts.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::Transaction as i32);
     facts.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
     command.into_builder(&facts.build()?).build()
 }

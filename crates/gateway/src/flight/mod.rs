@@ -2,7 +2,7 @@
 //!
 //! A gRPC channel's socket is one SQL connection, whose calls run one at a time. gRPC reconnects
 //! without telling its caller, so the token from a handshake is good on its own socket only, and
-//! only a caller that sends one may keep a transaction block open between calls.
+//! only a caller that sends one, or a transaction's id, may keep a block open between calls.
 
 mod batches;
 mod guard;
@@ -93,7 +93,11 @@ impl FlightSqlService for Service {
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
         let mut call = Call::begin(&request).await?;
-        let outcome = call.run_text(&command.query).await;
+        let outcome = async {
+            call.check_transaction(command.transaction_id.as_ref())?;
+            call.run_text(&command.query).await
+        };
+        let outcome = outcome.await;
         let outcome = call.end(outcome).await?;
         flight_info(&mut call, outcome, request)
     }
@@ -172,7 +176,11 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<i64, Status> {
         let mut call = Call::begin(&request).await?;
-        let outcome = async { call.run_text(&command.query).await?.count().await }.await;
+        let outcome = async {
+            call.check_transaction(command.transaction_id.as_ref())?;
+            call.run_text(&command.query).await?.count().await
+        };
+        let outcome = outcome.await;
         call.end(outcome).await
     }
 
@@ -192,7 +200,11 @@ impl FlightSqlService for Service {
         request: Request<Action>,
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
         let mut call = Call::resume(&request).await?;
-        let outcome = call.prepare(command.query).await;
+        let outcome = async {
+            call.check_transaction(command.transaction_id.as_ref())?;
+            call.prepare(command.query).await
+        };
+        let outcome = outcome.await;
         let (handle, columns, parameters) = call.pause(outcome)?;
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: handle,
@@ -234,6 +246,34 @@ impl FlightSqlService for Service {
         };
         let outcome = outcome.await;
         call.end(outcome).await
+    }
+
+    async fn do_action_begin_transaction(
+        &self,
+        _: ActionBeginTransactionRequest,
+        request: Request<Action>,
+    ) -> Result<ActionBeginTransactionResult, Status> {
+        let mut call = Call::resume(&request).await?;
+        let outcome = call.begin_transaction();
+        Ok(ActionBeginTransactionResult { transaction_id: call.pause(outcome)? })
+    }
+
+    async fn do_action_end_transaction(
+        &self,
+        command: ActionEndTransactionRequest,
+        request: Request<Action>,
+    ) -> Result<(), Status> {
+        let mut call = Call::resume(&request).await?;
+        let outcome = match command.action() {
+            EndTransaction::Unspecified => {
+                Err(Code::PROTOCOL_VIOLATION.error("a transaction ends by a commit or a rollback"))
+            }
+            action => {
+                call.end_transaction(&command.transaction_id, action == EndTransaction::Commit)
+                    .await
+            }
+        };
+        call.pause(outcome)
     }
 
     async fn register_sql_info(&self, _id: i32, _info: &SqlInfo) {}

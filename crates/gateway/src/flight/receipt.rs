@@ -1,6 +1,7 @@
 //! What the Flight SQL library cannot do for a `DoPut`, done around it.
 //!
-//! - The reply's header `last_write` tells the caller where its write stands.
+//! - The reply's header `last_write` tells the caller where its write stands, and `repeat` that it
+//!   was one.
 //! - Its headers `notice` carry what PostgreSQL's protocol would send as notices, each as a
 //!   SQLSTATE, a colon and a text, in which bytes that a header cannot hold are escaped.
 //! - A cancelled call's batches end in an error. Tonic would end them as if all had come, and the
@@ -11,7 +12,7 @@ use std::task::{Context, Poll};
 
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tidemark_base::WriteAt;
+use tidemark_node::Saved;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
@@ -24,7 +25,7 @@ const MAX_NOTICES: usize = 8;
 
 /// Comes with each request, for its call to fill in.
 #[derive(Clone, Default)]
-pub struct Receipt(pub Arc<OnceLock<WriteAt>>, pub Arc<Mutex<Vec<Notice>>>);
+pub struct Receipt(pub Arc<OnceLock<Saved>>, pub Arc<Mutex<Vec<Notice>>>);
 
 #[derive(Clone)]
 pub struct WithReceipts<S>(pub S);
@@ -52,7 +53,7 @@ where
         let response = self.0.call(request.map(|body| Body::new(body.map_err(cut_short))));
         Box::pin(async move {
             let mut response = response.await?;
-            let place = receipt.0.get().map(|at| format!("{}/{}", at.region, at.position));
+            let place = receipt.0.get().map(|it| format!("{}/{}", it.at.region, it.at.position));
             if let Some(Ok(place)) = place.map(http::HeaderValue::try_from) {
                 response.headers_mut().insert("last_write", place);
             }
@@ -66,6 +67,9 @@ where
                 {
                     response.headers_mut().append("notice", text);
                 }
+            }
+            if receipt.0.get().is_some_and(|saved| saved.is_repeat) {
+                response.headers_mut().insert("repeat", http::HeaderValue::from_static("true"));
             }
             Ok(response)
         })

@@ -1,5 +1,5 @@
 //! A Flight client's connection, and the calls that take turns on it. Each call that runs
-//! statements is an implicit transaction.
+//! statements is an implicit transaction, unless a block or one of Flight's own transactions is open.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -40,6 +40,8 @@ pub struct Session {
     results: BTreeMap<Bytes, (SchemaRef, Rows)>,
     last_handle: u64,
     parameter_bytes: usize,
+    /// The id of Flight's own open transaction, which is a block from its first statement on.
+    transaction: Option<Bytes>,
 }
 
 struct Stored {
@@ -67,7 +69,9 @@ impl Session {
     pub fn new(shared: Arc<Shared>, user: User) -> Self {
         let connection = Connection::new(shared, user, Settings::default());
         let (statements, results) = Default::default();
-        Self { connection, statements, results, last_handle: 0, parameter_bytes: 0 }
+        // A client that gRPC has reconnected must not find its old handles in use.
+        let last_handle = tidemark_base::env::random() >> 1;
+        Self { connection, statements, results, last_handle, parameter_bytes: 0, transaction: None }
     }
 
     pub fn take_result(&mut self, handle: &Bytes) -> Result<(SchemaRef, Rows)> {
@@ -117,6 +121,9 @@ impl Call {
         let call = Self::resume(request);
         async move {
             let mut call = call.await?;
+            if call.session.transaction.is_some() && call.connection().block() == Block::None {
+                call.connection().begin(Default::default()).map_err(|error| call.fail(error))?;
+            }
             if let Some(name) = name {
                 let named = crate::value::utf8(&name).and_then(|name| call.name_write(name));
                 named.map_err(|error| call.fail(error))?;
@@ -149,6 +156,45 @@ impl Call {
         self.connection().set("write_id", Some(name), true)
     }
 
+    pub fn begin_transaction(&mut self) -> Result<Bytes> {
+        if self.session.transaction.is_some() {
+            return Err(
+                Code::ACTIVE_TRANSACTION.error("there is already a transaction in progress")
+            );
+        }
+        let id = self.session.new_handle();
+        Ok(self.session.transaction.insert(id).clone())
+    }
+
+    /// Refuses a command for a transaction that is not this connection's open one.
+    pub fn check_transaction(&self, id: Option<&Bytes>) -> Result<()> {
+        match id.filter(|id| !id.is_empty() && Some(*id) != self.session.transaction.as_ref()) {
+            Some(_) => Err(Code(*b"25P01")
+                .error("the transaction has ended, or belongs to another connection")),
+            None => Ok(()),
+        }
+    }
+
+    /// A transaction that is gone has been rolled back, so doing that again succeeds.
+    pub async fn end_transaction(&mut self, id: &Bytes, commits: bool) -> Result<()> {
+        if let Err(error) = self.check_transaction(Some(id)) {
+            return if commits { Err(error) } else { Ok(()) };
+        }
+        self.session.transaction = None;
+        let has_failed = self.connection().block() == Block::Failed;
+        until(self.deadline, self.connection().end_block(commits)).await?;
+        if commits && has_failed {
+            let message = "a statement of the transaction has failed, so it was rolled back";
+            return Err(Code::FAILED_TRANSACTION.error(message));
+        }
+        Ok(())
+    }
+
+    /// Whether the client would notice that gRPC has reconnected, and so lost its block.
+    fn may_keep_block(&self) -> bool {
+        self.has_token || self.session.transaction.is_some()
+    }
+
     /// Ends a call, and commits its transaction unless that is a block.
     pub async fn end<T>(&mut self, outcome: Result<T>) -> Result<T, Status> {
         let is_saving =
@@ -165,7 +211,7 @@ impl Call {
     }
 
     pub fn pause<T>(&mut self, mut outcome: Result<T>) -> Result<T, Status> {
-        if outcome.is_ok() && !self.has_token && self.connection().block() != Block::None {
+        if outcome.is_ok() && !self.may_keep_block() && self.connection().block() != Block::None {
             outcome = Err(Code::NOT_SUPPORTED.error(
                 "a transaction block that spans calls needs a handshake; \
                  connect with a user name and a password",
@@ -179,7 +225,7 @@ impl Call {
     fn fail(&mut self, error: Error) -> Status {
         self.has_ended = true;
         let error = self.connection().fail(error);
-        if !self.has_token {
+        if !self.may_keep_block() {
             self.connection().roll_back();
         }
         status(error)

@@ -6,8 +6,9 @@ use pgwire::api::Type;
 use tidemark_base::{Code, Result};
 use tidemark_catalog::ColumnType;
 
+use super::types::read_value;
 use crate::connection::list;
-use crate::value::{Format, Zone, check_array_length, read_parameter, split_array, utf8};
+use crate::value::{Format, Zone, check_array_length, split_array, utf8};
 
 /// Each type, and the type of its arrays.
 const ARRAYS: [(Type, Type); 14] = [
@@ -46,7 +47,7 @@ pub fn element_of(array: u32) -> Result<u32> {
 pub fn read_list(
     bytes: Option<&[u8]>,
     format: Format,
-    of: ColumnType,
+    (oid, of): (u32, ColumnType),
     zone: Zone,
 ) -> Result<ScalarValue> {
     let elements = match (bytes, format) {
@@ -57,8 +58,9 @@ pub fn read_list(
         })?,
     };
     check_array_length(elements.len())?;
+    let oid = element_of(oid)?;
     let read = |of| {
-        let values = elements.iter().map(|it| read_parameter(it.as_deref(), format, of, zone));
+        let values = elements.iter().map(|it| read_value(it.as_deref(), format, (oid, of), zone));
         list(values.collect::<Result<_>>()?, of)
     };
     match of {

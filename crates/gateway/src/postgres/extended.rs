@@ -15,7 +15,7 @@ use super::wire::{Body, violation};
 use super::{Client, wait};
 use crate::connection::{Block, MAX_PREPARED, Prepared, Reply, list_parameters};
 use crate::statement::Statement;
-use crate::value::{Format, excerpt, read_parameter};
+use crate::value::{Format, excerpt};
 
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;
@@ -100,7 +100,7 @@ impl Client {
         }
         let (codes, values) = (body.list(Body::short)?, body.list(Body::value)?);
         let parameters =
-            self.read_parameters(prepared, &Formats::new(codes, values.len())?, &values)?;
+            self.read_parameters(&statement, &Formats::new(codes, values.len())?, &values)?;
         let formats = match (body.list(Body::short)?, &prepared.columns) {
             (codes, Some(columns)) => Formats::new(codes, columns.len())?,
             (_, None) => Formats::default(),
@@ -114,7 +114,7 @@ impl Client {
 
     fn read_parameters(
         &self,
-        prepared: &Prepared,
+        Named { prepared, parameter_oids }: &Named,
         formats: &Formats,
         values: &[Option<Bytes>],
     ) -> Result<Vec<ScalarValue>> {
@@ -127,9 +127,14 @@ impl Client {
         let read = |index: usize| {
             let (data_type, zone) = (prepared.parameters[index], self.connection.settings().zone);
             let is_list = prepared.list_parameters.contains(&index);
-            let read = if is_list { read_list } else { read_parameter };
-            read(values[index].as_deref(), formats.of(index), data_type, zone)
-                .map_err(|error| error.code.error(format!("parameter ${}: {error}", index + 1)))
+            let read = if is_list { read_list } else { types::read_value };
+            read(
+                values[index].as_deref(),
+                formats.of(index),
+                (parameter_oids[index], data_type),
+                zone,
+            )
+            .map_err(|error| error.code.error(format!("parameter ${}: {error}", index + 1)))
         };
         (0..required).map(read).collect()
     }

@@ -1,13 +1,14 @@
 //! How the protocol names the column types.
 
+use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType};
 
 use super::arrays::array_of;
 use super::wire::violation;
-use crate::value::Format;
+use crate::value::{Format, Zone, read_parameter};
 
 /// The formats of a list of values: none for all text, one for all, or one each.
 #[derive(Clone, Default)]
@@ -64,8 +65,8 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
         Some(Type::UNKNOWN) => return Ok(None),
         Some(Type::BOOL) => ColumnType::Boolean,
         Some(Type::INT2) => ColumnType::SmallInt,
-        Some(Type::INT4 | Type::OID) => ColumnType::Int,
-        Some(Type::INT8) => ColumnType::BigInt,
+        Some(Type::INT4) => ColumnType::Int,
+        Some(Type::INT8 | Type::OID) => ColumnType::BigInt,
         Some(Type::FLOAT4) => ColumnType::Real,
         Some(Type::FLOAT8) => ColumnType::Double,
         // A first guess: the statement is bound again for a value with other digits.
@@ -80,6 +81,31 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
             return Err(Error::unsupported(format!("a parameter of type {name}")));
         }
     }))
+}
+
+/// Reads a value that its client sends as the type `oid`. That type itself is unsigned and has four
+/// bytes, and is held as a bigint.
+pub fn read_value(
+    bytes: Option<&[u8]>,
+    format: Format,
+    (oid, of): (u32, ColumnType),
+    zone: Zone,
+) -> Result<ScalarValue> {
+    if oid != Type::OID.oid() {
+        return read_parameter(bytes, format, of, zone);
+    }
+    let sent = if format == Format::Binary { ColumnType::Int } else { ColumnType::BigInt };
+    let number = match read_parameter(bytes, format, sent, zone)? {
+        ScalarValue::Int32(bits) => bits.map(i32::cast_unsigned),
+        // As in PostgreSQL, the text of a negative integer stands for the same bits.
+        ScalarValue::Int64(Some(number)) => {
+            let bits = u32::try_from(number).or(i32::try_from(number).map(i32::cast_unsigned));
+            let too_large = format!("value \"{number}\" is out of range for type oid");
+            Some(bits.map_err(|_| Code::OUT_OF_RANGE.error(too_large))?)
+        }
+        _ => None,
+    };
+    Ok(ScalarValue::Int64(number.map(i64::from)))
 }
 
 /// `arrays` are the columns whose texts are arrays.

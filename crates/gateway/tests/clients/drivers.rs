@@ -184,3 +184,40 @@ async fn http_reports_health_and_counts() {
     }
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_oid_parameter_is_unsigned() {
+    let (server, client) = Server::with("").await;
+    let (one, list) = (4_000_000_000u32, vec![4_000_000_000u32]);
+    let sql = "SELECT $1::text, 4000000000 = ANY ($2)";
+    let rows =
+        client.query_typed(sql, &[(&one, Type::OID), (&list, Type::OID_ARRAY)]).await.unwrap();
+    assert_eq!((rows[0].get(0), rows[0].get(1)), ("4000000000", true));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_value_is_not_read_as_the_type_of_a_column_that_is_gone() {
+    let (server, client) = Server::with("CREATE TABLE t (v real)").await;
+    let insert = client.prepare("INSERT INTO t VALUES ($1)").await.unwrap();
+    client.batch_execute("DROP TABLE t; CREATE TABLE t (v double precision)").await.unwrap();
+    assert_eq!(code(client.execute(&insert, &[&0.1f32]).await.unwrap_err()), "0A000");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn if_not_exists_returns_once_the_relation_can_be_read() {
+    let (server, _client) = Server::with(&numbers(100)).await;
+    let create = async |sql: &str| {
+        let client = server.connect("").await.unwrap();
+        (ask(&client, sql).await, ask(&client, "SELECT v.n FROM v").await)
+    };
+    for sql in [
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT count(*) AS n FROM n",
+        "CREATE TABLE IF NOT EXISTS v AS SELECT count(*) AS n FROM n",
+    ] {
+        assert_eq!(join_all([sql; 4].map(&create)).await, vec![("".into(), "100".into()); 4]);
+        create("DROP MATERIALIZED VIEW v").await;
+    }
+    server.stop().await;
+}

@@ -248,3 +248,24 @@ async fn a_role_has_the_rights_that_it_has_in_sql_and_keeps_its_connection_to_it
     assert!(run(&mut client, "SELECT 1").await.contains("42501"));
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_of_flight_commits_or_leaves_nothing() {
+    use arrow_flight::sql::EndTransaction::{Commit, Rollback};
+
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    for (id, end, fails) in [(1, Rollback, false), (2, Commit, false), (3, Commit, true)] {
+        let transaction = client.begin_transaction().await.unwrap();
+        let (insert, own) = (format!("INSERT INTO t VALUES ({id})"), Some(transaction.clone()));
+        client.execute_update(insert.clone(), own.clone()).await.unwrap();
+        if fails {
+            client.execute_update("SELECT 1 / 0".into(), own.clone()).await.unwrap_err();
+        }
+        assert_eq!(client.end_transaction(transaction, end).await.is_err(), fails);
+        let late = client.execute_update(insert, own).await.unwrap_err();
+        assert!(late.to_string().contains("25P01"), "{late}");
+    }
+    assert_eq!(ask(&sql, "FLUSH; SELECT * FROM t").await, "2");
+    server.stop().await;
+}

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, Timestamp, env};
-use tidemark_catalog::Relation;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_dataflow::Read;
 use tidemark_state::{KeyRange, Next, StateRead};
-use tidemark_storage::Piece;
+use tidemark_storage::{NamesThrough, Piece};
 use tokio::sync::mpsc;
 
 use super::files::{self, Encoder, StateRows};
@@ -34,6 +34,7 @@ enum Rows {
     Stream(Arc<Relation>, Vec<Piece>, Timestamp),
     Keyed(Read, Arc<dyn StateRead>),
     State(Arc<dyn StateRead>, Vec<ArrangementId>),
+    Names(NamesThrough, Box<Catalog>),
 }
 
 type Emit<'a> = dyn FnMut(RecordBatch) -> Result<()> + 'a;
@@ -86,6 +87,7 @@ impl Node {
                 Rows::Keyed(read, state)
             }
             Source::State(state, arrangements) => Rows::State(state, arrangements),
+            Source::Names(names) => Rows::Names(names, held.catalog.clone().into()),
         })
     }
 }
@@ -103,6 +105,7 @@ impl Rows {
                 outcome
             }
             Self::State(state, arrangements) => read_state(&**state, arrangements, emit),
+            Self::Names(names, catalog) => super::names::read(names, catalog, emit),
         }
     }
 }

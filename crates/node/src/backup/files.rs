@@ -22,6 +22,7 @@ use parquet::schema::types::ColumnPath;
 use tidemark_base::{ArrangementId, Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
 use tidemark_sql::batch::size_bytes;
+use tidemark_storage::SavedNames;
 
 use super::File;
 
@@ -184,6 +185,11 @@ impl Decoder {
         let columns = columns.map(|(stored, column)| restored_column(stored, column.data_type));
         let columns = columns.collect::<Option<_>>().ok_or_else(|| malformed("a wrong type"))?;
         RecordBatch::try_new(table.schema(), columns).map_err(malformed)
+    }
+
+    pub fn names(&self, group: usize) -> Result<Vec<SavedNames>> {
+        let names = super::names::from_rows(&self.group(group)?);
+        names.ok_or_else(|| malformed("it does not hold the names of writes"))
     }
 
     pub fn state(&self, group: usize) -> Result<Vec<(ArrangementId, Bytes, Bytes)>> {

@@ -19,7 +19,7 @@ use tidemark_dataflow::{Plan, transplant};
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{RelationStats, Setting};
 use tidemark_state::StateRead;
-use tidemark_storage::Piece;
+use tidemark_storage::{NamesThrough, Piece, watch_names_entry};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::dumping::Dump;
@@ -49,6 +49,7 @@ pub(super) enum Source {
     Stream(RelationId, Vec<Piece>),
     Keyed(RelationId, Arc<dyn StateRead>),
     State(Arc<dyn StateRead>, Vec<ArrangementId>),
+    Names(NamesThrough),
 }
 
 /// This node's replicas at a backup's epoch.
@@ -90,6 +91,7 @@ impl Holds {
 
 impl Node {
     pub(super) async fn begin_backup(self: Arc<Self>) -> Result<Begun> {
+        self.tell_regions(watch_names_entry()).await?;
         let (flushed, started) = (self.flush().await?.epoch, Instant::now());
         loop {
             match self.hold_everywhere(flushed).await {
@@ -194,6 +196,10 @@ impl Node {
         let mut sources = Vec::new();
         match group {
             GroupId::Region(region) => {
+                let names = self.names_in(snapshot, region).await?;
+                sources.extend(
+                    (!names.is_empty()).then(|| (Share::Names(region), Source::Names(names))),
+                );
                 // The epoch's own catalog knows where each stream was truncated.
                 for stream in snapshot.catalog.live().filter(|it| it.is_stream()) {
                     let pieces = self.scan_region(snapshot, region, stream).await?;

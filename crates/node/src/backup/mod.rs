@@ -8,11 +8,13 @@
 //! | `holding` | keeping one epoch readable for as long as a backup takes |
 //! | `dumping` | turning what is held into files |
 //! | `files` | rows as Parquet, and back |
+//! | `names` | the names of the writes that a backup has |
 //! | `restoring` | saving each file's rows exactly once, then opening the cluster |
 
 mod dumping;
 mod files;
 mod holding;
+mod names;
 mod restoring;
 
 use std::collections::BTreeMap;
@@ -56,12 +58,13 @@ pub enum Share {
     Stream(RelationId, RegionId),
     Keyed(RelationId, PartitionId),
     State(PartitionId),
+    Names(RegionId),
 }
 
 impl Share {
     pub fn group(self) -> GroupId {
         match self {
-            Self::Stream(_, region) => GroupId::Region(region),
+            Self::Stream(_, region) | Self::Names(region) => GroupId::Region(region),
             Self::Keyed(_, partition) | Self::State(partition) => GroupId::State(partition),
         }
     }
@@ -70,6 +73,7 @@ impl Share {
         match self {
             Self::Stream(table, _) | Self::Keyed(table, _) => Contents::Table(table),
             Self::State(partition) => Contents::State(partition),
+            Self::Names(_) => Contents::Names,
         }
     }
 }
@@ -80,6 +84,8 @@ impl Share {
 pub enum Contents {
     Table(RelationId),
     State(PartitionId),
+    /// The names of saved writes.
+    Names,
 }
 
 /// Has the nodes hold an epoch that covers every write saved so far.

@@ -175,12 +175,18 @@ impl Node {
         let load_group = async |group: usize| {
             let _memory = budget.reserve(GROUP_MEMORY_BYTES.min(budget.limit_bytes())).await?;
             let (decoder, catalog) = (decoder.clone(), catalog.clone());
+            if contents == Contents::Names {
+                return self
+                    .adopt_names(compute_off_thread(move || decoder.names(group)).await?)
+                    .await;
+            }
             let anywhere = RegionId(((number as usize + group) % regions as usize) as u32);
             let writes = compute_off_thread(move || match contents {
                 Contents::Table(id) => {
                     let table = catalog.get(id)?;
                     writes_of(table, &decoder.rows(group, table)?, regions, anywhere)
                 }
+                Contents::Names => Ok(Vec::new()),
                 Contents::State(partition) => {
                     let state = Transplant { partition, entries: decoder.state(group)? };
                     Ok(vec![(anywhere, Write::of_state(codec::to_vec(&state).into())?)])

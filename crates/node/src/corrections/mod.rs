@@ -33,7 +33,7 @@ pub(crate) use expiring::Expirer;
 pub(crate) use moving::run as move_strays;
 pub(crate) use reading::read_note;
 
-use crate::{Node, Snapshot};
+use crate::{Node, Saved, Snapshot};
 
 /// How long an intent waits for its write. It is logged again when half of that has passed.
 const INTENT_LIFE: Duration = Duration::from_secs(60);
@@ -157,7 +157,7 @@ impl Node {
         deletions: Deletions,
         name: Option<String>,
         connection_producer: &str,
-    ) -> Result<WriteAt> {
+    ) -> Result<Saved> {
         let (_held, (mut envelope, rows)) = (deletions.read.clone(), deletions.finish());
         let (started, mut intended, mut postponed_in, mut rescans) =
             (Instant::now(), None, Epoch(0), 0);

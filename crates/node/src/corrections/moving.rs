@@ -252,7 +252,7 @@ impl Node {
         mut envelope: Envelope,
     ) -> Result<()> {
         let (note, rows) = (&mut envelope.note, departure.count());
-        let arrive = |(home, write)| self.save_in(home, write, None, "");
+        let arrive = |(home, write)| self.save_in(home, write);
         let arrivals =
             stream::iter(departure.arrivals).map(arrive).buffer_unordered(INTENTS_AT_ONCE);
         note.intents = arrivals.try_collect().await?;
@@ -263,7 +263,7 @@ impl Node {
         let token = RowSet::from([(WriteAt { region, position: Position(0) }, Ordinals::all())]);
         note.claims.insert(guests_of(stream), Arc::new(token));
         let write = WriteBuilder::new().finish().with_note(codec::to_vec(&envelope).into())?;
-        self.save_in(region, write, None, "").await?;
+        self.save_in(region, write).await?;
         self.moved_rows.fetch_add(rows, Relaxed);
         Ok(())
     }

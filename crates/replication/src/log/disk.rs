@@ -7,6 +7,9 @@
 //! To read one entry, the engine reads the whole batch that it is in. So each group's appends get
 //! batches of their own. All that replaces or drops anything goes in one closing batch, with the
 //! sync, so the engine never lets go of old data on the strength of an unsynced write.
+//!
+//! A marker follows each sync, before anything is acknowledged. It is not synced itself, but wherever
+//! it has reached the disk, a bad batch before it is known to be damaged and not just torn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -23,6 +26,7 @@ use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs
 
 use super::cache::PageCache;
 use super::reserve::Reserve;
+use super::tail::Keys;
 use super::{Limits, Log, Space, Stored, Write, tail};
 
 const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
@@ -38,7 +42,8 @@ const YOUNG_FOR: Duration = Duration::from_secs(150);
 /// Space is low below this, or below a tenth of a smaller disk. It is exhausted at a quarter of it.
 const SLACK_BYTES: u64 = 1 << 30;
 const RECORD_KEY: &[u8] = b"record";
-/// The engine's id under which probes are written. It is no group's.
+const SYNCED_KEY: &[u8] = b"synced";
+/// The engine's id under which probes and markers are written. It is no group's.
 const PROBE_ID: u64 = 0;
 
 #[derive(Clone)]
@@ -141,7 +146,7 @@ pub(super) fn file_path(dir: &Path, file: u64) -> PathBuf {
 
 fn open_engine(dir: &Path) -> Result<Engine> {
     fs::create_dir(dir)?;
-    tail::settle(dir, RECORD_KEY)?;
+    tail::settle(dir, Keys { closing: RECORD_KEY, synced: SYNCED_KEY })?;
     let name = dir.to_str().ok_or_else(|| Code::IO_ERROR.error("the log's path is not UTF-8"))?;
     let config = Config {
         dir: name.into(),
@@ -227,7 +232,11 @@ impl Inner {
             closing.put(id, RECORD_KEY.into(), write.record.to_vec())?;
         }
         self.engine.write(&mut closing, true)?;
-        *self.batches.lock() = (appends, closing);
+        // The writes are safe without their marker, for which a full disk may have no room.
+        let marked = closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new());
+        if marked.and_then(|()| self.engine.write(&mut closing, false)).is_ok() {
+            *self.batches.lock() = (appends, closing);
+        }
         self.count(writes);
         Ok(())
     }

@@ -3,7 +3,8 @@
 //! One sync is a run of the engine's batches, closed by the one that holds the records. A power cut
 //! may tear any of them, but the engine checks the entries of the last only. And it would cut a
 //! file at any bad batch, even one that was acknowledged. So this does the cutting before the engine
-//! opens, and the engine is told to tolerate nothing.
+//! opens, and the engine is told to tolerate nothing. Nothing before a marker is cut, since that is
+//! written only after a sync.
 //!
 //! This reads the engine's format: after the file's header, each batch is
 //! `length << 8 (8) | footer's offset (8) | entries | their CRC-32 (4) | footer | its CRC-32 (4)`,
@@ -22,6 +23,15 @@ struct Tail {
     path: PathBuf,
     number: u64,
     bytes: Vec<u8>,
+}
+
+/// What the footers of two kinds of batch hold.
+#[derive(Clone, Copy)]
+pub struct Keys {
+    /// One that closes a run.
+    pub closing: &'static [u8],
+    /// The marker that follows its sync.
+    pub synced: &'static [u8],
 }
 
 struct Batch<'a> {
@@ -91,20 +101,28 @@ impl Tail {
 
     /// Cuts at the first torn batch of the last run. Damage to the entries of earlier runs is left
     /// for their readers to find.
-    fn settle_appends(&self, closing_key: &[u8]) -> Result<()> {
+    fn settle_appends(&self, keys: Keys) -> Result<()> {
         let (batches, end) = self.batches();
         // A run begins only once the one before is synced, and with it all that came earlier.
-        let is_synced = (end..self.bytes.len())
-            .filter_map(|offset| self.batch_at(offset))
-            .any(|batch| batch.has_key(closing_key) && self.batch_at(batch.end()).is_some());
+        let is_synced =
+            (end..self.bytes.len()).filter_map(|offset| self.batch_at(offset)).any(|batch| {
+                batch.has_key(keys.synced)
+                    || batch.has_key(keys.closing) && self.batch_at(batch.end()).is_some()
+            });
         if is_synced {
             let path = self.path.display();
             return Err(Code::CORRUPTED.error(format!("{path} is damaged at byte {end}")));
         }
         let mut backwards = batches.iter().rev();
         let last = backwards.next();
-        let last_run = last.into_iter().chain(backwards.take_while(|it| !it.has_key(closing_key)));
-        self.cut(last_run.filter(|it| it.is_torn()).last().map_or(end, |torn| torn.offset))
+        let last_run = last.into_iter().chain(backwards.take_while(|it| !it.has_key(keys.closing)));
+        let unsynced = last_run.take_while(|it| !it.has_key(keys.synced));
+        let length = unsynced.filter(|it| it.is_torn()).last().map_or(end, |torn| torn.offset);
+        if self.bytes[length..].iter().any(|byte| *byte != 0) {
+            let path = &self.path;
+            tracing::warn!(?path, length, "the log ends in an unfinished write, which is cut off");
+        }
+        self.cut(length)
     }
 
     /// These are copies, whose originals are deleted only once they are synced.
@@ -122,13 +140,12 @@ impl Tail {
     }
 }
 
-/// `closing_key` is in the footer of every batch that closes a run.
-pub fn settle(dir: &Path, closing_key: &[u8]) -> Result<()> {
+pub fn settle(dir: &Path, keys: Keys) -> Result<()> {
     // This is the engine's own lock, so a log that is in use is never cut.
     let lock = File::create(dir.join("LOCK"))?;
     lock.try_lock().map_err(|_| Code::IO_ERROR.error(format!("{} is in use", dir.display())))?;
     if let Some(tail) = Tail::find(dir, "raftlog")? {
-        tail.settle_appends(closing_key)?;
+        tail.settle_appends(keys)?;
     }
     if let Some(tail) = Tail::find(dir, "rewrite")? {
         tail.settle_rewrites()?;

@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, RelationId, Result, codec};
-use tidemark_catalog::{Column, ColumnType, Op, Relation};
+use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
 
 use super::column::{self, Encoded};
 use super::fixed::Fixed;
@@ -138,6 +138,11 @@ impl Part {
         Self { op: Op::State, plain_bytes: state.len() as u32, ..Self::of_note(state) }
     }
 
+    /// A part that only names the transaction whose definitions take effect with its write.
+    pub(crate) fn of_commit(transaction: TransactionId) -> Self {
+        Self { op: Op::Commit(transaction), ..Self::of_note(Bytes::new()) }
+    }
+
     pub fn state(&self) -> Option<&[u8]> {
         (self.op == Op::State).then_some(&self.columns)
     }
@@ -157,7 +162,7 @@ impl Part {
     }
 
     /// How many columns its table had when it was written.
-    pub(crate) fn width(&self) -> usize {
+    pub fn width(&self) -> usize {
         self.width as usize
     }
 

@@ -82,7 +82,14 @@ fn guarded(mut builder: WriteBuilder) -> WriteBuilder {
 
 fn entries(write: &Write, name: Option<&str>, sequence: u64) -> Vec<Bytes> {
     let (name, token) = (name.map(String::from), Token { source: 1, sequence });
-    write.entries(&Header { name, token, logged_at: Timestamp(1), name_retention: HOUR })
+    write.entries(&Header {
+        name,
+        token,
+        logged_at: Timestamp(1),
+        name_retention: HOUR,
+        tables: Default::default(),
+        catalog: Default::default(),
+    })
 }
 
 /// A region, and the log that a host would keep for it.

@@ -129,3 +129,27 @@ fn an_idle_region_writes_nothing_and_pressure_flushes_a_busy_one() {
     assert_eq!(replica.region.durable_position(), Position(1));
     assert_eq!(replica.budget.used_bytes(), pressure.bytes());
 }
+
+#[test]
+fn the_names_at_a_cut_are_those_of_the_writes_that_it_has() {
+    let mut replica = Replica::new();
+    replica.save(numbered(0..1), Some("p:1"));
+    replica.apply(tidemark_storage::watch_names_entry());
+    replica.save(guarded(numbered(1..2)), Some("accepted"));
+    replica.save(guarded(numbered(2..3)), Some("rejected"));
+    replica.save(numbered(3..4), Some("p:2"));
+    replica.save(numbered(4..5), Some("p:3"));
+    let cut = Cut { rejected: vec![Position(4)], ..Cut::through(Position(5)) };
+    for _ in 0..2 {
+        let mut names = Vec::new();
+        let list = |it: tidemark_storage::SavedNames| {
+            names.push((it.stem, it.numbers));
+            Ok::<_, ()>(())
+        };
+        replica.region.names(&cut).unwrap().visit(list).unwrap();
+        names.sort();
+        assert_eq!(names, [("accepted".into(), None), ("p".into(), Some((1, 2)))]);
+        replica.apply(settle_entry(Position(6), &[Position(4)]));
+    }
+    assert!(replica.region.names(&Cut::through(Position(1))).is_err());
+}

@@ -78,7 +78,7 @@ async fn load(
     jobs: usize,
 ) -> anyhow::Result<()> {
     let (backup, progress) = (manifest.outline.id, Progress::start());
-    let is_wanted = |file: &Entry| with_state || matches!(file.contents, Contents::Table(_));
+    let is_wanted = |file: &Entry| with_state || !matches!(file.contents, Contents::State(_));
     let load_file = async |(number, file): (u32, &Entry)| {
         let (contents, parquet) = (file.contents, file.read(place).await?);
         let request = || LoadFile { backup, number, contents, parquet: parquet.clone() };

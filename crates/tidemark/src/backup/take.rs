@@ -162,6 +162,7 @@ impl<'a> Copier<'a> {
         let group = share.group();
         match share.contents() {
             Contents::State(_) => format!("views/{group}"),
+            Contents::Names => format!("names/{group}"),
             Contents::Table(id) => {
                 let name = &self.outline.catalog.relations[&id].name;
                 let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';

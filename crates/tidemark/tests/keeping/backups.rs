@@ -237,3 +237,27 @@ async fn of_backups_that_race_for_one_place_one_gets_it_and_only_its_owner_can_r
         assert_eq!(manifest.permissions().mode() & 0o077, 0);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_the_names_of_exactly_its_writes() {
+    let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let write = async |client: &Client, names: &[&str]| {
+        for name in names {
+            run(client, [format!("SET write_id = '{name}'; INSERT INTO t VALUES ('{name}')")])
+                .await;
+        }
+    };
+    let client = cluster.connect(0).await;
+    run(&client, ["CREATE TABLE t (name text)"]).await;
+    write(&client, &["p:1", "p:2", "other", "q:01"]).await;
+    let backup = Paused::start(&cluster, place.path()).await;
+    write(&client, &["p:3", "later"]).await;
+    backup.finish().await;
+
+    let restored = Cluster::start(&["--nodes", "1", "--regions", "5"]).await;
+    succeeds(restored.command(&["restore", text(place.path())]));
+    let client = restored.connect(0).await;
+    let all = ["later", "other", "p:1", "p:2", "p:3", "q:01"];
+    write(&client, &all).await;
+    assert_eq!(rows(&client, "SELECT name FROM t ORDER BY name").await.unwrap(), all);
+}

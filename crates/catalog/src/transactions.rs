@@ -1,0 +1,223 @@
+//! Definitions that take effect together, in the epoch that takes in their transaction's write.
+//!
+//! | step | what it does |
+//! |---|---|
+//! | begin | Sets ids aside, so that rows can be encoded for tables that do not exist yet. |
+//! | prepare | Checks the changes, and starts the truncations, which are *held* before their last step. |
+//! | commit | Makes the changes. The meta group does this when the write is next in its region. |
+//! | abort | Forgets it all. Its write is then rejected. |
+//!
+//! Until the commit no statement can tell that the transaction is there. Others may change the
+//! catalog meanwhile, and if that makes a change impossible the transaction is aborted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    CatalogVersion, Code, CohortId, Error, Position, RelationId, Result, Timestamp, WriteAt,
+};
+
+use crate::{Catalog, Change, Filling};
+
+/// The version of the catalog in which the transaction began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransactionId(pub CatalogVersion);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TransactionStep {
+    Begin { creates: u32, patience: Duration },
+    Prepare(TransactionId, Definitions),
+    Abort(TransactionId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Definitions {
+    /// The relations that they create have the transaction's ids.
+    pub changes: Vec<Change>,
+    /// How many columns the tables that they touch must have in the end.
+    pub widths: BTreeMap<RelationId, usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Transactions {
+    pub open: BTreeMap<TransactionId, Transaction>,
+    /// The write of the last one that was committed.
+    committed: Option<WriteAt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub ids: Range<u32>,
+    /// It is aborted if its gateway does nothing for this long.
+    pub patience: Duration,
+    pub definitions: Definitions,
+    /// The tables that it drops, and whose names it gives to other relations.
+    pub replaces: Vec<RelationId>,
+    /// Whether its write may be sent.
+    pub is_ready: bool,
+    /// Its last write, if an attempt has rejected that.
+    pub rejected: Option<WriteAt>,
+}
+
+/// What an epoch does with a transaction's write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It is judged like any other guarded write.
+    Take,
+    /// The region's pin ends before it.
+    Wait,
+    Reject,
+}
+
+impl Transaction {
+    pub fn truncates(&self) -> impl Iterator<Item = RelationId> {
+        self.definitions.changes.iter().flat_map(Change::truncates).copied()
+    }
+}
+
+pub fn aborted() -> Error {
+    Code::RETRY.error("the transaction's definitions were given up before they could be committed")
+}
+
+impl Catalog {
+    pub(crate) fn take_step(&mut self, step: TransactionStep) -> Result<()> {
+        match step {
+            TransactionStep::Begin { creates, patience } => {
+                let first = self.last_relation.0 + 1;
+                self.last_relation.0 += creates;
+                let (definitions, replaces, is_ready, rejected) = Default::default();
+                let ids = first..first + creates;
+                let begun =
+                    Transaction { ids, patience, definitions, replaces, is_ready, rejected };
+                self.transactions.open.insert(TransactionId(self.version), begun);
+            }
+            TransactionStep::Prepare(id, definitions) => self.prepare(id, definitions)?,
+            TransactionStep::Abort(id) => self.abort(id),
+        }
+        Ok(())
+    }
+
+    fn prepare(&mut self, id: TransactionId, definitions: Definitions) -> Result<()> {
+        let begun = self.transactions.open.get(&id).ok_or_else(aborted)?.clone();
+        let mut transaction = Transaction { definitions, ..begun };
+        let after = self.with_changes_of(&transaction).map_err(overtaken)?;
+        let is_reused = |name: &str| after.defined().any(|other| other.name == name);
+        let replaced = self.live().filter(|it| after.was_dropped(it.id) && is_reused(&it.name));
+        transaction.replaces = replaced.filter(|it| !it.is_view()).map(|it| it.id).collect();
+        transaction.is_ready = transaction.truncates().count() == 0;
+        for change in transaction.definitions.changes.iter().filter(|it| !it.truncates().is_empty())
+        {
+            *self = Self { version: self.version, ..self.altered(change.clone())? };
+        }
+        self.transactions.open.insert(id, transaction);
+        Ok(())
+    }
+
+    pub fn abort(&mut self, id: TransactionId) {
+        let Some(transaction) = self.transactions.open.remove(&id) else { return };
+        transaction.truncates().for_each(|stream| self.stop_truncating(stream));
+        self.forget_unused();
+    }
+
+    /// This version with all of a transaction's changes but its truncations.
+    pub fn with_changes_of(&self, transaction: &Transaction) -> Result<Self> {
+        let Definitions { changes, widths } = &transaction.definitions;
+        let mut next = self.clone();
+        for change in changes.iter().filter(|change| change.truncates().is_empty()) {
+            next = next.altered_keeping_id(change.clone())?;
+        }
+        for (table, width) in widths {
+            let table = next.get(*table)?;
+            if table.columns.len() != *width {
+                return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
+            }
+        }
+        Ok(Self { version: self.version, ..next })
+    }
+
+    /// As [`Self::altered`], but a relation that is created keeps the id that was set aside for it.
+    pub fn altered_keeping_id(&self, change: Change) -> Result<Self> {
+        let Change::Create(relation) = &change else { return self.altered(change) };
+        let before = Self { last_relation: RelationId(relation.id.0 - 1), ..self.clone() };
+        Ok(Self { last_relation: self.last_relation, ..before.altered(change)? })
+    }
+
+    /// Closes a transaction for its commit, and truncates its streams that no view reads. `ends`
+    /// and `now` are the last epoch's.
+    pub fn close(&mut self, id: TransactionId, write: WriteAt, ends: &[Position], now: Timestamp) {
+        let Some(transaction) = self.transactions.open.remove(&id) else { return };
+        self.transactions.committed = Some(write);
+        let unread = transaction.truncates().filter(|stream| self.truncating.insert(*stream));
+        let truncates = unread.map(|stream| (stream, ends.to_vec())).collect();
+        self.remove_truncated_rows(Filling { since: now, truncates }, now);
+    }
+
+    /// The cohorts that must take over for a transaction's truncations, or `None` if one of its
+    /// streams has views, and no cohort for them.
+    pub fn cohorts_to_commit(&self, transaction: &Transaction) -> Option<BTreeSet<CohortId>> {
+        let mut cohorts = BTreeSet::new();
+        for stream in transaction.truncates() {
+            match self.fillings().find(|(_, filling)| filling.truncates.contains_key(&stream)) {
+                Some((cohort, _)) => _ = cohorts.insert(cohort),
+                None if self.truncating.contains(&stream) || self.failure(stream).is_some() => {
+                    return None;
+                }
+                None => {
+                    let readers = self.with_dependents([stream].into());
+                    if readers
+                        .iter()
+                        .any(|id| self.home(*id).is_some() || self.unfilled.contains_key(id))
+                    {
+                        return None;
+                    }
+                }
+            }
+        }
+        Some(cohorts)
+    }
+
+    /// The next version, which is as `earlier` was. Cohorts' ids are never used again.
+    pub fn rolled_back_to(&self, earlier: &Self) -> Self {
+        Self { version: self.version.next(), last_cohort: self.last_cohort, ..earlier.clone() }
+    }
+
+    pub fn admission(&self, id: TransactionId, write: WriteAt) -> Admission {
+        match self.transactions.open.get(&id) {
+            Some(open) if open.rejected == Some(write) => Admission::Take,
+            Some(_) => Admission::Wait,
+            None if self.transactions.committed == Some(write) => Admission::Take,
+            None => Admission::Reject,
+        }
+    }
+
+    /// Whether a stream's truncation belongs to an open transaction.
+    pub fn is_held(&self, stream: RelationId) -> bool {
+        self.transactions.open.values().any(|it| it.truncates().any(|own| own == stream))
+    }
+
+    pub(crate) fn is_reserved(&self, id: RelationId) -> bool {
+        self.transactions.open.values().any(|it| it.ids.contains(&id.0))
+    }
+
+    /// Whether a change must wait, so that no stream or cohort is in the truncations of two that
+    /// could be committed apart.
+    pub fn must_wait(&self, change: &Change) -> bool {
+        let Change::Transaction(TransactionStep::Prepare(_, definitions)) = change else {
+            return change.truncates().iter().any(|stream| self.is_held(*stream));
+        };
+        definitions.changes.iter().flat_map(Change::truncates).any(|stream| {
+            self.is_held(*stream)
+                || self.truncating.iter().any(|it| it == stream || self.is_held(*it))
+        })
+    }
+}
+
+/// The error for a definition that was possible when its statement ran.
+pub fn overtaken(error: Error) -> Error {
+    match error.code {
+        Code::INSUFFICIENT_PRIVILEGE => error,
+        _ => Code::RETRY.error(format!("another connection's definition came first: {error}")),
+    }
+}

@@ -1,0 +1,53 @@
+//! What a write's name does for its connection: a repeat succeeds and says so, and a write in doubt
+//! is not sent again without its name.
+
+use tidemark_base::{Code, Error, Result};
+use tidemark_node::Saved;
+
+use super::{Connection, NOTICE};
+use crate::value::excerpt;
+
+impl Connection {
+    /// The name was used up by the write in doubt, so its client's next try would be a second write.
+    pub(super) fn check_not_in_doubt(&self) -> Result<()> {
+        match self.name_in_doubt.as_ref().filter(|_| self.settings.write_id.is_none()) {
+            Some(name) => Err(Code::WRONG_STATE.error(format!(
+                "the write {} may have been saved, and this write has no name; SET write_id again \
+                 to repeat it, or RESET write_id to go on without a name",
+                excerpt(name)
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// A repeat's statements run against what the first try has changed, and may fail for that.
+    /// Returns the error, unless the transaction is a repeat.
+    pub(super) async fn unless_repeat(&mut self, error: Error) -> Result<()> {
+        // Data exceptions, constraints, cardinality, conflicts, limits and the state of views.
+        let rests_on_rows =
+            matches!(&error.code.0[..2], b"21" | b"22" | b"23" | b"40" | b"53" | b"54" | b"55");
+        let (Some(name), Some(unsaved), true) =
+            (self.write_name(), &self.transaction.unsaved, rests_on_rows)
+        else {
+            return Err(error);
+        };
+        if self.transaction.repeat.is_none() {
+            let repeat = self.shared.node.find_repeat(&name, &unsaved.bindings).await;
+            self.transaction.repeat = Some(repeat.ok().flatten().ok_or(error)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_saved(&mut self, saved @ Saved { at, is_repeat }: Saved) {
+        let newest = self.unread_writes.entry(at.region).or_default();
+        *newest = at.position.max(*newest);
+        (self.last_write, self.name_in_doubt) = (Some(saved), None);
+        if let Some(name) = self.settings.write_id.as_ref().filter(|_| is_repeat) {
+            let name = excerpt(name);
+            self.late_rows = Default::default();
+            let message =
+                format!("write_id {name} was saved before, so this write changed nothing");
+            self.notices.push(NOTICE.error(message));
+        }
+    }
+}

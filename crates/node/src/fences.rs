@@ -1,0 +1,44 @@
+//! Having the regions refuse the writes of gateways that have missed a definition.
+//!
+//! A gateway checks a write against the catalog that it already knows, so that writes need no
+//! message to the meta group. Whoever changes a table tells every region instead, before it returns.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_base::{GroupId, RelationId, Result};
+use tidemark_meta::Command;
+use tidemark_storage::{drop_tables_entry, outdate_entry};
+
+use crate::Node;
+
+const REGIONS_AT_ONCE: usize = 256;
+
+impl Node {
+    /// Has every region refuse writes to dropped tables, which a gateway that has not heard of
+    /// the drop would otherwise confirm as saved.
+    pub(crate) async fn fence(&self, tables: Vec<RelationId>) -> Result<()> {
+        self.tell_regions(drop_tables_entry(&tables)).await?;
+        self.cluster()?.command(&Command::Fenced(tables)).await.map(drop)
+    }
+
+    /// Has every region refuse writes to these tables from gateways that know less than this one.
+    pub(crate) async fn outdate(&self, tables: &[RelationId]) -> Result<()> {
+        match tables.is_empty() {
+            true => Ok(()),
+            false => self.tell_regions(outdate_entry(tables, self.known_catalog().version)).await,
+        }
+    }
+
+    pub(crate) async fn tell_regions(&self, entry: Bytes) -> Result<()> {
+        let (cluster, entries) = (self.cluster()?, &[entry]);
+        let tell = |region| async move {
+            cluster
+                .propose(GroupId::Region(region), entries)
+                .await
+                .map(drop)
+                .map_err(|why| why.cause)
+        };
+        let regions = stream::iter(cluster.topology().region_ids()).map(Ok);
+        regions.try_for_each_concurrent(REGIONS_AT_ONCE, tell).await
+    }
+}

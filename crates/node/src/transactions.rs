@@ -1,0 +1,143 @@
+//! A gateway's side of committing definitions and a write as one step.
+//!
+//! The write decides: the definitions take effect in the epoch that accepts it, or never. So the
+//! gateway may stop anywhere. What it has prepared is then aborted, by itself or at a deadline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_catalog::{Catalog, Change, Definitions, TransactionId, TransactionStep, aborted};
+use tidemark_cluster::Need;
+
+use crate::reads::EPOCH_PATIENCE;
+use crate::{NewView, Node};
+
+/// A gateway has this long to send its write, and more for a large one at the rate below.
+const PATIENCE: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_S: usize = 4 << 20;
+
+/// A transaction that the meta group knows of. Dropping it aborts it, unless it has committed.
+pub struct OpenTransaction {
+    node: Arc<Node>,
+    pub id: TransactionId,
+    /// The id of the first relation that it creates.
+    pub first_id: RelationId,
+    changes: Vec<Change>,
+    is_committed: bool,
+}
+
+/// No step before the write has an effect that a client could see, so none leaves it in doubt.
+fn not_saved(error: Error) -> Error {
+    match error.code {
+        Code::OUTCOME_UNKNOWN => {
+            Code::RETRY.error(format!("the commit could not be prepared: {error}"))
+        }
+        _ => error,
+    }
+}
+
+impl Node {
+    pub async fn begin_transaction(
+        self: &Arc<Self>,
+        creates: u32,
+        write_bytes: usize,
+    ) -> Result<OpenTransaction> {
+        let patience = PATIENCE + Duration::from_secs((write_bytes / SLOWEST_BYTES_PER_S) as u64);
+        let begin = Change::Transaction(TransactionStep::Begin { creates, patience });
+        let id = TransactionId(self.alter(begin).await.map_err(not_saved)?);
+        let catalog = self.cluster()?.catalog_at(id.0).await?;
+        let first_id =
+            RelationId(catalog.transactions.open.get(&id).ok_or_else(aborted)?.ids.start);
+        Ok(OpenTransaction {
+            node: self.clone(),
+            id,
+            first_id,
+            changes: Vec::new(),
+            is_committed: false,
+        })
+    }
+
+    /// Waits for an epoch that has every definition which the meta group has taken so far. The one
+    /// that is running may have begun before them.
+    pub async fn await_definitions(&self) -> Result<()> {
+        let epoch = self.cluster()?.current().await?.record.epoch.next().next();
+        self.cluster()?
+            .await_epoch(Need { epoch, ..Need::default() }, EPOCH_PATIENCE)
+            .await
+            .map(drop)
+    }
+
+    /// Waits for a relation that another connection is creating. Says whether it can now be read.
+    pub async fn await_relation(&self, name: &str) -> Result<bool> {
+        if self.catalog().await?.find(name).is_ok() {
+            return Ok(true);
+        }
+        self.await_definitions().await?;
+        let is_decided = |it: &Catalog| it.find(name).is_ok() || it.find_pending(name).is_none();
+        let catalog = self.await_catalog(Need::default(), is_decided).await?;
+        Ok(catalog.find(name).is_ok())
+    }
+}
+
+impl OpenTransaction {
+    /// Returns once the write may be sent. That takes as long as the views of a truncated stream
+    /// take to fill.
+    pub async fn prepare(&mut self, definitions: Definitions) -> Result<()> {
+        self.changes.clone_from(&definitions.changes);
+        self.try_prepare(definitions).await.map_err(not_saved)
+    }
+
+    async fn try_prepare(&self, definitions: Definitions) -> Result<()> {
+        let Self { node, id, .. } = self;
+        let needs_rows = |change: &Change| match change {
+            Change::Create(relation) => relation.is_view(),
+            other => !other.truncates().is_empty(),
+        };
+        // A truncation removes the rows that epochs have taken in, and a view is filled from them.
+        if self.changes.iter().any(needs_rows) {
+            node.snapshot(&node.cluster()?.read_indexes().await?).await?;
+        }
+        let prepare = Change::Transaction(TransactionStep::Prepare(*id, definitions));
+        let need = Need { catalog: node.alter(prepare).await?, ..Need::default() };
+        let is_decided = |it: &Catalog| it.transactions.open.get(id).is_none_or(|it| it.is_ready);
+        let catalog = node.await_catalog(need, is_decided).await?;
+        let mut streams = self.changes.iter().flat_map(Change::truncates);
+        streams.find_map(|stream| catalog.failure(*stream)).cloned().map_or(Ok(()), Err)?;
+        // From here on, writers of a table that loses its name wait to see which table has it.
+        node.outdate(&catalog.transactions.open.get(id).ok_or_else(aborted)?.replaces).await
+    }
+
+    /// Does what is left once the write has been accepted, and returns the new views. `before` is
+    /// a catalog that has the tables which were dropped.
+    pub async fn finish(mut self, before: &Catalog) -> Result<Vec<NewView>> {
+        self.is_committed = true;
+        let (mut dropped, mut altered, mut views) = (Vec::new(), Vec::new(), Vec::new());
+        let after = self.node.known_catalog();
+        for change in &self.changes {
+            match change {
+                Change::Drop { ids, .. } => dropped.extend(ids),
+                Change::AddColumn(table, _) => altered.push(*table),
+                Change::Create(view) if view.is_view() => views.push(view.id),
+                _ => {}
+            }
+        }
+        views.retain(|view| !dropped.contains(view));
+        dropped.retain(|id| before.get(*id).is_ok_and(|it| !it.is_view()));
+        if !dropped.is_empty() {
+            self.node.fence(dropped).await?;
+        }
+        self.node.outdate(&altered).await?;
+        let need = Need { catalog: after.version, ..Need::default() };
+        Ok(views.into_iter().map(|id| NewView { id, need: need.clone() }).collect())
+    }
+}
+
+impl Drop for OpenTransaction {
+    fn drop(&mut self) {
+        if !self.is_committed {
+            let (node, abort) = (self.node.clone(), TransactionStep::Abort(self.id));
+            tokio::spawn(async move { node.alter(Change::Transaction(abort)).await });
+        }
+    }
+}

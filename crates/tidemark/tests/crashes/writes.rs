@@ -1,0 +1,127 @@
+//! A transaction is one step, on a node that has missed a definition too, and a name is kept.
+
+use bytes::Bytes;
+use futures::SinkExt;
+use nix::sys::signal::Signal;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, eventually, rows};
+
+/// The rows, or the error's code.
+async fn ask(client: &Client, sql: &str) -> String {
+    rows(client, sql).await.map_or_else(code, |rows| rows.join(";"))
+}
+
+fn code(error: tokio_postgres::Error) -> String {
+    error.code().map_or_else(|| error.to_string(), |code| code.code().into())
+}
+
+async fn copy(client: &Client, sql: &str, data: &'static str) -> String {
+    let copy = async {
+        let mut sink = std::pin::pin!(client.copy_in(sql).await?);
+        sink.send(Bytes::from(data)).await?;
+        sink.finish().await
+    };
+    copy.await.map_or_else(code, |count| count.to_string())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_woken_node_runs_nothing_against_a_replaced_definition() {
+    let cluster = Cluster::start(&[]).await;
+    let (frozen, awake) = ((cluster.coordinator().await + 1) % 3, cluster.coordinator().await);
+    let client = cluster.connect(awake).await;
+    let tables = "CREATE TABLE s (price int); CREATE TABLE k (id int PRIMARY KEY, a int);
+        CREATE TABLE w (a int)";
+    assert_eq!(ask(&client, tables).await, "");
+    let [a, b, c, d, e] = futures::future::join_all([frozen; 5].map(|it| cluster.connect(it)))
+        .await
+        .try_into()
+        .unwrap();
+    assert_eq!(ask(&a, "SELECT * FROM s, k, w").await, "");
+    cluster.nodes[frozen].signal(Signal::SIGSTOP);
+    for sql in [
+        "DROP TABLE s; CREATE TABLE s (price numeric(10,2)); INSERT INTO s VALUES (1.75)",
+        "ALTER TABLE k ADD b int; INSERT INTO k VALUES (1, 1, 42); ALTER TABLE w ADD b int",
+    ] {
+        eventually("the other two have taken over", async || {
+            Some(ask(&client, sql).await)
+                .filter(|it| it != "40001")
+                .inspect(|it| assert_eq!(it, ""))
+        })
+        .await;
+    }
+    let wake = async {
+        tokio::task::yield_now().await;
+        cluster.nodes[frozen].signal(Signal::SIGCONT);
+    };
+    let (table_as, upsert, listed, narrow, insert, ()) = tokio::join!(
+        ask(&a, "CREATE TABLE d AS SELECT * FROM s WHERE price < 2.1"),
+        ask(&b, "INSERT INTO k VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET a = excluded.a"),
+        copy(&c, "COPY w (a, b) FROM STDIN CSV", "1,2\n"),
+        copy(&d, "COPY w FROM STDIN CSV", "3\n"),
+        ask(&e, "INSERT INTO s VALUES (2.25)"),
+        wake,
+    );
+    assert_eq!([table_as, upsert, listed, insert], ["", "0A000", "1", ""]);
+    assert!(["40001", "22P04"].contains(&&*narrow), "{narrow}");
+    let all = "FLUSH; SELECT d.price, k.b, w.*, (SELECT sum(price) FROM s) FROM d, k, w";
+    assert_eq!(ask(&client, all).await, "1.75 42 1 2 4.00");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_epoch_has_a_part_of_a_block_however_it_is_cut_short() {
+    let cluster = Cluster::start(&[]).await;
+    let (writer, reader) = (cluster.connect(0).await, cluster.connect(1).await);
+    let tables = "CREATE TABLE s (n int); CREATE TABLE p (n int); CREATE TABLE r (n int);
+        CREATE TABLE k (id int PRIMARY KEY, n int); INSERT INTO k VALUES (1, 0);
+        INSERT INTO s VALUES (0); INSERT INTO p VALUES (0); INSERT INTO r VALUES (0);
+        CREATE MATERIALIZED VIEW v AS SELECT sum(n) AS n FROM s";
+    assert_eq!(ask(&writer, tables).await, "");
+    let first: u64 = ask(&writer, "SELECT current_epoch() FROM s").await.parse().unwrap();
+    for (n, timeout_ms) in (1..).zip([0, 5, 10, 20, 30, 50, 80, 0]) {
+        let block = format!(
+            "BEGIN; TRUNCATE s, p; DROP TABLE r; CREATE TABLE r (n int); INSERT INTO s VALUES ({n});
+            INSERT INTO p VALUES ({n}); INSERT INTO r VALUES ({n}); INSERT INTO k VALUES (1, {n})"
+        );
+        assert_eq!(ask(&writer, &block).await, "");
+        let commit = format!("SET LOCAL statement_timeout = {timeout_ms}; COMMIT");
+        let outcome = ask(&writer, &commit).await;
+        assert!(
+            outcome.is_empty() || n < 8 && ["57014", "40003", "40001"].contains(&&*outcome),
+            "{outcome}"
+        );
+        assert_eq!(ask(&writer, "ROLLBACK; FLUSH").await, "");
+    }
+    let last: u64 = ask(&writer, "SELECT current_epoch() FROM s").await.parse().unwrap();
+    let mut seen = String::new();
+    for epoch in first..=last {
+        assert_eq!(ask(&reader, &format!("SET read_epoch = {epoch}")).await, "");
+        seen = ask(&reader, "SELECT s.n, p.n, v.n, k.n, r.n FROM s, p, v, k, r").await;
+        // The rows of a table that has been dropped since may be gone.
+        let n = seen.split(' ').next().unwrap();
+        assert!(
+            seen == [n; 5].join(" ") && !n.is_empty() || seen == "42P01",
+            "epoch {epoch}: {seen}"
+        );
+    }
+    assert_eq!(seen, "8 8 8 8 8");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_in_doubt_is_not_sent_again_without_its_name() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    assert_eq!(ask(&client, "CREATE TABLE t (n int); INSERT INTO t VALUES (0)").await, "");
+    assert_eq!(ask(&client, "BEGIN; SET write_id = 'p:1'; INSERT INTO t VALUES (1)").await, "");
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    let outcome = ask(&client, "SET LOCAL statement_timeout = 300; COMMIT").await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    assert_eq!(outcome, "40003");
+    for _ in 0..2 {
+        assert_eq!(ask(&client, "INSERT INTO t VALUES (1)").await, "55000");
+    }
+    let again = "SET write_id = 'p:1'; INSERT INTO t VALUES (1)";
+    eventually("it is saved", async || ask(&client, again).await.is_empty().then_some(())).await;
+    assert_eq!(ask(&client, "INSERT INTO t VALUES (2)").await, "");
+    assert_eq!(ask(&client, "SELECT n FROM t ORDER BY n").await, "0;1;2");
+}
