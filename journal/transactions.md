@@ -43,6 +43,11 @@ reader, view and subscription, and a gateway may die at any point.
   no corrections, so a block that has both is refused.
 - A new view is not part of the step. Holding the commit for its backfill would need the block's rows first.
 
+One run of 20 s, on a debug build and a busy machine, had two nodes commit `TRUNCATE s; INSERT INTO s; INSERT INTO k` in a
+loop, and killed one of them after 12 s. All 1,220 reads of `s`, `k` and a view of `s` saw one block whole. The 40 blocks took
+0.6 s at the median, mostly waiting for each other. The one after the kill took 31.5 s, which is the dead gateway's deadline.
+Giving a transaction up as soon as its node is known to be down would shorten that, and is not built.
+
 ## Gateways that have missed a definition
 
 | option | cost |
