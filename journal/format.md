@@ -21,7 +21,7 @@ of ordinary work, eight more stored or sent types changed. The compiler notices 
 |---|---|---|
 | Encoding | Postcard, with one version in each sealed value | Protobuf would allow new fields, but means a second definition of some 280 types, and does nothing for graphs or hashes. |
 | Holding types still | Reading declarations from the source, in 50 lines | The archive alone has only the variants that its workload makes. Tracing with `serde-reflection` needs a test in each crate, since most types are private. |
-| Graphs | Planning again, under `Cohort::LAYOUT` | Storing the graph would freeze DataFusion's expressions and every planner type instead. |
+| Graphs | Planning again, under `Cohort::LAYOUT` | Storing the graph would freeze DataFusion's expressions and every planner type instead. [Format 2 does store it](stored-graphs.md). |
 | An unknown version | Checking `identity` before anything is opened | Checking each file as it is read: the log opens first, and one that cannot be read is set aside as damaged. |
 
 The list of types sees no hand-written `Deserialize` and no type made by a macro. Those rest on the archive.

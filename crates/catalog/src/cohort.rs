@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, CohortId, Error, Position, RelationId, Timestamp};
 
@@ -36,6 +37,9 @@ pub struct Cohort {
     /// Whether the meta group knows the oldest row that it has of each source. Format 1 did not.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub tracks_oldest: bool,
+    /// What its state means, in the planner's stored form. It comes with the cohort's first epoch.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub graph: Option<Bytes>,
 }
 
 /// The rows that had been saved, and had expired, at some moment.
@@ -47,9 +51,9 @@ pub struct Omission {
 }
 
 impl Cohort {
-    /// The version of the rules that turn views into stored state. It rises whenever the planner
-    /// would give existing views another graph, or an operator would store other bytes.
-    pub const LAYOUT: u32 = 1;
+    /// The version of the rules that turn a graph into stored state. It rises whenever an operator
+    /// would store other bytes. Layout 1 began without stored graphs.
+    pub const LAYOUT: u32 = 2;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod suspension;
 mod tests;
 mod transactions;
 mod types;
+mod upgrading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use transactions::{
     overtaken,
 };
 pub use types::{ColumnType, UTC};
+pub use upgrading::{PlanReport, Standing};
 
 pub const MAX_COLUMNS: usize = 1600;
 
@@ -96,6 +98,8 @@ pub struct Relation {
     /// How many columns each table that a view reads had when the view was defined. The view never
     /// sees the later ones, so neither its `*` nor the layout of its state changes.
     pub source_widths: BTreeMap<RelationId, usize>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub standing: Standing,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -201,6 +205,7 @@ impl Relation {
             hold: None,
             held_until: Timestamp(0),
             source_widths: BTreeMap::new(),
+            standing: Standing::Current,
         }
     }
 

@@ -14,7 +14,7 @@ use tidemark_base::{
     PartitionId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
     stable_hash,
 };
-use tidemark_catalog::{Backlog, SUSPENDED, Slice, TransactionId, ViewReport};
+use tidemark_catalog::{Backlog, PlanReport, SUSPENDED, Slice, TransactionId, ViewReport};
 
 use crate::Fed;
 
@@ -178,6 +178,9 @@ pub struct OwnerReport {
     pub errors: Vec<(RelationId, Error)>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub queues: Vec<ArrangementId>,
+    /// Only partition 0 has one, and seldom.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub plans: Option<Box<PlanReport>>,
 }
 
 /// What one partition has raised may be of a change that another is still taking in slices.

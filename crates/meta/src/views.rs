@@ -113,6 +113,9 @@ impl MetaState {
         {
             cohort.tracks_oldest = !self.is_replaying_format_1;
         }
+        if self.is_replaying_format_1 {
+            catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
+        }
         self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
         self.catalogs.insert(catalog.version, Arc::new(catalog));
     }
@@ -166,7 +169,22 @@ impl MetaState {
         }
     }
 
+    /// Has the views that this release computes otherwise replaced, where that loses nothing.
+    fn start_renewal(&mut self, now: Timestamp) {
+        let (clock, catalog) = (self.epochs.current().clock, self.catalog());
+        if clock < self.views.next_merge_at || self.views.unmergeable == catalog.version {
+            return;
+        }
+        let views = catalog.renewable(&self.expired(now));
+        if !views.is_empty() {
+            self.amend(|catalog, _| catalog.renew(&views));
+            // If it fails, it is tried again ever more seldom.
+            self.views.postpone_merges(clock);
+        }
+    }
+
     fn start_cohort(&mut self, now: Timestamp) {
+        self.start_renewal(now);
         let (last, catalog) = (self.epochs.current().clone(), self.catalog().clone());
         let started = if catalog.can_start_fill() {
             // After a false start the new views go alone, in case the fault was another's.
@@ -252,6 +270,9 @@ impl MetaState {
 
     /// Takes in what the epoch that has just committed did to the views of its catalog.
     pub(crate) fn account(&mut self, commit: &Commit, catalog: &Catalog) {
+        for report in commit.owners.iter().flat_map(|owner| &owner.plans) {
+            self.amend(|catalog, _| catalog.record(report));
+        }
         let reports = || commit.owners.iter().flat_map(|owner| &owner.views);
         for stats in self.stats.values_mut() {
             (stats.last_cpu, stats.state_bytes) = (Duration::ZERO, 0);

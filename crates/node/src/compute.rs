@@ -115,14 +115,15 @@ impl Compute for Dataflow {
         partition: PartitionId,
         base: Staged,
     ) -> Result<Box<dyn Fragment>> {
-        let Planned { step, .. } = self.plan(job).await?;
+        let Planned { step, catalog } = self.plan(job).await?;
         let state = self.replicas.store(partition)?.at(base.version)?;
         let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
         let mut owner = Owner::new(partition, Threads { most, bytes_each: STAGE_THREAD_BYTES });
         let stages = step.stages();
         owner.begin(step, state);
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());
-        Ok(Box::new(Partition { id: partition, attempt, base, stages, owner, replicas }))
+        let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
+        Ok(Box::new(Partition { id: partition, attempt, base, stages, owner, replicas, planned }))
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
@@ -140,6 +141,8 @@ struct Partition {
     stages: usize,
     owner: Owner,
     replicas: Arc<Replicas>,
+    /// Present in the one partition that reports what the planner has found out.
+    planned: Option<(Arc<Plans>, Arc<Catalog>)>,
 }
 
 impl Fragment for Partition {
@@ -161,6 +164,8 @@ impl Fragment for Partition {
         };
         let Effects { enacted, decided, homed } = effects;
         let views = views.into_iter().filter(ViewReport::has_news).collect();
+        let plans =
+            self.planned.as_ref().map_or(Ok(None), |(plans, catalog)| plans.report(catalog));
         let report = OwnerReport {
             rejected,
             enacted,
@@ -169,6 +174,7 @@ impl Fragment for Partition {
             views,
             errors,
             queues,
+            plans: plans?.map(Box::new),
             ..Default::default()
         };
         Ok(Finished { entries, report })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_base::{CatalogVersion, Result, env};
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, PlanReport};
 use tidemark_dataflow::Plan;
 use tidemark_views::Planner;
 
@@ -28,5 +28,17 @@ impl Plans {
             cached.pop_first();
         }
         Ok(cached.entry(catalog.version).or_insert(plan).clone())
+    }
+
+    /// What an epoch under this catalog commits with its state, if anything.
+    pub fn report(&self, catalog: &Catalog) -> Result<Option<PlanReport>> {
+        let report = self.planner.report(catalog)?;
+        for (id, standing) in report.iter().flat_map(|report| &report.standings) {
+            if let Some(notice) = catalog.home(*id).and(standing.notice()) {
+                let view = &catalog.relations[id].name;
+                tracing::warn!(view, "{notice}; it is filled again unless that loses history");
+            }
+        }
+        Ok(report)
     }
 }

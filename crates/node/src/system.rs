@@ -95,6 +95,7 @@ impl SystemTable {
                 ("backlog_rows", BigInt),
                 ("backlog_bytes", BigInt),
                 ("backlog_seconds", ColumnType::Double),
+                ("outdated", Text),
             ],
             Self::Exchange => &[
                 ("node_id", Int),

@@ -18,6 +18,7 @@ struct Row<'a> {
     cohort: Option<u32>,
     progress: Option<Progress>,
     backlog: Option<Backlog>,
+    outdated: Option<String>,
 }
 
 fn state(catalog: &Catalog, view: RelationId, has_error: bool, is_behind: bool) -> &'static str {
@@ -54,6 +55,8 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
                 stats: stats.get(&view.id).cloned().unwrap_or_default(),
                 cohort: catalog.home(view.id).map(|cohort| cohort.0),
                 progress: filling.and_then(|(cohort, _)| progress.get(&cohort).copied()),
+                // One without state is filled by this release's rules when it is resumed.
+                outdated: catalog.home(view.id).and(view.standing.notice()),
             }
         })
         .collect();
@@ -75,6 +78,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         floats(&rows, |row| {
             row.backlog.map(|it| current.record.pinned_at.since(it.since).as_secs_f64())
         }),
+        texts(&rows, |row| row.outdated.clone()),
     ])
 }
 

@@ -33,7 +33,7 @@ pub use number::NumericSum;
 pub use parse::{MAX_SQL_BYTES, identifier, parse};
 pub use types::column_type;
 pub use value::Zone;
-pub use view::{PlannedView, RelationSource, plan_view, plan_view_of_format_1};
+pub use view::{PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1};
 
 /// What a connection can set that changes the meaning of its SQL.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::logical_expr::{LogicalPlan, TableSource};
+use datafusion::common::ScalarValue;
+use datafusion::common::metadata::FieldMetadata;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, TableSource};
 use datafusion::sql::sqlparser::ast::Statement;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Column, Relation};
 
-use crate::Zone;
 use crate::bind::{Table, Tables, bind_view, undefined_table};
+use crate::{Zone, converted, error};
 
 /// A view's query, bound and typed, with its constants folded.
 #[derive(Clone, Debug)]
@@ -19,6 +22,44 @@ pub struct PlannedView {
     pub plan: LogicalPlan,
     pub columns: Vec<Column>,
     pub sources: BTreeMap<String, RelationId>,
+}
+
+impl PlannedView {
+    /// The plan, with each column cast to the type that it has here.
+    pub fn giving(self, columns: &[Column]) -> Result<LogicalPlan> {
+        let types = || self.columns.iter().zip(columns).map(|(a, b)| (a.data_type, b.data_type));
+        if types().all(|(own, wanted)| own == wanted) {
+            return Ok(self.plan);
+        }
+        let outputs = self.plan.schema().columns().into_iter().map(Expr::Column).zip(types());
+        let outputs = outputs.enumerate().map(|(at, (value, (own, returns)))| {
+            if own == returns { value } else { converted(value, returns) }.alias(at.to_string())
+        });
+        let outputs = outputs.collect();
+        Projection::try_new(outputs, Arc::new(self.plan))
+            .map(LogicalPlan::Projection)
+            .map_err(error)
+    }
+}
+
+/// A constant that equals no constant of another type. To DataFusion a `timestamptz` equals the
+/// `timestamp` of the same number, so whatever shares equal expressions would mix them up.
+pub fn marked(value: ScalarValue) -> Expr {
+    let is_zoned = matches!(value, ScalarValue::TimestampMicrosecond(_, Some(_)));
+    let mark = || FieldMetadata::new([("zoned".into(), String::new())].into());
+    Expr::Literal(value, is_zoned.then(mark))
+}
+
+/// Marks an operation's constants, so that two aggregates or keys that differ only in those stay two.
+pub(crate) fn mark_operands(expr: Expr) -> Result<Expr> {
+    if !matches!(expr, Expr::BinaryExpr(_) | Expr::Case(_) | Expr::ScalarFunction(_)) {
+        return Ok(expr);
+    }
+    let mark = |operand| match operand {
+        Expr::Literal(value, None) => Ok(Transformed::yes(marked(value))),
+        other => Ok(Transformed::no(other)),
+    };
+    Ok(expr.map_children(mark).map_err(error)?.data)
 }
 
 /// The source of each scan in a view's plan.

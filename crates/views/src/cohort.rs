@@ -18,6 +18,7 @@ use tidemark_dataflow::operators::Unexpired;
 use tidemark_dataflow::{Output, VertexId};
 
 use self::aggregate::FactKeys;
+use crate::Rules;
 use crate::convert::MAX_INLINED_PARTS;
 use crate::draft::{Draft, Node, Spec, batch};
 use crate::expr::{self, Bindings, canonical, col, columns_of, position, substitute, uses_now};
@@ -70,6 +71,7 @@ struct Builder<'a> {
     draft: Draft,
     /// The types of the tree at hand.
     types: &'a Types,
+    rules: Rules,
     /// The cohort's views so far.
     views: BTreeMap<RelationId, Output>,
     /// The keys by which any of the cohort's views aggregates a stream below a join.
@@ -83,10 +85,10 @@ pub fn plan(views: &[(&Relation, &Normal)]) -> Result<Draft> {
         FactKeys::collect(&normal.query.tree, &mut fact_keys);
     }
     let no_types = Types::default();
-    let mut builder =
-        Builder { draft: Draft::default(), types: &no_types, views: BTreeMap::new(), fact_keys };
+    let (draft, rules) = (Draft::default(), Rules::Current);
+    let mut builder = Builder { draft, types: &no_types, rules, views: BTreeMap::new(), fact_keys };
     for (view, normal) in views {
-        builder.types = &normal.types;
+        (builder.types, builder.rules) = (&normal.types, normal.rules);
         let output = builder.view(view, normal)?;
         builder.views.insert(view.id, output);
     }
@@ -156,12 +158,7 @@ impl Builder<'_> {
                 Ok(Flow::of(self.draft.add(Spec::Clock.over([unit]))?, [(*now, 0)]))
             }
             Op::Map(added) => self.computed(&tree.inputs[0], added, needed),
-            Op::Filter(terms) => {
-                let mut flow = self.flow(&tree.inputs[0], &(needed | &columns_of(terms)))?;
-                let (sliding, plain): (Vec<_>, Vec<_>) = terms.iter().partition(|t| uses_now(t));
-                flow.filter.extend(flow.translate_all(plain));
-                self.now_filters(flow, &sliding, needed)
-            }
+            Op::Filter(terms) => self.filtered(&tree.inputs[0], terms, needed),
             Op::Union { columns, branches } => self.union(&tree.inputs, columns, branches, needed),
             Op::Aggregate { keys, calls } => self.aggregate(&tree.inputs[0], keys, calls, needed),
             Op::Rollup { .. } => self.rollup(tree, needed),
@@ -187,6 +184,19 @@ impl Builder<'_> {
                 self.draft.add(Spec::Unexpired(Unexpired(Arc::clone(relation))).over([vertex]))?;
         }
         Ok(Flow::of(vertex, columns.iter().copied().zip(0..)))
+    }
+
+    fn filtered(&mut self, input: &Tree, terms: &[Expr], needed: &Ids) -> Result<Flow> {
+        let mut flow = self.flow(input, &(needed | &columns_of(terms)))?;
+        let (sliding, plain): (Vec<_>, Vec<_>) = terms.iter().partition(|term| uses_now(term));
+        // A row that `now()` rejects must not fail the view.
+        let waits = |term: &&Expr| !sliding.is_empty() && self.rules.defers(term, self.types);
+        let (later, plain): (Vec<_>, Vec<_>) = plain.into_iter().partition(waits);
+        flow.filter.extend(flow.translate_all(plain));
+        let needed = needed | &columns_of(later.iter().copied());
+        let mut flow = self.now_filters(flow, &sliding, &needed)?;
+        flow.filter.extend(flow.translate_all(later));
+        Ok(flow)
     }
 
     fn computed(&mut self, input: &Tree, added: &[(Id, Expr)], needed: &Ids) -> Result<Flow> {

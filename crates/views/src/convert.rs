@@ -46,6 +46,8 @@ pub struct Converter {
     pub outer: Vec<Scope>,
     /// Whether the trees become a query's plan again (`unnest`), and not a view's graph.
     pub is_query: bool,
+    /// Whether they must become the graph that a view of format 1 has its state from.
+    pub is_format_1: bool,
     /// The number of the last column that was named for such a plan.
     pub last_name: usize,
     operators: usize,

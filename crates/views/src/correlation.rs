@@ -20,7 +20,7 @@ impl Converter {
     /// The columns of `outer` that decide a subquery's rows. It may add some, for the subquery to use.
     pub fn correlate(&mut self, subquery: &mut Tree, outer: &mut Tree) -> Result<Ids> {
         let used = &subquery.outer_references() & &outer.columns();
-        if used.is_empty() {
+        if used.is_empty() || self.is_format_1 {
             return Ok(used);
         }
         let mut added = Vec::new();

@@ -7,7 +7,7 @@ use arrow::array::new_empty_array;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use tidemark_base::{CohortId, RelationId, Result};
+use tidemark_base::{CohortId, Error, RelationId, Result};
 use tidemark_catalog::{ColumnType, Kind, Relation};
 use tidemark_dataflow::operators::{
     Clock, Describe, Join, JoinKind, NowFilter, TopN, Unexpired, Window,
@@ -95,7 +95,7 @@ fn serves(known: &Node, new: &Node) -> bool {
 }
 
 /// The position of `item`, which is added at the end if it is new.
-fn intern<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
+pub fn intern<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
     items.iter().position(|other| *other == item).unwrap_or_else(|| {
         items.push(item);
         items.len() - 1
@@ -120,7 +120,24 @@ impl Draft {
         if let Some(found) = self.nodes.iter().position(|(other, _)| serves(other, &node)) {
             return Ok(VertexId(found));
         }
-        let facts = self.infer(&node)?;
+        self.push(node)
+    }
+
+    /// Adds a node as it is, even if another could serve for it.
+    pub fn push(&mut self, node: Node) -> Result<VertexId> {
+        if node.inputs().iter().any(|input| input.0 >= self.nodes.len()) {
+            return Err(Error::internal("a vertex comes before its input"));
+        }
+        let mut facts = self.infer(&node)?;
+        let outputs: Vec<_> = match &node {
+            Node::Aggregate(aggregate) => aggregate.calls.iter().map(|it| &it.output).collect(),
+            Node::Rollup(rollup) => {
+                let (types, keys) = (&self.facts(rollup.facts).types, self.key_count(rollup.facts));
+                rollup.calls.iter().map(|it| types.get(keys + it.call)).collect()
+            }
+            _ => Vec::new(),
+        };
+        outputs.into_iter().for_each(|output| _ = facts.types.add(output.clone()));
         self.nodes.push((node, facts));
         Ok(VertexId(self.nodes.len() - 1))
     }

@@ -3,16 +3,19 @@
 //!
 //! The lower aggregate is keyed by every part of a condition or key above it that depends on the
 //! stream alone. So the rows of one lower group share their fate, and its totals can stand for them.
+//! What overflows below is [deferred](crate::deferred), since the row may go no further.
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, cast, lit};
 use tidemark_base::Result;
 use tidemark_dataflow::{Call, Function};
 
+use crate::Rules;
 use crate::calls::{call, count, ignores_repeats};
+use crate::deferred::{failure_of, raise};
 use crate::expr::{
     can_fail, case, col, comparison, is_blurred_as_key, is_strict, is_time_bucket, join_key,
-    never_fails, or_else, replace, uses_any, uses_now, uses_only,
+    may_fail, never_fails, or_else, replace, uses_any, uses_now, uses_only,
 };
 use crate::now::Comparisons;
 use crate::pushdown::take;
@@ -20,23 +23,24 @@ use crate::tree::{Id, Ids, JoinKind, Op, Tree, Types};
 
 /// Aggregates below each `now()` filter, or calls' FILTER, that looks only at time buckets. It must
 /// run before predicates are pushed down, so that the lower aggregate takes in the joins.
-pub fn aggregate_below_now(tree: Tree, types: &mut Types) -> Result<Tree> {
-    let tree = tree.map_inputs(|input| aggregate_below_now(input, types))?;
+pub fn aggregate_below_now(tree: Tree, types: &mut Types, rules: Rules) -> Result<Tree> {
+    let tree = tree.map_inputs(|input| aggregate_below_now(input, types, rules))?;
     let (Op::Aggregate { .. }, [input]) = (&tree.op, &tree.inputs[..]) else { return Ok(tree) };
     if input.has_stream_rows() && compares_only_buckets_with_now(&tree.op) {
-        return Ok(split_at(tree.clone(), &[], types)?.unwrap_or(tree));
+        return Ok(split_at(tree.clone(), &[], types, rules)?.unwrap_or(tree));
     }
     let Op::Filter(predicates) = &input.op else { return Ok(tree) };
     let mut others = predicates.clone();
-    let sliding = take(&mut others, |term| {
+    let mut sliding = take(&mut others, |term| {
         Comparisons::of(term).is_some_and(|comparisons| is_time_bucket(&comparisons.time))
     });
     if sliding.is_empty() || !input.has_stream_rows() {
         return Ok(tree);
     }
+    sliding.extend(take(&mut others, |term| rules.defers(term, types) && !uses_now(term)));
     let rows = input.inputs[0].clone().filter(others);
     let split = tree.op.clone().over(Op::Filter(sliding).over(rows));
-    Ok(split_at(split, &[0], types)?.unwrap_or(tree))
+    Ok(split_at(split, &[0], types, rules)?.unwrap_or(tree))
 }
 
 fn compares_only_buckets_with_now(aggregate: &Op) -> bool {
@@ -51,18 +55,18 @@ fn compares_only_buckets_with_now(aggregate: &Op) -> bool {
 }
 
 /// Aggregates each stream below the joins that lie between it and an aggregate.
-pub fn aggregate_below_joins(tree: Tree, types: &mut Types) -> Result<Tree> {
-    let tree = tree.map_inputs(|input| aggregate_below_joins(input, types))?;
+pub fn aggregate_below_joins(tree: Tree, types: &mut Types, rules: Rules) -> Result<Tree> {
+    let tree = tree.map_inputs(|input| aggregate_below_joins(input, types, rules))?;
     if !matches!(tree.op, Op::Aggregate { .. }) {
         return Ok(tree);
     }
     let Some(path) = path_to_stream(&tree.inputs[0]).filter(|path| !path.is_empty()) else {
         return Ok(tree);
     };
-    if let Some(rollup) = rollup(&tree, types)? {
+    if let Some(rollup) = rollup(&tree, types, rules)? {
         return Ok(rollup);
     }
-    Ok(split_at(tree.clone(), &path, types)?.unwrap_or(tree))
+    Ok(split_at(tree.clone(), &path, types, rules)?.unwrap_or(tree))
 }
 
 /// Which input to follow at each operator to reach a stream whose rows all count.
@@ -79,6 +83,8 @@ fn path_to_stream(tree: &Tree) -> Option<Vec<usize>> {
 /// The lower aggregate, as it is being worked out.
 struct Lower<'a> {
     types: &'a mut Types,
+    /// Whether failures must be kept from the rows that go no further.
+    defers: bool,
     /// The columns of its input.
     own: Ids,
     /// Whether an outer join above it may pad its columns with NULL.
@@ -88,8 +94,8 @@ struct Lower<'a> {
 }
 
 impl<'a> Lower<'a> {
-    fn over(input: &Tree, is_padded: bool, types: &'a mut Types) -> Self {
-        Self { types, own: input.columns(), is_padded, keys: Vec::new(), calls: Vec::new() }
+    fn over(input: &Tree, is_padded: bool, types: &'a mut Types, defers: bool) -> Self {
+        Self { types, defers, own: input.columns(), is_padded, keys: Vec::new(), calls: Vec::new() }
     }
 
     /// Whether the expression can be computed below, with the same result as above.
@@ -113,8 +119,48 @@ impl<'a> Lower<'a> {
     fn rekey(&mut self, expr: &mut Expr) {
         *expr = replace(std::mem::take(expr), |part| {
             let is_key = uses_any(part, &self.own) && self.can_compute(part);
-            is_key.then(|| self.key(part)).flatten()
+            is_key.then(|| self.deferring_key(part)).flatten()
         });
+    }
+
+    fn defers(&self, expr: &Expr) -> bool {
+        self.defers && may_fail(expr, self.types)
+    }
+
+    /// A key that fails only where it is read.
+    fn deferring_key(&mut self, expr: &Expr) -> Option<Expr> {
+        if !self.defers(expr) {
+            return self.key(expr);
+        }
+        let (failure, null) = (failure_of(expr, self.types).ok()?, self.types.null(expr).ok()?);
+        let value = self.key(&case(vec![(failure.clone().is_null(), expr.clone())], null))?;
+        Some(raise(self.key(&failure)?, value))
+    }
+
+    /// Makes a key of a condition that can fail, so that it stays above the lower aggregate.
+    fn defer_condition(&mut self, term: &mut Expr) -> Option<()> {
+        let is_own = uses_any(term, &self.own) && uses_only(term, &self.own) && !uses_now(term);
+        if !is_own || self.is_padded || !self.defers(term) {
+            return None;
+        }
+        *term = self.deferring_key(term)?;
+        Some(())
+    }
+
+    /// A call's result, which fails only where it is read.
+    fn deferring_call(&mut self, mut call: Call) -> Option<Expr> {
+        let mut parts = call.argument.iter().chain(&call.filter);
+        if !parts.any(|part| self.defers(part)) {
+            return Some(col(self.call(call)));
+        }
+        let mut whole = call.argument.clone().unwrap_or(lit(true));
+        let null = self.types.null(&whole).ok()?;
+        for term in call.filter.iter().rev() {
+            whole = case(vec![(term.clone(), whole)], null.clone());
+        }
+        let failure = failure_of(&whole, self.types).ok()?;
+        call.filter.push(failure.clone().is_null());
+        Some(raise(self.key(&failure)?, col(self.call(call))))
     }
 
     fn call(&mut self, call: Call) -> Id {
@@ -136,8 +182,8 @@ impl<'a> Lower<'a> {
         if !self.can_compute(value) || is_time_bucket(value) {
             return None;
         }
-        let extreme = self.call(call(function, value.clone(), Vec::new(), &output));
-        *term = binary_expr(col(extreme), op, other.clone());
+        let extreme = self.deferring_call(call(function, value.clone(), Vec::new(), &output))?;
+        *term = binary_expr(extreme, op, other.clone());
         Some(())
     }
 
@@ -169,7 +215,7 @@ impl<'a> Lower<'a> {
             whole.filter = take(&mut filter, |term| self.can_compute(term));
             let counts_padding =
                 self.is_padded && whole.argument.is_none() && whole.filter.is_empty();
-            argument = col(self.call(whole));
+            argument = self.deferring_call(whole)?;
             if counts_padding {
                 argument = or_else(argument, lit(1i64));
             }
@@ -195,7 +241,12 @@ impl<'a> Lower<'a> {
 }
 
 /// Splits an aggregate in two, with the lower one at the end of `path`, if its calls allow it.
-fn split_at(mut tree: Tree, path: &[usize], types: &mut Types) -> Result<Option<Tree>> {
+fn split_at(
+    mut tree: Tree,
+    path: &[usize],
+    types: &mut Types,
+    rules: Rules,
+) -> Result<Option<Tree>> {
     let Op::Aggregate { mut keys, calls } = tree.op else { return Ok(None) };
     let mut input = tree.inputs.remove(0);
     let (mut leaf, mut is_padded, mut is_inner) = (&input, false, true);
@@ -206,12 +257,16 @@ fn split_at(mut tree: Tree, path: &[usize], types: &mut Types) -> Result<Option<
         }
         leaf = &leaf.inputs[side];
     }
-    let mut lower = Lower::over(leaf, is_padded, types);
+    let mut lower = Lower::over(leaf, is_padded, types, rules == Rules::Current);
     let mut may_use_extreme = is_inner && calls.is_empty();
     let mut place = &mut input;
     for &side in path {
         let has_conditions = matches!(place.op, Op::Join { .. } | Op::Filter(_));
+        let is_filter = matches!(place.op, Op::Filter(_));
         for expr in place.op.exprs_mut() {
+            if is_filter && lower.defer_condition(expr).is_some() {
+                continue;
+            }
             if may_use_extreme && has_conditions && lower.compare_extreme(expr).is_some() {
                 may_use_extreme = false;
             }
@@ -245,7 +300,7 @@ fn aggregate(input: Tree, mut keys: Vec<(Id, Expr)>, calls: Vec<(Id, Call)>) -> 
 
 /// An aggregate over one inner join of a stream, as a rollup: partial results pass through the
 /// join, and nothing is retracted unless the other side changes.
-fn rollup(tree: &Tree, types: &mut Types) -> Result<Option<Tree>> {
+fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> {
     let (Op::Aggregate { keys, calls }, join) = (&tree.op, &tree.inputs[0]) else {
         return Ok(None);
     };
@@ -254,7 +309,7 @@ fn rollup(tree: &Tree, types: &mut Types) -> Result<Option<Tree>> {
     else {
         return Ok(None);
     };
-    let mut lower = Lower::over(stream, false, types);
+    let mut lower = Lower::over(stream, false, types, rules == Rules::Current);
     let (own, theirs) = (lower.own.clone(), dimension.columns());
     let (mut joined_on, mut filter) = (Vec::new(), Vec::new());
     for term in on {
@@ -281,7 +336,16 @@ fn rollup(tree: &Tree, types: &mut Types) -> Result<Option<Tree>> {
         above.iter_mut().for_each(|term| lower.rekey(term));
         totals.push((id, lower.call(call), above));
     }
-    keys.iter_mut().map(|(_, key)| key).chain(&mut filter).for_each(|expr| lower.rekey(expr));
+    for (_, key) in &mut keys {
+        // A group's errors pass through the join with its totals. That serves for a whole key, which
+        // every joined row needs, but not for a part that a condition may reject as NULL.
+        let is_whole = rules == Rules::Current && uses_any(key, &own) && lower.can_compute(key);
+        match is_whole.then(|| lower.key(key)).flatten() {
+            Some(column) => *key = column,
+            None => lower.rekey(key),
+        }
+    }
+    filter.iter_mut().for_each(|term| lower.rekey(term));
     if lower.has_blurred_keys() || !keys.iter().all(|(_, key)| never_fails(key, lower.types)) {
         return Ok(None);
     }

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Volatility, binary_ex
 use itertools::Itertools;
 pub use tidemark_dataflow::{col, position_of as as_column};
 
+use crate::deferred::FAILURE_OF;
 use crate::tree::{Id, Ids, Types};
 
 /// What each column stands for.
@@ -226,7 +227,8 @@ fn own_risk(expr: &Expr, types: &Types) -> Risk {
             | ("date_bin", [Expr::Literal(..), _, _])
             | ("now" | "extract" | "lower" | "upper" | "greatest" | "least", _)
             | ("to_char" | "canonical" | "justify" | "interval_part", _)
-            | ("interval_rank" | "interval_of_rank" | "any_scale" | "scale", _) => Risk::None,
+            | ("interval_rank" | "interval_of_rank" | "any_scale" | "scale", _)
+            | (FAILURE_OF, _) => Risk::None,
             ("add" | "subtract" | "multiply" | "negate" | "abs" | "difference", _)
             | ("add_interval_in_zone" | "subtract_interval_in_zone" | "add_days", _)
             | ("round" | "trunc" | "floor" | "ceil", _) => arithmetic(),
@@ -245,7 +247,8 @@ fn own_risk(expr: &Expr, types: &Types) -> Risk {
 
 /// Whether the expression can fail, other than by overflow.
 ///
-/// Such an expression is never evaluated for a row that the query would have discarded first.
+/// Such an expression is never evaluated for a row that the query would have discarded first. One
+/// that can only overflow may be, and then its failure is [deferred](crate::deferred).
 pub fn can_fail(expr: &Expr, types: &Types) -> bool {
     risk(expr, types) == Risk::Any
 }
@@ -253,6 +256,16 @@ pub fn can_fail(expr: &Expr, types: &Types) -> bool {
 /// Whether the expression has a value for every row, so that it can be a key of shared groups.
 pub fn never_fails(expr: &Expr, types: &Types) -> bool {
     risk(expr, types) == Risk::None
+}
+
+/// Whether some row can make the expression fail, if only by a product of floats that overflows.
+pub fn may_fail(expr: &Expr, types: &Types) -> bool {
+    let is_product = |part: &Expr| match part {
+        Expr::BinaryExpr(binary) => binary.op == Operator::Multiply,
+        Expr::ScalarFunction(call) => call.name() == "multiply",
+        _ => false,
+    };
+    !never_fails(expr, types) || any(expr, is_product)
 }
 
 /// Whether grouping by the expression would merge values that behave differently: `1 month` equals

@@ -4,23 +4,26 @@
 //! predicates sink, and streams are aggregated before they meet a join. The normal forms of a cohort
 //! are then added, in order of creation, to one graph in which equal work exists once (`cohort`).
 //!
-//! A cohort's graph depends on nothing but its members' definitions, dropped members included: not
-//! on data, the node, or what is cached. The layout of stored state rests on that, so a change that
-//! gives existing views another graph is a change of the stored format, and must raise
-//! [`Cohort::LAYOUT`].
+//! A new cohort's graph depends on nothing but its members' definitions, so all nodes plan the same.
+//! It is then kept in the catalog (`stored`), and the planner is free to change. Only the cohorts of
+//! format 1 have state and no graph, and [`Rules::Format1`] must give each the graph that it had.
 
 mod bucket;
 mod calls;
 mod cohort;
 mod convert;
 mod correlation;
+mod deferred;
 mod draft;
 mod eager;
 mod explain;
 mod expr;
 mod normal;
 mod now;
+mod only_row;
 mod pushdown;
+mod review;
+mod stored;
 mod subquery;
 mod tree;
 mod unnest;
@@ -29,19 +32,49 @@ mod verdicts;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use datafusion::logical_expr::Expr;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use tidemark_base::{Code, CohortId, Error, RelationId, Result};
-use tidemark_catalog::{Catalog, Cohort, Column, Kind, Relation};
+use tidemark_base::{Code, CohortId, Error, RelationId, Result, env};
+use tidemark_catalog::{Catalog, Cohort, Column, Kind, PlanReport, Relation};
 use tidemark_dataflow::{Graph, Plan};
 use tidemark_sql::Zone;
 
 use crate::draft::Draft;
 use crate::explain::Explainer;
-use crate::normal::{Normal, normalize};
+use crate::normal::{Normal, normal_form, normalize};
+use crate::tree::Types;
 pub use crate::unnest::unnest;
 
 /// How many catalogs' plans are kept: an epoch needs two, and readers of older epochs a few more.
 const CACHED_PLANS: usize = 8;
+
+/// The rules by which SQL becomes a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Rules {
+    /// Those of release 0.1.0, faults included.
+    Format1,
+    Current,
+}
+
+impl Rules {
+    fn of(cohort: &Cohort) -> Result<Self> {
+        match cohort.layout {
+            1 => Ok(Self::Format1),
+            Cohort::LAYOUT => Ok(Self::Current),
+            layout => Err(Code::NOT_SUPPORTED.error(format!(
+                "its state has layout {layout}, and this release reads layouts 1 to {}",
+                Cohort::LAYOUT
+            ))),
+        }
+    }
+
+    /// Whether the expression's failure must be kept from rows that the query would discard first.
+    fn defers(self, expr: &Expr, types: &Types) -> bool {
+        self == Self::Current && expr::may_fail(expr, types)
+    }
+}
 
 /// Plans the catalogs of one cluster, and remembers what they have in common.
 #[derive(Default)]
@@ -58,27 +91,29 @@ struct Cache {
 
 struct Planned {
     catalog: Catalog,
-    cohorts: BTreeMap<CohortId, Arc<Graph>>,
+    /// Each graph, and its stored form.
+    cohorts: BTreeMap<CohortId, (Arc<Graph>, Bytes)>,
     plan: Arc<Plan>,
 }
 
 impl Planner {
     /// The plan for every view and keyed table of the catalog.
     pub fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
-        let mut cache = self.cache.lock();
-        let known = cache.plans.iter().position(|known| known.catalog.version == catalog.version);
-        let planned = match known {
-            Some(position) => cache.plans.remove(position),
-            None => cache.plan(catalog)?,
-        };
-        let plan = Arc::clone(&planned.plan);
-        cache.plans.push(planned);
-        if cache.plans.len() > CACHED_PLANS {
-            cache.plans.remove(0);
-            let Cache { views, plans } = &mut *cache;
-            views.retain(|id, _| plans.iter().any(|kept| kept.catalog.relations.contains_key(id)));
+        Ok(Arc::clone(&self.cache.lock().planned(catalog)?.plan))
+    }
+
+    /// What an epoch under this catalog must commit with its state, if anything.
+    pub fn report(&self, catalog: &Catalog) -> Result<Option<PlanReport>> {
+        let mut report = PlanReport::default();
+        for (id, _) in catalog.cohorts.iter().filter(|(_, cohort)| cohort.graph.is_none()) {
+            let mut cache = self.cache.lock();
+            let planned = cache.planned(catalog)?.cohorts.get(id);
+            report.graphs.extend(planned.map(|(_, stored)| (*id, stored.clone())));
         }
-        Ok(plan)
+        if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
+            report.standings = review::review(catalog);
+        }
+        Ok((report != PlanReport::default()).then_some(report))
     }
 
     /// Describes a new view, or refuses it with `0A000` and the name of what cannot be kept.
@@ -98,8 +133,9 @@ impl Planner {
         let tables = view.sources().into_iter().map(|id| &catalog.relations[&id]);
         let tables = tables.filter(|source| !source.is_view());
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
-        // A view in the catalog that cannot be planned would stop every epoch, so all of it is tried.
-        let draft = cohort::plan(&[(&view, &normalize(&planned.plan)?)])?;
+        // All of it is tried, so that what cannot be kept is refused and never suspended.
+        let draft = cohort::plan(&[(&view, &normalize(planned.plan, Rules::Current)?)])?;
+        let draft = stored::decode(&stored::encode(&draft)?, catalog, Rules::Current)?;
         draft.finish(CohortId::default())?;
         Ok(view)
     }
@@ -119,7 +155,7 @@ impl Planner {
                 }
             });
         };
-        let draft = self.cache.lock().draft(catalog, &catalog.cohorts[&id])?;
+        let (draft, _) = self.cache.lock().draft(catalog, &catalog.cohorts[&id])?;
         Ok(Explainer::new(&draft).view(view, |other| catalog.computes(id, other)))
     }
 
@@ -127,53 +163,82 @@ impl Planner {
     pub fn explain_cohorts(&self, catalog: &Catalog) -> Result<String> {
         let mut cache = self.cache.lock();
         let drafts = catalog.cohorts.values().map(|cohort| cache.draft(catalog, cohort));
-        drafts.map(|draft| Ok(Explainer::new(&draft?).all())).collect()
+        drafts.map(|draft| Ok(Explainer::new(&draft?.0).all())).collect()
     }
 }
 
 impl Cache {
-    fn plan(&mut self, catalog: &Catalog) -> Result<Planned> {
-        let mut cohorts = BTreeMap::new();
-        for (&id, cohort) in &catalog.cohorts {
-            let graph = match self.plans.iter().find_map(|planned| planned.cohorts.get(&id)) {
-                Some(graph) => Arc::clone(graph),
-                None => Arc::new(self.draft(catalog, cohort)?.finish(id)?),
-            };
-            cohorts.insert(id, graph);
+    fn planned(&mut self, catalog: &Catalog) -> Result<&Planned> {
+        let known = self.plans.iter().position(|known| known.catalog.version == catalog.version);
+        let planned = match known {
+            Some(position) => self.plans.remove(position),
+            None => self.plan(catalog)?,
+        };
+        if self.plans.len() == CACHED_PLANS {
+            self.plans.remove(0);
+            let kept = || self.plans.iter().chain([&planned]);
+            self.views.retain(|id, _| kept().any(|kept| kept.catalog.relations.contains_key(id)));
         }
-        let graphs: Vec<_> = cohorts.values().cloned().collect();
+        Ok(self.plans.push_mut(planned))
+    }
+
+    fn plan(&mut self, catalog: &Catalog) -> Result<Planned> {
+        let (mut cohorts, mut unplanned) = (BTreeMap::new(), BTreeMap::<CohortId, Error>::new());
+        for &id in catalog.cohorts.keys() {
+            let sources = catalog.sources_of(&catalog.members(id).collect());
+            let graph = match sources.iter().find_map(|it| unplanned.get(&catalog.home(*it)?)) {
+                Some(error) => Err(error.clone()),
+                None => env::contain(|| self.graph(catalog, id)).map_err(|error| {
+                    let names = catalog.members(id).map(|view| &catalog.relations[&view].name);
+                    let names = names.format(", ");
+                    error
+                        .code
+                        .error(format!("materialized view {names} cannot be planned: {error}"))
+                }),
+            };
+            match graph {
+                Ok(graph) => drop(cohorts.insert(id, graph)),
+                Err(error) => drop(unplanned.insert(id, error)),
+            }
+        }
+        // An epoch without such a cohort would pass its input by.
+        if let Some(error) = unplanned.values().next() {
+            return Err(error.clone());
+        }
+        let graphs: Vec<_> = cohorts.values().map(|(graph, _)| Arc::clone(graph)).collect();
         let plan = Arc::new(Plan::new(catalog, &graphs)?);
         Ok(Planned { catalog: catalog.clone(), cohorts, plan })
     }
 
-    fn draft(&mut self, catalog: &Catalog, cohort: &Cohort) -> Result<Draft> {
-        let views = cohort.views.iter().map(|id| &*catalog.relations[id]);
-        if cohort.layout != Cohort::LAYOUT {
-            let names: Vec<_> = views.map(|view| view.name.as_str()).collect();
-            return Err(Code::NOT_SUPPORTED.error(format!(
-                "the state of the views {} has layout {}, but this version of Tidemark reads only \
-                 layout {}; run the version that created them",
-                names.join(", "),
-                cohort.layout,
-                Cohort::LAYOUT
-            )));
+    fn graph(&mut self, catalog: &Catalog, id: CohortId) -> Result<(Arc<Graph>, Bytes)> {
+        if let Some(known) = self.plans.iter().find_map(|planned| planned.cohorts.get(&id)) {
+            return Ok(known.clone());
         }
-        let normals: Vec<_> =
-            views.clone().map(|view| self.normal(catalog, view)).collect::<Result<_>>()?;
-        cohort::plan(&views.zip(normals.iter().map(|normal| &**normal)).collect::<Vec<_>>())
+        let (draft, stored) = self.draft(catalog, &catalog.cohorts[&id])?;
+        Ok((Arc::new(draft.finish(id)?), stored))
     }
 
-    fn normal(&mut self, catalog: &Catalog, view: &Relation) -> Result<Arc<Normal>> {
-        if let Some(normal) = self.views.get(&view.id) {
+    /// A cohort's graph, as it is read from its stored form, and that form.
+    fn draft(&mut self, catalog: &Catalog, cohort: &Cohort) -> Result<(Draft, Bytes)> {
+        let rules = Rules::of(cohort)?;
+        let graph = match &cohort.graph {
+            Some(graph) => graph.clone(),
+            None => {
+                let views = cohort.views.iter().map(|id| &*catalog.relations[id]);
+                let normals = views.clone().map(|view| self.normal(catalog, view, rules));
+                let normals: Vec<_> = normals.collect::<Result<_>>()?;
+                let views: Vec<_> = views.zip(normals.iter().map(|normal| &**normal)).collect();
+                stored::encode(&cohort::plan(&views)?)?
+            }
+        };
+        Ok((stored::decode(&graph, catalog, rules)?, graph))
+    }
+
+    fn normal(&mut self, catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Arc<Normal>> {
+        if let Some(normal) = self.views.get(&view.id).filter(|normal| normal.rules == rules) {
             return Ok(Arc::clone(normal));
         }
-        let Kind::View { query, sources } = &view.kind else {
-            return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
-        };
-        let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
-        let planned =
-            tidemark_sql::plan_view(&catalog.as_seen_by(view), query, Some(sources), zone)?;
-        let normal = Arc::new(normalize(&planned.plan)?);
+        let normal = Arc::new(normal_form(catalog, view, rules)?);
         self.views.insert(view.id, Arc::clone(&normal));
         Ok(normal)
     }

@@ -1,9 +1,13 @@
 //! A view's normal form: the rewrites that depend on nothing but the view itself, in order.
 
 use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-use tidemark_base::Result;
+use tidemark_base::{Error, Result};
+use tidemark_catalog::{Catalog, Kind, Relation};
+use tidemark_sql::{PlannedView, Zone, marked};
 
+use crate::Rules;
 use crate::convert::{Converter, Query, check_depth};
 use crate::eager::{aggregate_below_joins, aggregate_below_now};
 use crate::expr::{as_column, comparison};
@@ -17,24 +21,57 @@ use crate::verdicts::{compute_below_joins, split_by_verdict};
 pub struct Normal {
     pub query: Query,
     pub types: Types,
+    pub rules: Rules,
 }
 
-pub fn normalize(plan: &LogicalPlan) -> Result<Normal> {
+/// The query of a view that exists, over its sources as they were when it was defined.
+pub fn bind(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<PlannedView> {
+    let Kind::View { query, sources } = &view.kind else {
+        return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
+    };
+    let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
+    let plan = match rules {
+        Rules::Format1 => tidemark_sql::plan_view_of_format_1,
+        Rules::Current => tidemark_sql::plan_view,
+    };
+    plan(&catalog.as_seen_by(view), query, Some(sources), zone)
+}
+
+pub fn normal_form(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Normal> {
+    let planned = bind(catalog, view, rules)?;
+    // An earlier release may have given the view's columns other types.
+    let plan = if rules == Rules::Current { planned.giving(&view.columns)? } else { planned.plan };
+    normalize(plan, rules)
+}
+
+pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
+    let plan = &if rules == Rules::Current { mark_constants(plan)? } else { plan };
     let mut converter = Converter::default();
+    converter.is_format_1 = rules == Rules::Format1;
     let Query { mut tree, outputs } = converter.query(plan)?;
     let outputs = outputs.into_iter().map(isolate_time).collect();
     let mut types = converter.types;
     isolate_times(&mut tree);
     let Query { tree, outputs } = compute_below_joins(Query { tree, outputs }, &mut types)?;
-    let tree = aggregate_below_now(tree, &mut types)?;
+    let tree = aggregate_below_now(tree, &mut types, rules)?;
     let tree = push_filters(tree, Vec::new());
     check_depth(tree.depth())?;
     let tree = rank_to_top(tree)?;
     let Query { tree, outputs } = split_by_verdict(Query { tree, outputs }, &mut types)?;
     check_depth(tree.depth())?;
-    let tree = aggregate_below_joins(tree, &mut types)?;
+    let tree = aggregate_below_joins(tree, &mut types, rules)?;
     let query = read_clock(Query { tree, outputs }, &mut types)?;
-    Ok(Normal { query, types })
+    Ok(Normal { query, types, rules })
+}
+
+fn mark_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mark = |part| match part {
+        Expr::Literal(value, None) => Ok(Transformed::yes(marked(value))),
+        other => Ok(Transformed::no(other)),
+    };
+    let marked =
+        plan.transform_up_with_subqueries(|node| node.map_expressions(|it| it.transform_up(mark)));
+    Ok(marked.map_err(tidemark_sql::error)?.data)
 }
 
 fn isolate_times(tree: &mut Tree) {

@@ -3,6 +3,7 @@
 
 use datafusion::logical_expr::Expr;
 
+use crate::deferred::raises;
 use crate::expr::{Bindings, is_strict, join_key, substitute, uses_any, uses_now, uses_only};
 use crate::tree::{Ids, JoinKind, Op, Tree};
 
@@ -39,7 +40,8 @@ pub fn push_filters(tree: Tree, mut predicates: Vec<Expr>) -> Tree {
             let ids = keys.iter().map(|&(id, _)| id).collect();
             let keys: Bindings = keys.iter().cloned().collect();
             // A now() filter keeps its input, and there are fewer groups than rows.
-            let terms = take(&mut predicates, |term| uses_only(term, &ids) && !uses_now(term));
+            let sinks = |term: &Expr| uses_only(term, &ids) && !uses_now(term) && !raises(term);
+            let terms = take(&mut predicates, sinks);
             below[0] = terms.into_iter().map(|term| substitute(term, &keys)).collect();
             op
         }

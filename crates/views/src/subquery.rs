@@ -4,17 +4,12 @@
 //! refers to (its *domain*), and joined back on those. Where the subquery equates each such column
 //! with one of its own, that column stands in, and no domain is kept.
 
-use std::sync::Arc;
-
-use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, Operator, Subquery, Volatility, create_udf, lit,
-};
-use tidemark_base::{Code, Error, Result};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Subquery, lit};
+use tidemark_base::{Error, Result};
 use tidemark_dataflow::Function;
 
 use crate::calls::{call, count};
@@ -23,6 +18,7 @@ use crate::expr::{
     Bindings, as_column, case, col, comparison, or_else, same, substitute, substitute_all,
     uses_any, uses_now, uses_only,
 };
+use crate::only_row::OnlyRow;
 use crate::pushdown::push_filters;
 use crate::tree::{Ids, JoinKind, Op, Tree};
 
@@ -115,7 +111,7 @@ impl Converter {
             let calls = calls.map(|call| (self.types.add(call.output.clone()), call));
             value = match self.is_query {
                 true => tidemark_sql::only_row(col(calls[0].0), col(calls[1].0), &value_type)?,
-                false => only_row(col(calls[0].0), col(calls[1].0), value_type),
+                false => OnlyRow::unique().call(vec![col(calls[0].0), col(calls[1].0)]),
             };
             rows = Op::Aggregate { keys: Vec::new(), calls: calls.into() }.over(rows);
         }
@@ -360,22 +356,4 @@ fn narrowest<'a>(rows: &'a Tree, columns: &Ids) -> &'a Tree {
         }
         _ => rows,
     }
-}
-
-const ONLY_ROW: &str = "only_row";
-
-/// `value`, or an error where `rows` is more than one.
-fn only_row(rows: Expr, value: Expr, value_type: DataType) -> Expr {
-    let check = |args: &[ColumnarValue]| {
-        let rows = args[0].to_array(1)?;
-        if rows.as_primitive::<Int64Type>().iter().flatten().any(|rows| rows > 1) {
-            let message = "more than one row returned by a subquery used as an expression";
-            return Err(tidemark_sql::external(Code::CARDINALITY_VIOLATION.error(message)));
-        }
-        Ok(args[1].clone())
-    };
-    let arguments = vec![DataType::Int64, value_type.clone()];
-    let function =
-        create_udf(ONLY_ROW, arguments, value_type, Volatility::Immutable, Arc::new(check));
-    function.call(vec![rows, value])
 }

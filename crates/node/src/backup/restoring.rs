@@ -67,7 +67,7 @@ impl Outline {
     /// another number the views are filled again, unless that would lose their history.
     fn carries_state(&self, partitions: u32, may_forget: bool) -> Result<bool> {
         let catalog = &self.catalog;
-        let is_readable = catalog.cohorts.values().all(|cohort| cohort.layout == Cohort::LAYOUT);
+        let is_readable = catalog.cohorts.values().all(|cohort| cohort.layout <= Cohort::LAYOUT);
         // A fill would start at some later time, by which any of the rows may have expired.
         let expired = expired(catalog, &self.stats(), Timestamp(i64::MAX));
         let views = catalog.live().map(|relation| relation.id).collect();

@@ -16,7 +16,11 @@ use crate::{column_type, identifier};
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
-        self.nested(|binder| binder.expr_here(sql, at))
+        let mut bound = self.nested(|binder| binder.expr_here(sql, at))?;
+        if self.for_view && !self.format_1 {
+            bound.expr = crate::view::mark_operands(bound.expr)?;
+        }
+        Ok(bound)
     }
 
     pub(super) fn exprs<'s>(

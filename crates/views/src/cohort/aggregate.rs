@@ -128,7 +128,10 @@ impl Builder<'_> {
         let flow = self.flow(input, &needed)?;
         let types = &self.draft.facts(flow.vertex).types;
         // Shared keys are computed for every row, even those that this view's filter rejects.
-        let is_safe = |(_, key): &(Id, Expr)| never_fails(&flow.translate(key), types);
+        let is_safe = |(_, key): &(Id, Expr)| {
+            let key = flow.translate(key);
+            never_fails(&key, types) && !self.rules.defers(&key, types)
+        };
         if self.is_grouped(flow.vertex) || !flow.filter.is_empty() && !keys.iter().all(is_safe) {
             let projected = self.project(flow, &needed, Vec::new())?;
             return Ok(projected.through(projected.vertex));

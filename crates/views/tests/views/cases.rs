@@ -82,6 +82,25 @@ fn an_overflow_stops_only_its_view_and_heals() {
 }
 
 #[test]
+fn constants_with_and_without_a_time_zone_are_not_shared() {
+    let times = ["timestamp '2026-01-03'", "timestamptz '2026-01-03 00:00Z'"];
+    let [plain, zoned] = times.map(|time| format!("({time} + n * interval '1 hour')::text"));
+    let mut world = world_with(&[
+        ("plain", &format!("SELECT {plain} AS at FROM t")),
+        ("zoned", &format!("SELECT {zoned} AS at FROM t")),
+        ("both", &format!("SELECT max({plain}) AS a, max({zoned}) AS b FROM t")),
+        ("since", &format!("SELECT n, {} AS since FROM t", times[0])),
+        ("zoned_since", &format!("SELECT n, {} AS since FROM t", times[1])),
+        ("no_time", "SELECT n, NULL::timestamp AS since FROM t"),
+        ("no_zoned_time", "SELECT n, NULL::timestamptz AS since FROM t"),
+    ]);
+    put(&mut world, 1, Some(1), 0.0);
+    world.commit_and_check(SECOND);
+    assert_eq!(world.show("plain"), "2026-01-03 01:00:00");
+    assert_eq!(world.show("zoned"), "2026-01-03 01:00:00+00");
+}
+
+#[test]
 fn a_failing_view_can_be_dropped() {
     let mut world = world_with(&[("bad", "SELECT 1 / n AS q FROM t"), ("good", "SELECT n FROM t")]);
     world.engine.shares_cohort = false;
@@ -327,5 +346,8 @@ fn a_cohort_of_an_unknown_layout_is_refused() {
     assert!(Planner::default().plan(&catalog).is_ok());
     catalog.cohorts.values_mut().for_each(|cohort| cohort.layout += 1);
     let error = Planner::default().plan(&catalog).err().unwrap();
-    assert!(error.to_string().contains("views v has layout"), "{error}");
+    assert!(
+        error.to_string().contains("view v cannot be planned: its state has layout"),
+        "{error}"
+    );
 }

@@ -1,10 +1,14 @@
-//! Only a view's SQL is stored, and its state is read by the graph that is planned from that at each
-//! start. So a new DataFusion, or a new rule of ours, must give a view the graph that it had.
+//! What a view's state means. A cohort runs from its stored graph. One of format 1 has none, so the
+//! rules that are kept for it must give each view the graph that 0.1.0 did.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::stable_hash;
+use tidemark_catalog::{Change, Kind, Relation};
+use tidemark_sql::Zone;
+use tidemark_views::Planner;
 
 use crate::world::World;
 use crate::{schema, shapes, tpch};
@@ -12,12 +16,14 @@ use crate::{schema, shapes, tpch};
 const RECORD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/views/layout-1.digests");
 
 /// Each view has a cohort of its own, so that adding one changes no other's digest.
-fn digests(mut world: World, views: Vec<(String, String)>) -> BTreeMap<String, String> {
-    world.engine.shares_cohort = false;
+fn digests(world: World, views: Vec<(String, String)>) -> BTreeMap<String, String> {
+    let mut catalog = world.engine.catalog;
     let digest = |(name, query): (String, String)| {
-        world.create_view(&name, &query);
-        let catalog = &world.engine.catalog;
-        let graph = world.engine.planner.explain(catalog, catalog.find(&name).unwrap().id);
+        let old = tidemark_sql::plan_view_of_format_1(&catalog, &query, None, Zone::UTC).unwrap();
+        let view = Relation::new(&name, old.columns, Kind::View { query, sources: old.sources });
+        catalog = catalog.with(Change::Create(view), |_| false).unwrap();
+        catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
+        let graph = Planner::default().explain(&catalog, catalog.find(&name).unwrap().id);
         (name, format!("{:016x}", stable_hash(graph.unwrap().as_bytes())))
     };
     views.into_iter().map(digest).collect()
@@ -31,13 +37,32 @@ fn views_have_the_graphs_of_layout_1() {
     let mut world = World::new(0);
     schema::tables(tpch::TABLES).into_iter().for_each(|table| world.create_table(table));
     found.extend(digests(world, (1..=22).map(|n| (format!("q{n}"), tpch::query(n))).collect()));
-    if std::env::var_os("TIDEMARK_RECORD").is_some() {
-        let lines = found.iter().map(|(name, digest)| format!("{name} {digest}\n"));
-        std::fs::write(RECORD, lines.collect::<String>()).unwrap();
-    }
     let recorded = std::fs::read_to_string(RECORD).unwrap();
     let recorded = recorded.split_whitespace().tuples();
     let changed = recorded.filter(|(name, digest)| found.get(*name).is_none_or(|it| it != digest));
     let changed = changed.map(|(name, _)| name).join(", ");
     assert!(changed.is_empty(), "these graphs changed; docs/format.md says what to do: {changed}");
+}
+
+#[test]
+fn views_go_on_by_their_stored_graphs_whatever_becomes_of_their_sql() {
+    let mut world = shapes::world(1);
+    for (name, query) in shapes::views(&mut world) {
+        world.create_view(name, query);
+    }
+    shapes::epoch(&mut world);
+    let engine = &mut world.engine;
+    let mut stored = engine.catalog.successor();
+    stored.record(&engine.planner.report(&engine.catalog).unwrap().unwrap());
+    let mut unreadable = stored.clone();
+    for view in unreadable.relations.values_mut() {
+        if let Kind::View { query, .. } = &mut Arc::make_mut(view).kind {
+            *query = "what no later release can parse".into();
+        }
+    }
+    (engine.catalog, engine.planner) = (stored, Planner::default());
+    // The planner keeps this plan for that version, and the checks still have the queries.
+    engine.planner.plan(&unreadable).unwrap();
+    assert_eq!(engine.planner.report(&unreadable), Ok(None));
+    (0..2).for_each(|_| shapes::epoch(&mut world));
 }

@@ -18,6 +18,7 @@ mod random;
 mod schema;
 mod shapes;
 mod tpch;
+mod unseen;
 mod world;
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {

@@ -1,0 +1,107 @@
+//! What becomes of views that an earlier release defined.
+//!
+//! Such a view goes on under its stored graph, and so computes what it always did. It is reviewed
+//! once. If this release would compute it otherwise, it is replaced by its own query as soon as that
+//! loses no history, and until then `system.views` names it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{CohortId, Error, RelationId};
+
+use crate::{Catalog, ColumnType, Expired, Kind, Relation};
+
+/// How a view's definition stands with this release.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Unreviewed,
+    Current,
+    /// Its query now means something else, and has columns of these types.
+    Changed(Vec<ColumnType>),
+    /// Its columns take these types once the views that it reads are replaced.
+    Follows(Vec<ColumnType>),
+    /// Its query is no longer accepted.
+    Refused(Error),
+}
+
+/// What the planner has found out and the catalog lacks. It commits with an epoch, so no state is
+/// ever saved without the graph that gives it its meaning.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanReport {
+    pub graphs: BTreeMap<CohortId, Bytes>,
+    pub standings: BTreeMap<RelationId, Standing>,
+}
+
+impl Standing {
+    /// What a user is told of a view that computes what an earlier release did.
+    pub fn notice(&self) -> Option<String> {
+        let why = match self {
+            Self::Unreviewed | Self::Current | Self::Follows(_) => return None,
+            Self::Changed(_) => "its query has other values now".into(),
+            Self::Refused(error) => format!("its query is refused now: {error}"),
+        };
+        Some(format!("it is computed as in the release that created it, and {why}"))
+    }
+}
+
+impl Catalog {
+    /// The views that an earlier release defined, and no planner of this one has looked at.
+    pub fn unreviewed(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.live().filter(|it| it.is_view() && it.standing == Standing::Unreviewed)
+    }
+
+    /// Takes in a report on this or an earlier version. What is stored already stays.
+    pub fn record(&mut self, report: &PlanReport) {
+        for (id, graph) in &report.graphs {
+            if let Some(cohort) = self.cohorts.get_mut(id) {
+                cohort.graph.get_or_insert_with(|| graph.clone());
+            }
+        }
+        for (id, standing) in &report.standings {
+            let view = self.relations.get_mut(id).filter(|it| it.standing == Standing::Unreviewed);
+            view.into_iter().for_each(|view| Arc::make_mut(view).standing = standing.clone());
+        }
+    }
+
+    /// The changed views that lose nothing if they are filled again, and the views that read them.
+    pub fn renewable(&self, expired: &Expired) -> BTreeSet<RelationId> {
+        if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
+            return BTreeSet::new();
+        }
+        let can_renew = |views: &BTreeSet<RelationId>| {
+            let runs = |id: &RelationId| {
+                self.home(*id).is_some()
+                    && !self.suspended.contains_key(id)
+                    && !matches!(self.relations[id].standing, Standing::Refused(_))
+            };
+            let sources = self.sources_of(views);
+            views.iter().all(runs)
+                && !sources.iter().any(|source| self.suspended.contains_key(source))
+                && self.losses(views, &BTreeSet::new(), expired).is_empty()
+        };
+        let changed = self.live().filter(|view| matches!(view.standing, Standing::Changed(_)));
+        let affected = changed.map(|view| self.with_dependents([view.id].into()));
+        affected.filter(can_renew).flatten().collect()
+    }
+
+    /// Creates these views again under this release's rules. They all change places together.
+    pub fn renew(&mut self, views: &BTreeSet<RelationId>) {
+        let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
+        self.keeps_history.insert(statement);
+        for &id in views {
+            let mut next = Relation::clone(&self.relations[&id]);
+            if let Standing::Changed(types) | Standing::Follows(types) =
+                std::mem::replace(&mut next.standing, Standing::Current)
+            {
+                next.columns.iter_mut().zip(types).for_each(|(it, new)| it.data_type = new);
+            }
+            if let Kind::View { sources, .. } = &mut next.kind {
+                sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
+            }
+            successors.insert(id, self.add(next, statement, Some(id)));
+        }
+    }
+}

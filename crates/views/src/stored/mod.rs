@@ -1,0 +1,359 @@
+//! A cohort's graph as it is stored in the catalog. It says what the cohort's state means.
+//!
+//! The graph is stored with the first epoch that writes any of that state, and a cohort is only ever
+//! run from the stored form. So no later binder, planner or DataFusion can give it another graph.
+//! The types here belong to the stored format, and name nothing of DataFusion's but its functions.
+
+mod expr;
+mod functions;
+
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use bytes::Bytes;
+use datafusion::logical_expr::Expr;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Error, RelationId, Result, codec};
+use tidemark_catalog::{Catalog, Relation};
+use tidemark_dataflow::operators::{Join, JoinKind, JoinSide, NowFilter, TopN, Unexpired, Window};
+use tidemark_dataflow::{
+    Aggregate, Batch, Call, Function, Output, Rollup, RollupCall, Top, VertexId,
+};
+
+use self::expr::{Constant, Reader, StoredExpr, Writer};
+use crate::Rules;
+use crate::draft::{Draft, Node, Spec};
+
+/// A function is stored as its place here, so new ones go last.
+const FUNCTIONS: [Function; 9] = [
+    Function::Count,
+    Function::Sum,
+    Function::Avg,
+    Function::Min,
+    Function::Max,
+    Function::VarPop,
+    Function::VarSamp,
+    Function::StddevPop,
+    Function::StddevSamp,
+];
+
+#[derive(Serialize, Deserialize)]
+struct StoredGraph {
+    /// One row in Arrow's IPC format, with a column for each [`Constant`].
+    constants: Bytes,
+    /// Each with its inputs. A vertex's place numbers its state.
+    vertices: Vec<(Vec<usize>, StoredVertex)>,
+    outputs: Vec<StoredOutput>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredOutput {
+    view: RelationId,
+    vertex: usize,
+    filter: Exprs,
+    columns: Exprs,
+}
+
+type Exprs = Vec<StoredExpr>;
+/// Each column, whether it descends, and whether its NULLs come first.
+type Order = Vec<(usize, bool, bool)>;
+
+#[derive(Serialize, Deserialize)]
+enum StoredVertex {
+    Source {
+        relation: RelationId,
+        width: usize,
+    },
+    /// Each column is in Arrow's IPC format.
+    Values {
+        columns: Vec<Bytes>,
+        weights: Vec<i64>,
+    },
+    Map {
+        filter: Exprs,
+        columns: Exprs,
+    },
+    Union,
+    Aggregate {
+        keys: Exprs,
+        partition_keys: usize,
+        calls: Vec<StoredCall>,
+    },
+    Rollup {
+        keys: Exprs,
+        partition_keys: usize,
+        calls: Vec<(usize, Exprs)>,
+    },
+    Top {
+        keys: Vec<usize>,
+        partition_keys: usize,
+        order: Order,
+        limit: usize,
+    },
+    Arrange {
+        keys: Vec<usize>,
+        partition_keys: usize,
+        is_unique: bool,
+    },
+    Dimension {
+        keys: usize,
+        columns: Vec<usize>,
+    },
+    Join {
+        kind: StoredJoinKind,
+        /// Each side's keys, and whether it is unique on them.
+        sides: [(Vec<usize>, bool); 2],
+        nulls_match: Vec<bool>,
+        conditions: Exprs,
+    },
+    TopN {
+        group: Vec<usize>,
+        order: Order,
+        skip: usize,
+        limit: Option<usize>,
+        placed_by: Vec<usize>,
+        is_set: bool,
+    },
+    Window {
+        partition: Vec<usize>,
+        order: Order,
+        calls: Exprs,
+    },
+    NowFilter {
+        time: usize,
+        bounds: Exprs,
+        conditions: Exprs,
+        floors: Option<Exprs>,
+        placed_by: Vec<usize>,
+        is_set: bool,
+    },
+    Clock,
+    Unexpired(RelationId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredCall {
+    function: usize,
+    argument: Option<StoredExpr>,
+    filter: Exprs,
+    /// A NULL of the result's type.
+    output: Constant,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredJoinKind {
+    Inner,
+    Left,
+    Full,
+    Semi,
+    Anti,
+    Mark(usize),
+}
+
+pub fn encode(draft: &Draft) -> Result<Bytes> {
+    let mut writer = Writer::default();
+    let vertices = draft.ids().map(|id| {
+        let inputs = draft.node(id).inputs().iter().map(|input| input.0).collect();
+        Ok((inputs, writer.vertex(draft.node(id))?))
+    });
+    let vertices = vertices.collect::<Result<_>>()?;
+    let outputs = draft.outputs.iter().map(|(view, Output { vertex, filter, columns })| {
+        let (filter, columns) = (writer.exprs(filter)?, writer.exprs(columns)?);
+        Ok(StoredOutput { view: *view, vertex: vertex.0, filter, columns })
+    });
+    let outputs = outputs.collect::<Result<_>>()?;
+    Ok(codec::encode(&StoredGraph { constants: writer.finish()?, vertices, outputs }))
+}
+
+pub fn decode(sealed: &[u8], catalog: &Catalog, rules: Rules) -> Result<Draft> {
+    let StoredGraph { constants, vertices, outputs } = codec::decode(sealed)?;
+    let (reader, mut draft) = (Reader::new(&constants, rules)?, Draft::default());
+    for (inputs, vertex) in vertices {
+        let inputs = inputs.into_iter().map(VertexId).collect();
+        draft.push(reader.vertex(vertex, inputs, catalog)?)?;
+    }
+    for StoredOutput { view, vertex, filter, columns } in outputs {
+        let (filter, columns) = (reader.exprs(filter)?, reader.exprs(columns)?);
+        draft.outputs.push((view, Output { vertex: VertexId(vertex), filter, columns }));
+    }
+    Ok(draft)
+}
+
+fn malformed() -> Error {
+    Code::CORRUPTED.error("a stored graph is malformed")
+}
+
+/// The place of a value in one of the lists by which such values are stored.
+fn place_in<T: PartialEq + std::fmt::Debug>(list: &[T], value: &T) -> Result<usize> {
+    let place = list.iter().position(|listed| listed == value);
+    place.ok_or_else(|| Error::internal(format!("{value:?} has no stored form")))
+}
+
+fn listed<T: Copy>(list: &[T], place: usize) -> Result<T> {
+    list.get(place).copied().ok_or_else(malformed)
+}
+
+fn write_order(order: &[(usize, SortOptions)]) -> Order {
+    order.iter().map(|(column, it)| (*column, it.descending, it.nulls_first)).collect()
+}
+
+fn read_order(order: Order) -> Vec<(usize, SortOptions)> {
+    let key =
+        |(column, descending, nulls_first)| (column, SortOptions::new(descending, nulls_first));
+    order.into_iter().map(key).collect()
+}
+
+// The patterns below name every field, so that a new one cannot be left out of the stored form.
+impl Writer {
+    fn vertex(&mut self, node: &Node) -> Result<StoredVertex> {
+        Ok(match node.clone() {
+            Node::Source(relation) => {
+                StoredVertex::Source { relation: relation.id, width: relation.columns.len() }
+            }
+            Node::Values(Batch { columns, weights }) => {
+                let columns = columns.into_iter().map(|column| expr::write_arrays(vec![column]));
+                StoredVertex::Values { columns: columns.collect::<Result<_>>()?, weights }
+            }
+            Node::Map { input: _, filter, columns } => {
+                StoredVertex::Map { filter: self.exprs(&filter)?, columns: self.exprs(&columns)? }
+            }
+            Node::Union(_) => StoredVertex::Union,
+            Node::Aggregate(Aggregate { input: _, keys, partition_keys, calls }) => {
+                let calls = calls.iter().map(|call| self.call(call)).collect::<Result<_>>()?;
+                StoredVertex::Aggregate { keys: self.exprs(&keys)?, partition_keys, calls }
+            }
+            Node::Rollup(Rollup { facts: _, dimension: _, keys, partition_keys, calls }) => {
+                let call = |RollupCall { call, filter }| Ok((call, self.exprs(&filter)?));
+                let calls = calls.into_iter().map(call).collect::<Result<_>>()?;
+                StoredVertex::Rollup { keys: self.exprs(&keys)?, partition_keys, calls }
+            }
+            Node::Top(Top { input: _, keys, partition_keys, order, limit }) => {
+                StoredVertex::Top { keys, partition_keys, order: write_order(&order), limit }
+            }
+            Node::Arrange { input: _, keys, partition_keys, is_unique } => {
+                StoredVertex::Arrange { keys, partition_keys, is_unique }
+            }
+            Node::Operator { inputs: _, operator } => self.operator(operator)?,
+        })
+    }
+
+    fn call(&mut self, Call { function, argument, filter, output }: &Call) -> Result<StoredCall> {
+        Ok(StoredCall {
+            function: place_in(&FUNCTIONS, function)?,
+            argument: argument.as_ref().map(|argument| self.expr(argument)).transpose()?,
+            filter: self.exprs(filter)?,
+            output: self.data_type(output)?,
+        })
+    }
+
+    fn operator(&mut self, operator: Spec) -> Result<StoredVertex> {
+        Ok(match operator {
+            Spec::Dimension { keys, columns } => StoredVertex::Dimension { keys, columns },
+            Spec::Join(Join { kind, sides, nulls_match, conditions }) => StoredVertex::Join {
+                kind: match kind {
+                    JoinKind::Inner => StoredJoinKind::Inner,
+                    JoinKind::Left => StoredJoinKind::Left,
+                    JoinKind::Full => StoredJoinKind::Full,
+                    JoinKind::Semi => StoredJoinKind::Semi,
+                    JoinKind::Anti => StoredJoinKind::Anti,
+                    JoinKind::Mark(column) => StoredJoinKind::Mark(column),
+                },
+                sides: sides.map(|JoinSide { keys, is_unique }| (keys, is_unique)),
+                nulls_match,
+                conditions: self.exprs(&conditions)?,
+            },
+            Spec::TopN(TopN { group, order, skip, limit, placed_by, is_set }) => {
+                let order = write_order(&order);
+                StoredVertex::TopN { group, order, skip, limit, placed_by, is_set }
+            }
+            Spec::Window(Window { partition, order, calls }) => {
+                let (order, calls) = (write_order(&order), self.exprs(&calls)?);
+                StoredVertex::Window { partition, order, calls }
+            }
+            Spec::NowFilter(NowFilter { time, bounds, conditions, floors, placed_by, is_set }) => {
+                let (bounds, conditions) = (self.exprs(&bounds)?, self.exprs(&conditions)?);
+                let floors = floors.map(|floors| self.exprs(&floors)).transpose()?;
+                StoredVertex::NowFilter { time, bounds, conditions, floors, placed_by, is_set }
+            }
+            Spec::Clock => StoredVertex::Clock,
+            Spec::Unexpired(Unexpired(view)) => StoredVertex::Unexpired(view.id),
+        })
+    }
+}
+
+impl Reader {
+    fn vertex(&self, vertex: StoredVertex, inputs: Vec<VertexId>, of: &Catalog) -> Result<Node> {
+        let relation = |id| of.relations.get(&id).cloned().ok_or_else(malformed);
+        let input = || listed(&inputs, 0);
+        let operator = match vertex {
+            StoredVertex::Source { relation: id, width } => {
+                let mut source = Relation::clone(&*relation(id)?);
+                source.columns.truncate(width);
+                return Ok(Node::Source(Arc::new(source)));
+            }
+            StoredVertex::Values { columns, weights } => {
+                let columns = columns.iter().map(|column| expr::read_arrays(column));
+                let columns = columns.collect::<Result<Vec<_>>>()?.concat();
+                return Ok(Node::Values(Batch { columns, weights }));
+            }
+            StoredVertex::Map { filter, columns } => {
+                let (filter, columns) = (self.exprs(filter)?, self.exprs(columns)?);
+                return Ok(Node::Map { input: input()?, filter, columns });
+            }
+            StoredVertex::Union => return Ok(Node::Union(inputs)),
+            StoredVertex::Aggregate { keys, partition_keys, calls } => {
+                let calls = calls.into_iter().map(|call| self.call(call)).collect::<Result<_>>()?;
+                let (input, keys) = (input()?, self.exprs(keys)?);
+                return Ok(Node::Aggregate(Aggregate { input, keys, partition_keys, calls }));
+            }
+            StoredVertex::Rollup { keys, partition_keys, calls } => {
+                let call = |(call, filter)| Ok(RollupCall { call, filter: self.exprs(filter)? });
+                let calls = calls.into_iter().map(call).collect::<Result<_>>()?;
+                let (facts, dimension, keys) = (input()?, listed(&inputs, 1)?, self.exprs(keys)?);
+                return Ok(Node::Rollup(Rollup { facts, dimension, keys, partition_keys, calls }));
+            }
+            StoredVertex::Top { keys, partition_keys, order, limit } => {
+                let (input, order) = (input()?, read_order(order));
+                return Ok(Node::Top(Top { input, keys, partition_keys, order, limit }));
+            }
+            StoredVertex::Arrange { keys, partition_keys, is_unique } => {
+                return Ok(Node::Arrange { input: input()?, keys, partition_keys, is_unique });
+            }
+            StoredVertex::Dimension { keys, columns } => Spec::Dimension { keys, columns },
+            StoredVertex::Join { kind, sides, nulls_match, conditions } => Spec::Join(Join {
+                kind: match kind {
+                    StoredJoinKind::Inner => JoinKind::Inner,
+                    StoredJoinKind::Left => JoinKind::Left,
+                    StoredJoinKind::Full => JoinKind::Full,
+                    StoredJoinKind::Semi => JoinKind::Semi,
+                    StoredJoinKind::Anti => JoinKind::Anti,
+                    StoredJoinKind::Mark(column) => JoinKind::Mark(column),
+                },
+                sides: sides.map(|(keys, is_unique)| JoinSide { keys, is_unique }),
+                nulls_match,
+                conditions: self.exprs(conditions)?,
+            }),
+            StoredVertex::TopN { group, order, skip, limit, placed_by, is_set } => {
+                Spec::TopN(TopN { group, order: read_order(order), skip, limit, placed_by, is_set })
+            }
+            StoredVertex::Window { partition, order, calls } => {
+                let (order, calls) = (read_order(order), self.exprs(calls)?);
+                Spec::Window(Window { partition, order, calls })
+            }
+            StoredVertex::NowFilter { time, bounds, conditions, floors, placed_by, is_set } => {
+                let (bounds, conditions) = (self.exprs(bounds)?, self.exprs(conditions)?);
+                let floors = floors.map(|floors| self.exprs(floors)).transpose()?;
+                Spec::NowFilter(NowFilter { time, bounds, conditions, floors, placed_by, is_set })
+            }
+            StoredVertex::Clock => Spec::Clock,
+            StoredVertex::Unexpired(view) => Spec::Unexpired(Unexpired(relation(view)?)),
+        };
+        Ok(operator.over(inputs))
+    }
+
+    fn call(&self, StoredCall { function, argument, filter, output }: StoredCall) -> Result<Call> {
+        let argument: Option<Expr> = argument.map(|argument| self.expr(argument)).transpose()?;
+        let (function, output) = (listed(&FUNCTIONS, function)?, self.data_type(output)?);
+        Ok(Call { function, argument, filter: self.exprs(filter)?, output })
+    }
+}

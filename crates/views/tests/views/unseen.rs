@@ -1,0 +1,82 @@
+//! A row that a view's query discards cannot fail the view, however early the view computes with it.
+
+use std::time::Duration;
+
+use datafusion::common::ScalarValue;
+
+use crate::halvard::time;
+use crate::schema;
+use crate::world::World;
+
+/// Each with what it gives while only the row of key 1 counts.
+const VIEWS: [(&str, &str); 15] = [
+    ("SELECT sum(x * x) FROM d LEFT JOIN f USING (k)", "4"),
+    ("SELECT sum(x * x) FROM d JOIN f USING (k)", "4"),
+    ("SELECT d.k, max(x * x) FROM d JOIN f USING (k) GROUP BY 1", "1 4"),
+    ("SELECT sum(x * x) FROM f JOIN d USING (k) JOIN e ON e.k = f.j", "4"),
+    ("SELECT sum(x * x) FILTER (WHERE d.k IS NOT NULL) FROM f LEFT JOIN d USING (k)", "4"),
+    ("SELECT sum(x * x) FROM f WHERE k IN (SELECT k FROM d)", "4"),
+    ("SELECT count(*) FILTER (WHERE x * x > 3) FROM d LEFT JOIN f USING (k)", "1"),
+    ("SELECT count(x * x) FROM d LEFT JOIN f USING (k)", "1"),
+    ("SELECT count(DISTINCT x * x) FROM d JOIN f USING (k)", "1"),
+    ("SELECT x * x AS square, count(*) FROM d JOIN f USING (k) GROUP BY 1", "4 1"),
+    ("SELECT x * x AS square, count(*) FROM d LEFT JOIN f USING (k) GROUP BY 1", "4 1"),
+    ("SELECT count(*) FROM d JOIN f ON d.k = f.k AND x * x > d.k", "1"),
+    ("SELECT DISTINCT d.k FROM d JOIN f ON d.k = f.k AND x * x > d.k", "1"),
+    ("SELECT avg(y * y) FROM d LEFT JOIN f USING (k)", "4"),
+    ("SELECT y * y AS square, count(*) FROM d JOIN f USING (k) GROUP BY 1", "4 1"),
+];
+
+/// A sound row of key 1, and an hour-old one of key 9 whose squares overflow.
+fn world() -> World {
+    let mut world = World::new(3);
+    let script = "CREATE TABLE d (k int PRIMARY KEY); CREATE TABLE e (k int PRIMARY KEY);
+        CREATE TABLE f (ts timestamptz, k int, j int, x int, y double precision)";
+    schema::tables(script).into_iter().for_each(|table| world.create_table(table));
+    let now = world.engine.now.0;
+    let row = |ts, k: i32, x: i32, y: f64| vec![time(ts), k.into(), 1.into(), x.into(), y.into()];
+    world.insert("f", vec![row(now, 1, 2, 2.0), row(now - 3_600_000_000, 9, 100_000, 1e200)]);
+    ["d", "e"].into_iter().for_each(|table| world.insert(table, vec![vec![1.into()]]));
+    world
+}
+
+fn after_epoch(world: &mut World) -> String {
+    world.engine.commit(Duration::from_secs(1));
+    world.show("v")
+}
+
+#[test]
+fn an_overflow_counts_only_while_its_row_is_joined() {
+    let found = VIEWS.map(|(query, _)| {
+        let mut world = world();
+        world.create_view("v", query);
+        let before = after_epoch(&mut world);
+        world.insert("d", vec![vec![9.into()]]);
+        let joined = after_epoch(&mut world);
+        world.delete("d", |row| row[0] == ScalarValue::from(9));
+        (query, [before, joined, after_epoch(&mut world)])
+    });
+    let is_right =
+        |(found, (_, sound)): &(&(_, [String; 3]), (_, &str))| found.1 == [*sound, "22003", *sound];
+    let wrong: Vec<_> = found.iter().zip(VIEWS).filter(|it| !is_right(it)).map(|it| it.0).collect();
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+fn a_row_that_a_filter_rejects_cannot_fail() {
+    let [recent, minute] =
+        ["ts", "date_trunc('minute', ts)"].map(|ts| format!("{ts} > now() - interval '5 minutes'"));
+    for (query, sound) in [
+        (format!("SELECT x FROM f WHERE {recent} AND x * x > 0"), "2"),
+        (format!("SELECT x FROM f WHERE {recent} AND 9 / (k - 9) < 0"), "2"),
+        (format!("SELECT sum(x * x) FROM f WHERE {minute}"), "4"),
+        (format!("SELECT sum(x * x) FILTER (WHERE {minute}) FROM f"), "4"),
+        (format!("SELECT count(*) FROM f WHERE {minute} AND 9 / (k - 9) < 0"), "1"),
+        (format!("SELECT x * x AS square, count(*) FROM f WHERE {minute} GROUP BY 1"), "4 1"),
+        ("SELECT y * y AS square, count(*) FROM f WHERE k = 1 GROUP BY 1".into(), "4 1"),
+    ] {
+        let mut world = world();
+        world.create_view("v", &query);
+        assert_eq!(after_epoch(&mut world), sound, "{query}");
+    }
+}
