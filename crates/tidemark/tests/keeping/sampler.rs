@@ -89,7 +89,7 @@ pub async fn write(client: &Client, round: i64) {
     run(client, writes).await;
 }
 
-async fn answer(client: &Client, sql: &str) -> Vec<String> {
+pub async fn answer(client: &Client, sql: &str) -> Vec<String> {
     let mut answer = rows(client, sql).await.unwrap_or_else(|error| {
         vec![format!("ERROR {}", error.code().unwrap_or_else(|| panic!("{error:?}")).code())]
     });
