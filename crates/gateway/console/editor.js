@@ -1,24 +1,29 @@
-// The SQL editor. Its text and its last answer outlive a visit to another page.
+// The SQL editor. Its text and its last answer outlive a visit to another page, but not a login.
 
 import { card, fill, h } from "./dom.js";
 import { counted, duration } from "./format.js";
-import { poll, quoted, select, send } from "./session.js";
+import { events, poll, quoted, select, send } from "./session.js";
 import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
 
 const text = h("textarea", { "aria-label": "SQL", spellcheck: "false", rows: 9 });
 const button = h("button", { class: "primary", click: toggle }, "Run");
-const status = h(
-  "span",
-  { class: "faint", role: "status" },
-  "Ctrl+Enter runs the selection, or all.",
-);
+const status = h("span", { class: "faint", role: "status" });
 const output = h("div", { class: "stack" });
 /** @type {AbortController | undefined} */
 let running;
 
-text.value = "SELECT * FROM system.nodes";
+/** Leaves nothing of one role's work for the next. */
+function clear() {
+  running?.abort();
+  text.value = "SELECT * FROM system.nodes";
+  fill(status, "Ctrl+Enter runs the selection, or all.");
+  fill(output);
+}
+
+clear();
+events.addEventListener("locked", clear);
 text.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
   event.preventDefault();

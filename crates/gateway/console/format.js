@@ -21,6 +21,7 @@ export function duration(seconds) {
 
 /** @param {number} size */
 export function bytes(size) {
+  if (!Number.isFinite(size)) return NONE;
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, size)) / 10));
   const value = size / 1024 ** power;
   return `${value < 100 ? compact(value) : count(value)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;

@@ -24,6 +24,9 @@ const PAGES = new Map([
 
 const tabs = h("nav");
 const epoch = h("span", { class: "epoch" });
+const role = h("span", { class: "faint" });
+// The login is kept only in the page, so it goes with a reload, as does all that it has read.
+const logOut = h("button", { class: "link", click: () => location.reload() }, "Log out");
 const banner = h("p", { class: "error", role: "alert", hidden: true });
 const page = h("main", { class: "stack" });
 let visit = new AbortController();
@@ -52,7 +55,10 @@ function show() {
   fill(tabs, ...links);
   fill(page, ...(PAGES.get(name)?.(signal, detail) ?? []));
   poll(signal, async () => {
-    const [row] = await select("SELECT current_epoch()", { id: Number }, signal);
+    const sql = "SELECT current_epoch(), current_user";
+    const [row] = await select(sql, { id: Number, user: String }, signal);
+    fill(role, row?.user ?? null);
+    logOut.hidden = !hasTried;
     fill(epoch, `epoch ${count(row?.id ?? Number.NaN)}`);
   });
 }
@@ -79,6 +85,8 @@ function askForPassword() {
     h("button", { class: "primary" }, "Log in"),
   );
   fill(epoch);
+  fill(role);
+  logOut.hidden = true;
   fill(page, form);
   password.focus();
 }
@@ -98,5 +106,6 @@ const brand = h(
   h("img", { src: "console/icon.svg", alt: "" }),
   "Tidemark",
 );
-fill(document.body, h("header", {}, brand, tabs, epoch), banner, page);
+logOut.hidden = true;
+fill(document.body, h("header", {}, brand, tabs, epoch, role, logOut), banner, page);
 show();

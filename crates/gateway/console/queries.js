@@ -1,16 +1,19 @@
-// The statements that are running, and the exchange that carries their rows and the epochs'.
+// The running statements, the connections, and the exchange that carries queries and epochs.
 
-import { badge, card, figures, h } from "./dom.js";
+import { badge, card, figures, fill, h } from "./dom.js";
 import { restMs } from "./fleet.js";
 import { bytes, count, duration, sum } from "./format.js";
 import { nodeLink } from "./nodes.js";
-import { now, poll, select } from "./session.js";
+import { now, poll, result, select } from "./session.js";
 import { table } from "./table.js";
 
 /** It is written as the node lists it, so that it can be left out. */
 const QUERIES =
   "SELECT node_id, state, EXTRACT(EPOCH FROM started_at), sql, stages, finished_tasks, " +
-  "exchanged_rows, exchanged_bytes FROM system.queries";
+  "exchanged_rows, exchanged_bytes, user_name, pid FROM system.queries";
+const CONNECTIONS = `SELECT pid, node_id, usename, application_name, protocol, state,
+  EXTRACT(EPOCH FROM state_change), query FROM pg_stat_activity
+  WHERE pid <> pg_backend_pid() AND state IS NOT NULL`;
 const EXCHANGE = `SELECT node_id, open_channels, retained_bytes, buffered_bytes, peak_buffered_bytes,
   blocks_sent, blocks_resent, duplicates_dropped FROM system.exchange`;
 
@@ -25,8 +28,10 @@ const readQueries = (signal) =>
       sql: String,
       stages: Number,
       tasks: Number,
-      rows: Number,
-      moved: Number,
+      rows: parseFloat,
+      moved: parseFloat,
+      user: String,
+      pid: Number,
     },
     signal,
   );
@@ -48,10 +53,56 @@ const readExchange = (signal) =>
     signal,
   );
 
-function queryTable() {
+/** @param {AbortSignal} signal */
+const readConnections = (signal) =>
+  select(
+    CONNECTIONS,
+    {
+      pid: Number,
+      node: Number,
+      user: String,
+      application: String,
+      protocol: String,
+      state: String,
+      changed: Number,
+      sql: String,
+    },
+    signal,
+  );
+
+/** @typedef {(label: string, verb: "cancel" | "terminate", pid: number) => Node} Stopper */
+
+/** @param {Stopper} stopper */
+function connectionTable(stopper) {
+  /** @type {import("./table.js").Column<Awaited<ReturnType<typeof readConnections>>[number]>[]} */
+  const columns = [
+    { name: "Pid", value: (it) => it.pid, cell: (it) => String(it.pid) },
+    { name: "Node", value: (it) => it.node, cell: (it) => nodeLink(it.node) },
+    { name: "Role", value: (it) => it.user },
+    { name: "Client", value: (it) => `${it.application} ${it.protocol}` },
+    { name: "State", value: (it) => it.state },
+    {
+      name: "For",
+      value: (it) => -it.changed,
+      cell: (it) => duration(Math.max(0, now() - it.changed)),
+    },
+    { name: "Last statement", value: (it) => it.sql, cell: (it) => h("code", {}, it.sql) },
+    {
+      name: "Stop",
+      value: (it) => it.state,
+      cell: (it) => it.state === "active" && stopper("Stop", "cancel", it.pid),
+    },
+    { name: "End", value: () => "", cell: (it) => stopper("Disconnect", "terminate", it.pid) },
+  ];
+  return table(columns, { empty: "Nobody else is connected.", pageRows: 20 });
+}
+
+/** @param {Stopper} stopper */
+function queryTable(stopper) {
   /** @type {import("./table.js").Column<Awaited<ReturnType<typeof readQueries>>[number]>[]} */
   const columns = [
     { name: "Node", value: (it) => it.node, cell: (it) => nodeLink(it.node) },
+    { name: "Role", value: (it) => it.user },
     { name: "State", value: (it) => it.state, cell: (it) => badge(it.state) },
     { name: "Statement", value: (it) => it.sql, cell: (it) => h("code", {}, it.sql) },
     { name: "Stages", value: (it) => it.stages },
@@ -63,6 +114,7 @@ function queryTable() {
       value: (it) => -it.started,
       cell: (it) => duration(Math.max(0, now() - it.started)),
     },
+    { name: "Action", value: () => "", cell: (it) => stopper("Stop", "cancel", it.pid) },
   ];
   return table(columns, {
     empty: "No statement is running.",
@@ -89,12 +141,26 @@ function exchangeTable() {
 
 /** @param {AbortSignal} signal */
 export function queriesPage(signal) {
-  const [totals, statements, exchanges] = [figures(), queryTable(), exchangeTable()];
+  const refusal = h("p", { class: "error", role: "alert", hidden: true });
+  /** @type {Stopper} */
+  const stopper = (label, verb, pid) => {
+    const click = async () => {
+      const sent = result(`SELECT pg_${verb}_backend(${pid})`, signal);
+      const message = await sent.then(() => "").catch((error) => error.message);
+      refusal.hidden = !message;
+      fill(refusal, message);
+    };
+    // A table keeps a cell that looks the same, so the title must tell the buttons apart.
+    return h("button", { class: "link", title: `Connection ${pid}`, click }, label);
+  };
+  const [totals, exchanges] = [figures(), exchangeTable()];
+  const [statements, connections] = [queryTable(stopper), connectionTable(stopper)];
   poll(signal, async () => {
     const queries = (await readQueries(signal)).filter((query) => query.sql !== QUERIES);
     const nodes = await readExchange(signal);
     const queued = queries.filter((query) => query.state === "queued").length;
     statements.show(queries);
+    connections.show(await readConnections(signal));
     exchanges.show(nodes);
     totals.show([
       ["Running", count(queries.length - queued), "statements"],
@@ -106,7 +172,9 @@ export function queriesPage(signal) {
   });
   return [
     totals.element,
+    refusal,
     card("Statements", statements.filter, statements.element),
+    card("Connections", connections.filter, connections.element),
     card("Exchange, of queries and epochs", exchanges.filter, exchanges.element),
   ];
 }

@@ -120,7 +120,7 @@ export function viewPage(signal, name) {
     error.hidden = !!view && !view.error;
     fill(error, view ? view.error : "There is no such view.");
     if (!view) return;
-    sampleCost(view.lastCpu);
+    if (!Number.isNaN(view.lastCpu)) sampleCost(view.lastCpu);
     totals.show([
       [
         "State",

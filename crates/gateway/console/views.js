@@ -9,7 +9,10 @@ import { table } from "./table.js";
 
 const BRIEF = ["View", "Rows", "CPU, in all"];
 
-/** Times are in seconds. @param {AbortSignal} signal */
+/**
+ * Times are in seconds. The figures of a view that the role may not read are NaN.
+ * @param {AbortSignal} signal
+ */
 export const readViews = (signal) =>
   select(
     `SELECT name, state, error, row_count, state_bytes, cpu_ms / 1000.0, last_cpu_ms / 1000, progress
@@ -18,10 +21,10 @@ export const readViews = (signal) =>
       name: String,
       state: String,
       error: String,
-      rows: Number,
-      size: Number,
-      cpu: Number,
-      lastCpu: Number,
+      rows: parseFloat,
+      size: parseFloat,
+      cpu: parseFloat,
+      lastCpu: parseFloat,
       progress: parseFloat,
     },
     signal,
@@ -55,7 +58,7 @@ export function viewTable(isBrief) {
   const list = table(chosen, { empty, by: "CPU, in all", isFalling: true, pageRows: 200 });
   /** @param {View[]} views */
   const show = (views) => {
-    mostCpu = most(views.map((view) => view.cpu));
+    mostCpu = most(views.map((view) => view.cpu || 0));
     list.show(isBrief ? views.toSorted((a, b) => b.cpu - a.cpu).slice(0, 5) : views);
   };
   return { ...list, show };

@@ -159,6 +159,28 @@ test("a running query is listed until it is cancelled", async (context) => {
   await page.getByText("No statement is running.").waitFor();
 });
 
+test("the Stop button ends a statement of another connection", async (context) => {
+  const page = await open(context, `${url}/#/queries`);
+  const answer = post(page, "SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < 0");
+  await card(page, "Connections").getByText("c.i < 0").waitFor();
+  const row = card(page, "Statements").getByRole("row", { name: /c\.i < 0/ });
+  await row.getByRole("button", { name: "Stop" }).click();
+  assert.equal((await answer).error.code, "57014");
+});
+
+test("the next role sees nothing of the last one's work", async (context) => {
+  const page = await open(context, `${url}/#/sql`, "for a test", "ann");
+  await run(page, "SELECT 'private'");
+  await page.locator("header").getByText("ann", { exact: true }).waitFor();
+  await post(page, "ALTER ROLE ann PASSWORD 'another'");
+  await page.getByLabel("Password").fill(password);
+  await page.keyboard.press("Enter");
+  assert.doesNotMatch(await page.getByRole("textbox", { name: "SQL" }).inputValue(), /private/);
+  assert.equal(await page.getByText("private").count(), 0);
+  await page.getByRole("button", { name: "Log out" }).click();
+  await page.getByLabel("Password").waitFor();
+});
+
 test("one node that is down stands out among 600", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   // The node still answers each query, over made-up tables of the fleet's size.
