@@ -1,6 +1,10 @@
 //! Listening for clients, a bound on their sockets, and the start of TLS.
+//!
+//! A port that runs out of sockets closes the one that has waited longest for its client to log in or
+//! to send a request, so that silent strangers cannot keep anyone out.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -15,11 +19,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::idle::Deadline;
+
 /// How many connections may wait to be accepted. All clients of a failed node come at once.
 const MAX_BACKLOG: u32 = 4096;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
-/// How long a client may take to show whether it speaks TLS, and to finish the handshake.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
+/// A client has this long to log in, however many others are waiting.
+const LEAST_TIME_TO_LOG_IN: Duration = Duration::from_secs(2);
+const MAKE_ROOM_EVERY: Duration = Duration::from_millis(20);
 
 /// Every port offers TLS, and those that are not on loopback refuse clients without it.
 #[derive(Clone)]
@@ -60,6 +67,8 @@ pub struct Acceptor {
     needs_tls: bool,
     /// Each has a task, so that a slow client holds up no other.
     starting: JoinSet<Option<Socket>>,
+    /// Of every open socket, and of some that have closed.
+    deadlines: Vec<Deadline>,
 }
 
 /// A client's socket, with what its protocol knows of the client.
@@ -67,6 +76,8 @@ pub struct Socket<T = ()> {
     stream: Stream,
     identity: Option<Arc<Identity>>,
     needs_tls: bool,
+    pub address: SocketAddr,
+    pub deadline: Deadline,
     pub peer: T,
     _place: OwnedSemaphorePermit,
 }
@@ -89,15 +100,16 @@ impl Acceptor {
         let is_loopback = listener.local_addr().is_ok_and(|at| at.ip().is_loopback());
         let needs_tls = tls.as_ref().is_some_and(|tls| tls.is_required_on_loopback || !is_loopback);
         let places = Arc::new(Semaphore::new(max_sockets));
-        Self { listener, places, protocol, tls, needs_tls, starting: JoinSet::new() }
+        let (starting, deadlines) = Default::default();
+        Self { listener, places, protocol, tls, needs_tls, starting, deadlines }
     }
 
     /// The next socket, past its handshake if the client begins with one. Dropping the future loses
     /// nothing.
     pub async fn next(&mut self) -> Socket {
         loop {
-            let (stream, _place) = tokio::select! {
-                accepted = accept(&self.listener, &self.places) => accepted,
+            let (stream, address, _place) = tokio::select! {
+                accepted = accept(&self.listener, &self.places, &self.deadlines) => accepted,
                 Some(started) = self.starting.join_next() => match started {
                     Ok(Some(socket)) => return socket,
                     Ok(None) | Err(_) => continue,
@@ -105,12 +117,24 @@ impl Acceptor {
             };
             let identity = self.tls.as_ref().map(|tls| tls.identity.read().clone());
             let (stream, needs_tls) = (Stream::Plain(stream), self.needs_tls);
-            let socket = Socket { stream, identity, needs_tls, peer: (), _place };
+            let deadline = Deadline::new();
+            if self.deadlines.len() == self.deadlines.capacity() {
+                self.deadlines.retain(Deadline::is_shared);
+                self.deadlines.reserve(self.deadlines.len());
+            }
+            self.deadlines.push(deadline.clone());
+            let socket =
+                Socket { stream, identity, needs_tls, address, deadline, peer: (), _place };
             if !socket.can_start_tls() {
                 return socket;
             }
-            let start = timeout(HANDSHAKE_LIMIT, socket.follow_client(self.protocol));
-            self.starting.spawn(async { start.await.ok()?.ok() });
+            let (passed, start) = (socket.deadline.passed(), socket.follow_client(self.protocol));
+            self.starting.spawn(async {
+                tokio::select! {
+                    started = start => started.ok(),
+                    () = passed => None,
+                }
+            });
         }
     }
 }
@@ -119,17 +143,39 @@ impl Acceptor {
 async fn accept(
     listener: &TcpListener,
     places: &Arc<Semaphore>,
-) -> (TcpStream, OwnedSemaphorePermit) {
-    let place = places.clone().acquire_owned().await.expect("it is never closed");
+    deadlines: &[Deadline],
+) -> (TcpStream, SocketAddr, OwnedSemaphorePermit) {
+    let place = loop {
+        if places.available_permits() == 0 {
+            make_room(deadlines);
+        }
+        if let Ok(place) = timeout(MAKE_ROOM_EVERY, places.clone().acquire_owned()).await {
+            break place.expect("it is never closed");
+        }
+    };
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => {
+            Ok((stream, address)) => {
                 let _ = stream.set_nodelay(true);
-                return (stream, place);
+                return (
+                    stream,
+                    SocketAddr::new(address.ip().to_canonical(), address.port()),
+                    place,
+                );
             }
             Err(error) => tracing::warn!(%error, "cannot accept a connection"),
         }
         tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+    }
+}
+
+fn make_room(deadlines: &[Deadline]) {
+    let open = deadlines.iter().filter(|deadline| deadline.is_shared());
+    let waiting = open.filter_map(|deadline| Some((deadline.used()?, deadline)));
+    if let Some((used, longest)) = waiting.max_by_key(|(used, _)| *used)
+        && used >= LEAST_TIME_TO_LOG_IN
+    {
+        longest.set(Duration::ZERO);
     }
 }
 
@@ -171,8 +217,8 @@ impl Socket {
     }
 
     pub fn with<T>(self, peer: T) -> Socket<T> {
-        let Self { stream, identity, needs_tls, _place, .. } = self;
-        Socket { stream, identity, needs_tls, peer, _place }
+        let Self { stream, identity, needs_tls, address, deadline, _place, .. } = self;
+        Socket { stream, identity, needs_tls, address, deadline, peer, _place }
     }
 }
 

@@ -20,6 +20,8 @@ use tidemark_net::{Lane, Request, Service};
 use tidemark_node::Node;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::Shared;
+
 /// Longer than an election in the meta group, which therefore delays no write.
 pub const TERM: Duration = Duration::from_secs(5);
 /// A lease that is in use is renewed this often, in the background.
@@ -69,7 +71,7 @@ impl Lease {
     }
 }
 
-/// Asks a node to learn the current catalog.
+/// Asks a node to learn the current catalog, and to end the work of roles that are gone.
 #[derive(Serialize, Deserialize)]
 struct Changed;
 
@@ -79,11 +81,14 @@ impl Request for Changed {
     type Reply = ();
 }
 
-pub fn hear_of_changes(node: &Arc<Node>) {
-    let weak = Arc::downgrade(node);
-    node.net().serve(move |_, Changed| {
-        let node = weak.upgrade();
-        async move { node.ok_or_else(crate::shutting_down)?.catalog().await.map(|_| ()) }
+pub fn hear_of_changes(shared: &Arc<Shared>) {
+    let weak = Arc::downgrade(shared);
+    shared.node.net().serve(move |_, Changed| {
+        let shared = weak.upgrade();
+        async move {
+            let shared = shared.ok_or_else(crate::shutting_down)?;
+            shared.node.catalog().await.map(|_| shared.sweep())
+        }
     });
 }
 

@@ -4,12 +4,14 @@
 //! and settings, is in `connection`, which turns statements into calls on the node and the engine.
 
 mod accept;
+mod admission;
 mod connection;
 mod copy;
 mod flight;
 mod freshness;
 mod http;
 mod idle;
+mod interrupt;
 mod lease;
 mod login;
 mod metrics;
@@ -63,7 +65,7 @@ struct Shared {
     logins: login::Logins,
     lease: Arc<lease::Lease>,
     places: places::Ports,
-    clients: postgres::Registry,
+    parking: connection::Parking,
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
     tasks: TaskTracker,
@@ -78,7 +80,6 @@ impl Gateway {
         let sql = bind(&config.sql, "SQL").await?;
         let http = bind(&config.http, "HTTP").await?;
         let flight = bind(&config.flight, "Flight SQL").await?;
-        lease::hear_of_changes(&node);
         let closed = CancellationToken::new();
         let shared = Arc::new(Shared {
             node,
@@ -87,7 +88,7 @@ impl Gateway {
             logins: login::Logins::new(config.password.as_deref())?,
             lease: lease::Lease::new(),
             places: places::Ports::of_process(),
-            clients: Default::default(),
+            parking: connection::Parking::new(),
             metrics: Default::default(),
             feeds: Default::default(),
             tasks: TaskTracker::new(),
@@ -95,6 +96,8 @@ impl Gateway {
             closed,
         });
         let addresses = (sql.local_addr()?, http.local_addr()?, flight.local_addr()?);
+        lease::hear_of_changes(&shared);
+        shared.spawn(admission::keep_sweeping(shared.clone()));
         shared.spawn(postgres::listen(sql, shared.clone()));
         shared.spawn(freshness::watch(shared.clone()));
         shared.spawn(http::listen(http, shared.clone()));

@@ -35,6 +35,7 @@ pub struct Counter(AtomicU64);
 pub struct Metrics {
     pub statements: Counter,
     pub errors: Counter,
+    pub failed_logins: Counter,
     pub writes: Counter,
     pub rows_written: Counter,
     pub rows_returned: Counter,
@@ -90,6 +91,11 @@ impl Page {
         let counters = [
             ("tidemark_statements_total", "Statements run", &metrics.statements),
             ("tidemark_errors_total", "Errors sent to clients", &metrics.errors),
+            (
+                "tidemark_failed_logins_total",
+                "Logins refused for a wrong password, or after too many",
+                &metrics.failed_logins,
+            ),
             ("tidemark_writes_total", "Writes acknowledged, repeats included", &metrics.writes),
             ("tidemark_rows_written_total", "Rows in those writes", &metrics.rows_written),
             ("tidemark_rows_returned_total", "Rows sent to clients", &metrics.rows_returned),
@@ -111,7 +117,7 @@ impl Page {
         self.put(
             "tidemark_connections",
             "Open PostgreSQL connections",
-            shared.clients.count() as f64,
+            shared.places.postgres.taken() as f64,
         );
         self.put(
             "tidemark_unsaved_write_bytes",

@@ -17,7 +17,7 @@ use tidemark_catalog::access::{Privilege, Rights, User};
 use tidemark_catalog::{Column, ColumnType, Relation};
 use tidemark_node::{Changes, Node, Snapshot};
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Shared;
 use crate::connection::offload;
@@ -29,6 +29,11 @@ use crate::value::{ColumnWriter, Zone};
 const SHARED_FOR: Duration = Duration::from_secs(2);
 /// unless its earlier epochs take more than this.
 const SHARED_BYTES: usize = 8 << 20;
+
+/// A subscriber that has waited this long for an epoch asks whether its node is still in touch,
+const ASK_AFTER: Duration = Duration::from_secs(2);
+/// and fails if it is not told in this time, which is longer than an election takes.
+const ANSWER_WITHIN: Duration = Duration::from_secs(6);
 
 /// The feeds that have subscribers, by their view's name.
 #[derive(Default)]
@@ -74,6 +79,7 @@ impl Subscription {
     ) -> Result<Self> {
         let view = snapshot.catalog.find(name)?;
         shared.authorize(&user, |rights| rights.check(view, Privilege::Select)).await?;
+        shared.authorize(&user, |rights| rights.check_all_rows(view)).await?;
         let view = readable(snapshot, name)?;
         let mut feeds = shared.feeds.0.lock();
         feeds.retain(|_, feed| feed.strong_count() > 0);
@@ -110,6 +116,15 @@ impl Subscription {
     }
 
     async fn advance(&mut self) -> Result<Arc<Delta>> {
+        let node = self.shared.node.clone();
+        tokio::select! {
+            biased;
+            delta = self.next_delta() => delta,
+            error = lose_touch(&node) => Err(error),
+        }
+    }
+
+    async fn next_delta(&mut self) -> Result<Arc<Delta>> {
         let epoch = self.last.next();
         self.shared.node.hear_of(epoch).await?;
         let cell = {
@@ -130,6 +145,7 @@ impl Subscription {
         // An error can quote values too, so it is not told before the right to read is checked.
         let check = |rights: &Rights| {
             let mut views = delta.iter().flat_map(|delta| &delta.views).chain([&self.view]);
+            rights.check_all_rows(&self.view)?;
             views.try_for_each(|view| rights.check(view, Privilege::Select))
         };
         self.shared.authorize(&self.user, check).await?;
@@ -138,6 +154,17 @@ impl Subscription {
         (self.last, self.least_time) = (epoch, delta.least_time);
         self.view = delta.views[1].clone();
         Ok(delta.clone())
+    }
+}
+
+/// Resolves if the node cannot confirm the current epoch. Silence would look like a quiet view.
+async fn lose_touch(node: &Node) -> Error {
+    loop {
+        sleep(ASK_AFTER).await;
+        if !matches!(timeout(ANSWER_WITHIN, node.catalog()).await, Ok(Ok(_))) {
+            return Code::RETRY
+                .error("this node is out of touch with the cluster; resume on another");
+        }
     }
 }
 

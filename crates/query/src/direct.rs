@@ -9,7 +9,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, TableScan, Values};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, Result, stop};
 use tidemark_sql::batch::batch_of;
 use tidemark_sql::{compile, error, evaluate_constant};
 
@@ -145,7 +145,11 @@ fn rows_of(
                 let kept = predicate.evaluate(&rows)?.into_array(rows.num_rows())?;
                 Ok(filter_record_batch(&rows, kept.as_boolean())?)
             };
-            (rows.map(move |rows| keep(rows?).map_err(error)).boxed(), schema)
+            (
+                rows.map(move |rows| stop::check().and_then(|()| keep(rows?).map_err(error)))
+                    .boxed(),
+                schema,
+            )
         }
         LogicalPlan::Projection(projection) => {
             let uses: Vec<_> = projection.expr.iter().collect();
@@ -164,7 +168,7 @@ fn rows_of(
                     rows.num_rows(),
                 )
             };
-            (rows.map(move |rows| project(rows?)).boxed(), schema)
+            (rows.map(move |rows| stop::check().and_then(|()| project(rows?))).boxed(), schema)
         }
         LogicalPlan::Limit(limit) => {
             let (skip, fetch) = window(limit).ok_or_else(|| Error::internal("an unknown limit"))?;

@@ -5,6 +5,8 @@
 //! share threads of still lower priority, and are admitted in order of arrival, lookups apart from
 //! scans: first as queries on their gateway, and then as tasks on each node.
 //!
+//! `turns` keeps long scans from filling those queues' slots, and `stopping` from taking all the threads.
+//!
 //! A scan that is joined with other tables may turn out to read only a few keys. So if it would have
 //! to wait it first runs *on trial*, from a queue of its own, until it comes to a wide stage.
 
@@ -22,18 +24,19 @@ use datafusion::physical_plan::execute_stream_partitioned;
 use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidemark_base::Result;
+use tidemark_base::{Result, Stop};
 use tidemark_catalog::Kind;
 use tidemark_node::{Node, Snapshot};
 use tidemark_sql::{counted_set, error, ordered_set};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
 use crate::plan::{percentile, simplify};
 use crate::run::{Context, failure_of, task_failed};
 use crate::tables::{Source, visit};
+use crate::turns::Turns;
 use crate::{Rows, metering, packing, prune, stopping};
 
 /// A query that reads no more rows than this is cheap, whatever it does with them.
@@ -132,7 +135,7 @@ pub(crate) struct Lanes {
     cheap: Lane,
     lookups: Lane,
     scans: Lane,
-    trials: Arc<Semaphore>,
+    pub(crate) trials: Turns,
     runtimes: Vec<Runtime>,
 }
 
@@ -147,8 +150,10 @@ pub(crate) struct Lane {
     /// For fragments, on all of the lane's threads or on one.
     parallel: SessionState,
     serial: SessionState,
-    slots: Arc<Semaphore>,
-    task_slots: Semaphore,
+    /// Cheap queries wait for nothing, and so have none.
+    pub(crate) turns: Option<Turns>,
+    /// Tasks wait for nothing that needs one of these, so each of them ends.
+    pub(crate) task_turns: Option<Turns>,
 }
 
 impl Lanes {
@@ -169,11 +174,15 @@ impl Lanes {
         let scans = (affordable / partitions).clamp(2, 2 + cores / 8);
         // Each thread keeps some of what it frees, which a small node cannot afford many times.
         let background = runtime("query-scan", cores.min(affordable).max(2), BACKGROUND_NICENESS)?;
+        let turns = |slots| Turns::new(slots, node.query_budget(), foreground.handle());
+        let queued = |partitions, slots| {
+            Lane::new(&background, &environment, partitions, Some([slots; 2].map(turns)))
+        };
         Ok(Self {
-            cheap: Lane::new(&foreground, &for_cheap, 1, Semaphore::MAX_PERMITS),
-            lookups: Lane::new(&background, &environment, partitions.min(4), 2 * cores),
-            scans: Lane::new(&background, &environment, partitions, scans),
-            trials: Arc::new(Semaphore::new(scans * TRIALS_PER_SCAN)),
+            cheap: Lane::new(&foreground, &for_cheap, 1, None),
+            lookups: queued(partitions.min(4), 2 * cores),
+            scans: queued(partitions, scans),
+            trials: turns(scans * TRIALS_PER_SCAN),
             runtimes: vec![foreground, background],
         })
     }
@@ -184,10 +193,6 @@ impl Lanes {
             Class::Lookup => &self.lookups,
             Class::Scan => &self.scans,
         }
-    }
-
-    pub(crate) async fn admit_on_trial(&self) -> Option<OwnedSemaphorePermit> {
-        self.trials.clone().acquire_owned().await.ok()
     }
 }
 
@@ -202,7 +207,7 @@ impl Lane {
         runtime: &Runtime,
         environment: &Arc<RuntimeEnv>,
         partitions: usize,
-        slots: usize,
+        turns: Option<[Turns; 2]>,
     ) -> Self {
         let mut config = SessionConfig::new().with_target_partitions(partitions);
         let options = config.options_mut();
@@ -210,7 +215,7 @@ impl Lane {
         options.execution.skip_physical_aggregate_schema_check = true;
         // Every sort takes this at once, and any number of cheap queries may run.
         options.execution.sort_spill_reservation_bytes =
-            if slots == Semaphore::MAX_PERMITS { 64 << 10 } else { 2 << 20 };
+            if turns.is_none() { 64 << 10 } else { 2 << 20 };
         options.optimizer.hash_join_single_partition_threshold = SHARED_BUILD_BYTES;
         // No scan of ours takes filters while it runs.
         options.optimizer.enable_join_dynamic_filter_pushdown = false;
@@ -242,6 +247,7 @@ impl Lane {
         parallel.config_mut().options_mut().optimizer.join_reordering = false;
         let mut serial = parallel.clone();
         serial.config_mut().options_mut().execution.target_partitions = 1;
+        let (turns, task_turns) = turns.map(|[queries, tasks]| (queries, tasks)).unzip();
         Self {
             threads: runtime.handle().clone(),
             partitions,
@@ -250,31 +256,33 @@ impl Lane {
             state,
             parallel,
             serial,
-            slots: Arc::new(Semaphore::new(slots)),
-            task_slots: Semaphore::new(slots),
+            turns,
+            task_turns,
         }
     }
 
-    /// Runs work on the lane's threads, for as long as the returned future lives.
+    /// Runs work on the lane's threads, under the caller's signal to stop, for as long as the
+    /// returned future lives.
     pub(crate) fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let task = AbortOnDropHandle::new(self.threads.spawn(work));
+        let task =
+            AbortOnDropHandle::new(self.threads.spawn(stopping::under(Stop::current(), work)));
         async move { task.await.map_err(task_failed)? }
     }
 
     /// The same rows, made on a thread of their own and a little ahead of their consumer.
     pub(crate) fn detach(&self, mut rows: Rows) -> Rows {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
-        let task = self.threads.spawn(async move {
+        let task = self.spawn(async move {
             while let Some(batch) = rows.try_next().await? {
                 let _unwanted = sender.send(batch).await;
             }
             Ok(())
         });
         let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
-        batches.chain(failure_of(AbortOnDropHandle::new(task))).boxed()
+        batches.chain(failure_of(task)).boxed()
     }
 
     /// The rows of several streams, each of which gets a thread.
@@ -283,21 +291,6 @@ impl Lane {
             Ok([only]) => only,
             Err(all) => stream::select_all(all.into_iter().map(|rows| self.detach(rows))).boxed(),
         }
-    }
-
-    /// Waits for a task's turn. Tasks wait for nothing that needs one, so each turn ends.
-    pub(crate) async fn admit_task(&self) -> Option<SemaphorePermit<'_>> {
-        self.task_slots.acquire().await.ok()
-    }
-
-    /// Waits for a turn, which lasts until the permit is dropped.
-    pub(crate) async fn admit(&self) -> Option<OwnedSemaphorePermit> {
-        self.slots.clone().acquire_owned().await.ok()
-    }
-
-    /// A turn, if nobody is waiting for one.
-    pub(crate) fn admit_now(&self) -> Option<OwnedSemaphorePermit> {
-        self.slots.clone().try_acquire_owned().ok()
     }
 
     pub(crate) fn reservation(&self, purpose: &str) -> MemoryReservation {
@@ -335,9 +328,9 @@ impl Context {
         let task = &self.lane().task;
         let streams = async {
             let plan = packing::pack_group_keys(plan.clone())?;
-            let plan = stopping::guard_conditions(plan, &self.stop)?;
+            let plan = stopping::guard_conditions(plan)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
-            let physical = metering::meter_windows(stopping::yield_after_joins(physical)?, task)?;
+            let physical = metering::meter_windows(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())
         };
         Ok(streams.await.map_err(error)?.into_iter().map(|it| it.map_err(error).boxed()).collect())
@@ -347,7 +340,11 @@ impl Context {
 fn runtime(name: &str, threads: usize, niceness: i32) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).thread_stack_size(STACK_BYTES).enable_all();
-    Ok(builder.on_thread_start(move || lower_priority(niceness)).build()?)
+    let prepare = move || {
+        lower_priority(niceness);
+        stopping::prepare_thread();
+    };
+    Ok(builder.on_thread_start(prepare).build()?)
 }
 
 /// Only Linux gives each thread a priority of its own.

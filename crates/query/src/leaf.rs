@@ -22,7 +22,7 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, Result, stop};
 use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_sql::{error, external};
 
@@ -152,7 +152,7 @@ pub(crate) fn keeping(rows: Rows, kept: impl Send + 'static) -> Rows {
 /// Rows as DataFusion takes them, under these names.
 pub(crate) fn adapted(rows: Rows, schema: SchemaRef) -> SendableRecordBatchStream {
     let labels = schema.clone();
-    let rows = rows.map(move |batch| relabel(batch?, &labels));
+    let rows = rows.map(move |batch| stop::check().and_then(|()| relabel(batch?, &labels)));
     Box::pin(RecordBatchStreamAdapter::new(schema, rows.map_err(external)))
 }
 

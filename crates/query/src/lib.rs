@@ -14,6 +14,7 @@ mod direct;
 mod explain;
 mod lanes;
 mod leaf;
+mod loads;
 mod memory;
 mod metering;
 mod packing;
@@ -22,20 +23,22 @@ mod prune;
 mod registry;
 mod run;
 mod scan;
+mod sessions;
 mod stopping;
 mod system;
 mod tables;
 mod task;
+mod turns;
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::stream::BoxStream;
 use tidemark_base::{Budget, CatalogVersion, Code, NodeId, Result, env};
-use tidemark_catalog::access::User;
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_net::Request;
 use tidemark_node::{Node, Snapshot};
@@ -46,13 +49,21 @@ pub use tidemark_sql::{Action, Settings};
 use crate::explain::Explain;
 use crate::lanes::Lanes;
 use crate::registry::Registry;
+pub use crate::registry::excerpt;
+use crate::sessions::functions::{self, Signals};
+pub use crate::sessions::{
+    Client, Kept, OpenSession, Protocol, Rest, Session, Sessions, Standing, Working,
+};
 use crate::tables::Names;
-use crate::task::holdings::Holdings;
+use crate::task::holdings::{Holdings, Leases};
 use crate::task::pile::Piles;
 use crate::task::placement::Suspects;
 
 /// The most that the stages of all queries keep on a node's disk.
 const MAX_SPILLED_BYTES: usize = 64 << 30;
+/// About what a plan's operators and expressions take, with the syntax that they were bound from.
+const OPERATOR_BYTES: usize = 2048;
+const EXPRESSION_BYTES: usize = 512;
 
 /// A statement's rows. Dropping the stream stops the work everywhere.
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;
@@ -77,7 +88,32 @@ pub struct Prepared {
     zone: Zone,
     /// The start of its text, for `system.queries`.
     sql: Arc<str>,
-    user: User,
+    session: Session,
+    signals: Signals,
+    /// Whether it is a few constants, which take no time to compute.
+    is_trivial: bool,
+    /// Whether it reads or writes the progress of loads.
+    uses_ledger: bool,
+}
+
+impl Prepared {
+    /// About how much memory it takes to keep.
+    pub fn size_bytes(&self) -> usize {
+        let mut bytes = 0;
+        tables::visit(&self.plan, |node| {
+            bytes += OPERATOR_BYTES;
+            let _never_fails = node.apply_expressions(|expr| {
+                expr.apply(|expr| {
+                    bytes += EXPRESSION_BYTES;
+                    if let Expr::Literal(value, _) = expr {
+                        bytes += value.size();
+                    }
+                    Ok(TreeNodeRecursion::Continue)
+                })
+            });
+        });
+        bytes
+    }
 }
 
 /// One node's part in queries: it runs its clients' statements, and other nodes' fragments.
@@ -85,7 +121,9 @@ pub struct Engine {
     node: Arc<Node>,
     lanes: Lanes,
     registry: Arc<Registry>,
+    sessions: Arc<Sessions>,
     holdings: Holdings,
+    leases: Leases,
     piles: Piles,
     suspects: Suspects,
     spill_budget: Budget,
@@ -96,8 +134,10 @@ impl Engine {
         let lanes = Lanes::start(&node).unwrap_or_else(|error| env::halt(error));
         let engine = Arc::new(Self {
             registry: Registry::serve(node.net()),
+            sessions: Sessions::serve(&node),
             node,
             lanes,
+            leases: Leases::default(),
             holdings: Holdings::default(),
             piles: Piles::default(),
             suspects: Suspects::default(),
@@ -108,6 +148,10 @@ impl Engine {
         task::holdings::serve(&engine);
         task::pile::serve(&engine);
         engine
+    }
+
+    pub fn sessions(&self) -> &Arc<Sessions> {
+        &self.sessions
     }
 
     /// Answers a kind of call for as long as the engine lives.
@@ -126,17 +170,21 @@ impl Engine {
     pub fn prepare(
         &self,
         catalog: &Catalog,
-        statement: Statement,
+        mut statement: Statement,
         parameter_hints: &[Option<ColumnType>],
         settings: &Settings,
-        user: User,
+        session: Session,
     ) -> Result<Arc<Prepared>> {
-        let (sql, zone) = (registry::excerpt(&statement), settings.zone()?);
+        let (sql, zone) = (excerpt(&statement), settings.zone()?);
+        let signals = functions::extract(&mut statement, &session)?;
         let (explain, statement) = Explain::split(statement)?;
-        let mut names = Names(catalog, &user);
+        let mut names = Names(catalog, &session.client().user);
         let mut bound = tidemark_sql::bind(&statement, &mut names, parameter_hints, zone)?;
         if let Some(explain) = explain {
             explain.adapt(&mut bound)?;
+        }
+        for index in signals.columns(bound.columns.len()) {
+            bound.columns[index].data_type = ColumnType::Boolean;
         }
         let fields: Vec<Field> = match &bound.action {
             Action::Insert(table) => table.columns.iter().map(Column::field).collect(),
@@ -146,7 +194,10 @@ impl Engine {
             _ => bound.columns.iter().map(|it| it.field().with_nullable(true)).collect(),
         };
         let (reads, lists_catalog) = tables::read_by(&bound.plan);
+        let inserts_progress = matches!(&bound.action, Action::Insert(it) if it.is_load_ledger());
         Ok(Arc::new(Prepared {
+            is_trivial: explain.is_none() && run::is_trivial(&bound.plan),
+            uses_ledger: inserts_progress || reads.iter().any(|read| read.is_load_ledger()),
             needs_snapshot: bound.uses_epoch || lists_catalog || !reads.is_empty(),
             lists_catalog,
             action: bound.action,
@@ -159,7 +210,8 @@ impl Engine {
             explain,
             zone,
             sql,
-            user,
+            session,
+            signals,
         }))
     }
 
@@ -172,7 +224,7 @@ impl Engine {
         parameters: Vec<ScalarValue>,
         snapshot: Option<Arc<Snapshot>>,
     ) -> Rows {
-        run::start(self.clone(), prepared.clone(), &parameters, snapshot)
+        run::start(self.clone(), prepared.clone(), parameters, snapshot)
             .unwrap_or_else(|error| Box::pin(futures::stream::iter([Err(error)])))
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::{Arc, Weak};
 
+use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{NodeId, Timestamp, env};
@@ -23,6 +25,7 @@ pub(crate) struct Query {
     pub(crate) id: u64,
     pub(crate) sql: Arc<str>,
     pub(crate) user: User,
+    pub(crate) pid: i32,
     pub(crate) is_queued: bool,
     pub(crate) started_at: Timestamp,
     /// These two are filled in from `context` when the query is listed.
@@ -48,7 +51,7 @@ pub(crate) struct Entry {
     pub(crate) id: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct List;
 
 impl Request for List {
@@ -77,11 +80,13 @@ impl Registry {
     }
 
     pub(crate) fn enter(self: &Arc<Self>, prepared: &Prepared) -> Entry {
-        let (sql, user) = (prepared.sql.clone(), prepared.user.clone());
+        let (sql, session) = (prepared.sql.clone(), &prepared.session);
+        let (user, pid) = (session.client().user.clone(), session.pid());
         // Ids are shown as `bigint`.
         let id = env::random() >> 1;
         let ((stages, tally, context), started_at) = (Default::default(), Timestamp::now());
-        let query = Query { id, sql, user, is_queued: true, started_at, stages, tally, context };
+        let query =
+            Query { id, sql, user, pid, is_queued: true, started_at, stages, tally, context };
         self.0.lock().insert(id, query);
         Entry { registry: self.clone(), id }
     }
@@ -109,18 +114,22 @@ impl Drop for Entry {
 
 /// The queries of every node that answers.
 pub(crate) async fn list_everywhere(node: &Node) -> Vec<(NodeId, Query)> {
-    let ask = |id| async move {
-        node.net().call(id, List).await.into_iter().flatten().map(move |query| (id, query))
-    };
-    futures::future::join_all(node.live_nodes().into_iter().map(ask))
-        .await
-        .into_iter()
-        .flatten()
-        .collect()
+    let lists = ask_everywhere(node, List).await.into_iter();
+    lists.flat_map(|(id, queries)| queries.into_iter().map(move |query| (id, query))).collect()
+}
+
+/// The reply of every node that answers.
+pub(crate) async fn ask_everywhere<R: Request + Clone>(
+    node: &Node,
+    request: R,
+) -> Vec<(NodeId, R::Reply)> {
+    let ask = |id| node.net().call(id, request.clone()).map(move |reply| Some((id, reply.ok()?)));
+    let calls: Vec<_> = node.live_nodes().into_iter().map(ask).collect();
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 /// The start of a statement's text. The rest, which may be megabytes, is never printed.
-pub(crate) fn excerpt(statement: &impl std::fmt::Display) -> Arc<str> {
+pub fn excerpt(statement: &impl std::fmt::Display) -> Arc<str> {
     struct Start(String);
     impl Write for Start {
         fn write_str(&mut self, text: &str) -> std::fmt::Result {

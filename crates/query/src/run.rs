@@ -6,24 +6,25 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, Result, Stop};
 use tidemark_node::Snapshot;
+use tidemark_sql::batch::size_bytes;
 use tidemark_sql::{Action, Arguments};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::JoinError;
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::explain::{Explain, Stage};
 use crate::lanes::{Class, Lane, may_be_narrow};
 use crate::leaf::{keeping, relabel};
+use crate::loads::Confinement;
 use crate::registry::Entry;
 use crate::task::Tally;
-use crate::{Engine, Prepared, Rows, direct, plan};
+use crate::turns::Turn;
+use crate::{Engine, Kept, Prepared, Rows, direct, plan};
 
 /// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
 const MAX_ATTEMPTS: u32 = 4;
@@ -54,8 +55,6 @@ pub(crate) struct Context {
     pub(crate) tally: Mutex<Tally>,
     /// One of this node's replicas has failed it, so the next attempt reads through tasks.
     pub(crate) shuns_own_replicas: AtomicBool,
-    /// Says that its rows are no longer wanted.
-    pub(crate) stop: CancellationToken,
     is_frugal: AtomicBool,
     is_on_trial: AtomicBool,
     snapshot: Option<Arc<Snapshot>>,
@@ -68,7 +67,6 @@ impl Context {
         class: Class,
         snapshot: Option<Arc<Snapshot>>,
         explain: Option<Explain>,
-        stop: CancellationToken,
     ) -> Arc<Self> {
         let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
         Arc::new(Self {
@@ -80,7 +78,6 @@ impl Context {
             stages,
             tally,
             shuns_own_replicas,
-            stop,
             is_frugal,
             is_on_trial,
             snapshot,
@@ -130,24 +127,34 @@ pub(crate) fn task_failed(cause: JoinError) -> Error {
 /// What follows the batches that a task sent: nothing if it succeeded, so that a task that failed
 /// or panicked never looks like the end of its rows.
 pub(crate) fn failure_of(
-    task: impl Future<Output = Result<Result<()>, JoinError>>,
+    task: impl Future<Output = Result<()>>,
 ) -> impl Stream<Item = Result<RecordBatch>> {
-    stream::once(task).filter_map(|outcome| {
-        std::future::ready(outcome.map_err(task_failed).flatten().err().map(Err))
-    })
+    stream::once(task).filter_map(|outcome| std::future::ready(outcome.err().map(Err)))
+}
+
+/// Whether a plan is a few rows of constants and parameters, with nothing slower than a cast.
+pub(crate) fn is_trivial(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Values(rows) = plan else { return false };
+    let may_be_slow = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarFunction(call) => !matches!(call.name(), "cast" | "cast_in_zone" | "now"),
+            Expr::Literal(..) | Expr::Placeholder(_) | Expr::Cast(_) | Expr::Alias(_) => false,
+            _ => true,
+        })
+    };
+    rows.values.len() <= MAX_INLINE_ROWS
+        && rows.values.iter().flatten().all(|expr| matches!(expr.exists(may_be_slow), Ok(false)))
 }
 
 pub(crate) fn start(
     engine: Arc<Engine>,
     prepared: Arc<Prepared>,
-    parameters: &[ScalarValue],
+    parameters: Vec<ScalarValue>,
     snapshot: Option<Arc<Snapshot>>,
 ) -> Result<Rows> {
-    let (epoch, now) = match &snapshot {
-        Some(snapshot) => (snapshot.epoch, snapshot.pinned_at),
-        None if prepared.needs_snapshot => return Err(Error::internal("a query has no epoch")),
-        None => Default::default(),
-    };
+    if snapshot.is_none() && prepared.needs_snapshot {
+        return Err(Error::internal("a query has no epoch"));
+    }
     for (snapshot, relation) in
         snapshot.iter().flat_map(|it| prepared.reads.iter().map(move |read| (it, read)))
     {
@@ -156,32 +163,56 @@ pub(crate) fn start(
             return Err(error.clone());
         }
     }
-    let plan =
-        Arguments { parameters, epoch, now, zone: prepared.zone }.apply(prepared.plan.clone())?;
-    let plan = match plan {
-        LogicalPlan::Values(values)
-            if prepared.explain.is_none() && values.values.len() <= MAX_INLINE_ROWS =>
-        {
-            return Ok(stream::once(
-                async move { checked(&prepared, direct::constants(&values)?) },
-            )
-            .boxed());
-        }
-        plan => plan,
-    };
-    let is_direct = prepared.explain.is_none() && direct::applies(&plan);
-    let is_cheap = is_direct || prepared.explain == Some(Explain::Plan);
-    let (entry, class) = (engine.registry.enter(&prepared), Class::of(&plan, snapshot.as_deref()));
-    let class = if is_direct { Class::Cheap } else { class };
-    let stop = CancellationToken::new();
-    let context = Context::new(engine, entry.id, class, snapshot, prepared.explain, stop.clone());
+    if prepared.is_trivial
+        && !prepared.uses_ledger
+        && let LogicalPlan::Values(values) = applied(&prepared, &parameters, snapshot.as_deref())?
+    {
+        let rows = async move { checked(&prepared, direct::constants(&values)?) };
+        return Ok(stream::once(rows).boxed());
+    }
+    let (entry, result) = (engine.registry.enter(&prepared), prepared.session.open_result());
+    let interest = Interest { engine: engine.clone(), query: entry.id, stop: Stop::new() };
     let (sender, mut receiver) = mpsc::channel(RESULT_BATCHES);
-    let threads = context.lane().threads.clone();
-    let run =
-        Run { context, prepared, plan, is_direct, entry, sender, turn: None, has_sent: false };
-    let task = AbortOnDropHandle::new(threads.spawn(run.finish(!is_cheap)));
-    let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
-    Ok(keeping(batches.chain(failure_of(task)).boxed(), stop.drop_guard()))
+    let run = async move {
+        // Constants are folded here, which can take as long as any other expression.
+        let plan = applied(&prepared, &parameters, snapshot.as_deref())?;
+        Run::new(engine, prepared, plan, snapshot, entry, sender)?.finish_in_lane().await
+    };
+    let task = interest.stop.during(|| interest.engine.lanes.of(Class::Cheap).spawn(run));
+    // The client has a batch in hand until it asks for the next.
+    let mut in_hand: Option<Kept> = None;
+    let batches = stream::poll_fn(move |task| {
+        in_hand.take();
+        let next = std::task::ready!(receiver.poll_recv(task));
+        let (batch, kept) = next.unzip();
+        in_hand = kept;
+        std::task::Poll::Ready(batch.map(Ok))
+    });
+    Ok(keeping(batches.chain(failure_of(task)).boxed(), (interest, result)))
+}
+
+fn applied(
+    prepared: &Prepared,
+    parameters: &[ScalarValue],
+    snapshot: Option<&Snapshot>,
+) -> Result<LogicalPlan> {
+    let (epoch, now) = snapshot.map(|it| (it.epoch, it.pinned_at)).unwrap_or_default();
+    Arguments { parameters, epoch, now, zone: prepared.zone }.apply(prepared.plan.clone())
+}
+
+/// Stops a query on every node when it is dropped. The query's own tasks cannot be left to do so,
+/// since the threads that would drop them may be the ones that have to be stopped.
+struct Interest {
+    engine: Arc<Engine>,
+    query: u64,
+    stop: Stop,
+}
+
+impl Drop for Interest {
+    fn drop(&mut self) {
+        self.stop.raise();
+        self.engine.stop_tasks_of(self.query);
+    }
 }
 
 struct Run {
@@ -189,15 +220,43 @@ struct Run {
     prepared: Arc<Prepared>,
     plan: LogicalPlan,
     is_direct: bool,
+    confinement: Option<Confinement>,
     entry: Entry,
-    sender: mpsc::Sender<RecordBatch>,
-    turn: Option<OwnedSemaphorePermit>,
+    sender: mpsc::Sender<(RecordBatch, Kept)>,
+    turn: Option<Turn>,
     has_sent: bool,
 }
 
 impl Run {
-    async fn finish(mut self, needs_turn: bool) -> Result<()> {
-        if needs_turn {
+    fn new(
+        engine: Arc<Engine>,
+        prepared: Arc<Prepared>,
+        mut plan: LogicalPlan,
+        snapshot: Option<Arc<Snapshot>>,
+        entry: Entry,
+        sender: mpsc::Sender<(RecordBatch, Kept)>,
+    ) -> Result<Self> {
+        let confinement = Confinement::of(&prepared, &engine.node)?;
+        if let Some(confinement) = &confinement {
+            plan = confinement.filter(plan)?;
+        }
+        let is_direct = prepared.explain.is_none() && direct::applies(&plan);
+        let class = if is_direct { Class::Cheap } else { Class::of(&plan, snapshot.as_deref()) };
+        let context = Context::new(engine, entry.id, class, snapshot, prepared.explain);
+        let (turn, has_sent) = (None, false);
+        Ok(Self { context, prepared, plan, is_direct, confinement, entry, sender, turn, has_sent })
+    }
+
+    /// It is called on the threads of cheap queries.
+    async fn finish_in_lane(self) -> Result<()> {
+        match self.context.class {
+            Class::Cheap => self.finish().await,
+            _ => self.context.clone().lane().spawn(self.finish()).await,
+        }
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        if self.prepared.explain != Some(Explain::Plan) {
             self.queue().await;
         }
         self.entry.admit(&self.context);
@@ -221,17 +280,15 @@ impl Run {
 
     async fn queue(&mut self) {
         let Self { context, plan, turn, .. } = self;
-        *turn = context.lane().admit_now();
+        let Some(turns) = &context.lane().turns else { return };
+        *turn = turns.take_now();
         if turn.is_some() {
             return;
         }
         let is_on_trial = context.class == Class::Scan
             && context.snapshot().is_ok_and(|snapshot| may_be_narrow(plan, snapshot));
         context.is_on_trial.store(is_on_trial, Relaxed);
-        *turn = match is_on_trial {
-            true => context.engine.lanes.admit_on_trial().await,
-            false => context.lane().admit().await,
-        };
+        *turn = if is_on_trial { &context.engine.lanes.trials } else { turns }.wait().await;
     }
 
     /// A query that fails its trial keeps nothing while it waits, as hundreds may be waiting.
@@ -244,7 +301,9 @@ impl Run {
         self.context.is_on_trial.store(false, Relaxed);
         self.entry.requeue();
         self.turn = None;
-        self.turn = self.context.lane().admit().await;
+        if let Some(turns) = &self.context.lane().turns {
+            self.turn = turns.wait().await;
+        }
         self.entry.admit(&self.context);
         self.attempt().await
     }
@@ -276,8 +335,13 @@ impl Run {
     }
 
     async fn send(&mut self, batch: RecordBatch) -> Result<()> {
-        let batch = checked(&self.prepared, batch)?;
+        let Prepared { signals, session, action, .. } = &*self.prepared;
         self.has_sent = true;
+        let batch = signals.send(&self.context.engine.sessions, batch).await?;
+        let batch = checked(&self.prepared, batch)?;
+        self.confinement.iter().try_for_each(|it| it.check(action, &batch))?;
+        let kept = session.keep_rows(size_bytes(&batch))?;
+        let batch = (batch, kept);
         let Err(TrySendError::Full(batch)) = self.sender.try_send(batch) else { return Ok(()) };
         if self.turn.is_some()
             && tokio::time::timeout(IDLE_TURN, self.sender.reserve()).await.is_err()

@@ -12,7 +12,7 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::datasource::TableType;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
@@ -221,7 +221,9 @@ pub(crate) fn read_state(context: Arc<Context>, read: Arc<Read>, partitions: Vec
             Ok(())
         });
         let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
-        Ok::<_, Error>(batches.chain(crate::run::failure_of(reading)))
+        Ok::<_, Error>(batches.chain(crate::run::failure_of(
+            reading.map(|outcome| outcome.map_err(crate::run::task_failed).flatten()),
+        )))
     };
     stream::once(opened).try_flatten().boxed()
 }

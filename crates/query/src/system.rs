@@ -1,12 +1,13 @@
 //! The tables that describe the cluster, which are live, and the catalog, which is the epoch's.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, StringArray};
+use arrow::array::{AsArray, BooleanArray, RecordBatch, StringArray};
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{and, is_not_null, nullif, or};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::ColumnType::{self, BigInt, Int, Text, TimestampTz};
 use tidemark_catalog::access::{Privilege, Rights};
 use tidemark_catalog::{Catalog, Column, Kind, Relation, UTC};
@@ -15,15 +16,19 @@ use tidemark_sql::error;
 use tidemark_storage::{Test, Value};
 
 use crate::run::Context;
+use crate::sessions::activity;
 use crate::tables::schema_of;
 
 /// Stands for a text that the reader may not see, as in PostgreSQL's `pg_stat_activity`.
-const HIDDEN: &str = "<insufficient privilege>";
+pub(crate) const HIDDEN: &str = "<insufficient privilege>";
+/// The columns of `system.views` that do not depend on any rows.
+const PUBLIC_OF_VIEWS: [&str; 3] = ["name", "epoch", "cohort"];
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum System {
     Node(SystemTable),
     Queries,
+    Activity,
     Tables,
     Columns,
     ViewSources,
@@ -31,7 +36,7 @@ pub(crate) enum System {
     PgMatviews,
 }
 
-type Row = Vec<ScalarValue>;
+pub(crate) type Row = Vec<ScalarValue>;
 
 impl System {
     pub(crate) fn find(schema: &str, name: &str) -> Result<Option<Self>> {
@@ -43,6 +48,7 @@ impl System {
             ("information_schema", "tables") => Some(Self::Tables),
             ("information_schema", "columns") => Some(Self::Columns),
             ("information_schema", "view_table_usage") => Some(Self::ViewSources),
+            ("pg_catalog", "pg_stat_activity") => Some(Self::Activity),
             ("pg_catalog", "pg_tables") => Some(Self::PgTables),
             ("pg_catalog", "pg_matviews") => Some(Self::PgMatviews),
             ("pg_catalog", _) if !name.starts_with("pg_") => None,
@@ -54,7 +60,7 @@ impl System {
     }
 
     pub(crate) fn lists_catalog(self) -> bool {
-        !matches!(self, Self::Node(_) | Self::Queries)
+        !matches!(self, Self::Node(_) | Self::Queries | Self::Activity)
     }
 
     pub(crate) fn columns(self) -> Vec<Column> {
@@ -85,7 +91,9 @@ impl System {
                 ("exchanged_rows", BigInt),
                 ("exchanged_bytes", BigInt),
                 ("user_name", Text),
+                ("pid", Int),
             ],
+            Self::Activity => activity::COLUMNS.into(),
             Self::Tables => [&TABLE[..], &[("table_type", Text)]].concat(),
             Self::Columns => {
                 let names = [
@@ -126,10 +134,14 @@ impl System {
         let rights = catalog.rights(user.role)?;
         let rows = match self {
             Self::Node(table @ SystemTable::Views) if !rights.is_administrator() => {
-                return hide_errors(node.system_table(table, epochs).await?, &catalog, &rights);
+                let views = node.system_table(table, epochs).await?;
+                // Listing them may have brought a newer catalog.
+                let catalog = node.known_catalog();
+                return conceal(views, &catalog, &catalog.rights(user.role)?);
             }
             Self::Node(table) => return node.system_table(table, epochs).await,
             Self::Queries => queries(context, &rights).await,
+            Self::Activity => activity::rows(&context.engine.sessions, &rights).await,
             _ => self.describe(&context.snapshot()?.catalog),
         };
         let schema = schema_of(&self.columns());
@@ -209,39 +221,50 @@ pub(crate) fn wanted_epochs(conjuncts: &[Expr]) -> RangeInclusive<u64> {
         ..=highs.into_iter().flatten().fold(u64::MAX, u64::min)
 }
 
-/// A view's error can quote its sources' values, so it is for those who may read the view.
-fn hide_errors(views: RecordBatch, catalog: &Catalog, rights: &Rights) -> Result<RecordBatch> {
-    let (schema, mut columns, _) = views.into_parts();
-    let index_of = |name| schema.index_of(name).map_err(Error::internal);
-    let (name, error) = (index_of("name")?, index_of("error")?);
-    let may_read = |name: &str| {
-        catalog.find_even_pending(name).and_then(|it| rights.check(it, Privilege::Select)).is_ok()
+/// A view's error can quote its sources' values, and its size and cost follow from them, so those
+/// are for whoever may read the view. Whether it fails is for everyone, unless its owner could use
+/// that to learn of sources that it may no longer read.
+fn conceal(views: RecordBatch, catalog: &Catalog, rights: &Rights) -> Result<RecordBatch> {
+    let (schema, columns, _) = views.into_parts();
+    let names = columns[schema.index_of("name").map_err(Error::internal)?].as_string::<i32>();
+    let failing = |check: &dyn Fn(&Relation) -> Result<()>| -> BooleanArray {
+        let fails = |name| catalog.find_even_pending(name).and_then(|view| check(view)).is_err();
+        names.iter().map(|name| name.map(fails)).collect()
     };
-    let [names, errors] = [name, error].map(|index| columns[index].as_string::<i32>());
-    let shown = names.iter().zip(errors).map(|(name, error)| {
-        error.map(|error| if name.is_some_and(may_read) { error } else { HIDDEN })
+    let unreadable = failing(&|view| rights.check(view, Privilege::Select));
+    let cut_off = failing(&|view| rights.check_view_owners(view));
+    let hidden = StringArray::new_scalar(HIDDEN);
+    let shown = schema.fields().iter().zip(&columns).map(|(field, column)| match &**field.name() {
+        name if PUBLIC_OF_VIEWS.contains(&name) => Ok(column.clone()),
+        "state" => zip(&cut_off, &hidden, column),
+        "error" => zip(&or(&cut_off, &and(&unreadable, &is_not_null(column)?)?)?, &hidden, column),
+        _ => nullif(column, &unreadable),
     });
-    columns[error] = Arc::new(shown.collect::<StringArray>());
-    RecordBatch::try_new(schema, columns).map_err(Error::internal)
+    let shown = shown.collect::<Result<_, _>>().map_err(Error::internal)?;
+    RecordBatch::try_new(schema, shown).map_err(Error::internal)
+}
+
+pub(crate) fn time(time: Option<Timestamp>) -> ScalarValue {
+    ScalarValue::TimestampMicrosecond(time.map(|time| time.0), Some(UTC.into()))
 }
 
 async fn queries(context: &Context, rights: &Rights<'_>) -> Vec<Row> {
     let queries = crate::registry::list_everywhere(&context.engine.node).await.into_iter();
     let row = |(node, query): (tidemark_base::NodeId, crate::registry::Query)| {
         let state = if query.is_queued { "queued" } else { "running" };
-        let started_at =
-            ScalarValue::TimestampMicrosecond(Some(query.started_at.0), Some(UTC.into()));
+        let is_shown = rights.includes(query.user.role);
         vec![
             (query.id as i64).into(),
             (node.0 as i32).into(),
-            if rights.includes(query.user.role) { &query.sql } else { HIDDEN }.into(),
+            if is_shown { &query.sql } else { HIDDEN }.into(),
             state.into(),
-            started_at,
+            time(Some(query.started_at)),
             (query.stages as i32).into(),
             (query.tally.tasks as i64).into(),
-            (query.tally.fetched_rows as i64).into(),
-            (query.tally.fetched_bytes as i64).into(),
+            is_shown.then_some(query.tally.fetched_rows as i64).into(),
+            is_shown.then_some(query.tally.fetched_bytes as i64).into(),
             (*query.user.name).into(),
+            query.pid.into(),
         ]
     };
     queries.map(row).collect()

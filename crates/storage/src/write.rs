@@ -99,6 +99,12 @@ impl WriteBuilder {
         self.parts.len().max(self.summary.keyed_bytes)
     }
 
+    /// Swaps the encoded rows for others, so that they can wait on disk. Until the same bytes are
+    /// back, nothing else may be done with it.
+    pub fn swap_bytes(&mut self, bytes: Vec<u8>) -> Vec<u8> {
+        std::mem::replace(&mut self.parts, bytes)
+    }
+
     pub fn finish(self) -> Write {
         Write {
             parts: self.parts.into(),

@@ -155,6 +155,68 @@ async fn only_its_own_role_and_administrators_see_a_querys_text() {
     cancel.cancel_query(NoTls).await.unwrap();
 }
 
+/// A scan that runs on every node until it is stopped, and hardly ever has a row to give.
+const ENDLESS: &str =
+    "SELECT count(*) FROM t a, t b WHERE md5(a.a::text || b.a::text) LIKE 'abcdef%'";
+
+async fn fill(admin: &Client) {
+    let fill = "INSERT INTO t SELECT * FROM generate_series(1, 250000); FLUSH";
+    admin.batch_execute(fill).await.unwrap();
+}
+
+async fn await_running(admin: &Client, count: usize) {
+    let sql = "SELECT 1 FROM system.queries WHERE user_name = 'ann' AND stages > 2";
+    let are_running = async || (rows(admin, sql).await.ok()?.len() == count).then_some(());
+    eventually("they run", are_running).await;
+}
+
+#[tokio::test]
+async fn any_node_stops_a_statement_and_long_scans_hold_up_no_other() {
+    let (cluster, admin) = with_ann("3").await;
+    fill(&admin).await;
+    let code = |error: tokio_postgres::Error| error.code().unwrap().code().to_owned();
+    let signal =
+        |verb| format!("SELECT pg_{verb}_backend(pid) FROM pg_stat_activity WHERE usename = 'ann'");
+    let drop_role = "DROP OWNED BY ann; DROP ROLE ann".into();
+    // More of them than could run at once, if any went on after it had been stopped.
+    let cancels = vec![(signal("cancel"), "57014"); 3].into_iter();
+    let mut clients = Vec::new();
+    for (stop, expected) in cancels.chain([(signal("terminate"), "57P01"), (drop_role, "42501")]) {
+        clients.retain(|_| expected != "42501");
+        while clients.len() < 2 {
+            clients.push(ann(&cluster.nodes[1 + clients.len()]).await);
+        }
+        let endless = futures::future::join_all(clients.iter().map(|it| it.batch_execute(ENDLESS)));
+        let meanwhile = async {
+            await_running(&admin, 2).await;
+            assert_eq!(rows(&admin, "SELECT max(a % 7) FROM t").await.unwrap(), ["6"]);
+            admin.batch_execute(&stop).await.unwrap();
+        };
+        let (outcomes, ()) =
+            timeout(PATIENCE, async { tokio::join!(endless, meanwhile) }).await.unwrap();
+        let codes: Vec<_> = outcomes.into_iter().map(|it| code(it.unwrap_err())).collect();
+        assert_eq!(codes, [expected; 2]);
+        await_running(&admin, 0).await;
+    }
+    for node in &cluster.nodes {
+        let is_free = async || {
+            node.response_to("/metrics").await?.contains("\ntidemark_query_bytes 0\n").then_some(())
+        };
+        eventually("no task has memory", is_free).await;
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_fails_when_its_node_is_cut_off() {
+    let (cluster, admin) = with_ann("3").await;
+    let mut changes = pin!(admin.copy_out("COPY (SUBSCRIBE total) TO STDOUT").await.unwrap());
+    changes.next().await.unwrap().unwrap();
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    let rest = timeout(PATIENCE, changes.try_for_each(async |_| Ok(()))).await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    assert_eq!(rest.unwrap().unwrap_err().code().unwrap().code(), "40001");
+}
+
 fn assert_nowhere_in(path: &Path, text: &str) {
     match path.read_dir() {
         Ok(entries) => entries.for_each(|entry| assert_nowhere_in(&entry.unwrap().path(), text)),

@@ -2,7 +2,7 @@
 //!
 //! Names are resolved, and the right to make a change is checked, in the step that makes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,13 @@ pub enum AccessChange {
     },
     /// Revokes all that roles which own nothing were granted on relations and the schema.
     DropOwned(Vec<RoleName>),
+    /// Gives a role's connections a setting to start with, or with no value takes it away.
+    SetDefault {
+        role: RoleName,
+        name: String,
+        value: Option<String>,
+    },
+    ResetDefaults(RoleName),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,12 +75,15 @@ pub struct RoleOptions {
     pub can_login: Option<bool>,
     pub is_superuser: Option<bool>,
     pub verifier: Option<Option<Verifier>>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub connection_limit: Option<Option<u32>>,
 }
 
 impl RoleOptions {
     fn apply(self, role: &mut Role) {
         role.can_login = self.can_login.unwrap_or(role.can_login);
         role.is_superuser = self.is_superuser.unwrap_or(role.is_superuser);
+        role.connection_limit = self.connection_limit.unwrap_or(role.connection_limit);
         role.verifier = self.verifier.unwrap_or(role.verifier.take());
     }
 }
@@ -103,6 +113,13 @@ impl Catalog {
             AccessChange::SetOwner { relation, owner } => edit.set_owner(&relation, &owner)?,
             AccessChange::ReassignOwned { from, to } => edit.reassign_owned(&from, &to)?,
             AccessChange::DropOwned(roles) => edit.drop_owned(&roles)?,
+            AccessChange::SetDefault { role, name, value: Some(value) } => {
+                edit.defaults_of(&role)?.insert(name, value);
+            }
+            AccessChange::SetDefault { role, name, .. } => {
+                _ = edit.defaults_of(&role)?.remove(&name)
+            }
+            AccessChange::ResetDefaults(role) => edit.defaults_of(&role)?.clear(),
         }
         Ok(Arc::new(edit.access))
     }
@@ -153,11 +170,19 @@ impl Edit<'_> {
 
     fn alter_role(&mut self, name: &RoleName, options: RoleOptions) -> Result<()> {
         let id = self.role(name)?;
-        if id != self.author || options.can_login.is_some() || options.is_superuser.is_some() {
+        let only_password =
+            RoleOptions { verifier: options.verifier.clone(), ..Default::default() };
+        if id != self.author || options != only_password {
             self.rights.check_administrator("alter a role, but for one's own password")?;
         }
         options.apply(self.changeable(id)?);
         Ok(())
+    }
+
+    /// A role cannot undo the timeouts that an administrator has given it.
+    fn defaults_of(&mut self, name: &RoleName) -> Result<&mut BTreeMap<String, String>> {
+        self.rights.check_administrator("change a role's settings")?;
+        Ok(&mut self.changeable(self.role(name)?)?.settings)
     }
 
     fn drop_roles(&mut self, names: Vec<String>, if_exists: bool) -> Result<()> {

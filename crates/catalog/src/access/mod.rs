@@ -3,6 +3,7 @@
 //! Rights are always those of the newest catalog, even for a read of an older epoch.
 
 mod change;
+mod loads;
 mod rights;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,11 @@ impl RoleId {
     pub const PUBLIC: Self = Self(1);
     const READ_ALL: Self = Self(2);
     const WRITE_ALL: Self = Self(3);
+
+    /// What `pg_roles` calls it. That of `tidemark` is that of PostgreSQL's first superuser.
+    pub const fn oid(self) -> u64 {
+        10 + self.0 as u64
+    }
 }
 
 /// By id.
@@ -69,6 +75,12 @@ pub struct Role {
     pub is_superuser: bool,
     pub verifier: Option<Verifier>,
     pub member_of: BTreeSet<RoleId>,
+    /// The most connections that it may have in the whole cluster.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub connection_limit: Option<u32>,
+    /// The settings that its connections start with.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub settings: BTreeMap<String, String>,
 }
 
 /// What SCRAM-SHA-256 keeps of a password. It can check a login, but not make one.

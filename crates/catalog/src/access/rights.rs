@@ -10,17 +10,23 @@ use crate::{Catalog, Kind, Relation};
 
 /// What one role may do under one catalog.
 pub struct Rights<'a> {
-    catalog: &'a Catalog,
+    pub(super) catalog: &'a Catalog,
     /// The role and its groups.
     roles: BTreeSet<RoleId>,
     is_administrator: bool,
 }
 
+type Check = fn(&Rights, &Relation) -> Result<()>;
+
 impl Catalog {
     /// The rights of a role that has logged in, unless it could no longer do so.
     pub fn rights(&self, role: RoleId) -> Result<Rights<'_>> {
+        self.check_login(role).map(|()| Rights::of(self, role))
+    }
+
+    pub fn check_login(&self, role: RoleId) -> Result<()> {
         match self.access.roles.get(&role) {
-            Some(found) if found.can_login => Ok(Rights::of(self, role)),
+            Some(found) if found.can_login => Ok(()),
             _ => Err(denied(": this connection's role was dropped, or may no longer log in")),
         }
     }
@@ -32,7 +38,7 @@ impl Catalog {
             return Err(denied(" for schema public"));
         }
         for source in new.sources() {
-            rights.check(self.get(source)?, Privilege::Select)?;
+            rights.check_with(self.get(source)?, Privilege::Select, |_, _| Ok(()))?;
         }
         if self.defined().all(|other| other.name != new.name) {
             let since = self.last_relation.next();
@@ -90,13 +96,19 @@ impl<'a> Rights<'a> {
 
     /// The relation may be that of an older catalog.
     pub fn check(&self, relation: &Relation, privilege: Privilege) -> Result<()> {
+        self.check_with(relation, privilege, |owner, source| owner.check_all_rows(source))
+    }
+
+    /// `also` is asked of each view's owner and source. The catalog's own changes ask nothing more,
+    /// as they must have the same outcome whenever they are replayed.
+    fn check_with(&self, relation: &Relation, privilege: Privilege, also: Check) -> Result<()> {
         if self.is_administrator {
             return Ok(());
         }
         if !self.holds(self.catalog.grants_on(&relation.name, relation.id)?, privilege) {
             return Err(denied(&format!(" for {}", title(relation))));
         }
-        self.check_view_owners(relation)
+        self.check_owners_with(relation, also)
     }
 
     fn holds(&self, grants: &Grants, privilege: Privilege) -> bool {
@@ -110,7 +122,11 @@ impl<'a> Rights<'a> {
 
     /// A view goes on following its sources, so it is readable only while its owner can read them.
     /// Otherwise whoever once made a view of a table would be beyond the reach of `REVOKE`.
-    fn check_view_owners(&self, relation: &Relation) -> Result<()> {
+    pub fn check_view_owners(&self, relation: &Relation) -> Result<()> {
+        self.check_owners_with(relation, |owner, source| owner.check_all_rows(source))
+    }
+
+    fn check_owners_with(&self, relation: &Relation, also: Check) -> Result<()> {
         let (catalog, mut seen) = (self.catalog, BTreeSet::new());
         let (mut unchecked, mut next) = (Vec::new(), Some(relation));
         while let Some(view) = next {
@@ -127,6 +143,7 @@ impl<'a> Rights<'a> {
                         let (source, view) = (title(source), title(view));
                         return Err(denied(&format!(" for {source}, to the owner of {view}")));
                     }
+                    also(&owner, source)?;
                     unchecked.extend(seen.insert(id).then_some(&**source));
                 }
             }

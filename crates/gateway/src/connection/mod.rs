@@ -11,6 +11,7 @@
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
+mod activity;
 mod commit;
 mod contention;
 mod cursor;
@@ -20,6 +21,7 @@ mod late_rows;
 mod lists;
 mod naming;
 mod own_rows;
+mod parking;
 mod plan;
 mod rights;
 mod savepoint;
@@ -37,7 +39,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
-use tidemark_base::{Code, Epoch, Error, Position, RegionId, Result};
+use tidemark_base::stop::RaiseOnDrop;
+use tidemark_base::{Code, Epoch, Error, Position, RegionId, Result, Stop};
 use tidemark_catalog::Column;
 use tidemark_catalog::access::User;
 use tidemark_node::Saved;
@@ -45,11 +48,13 @@ use tidemark_query::Rows;
 use tokio::time::timeout;
 
 use crate::Shared;
+use crate::admission::Admitted;
 use crate::copy::{Decoder, Options};
 use crate::statement::{self, Statement};
 use crate::subscription::Subscription;
 use contention::Contention;
 pub use lists::{find as list_parameters, list};
+pub use parking::Parking;
 pub use plan::Prepared;
 pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
 pub use transaction::Block;
@@ -57,6 +62,8 @@ use transaction::Transaction;
 
 /// Longer SQL is parsed off the threads that serve sockets.
 const MAX_INLINE_SQL_BYTES: usize = 4096;
+/// Its long literals are in the text, the syntax and the plan.
+const TEXT_COPIES: usize = 3;
 /// How long such SQL waits for the memory to plan it.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 /// The most prepared statements on one connection.
@@ -64,6 +71,7 @@ pub const MAX_PREPARED: usize = 10_000;
 
 pub struct Connection {
     shared: Arc<Shared>,
+    admitted: Admitted,
     user: User,
     /// The producer of its unnamed writes.
     producer: String,
@@ -114,8 +122,8 @@ pub const NOTICE: Code = Code(*b"00000");
 const WARNING: Code = Code(*b"01000");
 
 impl Connection {
-    pub fn new(shared: Arc<Shared>, user: User, mut settings: Settings) -> Self {
-        let catalog = shared.node.known_catalog();
+    pub fn new(shared: Arc<Shared>, admitted: Admitted, mut settings: Settings) -> Self {
+        let (catalog, user) = (shared.node.known_catalog(), admitted.session.client().user.clone());
         let is_administrator = catalog.rights(user.role).is_ok_and(|it| it.is_administrator());
         settings.describe_user(&user.name, is_administrator);
         Self {
@@ -124,6 +132,7 @@ impl Connection {
             initial_settings: Settings { write_id: None, ..settings.clone() },
             settings,
             shared,
+            admitted,
             user,
             contention: Contention::default(),
             unread_writes: BTreeMap::new(),
@@ -157,14 +166,15 @@ impl Connection {
             Ok(sql) if sql.len() > MAX_INLINE_SQL_BYTES => self.parse_long(sql.into()).await,
             sql => sql.and_then(statement::parse),
         };
-        parsed.inspect_err(|_| {
+        parsed.inspect(|statements| self.show_text(sql, statements)).inspect_err(|_| {
             self.note_write(statement::attempts_write(&String::from_utf8_lossy(sql)))
         })
     }
 
     async fn parse_long(&self, sql: Arc<str>) -> Result<Vec<Statement>> {
         let text = sql.clone();
-        let bytes = offload(move || statement::planning_bytes(&text)).await?;
+        let bytes =
+            offload(move || statement::planning_bytes(&text)).await? + TEXT_COPIES * sql.len();
         let reserve = timeout(MEMORY_PATIENCE, self.shared.node.query_budget().reserve(bytes));
         let Ok(Ok(memory)) = reserve.await else {
             return Err(Code::OUT_OF_MEMORY.error(format!(
@@ -191,11 +201,15 @@ impl Connection {
     ) -> Result<Reply> {
         let statement = &*prepared.statement;
         self.shared.metrics.statements.add(1);
+        self.session().begin_statement(prepared.shown.clone());
         self.note_write(statement.is_write());
         self.check_not_failed(statement)?;
         // A statement with a plan is checked once that is bound.
         if !matches!(statement, Statement::Planned(..) | Statement::Rollback) {
             self.authorize(|_| Ok(())).await?;
+        }
+        if matches!(statement, Statement::Savepoint(_) | Statement::RollbackTo(_)) {
+            self.make_room().await;
         }
         let done = |tag| move |()| Reply::Done(tag);
         match statement {
@@ -277,13 +291,12 @@ impl Connection {
     }
 }
 
-pub fn timed_out() -> Error {
-    Code::CANCELED.error("canceling statement due to statement timeout")
-}
-
-/// Computes away from the threads that serve sockets. A panic fails only the statement.
+/// Computes away from the threads that serve sockets. A panic fails only the statement, and work
+/// that is no longer awaited is told to stop.
 pub async fn offload<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(Error::internal)?
+    let stop = Stop::new();
+    let _awaited = RaiseOnDrop(stop.clone());
+    tokio::task::spawn_blocking(move || stop.during(work)).await.map_err(Error::internal)?
 }

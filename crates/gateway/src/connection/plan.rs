@@ -31,6 +31,8 @@ pub struct Prepared {
     pub array_columns: Vec<usize>,
     /// Which of the parameters are lists of values of their types.
     pub list_parameters: Vec<usize>,
+    /// What `pg_stat_activity` shows while it runs.
+    pub(super) shown: Arc<str>,
     bound: Mutex<Option<Bound>>,
     /// What its client declared, until a run has shown that the other parameters' types were not
     /// taken from an old catalog.
@@ -145,6 +147,7 @@ impl Connection {
             array_columns,
             list_parameters,
             is_truncation: false,
+            shown: self.session().sql(),
             bound,
             unconfirmed,
         })
@@ -187,7 +190,7 @@ impl Connection {
     ) -> Result<Bound> {
         let (engine, settings) = (self.shared.engine.clone(), self.settings.clone());
         let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
-        let (draft, user) = (&self.transaction.draft, self.user.clone());
+        let (draft, session) = (&self.transaction.draft, self.session().clone());
         let (catalog, draft) = (draft.over(catalog.clone()), draft.version());
         offload(move || {
             let mut query = statement.query().ok_or_else(has_no_plan)?.clone();
@@ -196,7 +199,7 @@ impl Connection {
             let zone = settings.zone;
             let time_zone = (zone != Zone::UTC).then(|| zone.arrow_name());
             let meaning = tidemark_query::Settings { time_zone };
-            let plan = engine.prepare(&catalog, query, &hints, &meaning, user)?;
+            let plan = engine.prepare(&catalog, query, &hints, &meaning, session)?;
             let description = description.map(|description| (settings, description));
             Ok(Bound { plan, zone, draft, lists, description })
         })

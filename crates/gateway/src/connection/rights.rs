@@ -6,14 +6,15 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Result;
+use tidemark_base::{Error, Result};
 use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
 use tidemark_catalog::{Catalog, Relation};
+use tidemark_node::ViewOptions;
 use tidemark_query::{Action, Prepared as Plan};
 use tidemark_sql::sqlparser::ast;
 
 use super::draft::is_provisional;
-use super::{Connection, Prepared, offload};
+use super::{Connection, Prepared, Settings, offload};
 use crate::login::{random_key, scram};
 use crate::statement::AccessCommand;
 use crate::{Shared, lease};
@@ -67,6 +68,26 @@ impl Connection {
             .await
     }
 
+    /// The catalog checks the grants on a new view's sources, but not that they cover all the rows.
+    pub(super) async fn authorize_sources(
+        &self,
+        name: &str,
+        query: &str,
+        options: &ViewOptions,
+    ) -> Result<()> {
+        if self.user.is_tidemark() {
+            return Ok(());
+        }
+        let (catalog, zone) = (self.shared.node.catalog().await?, self.settings.zone);
+        let (name, query, options) = (name.to_owned(), query.to_owned(), options.clone());
+        offload(move || {
+            let view = options.describe(&catalog, &name, &query, zone)?;
+            let rights = catalog.rights(view.creator)?;
+            view.sources().into_iter().try_for_each(|id| rights.check_all_rows(catalog.get(id)?))
+        })
+        .await
+    }
+
     pub(super) async fn authorize_plan(&mut self, prepared: &Prepared, plan: &Plan) -> Result<()> {
         let written = match &plan.action {
             Action::Read => None,
@@ -109,6 +130,14 @@ impl Connection {
                     let verifier = offload(move || scram::verifier_for(&password.0)).await?;
                     options.verifier = Some(Some(verifier));
                 }
+            }
+            AccessChange::SetDefault { name, .. }
+                if matches!(&**name, "write_id" | "read_epoch") =>
+            {
+                return Err(Error::unsupported(format!("{name} for a role")));
+            }
+            AccessChange::SetDefault { name, value: Some(value), .. } => {
+                Settings::default().set(name, value)?
             }
             AccessChange::DropRoles { names, if_exists: true } => {
                 let catalog = self.catalog().await?;

@@ -1,6 +1,9 @@
 //! Savepoints. Nothing of a block has left this process, so going back is forgetting.
 
+use std::sync::Arc;
+
 use tidemark_base::{Code, Result};
+use tidemark_query::Kept;
 
 use super::draft::Draft;
 use super::transaction::NO_ACTIVE_TRANSACTION;
@@ -18,11 +21,14 @@ pub struct Savepoint {
     draft: Draft,
     settings: Settings,
     lasting_settings: Option<Settings>,
+    _memory: Arc<Kept>,
 }
 
 impl Connection {
     pub(super) fn savepoint(&mut self, name: &str) -> Result<()> {
         self.check_in_block()?;
+        let texts: usize = self.settings.texts.values().map(String::len).sum();
+        let _memory = self.session().keep(size_of::<Savepoint>() + name.len() + texts)?.into();
         let transaction = &mut self.transaction;
         if transaction.savepoints.len() == MAX_SAVEPOINTS || name.len() > MAX_NAME_BYTES {
             return Err(Code::LIMIT_EXCEEDED.error(format!(
@@ -36,6 +42,7 @@ impl Connection {
             draft: transaction.draft.clone(),
             settings: self.settings.clone(),
             lasting_settings: transaction.lasting_settings.clone(),
+            _memory,
         });
         Ok(())
     }
@@ -51,7 +58,7 @@ impl Connection {
         let transaction = &mut self.transaction;
         let point = transaction.savepoints[index].clone();
         match (point.rows, &mut transaction.unsaved) {
-            (Some(mark), Some(unsaved)) => unsaved.rewind(mark),
+            (Some(mark), Some(unsaved)) => unsaved.rewind(mark)?,
             (None, unsaved) => *unsaved = None,
             (Some(_), None) => {
                 let message = "the transaction's rows went with the statement that was cancelled";

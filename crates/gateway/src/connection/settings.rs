@@ -29,7 +29,7 @@ enum Rule {
 }
 
 /// Each setting's name, default and rule. Clients are told of changes to the first [`REPORTED`].
-const KNOWN: [(&str, &str, Rule); 33] = [
+const KNOWN: [(&str, &str, Rule); 34] = [
     ("application_name", "", Rule::Any),
     ("client_encoding", "UTF8", Rule::Keeps(is_utf8)),
     ("DateStyle", "ISO, MDY", Rule::Keeps(is_iso)),
@@ -48,7 +48,8 @@ const KNOWN: [(&str, &str, Rule); 33] = [
     ("default_table_access_method", "heap", Rule::ReadOnly),
     ("default_transaction_isolation", ISOLATION_LEVELS[0], Rule::Own),
     ("extra_float_digits", "1", Rule::Keeps(|digits| matches!(digits, "1" | "2" | "3"))),
-    ("idle_in_transaction_session_timeout", "0", Rule::Keeps(|value| value == "0")),
+    ("idle_in_transaction_session_timeout", "0", Rule::Own),
+    ("idle_session_timeout", "0", Rule::Own),
     ("jit", "off", Rule::Any),
     ("lc_collate", "C", Rule::ReadOnly),
     ("lock_timeout", "0", Rule::Any),
@@ -73,6 +74,8 @@ pub struct Settings {
     pub read_epoch: Option<Epoch>,
     pub zone: Zone,
     pub statement_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
     pub isolation: &'static str,
     pub read_only: bool,
     /// What SHOW gives, where that is not the default.
@@ -86,6 +89,8 @@ impl Default for Settings {
             read_epoch: None,
             zone: Zone::UTC,
             statement_timeout: None,
+            idle_timeout: None,
+            idle_in_transaction_timeout: None,
             isolation: ISOLATION_LEVELS[0],
             read_only: false,
             texts: Arc::default(),
@@ -142,14 +147,10 @@ impl Settings {
             }
             "read_epoch" if value.is_empty() => self.read_epoch = None,
             "read_epoch" => self.read_epoch = Some(Epoch(value.parse().ok()?)),
-            "statement_timeout" => {
-                let digits = value.trim_end_matches(|c: char| c.is_ascii_alphabetic() || c == ' ');
-                self.statement_timeout = match digits.parse::<u32>() {
-                    Ok(0) => None,
-                    Ok(millis) if digits == value => Some(Duration::from_millis(millis.into())),
-                    _ => Some(parse_duration(value).ok()?),
-                };
-                return Some(duration_text(self.statement_timeout.unwrap_or_default()));
+            "statement_timeout" => return set_timeout(&mut self.statement_timeout, value),
+            "idle_session_timeout" => return set_timeout(&mut self.idle_timeout, value),
+            "idle_in_transaction_session_timeout" => {
+                return set_timeout(&mut self.idle_in_transaction_timeout, value);
             }
             "default_transaction_isolation" => self.isolation = isolation_level(value)?,
             _ => {
@@ -175,6 +176,17 @@ impl Settings {
         let names = Self::names().take(REPORTED).filter(changed);
         names.filter_map(|name| Some((name, self.get(name).ok()?))).collect()
     }
+}
+
+/// Returns the text that SHOW gives for it.
+fn set_timeout(timeout: &mut Option<Duration>, value: &str) -> Option<String> {
+    let digits = value.trim_end_matches(|c: char| c.is_ascii_alphabetic() || c == ' ');
+    *timeout = match digits.parse::<u32>() {
+        Ok(0) => None,
+        Ok(millis) if digits == value => Some(Duration::from_millis(millis.into())),
+        _ => Some(parse_duration(value).ok()?),
+    };
+    Some(duration_text(timeout.unwrap_or_default()))
 }
 
 fn find(name: &str) -> Result<(&'static str, &'static str, Rule)> {

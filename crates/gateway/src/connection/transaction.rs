@@ -154,6 +154,7 @@ impl Connection {
         if self.block() != Block::None {
             return Ok(());
         }
+        self.make_room().await;
         match self.transaction.draft.is_empty() {
             true => self.save().await?,
             false => Box::pin(self.commit_draft()).await?,

@@ -17,10 +17,14 @@ use tidemark_sql::batch::size_bytes;
 use tidemark_storage::{Bindings, Write, WriteBuilder, WriteMark};
 
 use super::draft::real_id;
+use super::parking::{Bulk, Parked};
+use crate::Shared;
 
 /// A batch up to this size joins the run, and the run ends with this many of them.
 const MAX_SMALL_BYTES: usize = 4 << 10;
 const MAX_RUN_BATCHES: usize = 1024;
+/// Fewer rows than this are not worth parking.
+const MIN_PARKED_BYTES: usize = 16 << 10;
 /// What a remembered key takes besides its own bytes.
 const KEY_OVERHEAD_BYTES: usize = 48;
 
@@ -39,6 +43,8 @@ pub struct Unsaved {
     keys: HashMap<(RelationId, Box<[u8]>), usize>,
     /// The tables that have rows other than those.
     unlisted: BTreeSet<RelationId>,
+    /// The bytes of both builders and the drafted batches, while those are without them.
+    parked: Option<Parked>,
 }
 
 /// Where rows go, and what they do there.
@@ -79,6 +85,7 @@ impl Unsaved {
             rehearsal,
             keys,
             unlisted,
+            parked: None,
         }
     }
 
@@ -146,8 +153,42 @@ impl Unsaved {
         Ok(())
     }
 
+    /// Lets other writers have its rows' memory if they stay unused.
+    pub fn park(&mut self, shared: &Shared) {
+        let bytes = self.memory.bytes().saturating_sub(self.keys.len() * KEY_OVERHEAD_BYTES);
+        if self.parked.is_some() || bytes < MIN_PARKED_BYTES {
+            return;
+        }
+        let encoded = [&mut self.builder, &mut self.rehearsal]
+            .map(|builder| builder.swap_bytes(Vec::new()))
+            .into();
+        let emptied =
+            |rows: &mut RecordBatch| std::mem::replace(rows, RecordBatch::new_empty(rows.schema()));
+        let batches: Vec<_> = self.drafted.iter_mut().map(|(_, rows)| emptied(rows)).collect();
+        let memory = shared.node.write_budget().charge(bytes);
+        self.memory.resize(self.memory.bytes() - bytes);
+        self.parked = Some(shared.parking.park(Bulk { encoded, batches }, memory));
+    }
+
+    fn unpark(&mut self) -> Result<()> {
+        let Some(parked) = &self.parked else { return Ok(()) };
+        let Bulk { encoded, batches } = parked.take_back(&mut self.memory)?;
+        for (builder, bytes) in [&mut self.builder, &mut self.rehearsal].into_iter().zip(encoded) {
+            builder.swap_bytes(bytes);
+        }
+        self.drafted.iter_mut().zip(batches).for_each(|((_, own), rows)| *own = rows);
+        self.parked = None;
+        Ok(())
+    }
+
+    /// Has idle transactions give up the memory for its own rows and so many more bytes.
+    pub async fn make_room(&self, shared: &Shared, more_bytes: usize) {
+        shared.parking.make_room(&shared.node, self.parked.as_ref(), more_bytes).await
+    }
+
     /// The run stays if this fails, because its statements have succeeded.
     fn end_run(&mut self) -> Result<()> {
+        self.unpark()?;
         let Some((target, run)) = &self.run else { return Ok(()) };
         let rows = concat_batches(run[0].schema_ref(), run).map_err(Error::internal)?;
         self.encode(&target.clone(), rows)?;
@@ -183,13 +224,15 @@ impl Unsaved {
         })
     }
 
-    pub fn rewind(&mut self, mark: Mark) {
+    pub fn rewind(&mut self, mark: Mark) -> Result<()> {
+        self.unpark()?;
         self.builder.rewind(mark.builder);
         self.rehearsal.rewind(mark.rehearsal);
         self.drafted.truncate(mark.drafted);
         self.keys.retain(|_, number| *number < mark.keys);
         (self.unlisted, self.bindings) = (mark.unlisted, mark.bindings);
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
+        Ok(())
     }
 
     /// Encodes the drafted tables' rows for the tables as the commit leaves them in `catalog`, and

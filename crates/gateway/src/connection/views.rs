@@ -26,6 +26,7 @@ impl Connection {
         options: ViewOptions,
     ) -> Result<()> {
         let options = ViewOptions { creator: self.user.role, ..options };
+        self.authorize_sources(name, query, &options).await?;
         let view = self.shared.node.start_view(name, query, self.settings.zone, options).await?;
         self.unfilled_view = Some(view.id);
         let outcome = self.shared.node.await_view(view).await;
@@ -36,7 +37,8 @@ impl Connection {
     /// Gives up the view of a CREATE that was cancelled, so that the cancel can be reported as such.
     /// A view whose creator merely goes away is filled all the same.
     pub async fn withdraw(&mut self, error: &Error) {
-        if let Some(view) = self.unfilled_view.take().filter(|_| error.code == Code::CANCELED) {
+        let is_stopped = error.code == Code::CANCELED || self.session().check().is_err();
+        if let Some(view) = self.unfilled_view.take().filter(|_| is_stopped) {
             self.awaits_outcome = self.shared.node.cancel_view(view).await != Ok(true);
         }
     }

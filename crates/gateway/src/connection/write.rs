@@ -25,6 +25,9 @@ use crate::statement::Statement;
 
 /// More than this is decoded and encoded off the threads that serve sockets.
 const MAX_INLINE_BYTES: usize = 256 << 10;
+/// At most what a transaction reserves for each byte and row of its batches.
+const RESERVED_PER_BYTE: usize = 2;
+const RESERVED_PER_ROW: usize = 64;
 /// How long an UPDATE or DELETE that is a whole transaction is tried again once it has its turn.
 const CONFLICT_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
@@ -55,6 +58,9 @@ impl Connection {
                 .error(format!("cannot copy to materialized view \"{name}\"")));
         }
         self.authorize_write(&table, Privilege::Insert).await?;
+        if table.is_load_ledger() {
+            self.authorize(|rights| rights.check_all_rows(&table)).await?;
+        }
         self.bind_table(&table, columns.is_empty() || !table.is_stream());
         Ok(table)
     }
@@ -100,9 +106,14 @@ impl Connection {
         if target.op == Op::Insert {
             self.late_rows.count(&target.table, &rows)?;
         }
-        let (is_small, mut unsaved) = (size_bytes(&rows) <= MAX_INLINE_BYTES, self.take_unsaved());
+        let (bytes, mut unsaved) = (size_bytes(&rows), self.take_unsaved());
+        unsaved
+            .make_room(&self.shared, RESERVED_PER_BYTE * bytes + RESERVED_PER_ROW * rows.num_rows())
+            .await;
+        let is_small = bytes <= MAX_INLINE_BYTES;
         let push = move || Ok((unsaved.push(target, rows), unsaved));
-        let (pushed, unsaved) = if is_small { push() } else { offload(push).await }?;
+        let (pushed, mut unsaved) = if is_small { push() } else { offload(push).await }?;
+        unsaved.park(&self.shared);
         self.transaction.unsaved = Some(unsaved);
         pushed.map(|()| count)
     }

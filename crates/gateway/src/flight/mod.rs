@@ -190,7 +190,8 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<i64, Status> {
         let mut call = Call::begin(&request).await?;
-        let outcome = ingest::run(&mut call, command, batches::decode(request.into_inner())).await;
+        let (interrupt, batches) = (call.interrupt.clone(), batches::decode(request.into_inner()));
+        let outcome = interrupt.guard(ingest::run(&mut call, command, batches)).await;
         call.end(outcome).await
     }
 

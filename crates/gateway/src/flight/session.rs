@@ -10,12 +10,10 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::access::User;
 use tidemark_catalog::{Column, ColumnType};
-use tidemark_query::Rows;
+use tidemark_query::{Kept, Rows, Working};
 use tidemark_sql::batch::size_bytes;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
 
 use super::batches::Incoming;
@@ -23,10 +21,8 @@ use super::ingest::normalize;
 use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;
-use crate::Shared;
-use crate::connection::{
-    Block, Connection, MAX_PREPARED, Output, Prepared, Reply, Settings, timed_out,
-};
+use crate::connection::{Block, Connection, MAX_PREPARED, Output, Prepared, Reply};
+use crate::interrupt::Interrupt;
 
 /// How many results may wait to be fetched. The oldest is dropped for a new one.
 const MAX_RESULTS: usize = 100;
@@ -49,6 +45,8 @@ struct Stored {
     /// Absent for a text of several statements, of which one may create what the next needs.
     prepared: Option<Arc<Prepared>>,
     parameters: Vec<RecordBatch>,
+    _memory: Kept,
+    parameters_memory: Option<Kept>,
 }
 
 pub enum Outcome {
@@ -60,14 +58,14 @@ pub enum Outcome {
 pub struct Call {
     session: OwnedMutexGuard<Session>,
     has_token: bool,
-    deadline: Option<Instant>,
+    pub interrupt: Interrupt,
+    _working: Working,
     has_ended: bool,
     receipt: Receipt,
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, user: User) -> Self {
-        let connection = Connection::new(shared, user, Settings::default());
+    pub fn new(connection: Connection) -> Self {
         let (statements, results) = Default::default();
         // A client that gRPC has reconnected must not find its old handles in use.
         let last_handle = tidemark_base::env::random() >> 1;
@@ -92,7 +90,10 @@ impl Session {
     fn replace_parameters(&mut self, handle: &Bytes, new: Vec<RecordBatch>) -> Result<()> {
         let size = |batches: &[RecordBatch]| batches.iter().map(size_bytes).sum::<usize>();
         let added = size(&new);
-        let old = std::mem::replace(&mut self.stored(handle)?.parameters, new);
+        let memory = (added > 0).then(|| self.connection.session().keep(added)).transpose()?;
+        let stored = self.stored(handle)?;
+        stored.parameters_memory = memory;
+        let old = std::mem::replace(&mut stored.parameters, new);
         self.parameter_bytes = self.parameter_bytes + added - size(&old);
         Ok(())
     }
@@ -139,9 +140,11 @@ impl Call {
         async move {
             let peer = peer.map_err(status)?;
             let session = peer.session().await;
-            let timeout = session.connection.settings().statement_timeout;
-            let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-            Ok(Self { session, has_token: peer.has_token, deadline, has_ended: false, receipt })
+            let interrupt = session.connection.interrupt();
+            interrupt.session.forget_cancel();
+            interrupt.check().map_err(status)?;
+            let (_working, has_token) = (interrupt.session.work(), peer.has_token);
+            Ok(Self { session, has_token, interrupt, _working, has_ended: false, receipt })
         }
     }
 
@@ -182,7 +185,7 @@ impl Call {
         }
         self.session.transaction = None;
         let has_failed = self.connection().block() == Block::Failed;
-        until(self.deadline, self.connection().end_block(commits)).await?;
+        self.interrupt.guard(self.session.connection.end_block(commits)).await?;
         if commits && has_failed {
             let message = "a statement of the transaction has failed, so it was rolled back";
             return Err(Code::FAILED_TRANSACTION.error(message));
@@ -200,9 +203,12 @@ impl Call {
         let is_saving =
             self.connection().has_unsaved_writes() && self.connection().block() == Block::None;
         let committed = match outcome {
-            Ok(value) => until(self.deadline, self.session.connection.sync()).await.map(|()| value),
+            Ok(value) => self.interrupt.guard(self.session.connection.sync()).await.map(|()| value),
             failed => failed,
         };
+        if let Err(error) = &committed {
+            self.connection().withdraw(error).await;
+        }
         if let Some(at) = self.connection().last_write().filter(|_| is_saving && committed.is_ok())
         {
             _ = self.receipt.0.set(at);
@@ -238,7 +244,8 @@ impl Call {
         while let Some(statement) = statements.next() {
             let step = async {
                 outcome.count().await?;
-                let prepared = self.connection().prepare(statement, &[]).await?;
+                let prepared =
+                    self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
                 self.run(&prepared, Vec::new(), statements.len() == 0).await
             };
             let step = step.await;
@@ -261,16 +268,21 @@ impl Call {
                 format!("{supplied} parameters are bound, but the statement requires {required}");
             return Err(Code::PROTOCOL_VIOLATION.error(message));
         }
-        let deadline = self.deadline;
-        match until(deadline, self.connection().execute(prepared, parameters, is_last)).await? {
+        self.interrupt.check()?;
+        let execute = self.session.connection.execute(prepared, parameters, is_last);
+        match self.interrupt.guard(execute).await? {
             Reply::Empty | Reply::Done(_) | Reply::Forget(..) => Ok(Outcome::Count(0)),
             Reply::Wrote(_, rows) => Ok(Outcome::Count(rows)),
             Reply::Rows(output) => {
-                let next = move |mut rows: Rows| async move {
-                    Ok(until(deadline, rows.try_next()).await?.map(|batch| (batch, rows)))
+                // The session is active until its client has all the rows.
+                let running = (output.rows, self.interrupt.clone(), self.interrupt.session.work());
+                let next = async |(mut rows, interrupt, working): (Rows, Interrupt, Working)| {
+                    interrupt.session.check()?;
+                    let batch = interrupt.guard(rows.try_next()).await?;
+                    Ok(batch.map(|batch| (batch, (rows, interrupt, working))))
                 };
                 Ok(Outcome::Rows(Output {
-                    rows: stream::try_unfold(output.rows, next).boxed(),
+                    rows: stream::try_unfold(running, next).boxed(),
                     ..output
                 }))
             }
@@ -292,10 +304,11 @@ impl Call {
         let types = prepared.iter().flat_map(|prepared| &prepared.parameters).enumerate();
         let parameters =
             types.map(|(index, &of)| Column::new(format!("${}", index + 1), of, true)).collect();
-        let handle = self.session.new_handle();
-        self.session
-            .statements
-            .insert(handle.clone(), Stored { sql: sql.into(), prepared, parameters: Vec::new() });
+        let _memory = self.connection().keep_statement(prepared.as_deref(), sql.len())?;
+        let (handle, (bound, parameters_memory)) = (self.session.new_handle(), Default::default());
+        let stored =
+            Stored { sql: sql.into(), prepared, parameters: bound, _memory, parameters_memory };
+        self.session.statements.insert(handle.clone(), stored);
         Ok((handle, columns.unwrap_or_default(), parameters))
     }
 
@@ -306,7 +319,8 @@ impl Call {
     ) -> Result<Option<Arc<Prepared>>> {
         match <[_; 1]>::try_from(self.connection().parse(sql.as_bytes()).await?) {
             Ok([statement]) => {
-                Ok(Some(Arc::new(self.connection().prepare(statement, hints).await?)))
+                let prepare = self.session.connection.prepare(statement, hints);
+                Ok(Some(Arc::new(self.interrupt.guard(prepare).await?)))
             }
             Err(_) => Ok(None),
         }
@@ -385,6 +399,7 @@ impl Drop for Call {
         if !self.has_ended {
             self.fail(Code::CANCELED.error("the call was cancelled"));
         }
+        self.connection().settle(false);
     }
 }
 
@@ -404,11 +419,4 @@ fn parameter_row(
         .map(value)
         .collect::<Result<_, _>>()
         .map_err(tidemark_sql::error)
-}
-
-async fn until<T>(deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
-    match deadline {
-        Some(deadline) => timeout_at(deadline, work).await.unwrap_or_else(|_| Err(timed_out())),
-        None => work.await,
-    }
 }

@@ -1,12 +1,15 @@
 //! Ties a session to each socket, and checks who calls on it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::{Stream, stream};
 use pgwire::api::auth::sasl::scram::random_nonce;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::User;
+use tidemark_query::Client;
 use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -17,18 +20,22 @@ use tonic::transport::server::Connected;
 use super::session::Session;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket, tls_required};
+use crate::connection::Connection;
 use crate::idle::{Deadline, Impatient};
-use crate::places::Place;
+
+/// How long a terminated session's socket stays open, for the running call to report its error.
+const CLOSE_AFTER: Duration = Duration::from_millis(200);
 
 /// The client at the other end of a socket, which may not have logged in.
 #[derive(Clone)]
 pub struct Caller {
     shared: Arc<Shared>,
+    address: SocketAddr,
     lacks_tls: bool,
     /// For its first login.
     deadline: Deadline,
     /// The first user to log in has the socket for good.
-    login: Arc<OnceLock<(User, Peer, Place)>>,
+    login: Arc<OnceLock<(User, Peer)>>,
 }
 
 /// A client that has logged in.
@@ -49,14 +56,15 @@ pub fn accept(
     let acceptor = Acceptor::new(listener, max_sockets, Protocol::Grpc, shared.tls.clone());
     stream::unfold((acceptor, shared), async |(mut acceptor, shared)| {
         let socket = acceptor.next().await;
-        let (lacks_tls, deadline) = (socket.lacks_tls(), Deadline::new());
+        let (lacks_tls, deadline) = (socket.lacks_tls(), socket.deadline.clone());
         let caller = Caller {
             shared: shared.clone(),
+            address: socket.address,
             lacks_tls,
             deadline: deadline.clone(),
             login: Arc::default(),
         };
-        Some((Ok(Impatient::new(socket.with(caller), deadline)), (acceptor, shared)))
+        Some((Ok(Impatient::new(socket.with(caller), &deadline)), (acceptor, shared)))
     })
 }
 
@@ -64,7 +72,7 @@ impl Caller {
     /// Lets a call in if it has its socket's token, or a login.
     pub async fn admit(call: &Parts) -> Result<Peer> {
         let caller = call.extensions.get::<Self>();
-        let Self { shared, lacks_tls, deadline, login } =
+        let Self { shared, address, lacks_tls, deadline, login } =
             caller.ok_or_else(|| Error::internal("a call has no socket"))?;
         if *lacks_tls {
             return Err(tls_required("connect to grpc+tls://"));
@@ -75,28 +83,37 @@ impl Caller {
         let refuse = |message| Err(Code(*b"28000").error(message));
         let header = call.headers.get("authorization").and_then(|value| value.to_str().ok());
         if let Some(token) = header.and_then(|header| header.strip_prefix("Bearer ")) {
-            let Some((user, peer, _)) = login.get().filter(|it| token == &*it.1.token) else {
+            let Some((user, peer)) = login.get().filter(|it| token == &*it.1.token) else {
                 return refuse("the token belongs to another connection; connect again");
             };
             shared.authorize(user, |_| Ok(())).await?;
             return Ok(Peer { has_token: true, ..peer.clone() });
         }
-        let user = shared.log_in(header).await?;
+        let user = shared.log_in(header, *address).await?;
         if login.get().is_none() {
-            let place = shared.places.flight.take()?;
-            login.get_or_init(|| (user.clone(), Peer::new(shared, user.clone()), place));
-            deadline.lift();
+            let protocol = tidemark_query::Protocol::Flight;
+            let client = Client { user: user.clone(), protocol, address: *address };
+            let (admitted, settings) = shared.admit(client).await?;
+            let connection = Connection::new(shared.clone(), admitted, settings);
+            login.get_or_init(|| (user.clone(), Peer::new(shared, connection, deadline.clone())));
         }
         match login.get() {
-            Some((first, peer, _)) if *first == user => Ok(peer.clone()),
+            Some((first, peer)) if *first == user => Ok(peer.clone()),
             _ => refuse("another user has logged in on this connection; connect again"),
         }
     }
 }
 
 impl Peer {
-    fn new(shared: &Arc<Shared>, user: User) -> Self {
-        let session = Arc::new(Mutex::new(Session::new(shared.clone(), user)));
+    fn new(shared: &Arc<Shared>, mut connection: Connection, deadline: Deadline) -> Self {
+        let own = connection.session().clone();
+        connection.settle(false);
+        deadline.lift();
+        tokio::spawn(async move {
+            own.ended().await;
+            deadline.set(CLOSE_AFTER);
+        });
+        let session = Arc::new(Mutex::new(Session::new(connection)));
         Self { shared: shared.clone(), session, token: random_nonce().into(), has_token: false }
     }
 

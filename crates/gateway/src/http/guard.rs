@@ -10,7 +10,7 @@
 //! - The host must be a loopback one. A site could otherwise point its own name at this machine,
 //!   and so count as the same site.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::uri::Authority;
@@ -19,10 +19,15 @@ use tidemark_base::{Code, Error};
 use tidemark_catalog::access::User;
 
 use crate::Shared;
+use crate::login::THROTTLED;
 
 pub type Refusal = (StatusCode, Error);
 
-pub async fn admit(shared: &Shared, headers: &HeaderMap) -> Result<User, Refusal> {
+pub async fn admit(
+    shared: &Shared,
+    headers: &HeaderMap,
+    from: SocketAddr,
+) -> Result<User, Refusal> {
     let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let forbidden =
         |why: &str| Err((StatusCode::FORBIDDEN, Code::INSUFFICIENT_PRIVILEGE.error(why)));
@@ -39,8 +44,9 @@ pub async fn admit(shared: &Shared, headers: &HeaderMap) -> Result<User, Refusal
     if !shared.logins.has_password() && !is_loopback(host) {
         return forbidden("a node without a password takes SQL only at a loopback address");
     }
-    shared.log_in(text(AUTHORIZATION.as_str())).await.map_err(|error| match error.code {
+    shared.log_in(text(AUTHORIZATION.as_str()), from).await.map_err(|error| match error.code {
         Code::INVALID_PASSWORD => (StatusCode::UNAUTHORIZED, error),
+        THROTTLED => (StatusCode::TOO_MANY_REQUESTS, error),
         _ => (StatusCode::SERVICE_UNAVAILABLE, error),
     })
 }

@@ -4,6 +4,7 @@ mod console;
 mod guard;
 mod sql;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Json;
@@ -50,7 +51,9 @@ impl axum::serve::Listener for Acceptor {
     type Addr = ();
 
     async fn accept(&mut self) -> (Self::Io, ()) {
-        (Impatient::new(self.next().await, Deadline::new()), ())
+        let socket = self.next().await;
+        let deadline = socket.deadline.clone();
+        (Impatient::new(socket, &deadline), ())
     }
 
     fn local_addr(&self) -> std::io::Result<()> {
@@ -61,13 +64,19 @@ impl axum::serve::Listener for Acceptor {
 /// The client at the other end of a socket.
 #[derive(Clone)]
 struct Peer {
+    address: SocketAddr,
     lacks_tls: bool,
     deadline: Deadline,
 }
 
 impl Connected<IncomingStream<'_, Acceptor>> for Peer {
     fn connect_info(stream: IncomingStream<'_, Acceptor>) -> Self {
-        Self { lacks_tls: stream.io().socket.lacks_tls(), deadline: stream.io().deadline.clone() }
+        let socket = &stream.io().socket;
+        Self {
+            address: socket.address,
+            lacks_tls: socket.lacks_tls(),
+            deadline: socket.deadline.clone(),
+        }
     }
 }
 
@@ -101,9 +110,13 @@ async fn ready(State(shared): State<Arc<Shared>>) -> (StatusCode, &'static str) 
     }
 }
 
-async fn status(State(shared): State<Arc<Shared>>, headers: HeaderMap) -> Response {
+async fn status(
+    State(shared): State<Arc<Shared>>,
+    ConnectInfo(peer): ConnectInfo<Peer>,
+    headers: HeaderMap,
+) -> Response {
     let status = async {
-        guard::admit(&shared, &headers).await?;
+        guard::admit(&shared, &headers, peer.address).await?;
         shared.node.status().await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))
     };
     match status.await {

@@ -3,23 +3,24 @@
 //! A request is a connection of its own that runs one text, as a simple query would. Values are
 //! PostgreSQL's text. A request that is dropped cancels its statement.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::to_bytes;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
 use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result, Timestamp};
-use tidemark_catalog::access::User;
+use tidemark_query::{Client, Protocol, Session};
 use tokio::time::timeout;
 
+use super::Peer;
 use super::guard::{self, Refusal};
 use crate::Shared;
-use crate::connection::{Block, Connection, Output, Reply, Settings, timed_out};
-use crate::places::Place;
+use crate::connection::{Block, Connection, Output, Reply};
 use crate::statement::Statement;
 use crate::value::{ColumnWriter, Format};
 
@@ -74,25 +75,47 @@ impl From<Error> for Failure {
 }
 
 /// The status is 200 whenever the SQL was tried, whatever came of it.
-pub async fn post(
+pub(super) async fn post(
     State(shared): State<Arc<Shared>>,
+    ConnectInfo(peer): ConnectInfo<Peer>,
     request: Request,
 ) -> (StatusCode, Json<Answer>) {
-    let (status, mut answer) = match question(&shared, request).await {
-        Ok((user, _place, question)) => (StatusCode::OK, answer(shared, user, question).await),
+    let asked = async {
+        let (connection, question) = question(&shared, peer.address, request).await?;
+        let _asker = Asker(connection.session().clone());
+        // It has a task of its own, so that it can clean up after a request that is dropped.
+        let answer = tokio::spawn(answer(shared, connection, question)).await;
+        answer.map_err(|panic| (StatusCode::INTERNAL_SERVER_ERROR, Error::internal(panic)))
+    };
+    let (status, mut answer) = match asked.await {
+        Ok(answer) => (StatusCode::OK, answer),
         Err((status, error)) => (status, Answer { error: Some(error.into()), ..Answer::default() }),
     };
     answer.unix_s = Timestamp::now().0 as f64 / 1e6;
     (status, Json(answer))
 }
 
+/// Stops a session when its request is dropped.
+struct Asker(Session);
+
+impl Drop for Asker {
+    fn drop(&mut self) {
+        self.0.terminate(Code::CANCELED.error("the client has closed the connection"));
+    }
+}
+
 /// The body is read only once the sender is known.
-async fn question(shared: &Shared, request: Request) -> Result<(User, Place, Question), Refusal> {
+async fn question(
+    shared: &Arc<Shared>,
+    address: SocketAddr,
+    request: Request,
+) -> Result<(Connection, Question), Refusal> {
     let (head, body) = request.into_parts();
-    let user = guard::admit(shared, &head.headers).await?;
+    let user = guard::admit(shared, &head.headers, address).await?;
     guard::check_json(&head.headers)?;
-    let place = shared.places.http.take();
-    let place = place.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
+    let admitted = shared.admit(Client { user, protocol: Protocol::Http, address }).await;
+    let (admitted, settings) =
+        admitted.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
     let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(body, MAX_REQUEST_BYTES)).await else {
         let message =
             format!("a request must come whole, and in at most {MAX_REQUEST_BYTES} bytes");
@@ -100,18 +123,21 @@ async fn question(shared: &Shared, request: Request) -> Result<(User, Place, Que
     };
     let malformed = |error| Code::PROTOCOL_VIOLATION.error(format!("malformed request: {error}"));
     let question = serde_json::from_slice(&body);
-    Ok((user, place, question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?))
+    let question = question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?;
+    Ok((Connection::new(shared.clone(), admitted, settings), question))
 }
 
-async fn answer(shared: Arc<Shared>, user: User, question: Question) -> Answer {
+async fn answer(shared: Arc<Shared>, connection: Connection, question: Question) -> Answer {
+    let _working = connection.session().work();
     let mut run = Run {
-        connection: Connection::new(shared.clone(), user, Settings::default()),
+        connection,
         max_rows: question.max_rows.unwrap_or(DEFAULT_MAX_ROWS),
         bytes_left: MAX_ANSWER_BYTES,
     };
     let mut answer = Answer::default();
     let ran = shared.closed.run_until_cancelled(run.text(&question.sql, &mut answer.results)).await;
     if let Err(error) = ran.unwrap_or_else(|| Err(crate::shutting_down())) {
+        run.connection.withdraw(&error).await;
         answer.error = Some(run.connection.fail(error).into());
     }
     answer.notices = run.connection.take_notices().into_iter().map(|it| it.message).collect();
@@ -129,12 +155,10 @@ impl Run {
     async fn text(&mut self, sql: &str, results: &mut Vec<Outcome>) -> Result<()> {
         let mut statements = self.connection.parse(sql.as_bytes()).await?.into_iter();
         while let Some(statement) = statements.next() {
-            let limit = self.connection.settings().statement_timeout;
-            let step = self.statement(statement, statements.len() == 0);
-            results.extend(match limit {
-                Some(limit) => timeout(limit, step).await.map_err(|_| timed_out())??,
-                None => step.await?,
-            });
+            let interrupt = self.connection.interrupt();
+            interrupt.check()?;
+            results
+                .extend(interrupt.guard(self.statement(statement, statements.len() == 0)).await?);
             tokio::task::consume_budget().await;
         }
         match self.connection.block() {

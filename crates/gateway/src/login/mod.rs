@@ -4,8 +4,11 @@
 //! Its login takes the same steps as any other, and ends as one with a wrong password does.
 
 pub mod scram;
+mod throttle;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
@@ -18,6 +21,8 @@ use tokio::sync::Semaphore;
 
 use crate::Shared;
 use crate::connection::offload;
+pub use throttle::THROTTLED;
+use throttle::Throttle;
 
 /// So many passwords are hashed at a time, which bounds what strangers can make a node compute.
 const MAX_HASHING: usize = 2;
@@ -31,6 +36,7 @@ pub struct Logins {
     /// hashing it again would take longer than most queries.
     proven: Mutex<BTreeMap<RoleId, hmac::Tag>>,
     hashing: Semaphore,
+    throttle: Throttle,
 }
 
 /// What a client must prove to be let in under a name.
@@ -47,6 +53,7 @@ impl Logins {
             key: hmac::Key::new(hmac::HMAC_SHA256, &random_key()?),
             proven: Mutex::default(),
             hashing: Semaphore::new(MAX_HASHING),
+            throttle: Throttle::default(),
         })
     }
 
@@ -91,17 +98,44 @@ impl Shared {
     }
 
     /// The login of Flight and HTTP: an `Authorization` header. Its absence means `tidemark`.
-    pub async fn log_in(&self, header: Option<&str>) -> Result<User> {
+    pub async fn log_in(&self, header: Option<&str>, from: SocketAddr) -> Result<User> {
         let encoded = header.and_then(|header| header.strip_prefix("Basic ")).unwrap_or_default();
         let pair = STANDARD_NO_PAD.decode(encoded.trim_end_matches('=')).unwrap_or_default();
         let pair = String::from_utf8(pair).unwrap_or_default();
         let (name, password) = pair.split_once(':').unwrap_or((User::TIDEMARK_NAME, ""));
         match self.challenge(name).await? {
             Challenge::None(user) => Ok(user),
-            Challenge::Password(verifier, user) => {
+            // This is how the console learns that it must ask for a password, and is no guess.
+            Challenge::Password(verifier, user) if header.is_none() => {
                 self.logins.check(verifier, user, password).await
             }
+            Challenge::Password(verifier, user) => {
+                // A password that may not be judged is not hashed either.
+                self.charge_login(from, name, false)?;
+                self.judge(from, name, self.logins.check(verifier, user, password).await).await
+            }
         }
+    }
+
+    /// Gives the verdict on a password, once the client may know it.
+    pub async fn judge<T>(&self, from: SocketAddr, name: &str, verdict: Result<T>) -> Result<T> {
+        let is_wrong = verdict.as_ref().is_err_and(|error| error.code == Code::INVALID_PASSWORD);
+        let wait = self.charge_login(from, name, is_wrong)?;
+        if is_wrong {
+            self.metrics.failed_logins.add(1);
+            // A name that is no role's may be a password in the wrong field.
+            let is_role = self.node.known_catalog().access.find(name).is_ok();
+            tracing::warn!(address = %from, role = is_role.then_some(name), "a login has failed");
+        }
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        verdict
+    }
+
+    fn charge_login(&self, from: SocketAddr, name: &str, is_wrong: bool) -> Result<Duration> {
+        let wait = self.logins.throttle.charge(from.ip(), name, is_wrong);
+        wait.inspect_err(|_| self.metrics.failed_logins.add(1))
     }
 }
 

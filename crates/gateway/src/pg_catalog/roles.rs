@@ -11,30 +11,29 @@ use super::tables::values;
 use super::{Expander, Template, call_of, column_of, literal};
 use crate::statement::quote;
 
-/// That of `tidemark`, which is that of PostgreSQL's first superuser.
-pub const OWNER_OID: u64 = 10;
+pub const OWNER_OID: u64 = RoleId::TIDEMARK.oid();
 const NO_LIST: &str = "NULL::text";
 
 /// The entries of an access list, such as `ann=ar/tidemark`.
 type List = Vec<String>;
 
-fn oid(role: RoleId) -> u64 {
-    OWNER_OID + u64::from(role.0)
-}
-
 fn listed(access: &Access) -> impl Iterator<Item = (u64, &Role)> {
     let roles = access.roles.iter().filter(|(id, _)| **id != RoleId::PUBLIC);
-    roles.map(|(id, role)| (oid(*id), role))
+    roles.map(|(id, role)| (id.oid(), role))
 }
 
 pub fn roles(access: &Access) -> String {
     let row = |(oid, role): (u64, &Role)| {
         let (name, is_superuser) = (literal(&role.name), role.is_superuser);
-        format!("{oid}, {name}, {is_superuser}, {is_superuser}, {}", role.can_login)
+        let (can_login, limit) = (role.can_login, role.connection_limit.map_or(-1, i64::from));
+        let settings = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
+        let settings = column(&settings.collect());
+        format!("{oid}, {name}, {is_superuser}, {is_superuser}, {can_login}, {limit}, {settings}")
     };
     let columns = "oid rolname:text rolsuper:bool rolcreaterole:bool rolcanlogin:bool \
+        rolconnlimit:int rolconfig:text \
         rolinherit=true rolcreatedb=false rolreplication=false rolbypassrls=false \
-        rolconnlimit=-1 rolpassword='********' rolvaliduntil=NULL::timestamptz";
+        rolpassword='********' rolvaliduntil=NULL::timestamptz";
     values(columns, listed(access).map(row))
 }
 
@@ -48,7 +47,7 @@ pub fn users(access: &Access) -> String {
 
 pub fn memberships(access: &Access) -> String {
     let rows = listed(access).flat_map(|(member, role)| {
-        role.member_of.iter().map(move |group| format!("{}, {member}", oid(*group)))
+        role.member_of.iter().map(move |group| format!("{}, {member}", group.oid()))
     });
     let columns = format!(
         "roleid member grantor={OWNER_OID} admin_option=false inherit_option=true set_option=false"
@@ -59,7 +58,7 @@ pub fn memberships(access: &Access) -> String {
 /// SQL for a relation's `relowner` and `relacl`.
 pub fn owner_and_list(access: &Access, relation: &Relation) -> (u64, String) {
     match access.grants.get(&relation.name) {
-        Some(grants) => (oid(grants.owner), column(&of_relation(access, grants))),
+        Some(grants) => (grants.owner.oid(), column(&of_relation(access, grants))),
         None => (OWNER_OID, NO_LIST.into()),
     }
 }
@@ -103,7 +102,7 @@ fn entry(access: &Access, role: RoleId, letters: &str, grantor: RoleId) -> Strin
 
 /// SQL for a list as clients read it: the text of an array.
 fn column(list: &List) -> String {
-    let element = |entry: &String| match entry.contains('"') {
+    let element = |entry: &String| match entry.contains(['"', ',', ' ']) {
         true => format!("\"{}\"", entry.replace('\\', "\\\\").replace('"', "\\\"")),
         false => entry.clone(),
     };

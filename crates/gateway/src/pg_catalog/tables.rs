@@ -12,8 +12,6 @@ use super::{Expander, literal};
 use crate::connection::Settings;
 use crate::postgres::{array_of, describe};
 
-/// PostgreSQL's first OID for users' objects.
-const FIRST_OID: u64 = 16_384;
 const PUBLIC_OID: u64 = 2200;
 const CATALOG_OID: u64 = 11;
 const BTREE_OID: u64 = 403;
@@ -64,8 +62,7 @@ pub fn is_empty(table: &str) -> bool {
 
 /// A relation takes two OIDs: its own, and the next for its key.
 pub fn oid(relation: &Relation) -> u64 {
-    // A draft's ids are the highest, and an OID has 32 bits.
-    FIRST_OID + 2 * u64::from(relation.id.0 % (1 << 29))
+    relation.oid()
 }
 
 /// The tables that have a primary key, and its columns.

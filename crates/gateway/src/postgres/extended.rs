@@ -7,6 +7,7 @@ use datafusion::common::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use tidemark_base::{Code, Error, Result};
+use tidemark_query::Kept;
 
 use super::arrays::{array_of, element_of, read_list};
 use super::reply::{Completion, Cursor};
@@ -24,6 +25,7 @@ const MAX_PORTALS: usize = 100;
 pub struct Named {
     prepared: Prepared,
     parameter_oids: Vec<u32>,
+    _memory: Option<Kept>,
 }
 
 pub struct Portal {
@@ -32,6 +34,7 @@ pub struct Portal {
     /// Until it is first executed.
     parameters: Option<Vec<ScalarValue>>,
     cursor: Option<Cursor>,
+    _memory: Option<Kept>,
 }
 
 impl Client {
@@ -44,7 +47,7 @@ impl Client {
         let mut statements = self.connection.parse(&sql).await?;
         let is_write = statements.iter().any(Statement::is_write);
         let named = match statements.pop().filter(|_| statements.is_empty()) {
-            Some(statement) => self.prepare(&name, statement, &oids).await,
+            Some(statement) => self.prepare(&name, statement, &oids, sql.len()).await,
             None => Err(Code::SYNTAX_ERROR
                 .error("cannot insert multiple commands into a prepared statement")),
         };
@@ -54,7 +57,13 @@ impl Client {
         Ok(())
     }
 
-    async fn prepare(&mut self, name: &str, statement: Statement, oids: &[i32]) -> Result<Named> {
+    async fn prepare(
+        &mut self,
+        name: &str,
+        statement: Statement,
+        oids: &[i32],
+        sql_bytes: usize,
+    ) -> Result<Named> {
         if self.statements.contains_key(name) {
             return Err(Code(*b"42P05")
                 .error(format!("prepared statement {} already exists", excerpt(name))));
@@ -76,7 +85,10 @@ impl Client {
             _ => types::describe(data_type).0,
         };
         let parameter_oids = prepared.parameters.iter().enumerate().map(oid).collect();
-        Ok(Named { prepared, parameter_oids })
+        // The next statement takes the place of one without a name.
+        let keep = || self.connection.keep_statement(Some(&prepared), name.len() + sql_bytes);
+        let _memory = (!name.is_empty()).then(keep).transpose()?;
+        Ok(Named { prepared, parameter_oids, _memory })
     }
 
     pub(super) fn bind(&mut self, mut body: Body) -> Result<()> {
@@ -98,6 +110,8 @@ impl Client {
         if !name.is_empty() && self.portals.len() >= MAX_PORTALS {
             return Err(too_many(MAX_PORTALS, "open portals"));
         }
+        let keep = || self.connection.session().keep(name.len() + body.0.len());
+        let _memory = (!name.is_empty()).then(keep).transpose()?;
         let (codes, values) = (body.list(Body::short)?, body.list(Body::value)?);
         let parameters =
             self.read_parameters(&statement, &Formats::new(codes, values.len())?, &values)?;
@@ -109,12 +123,12 @@ impl Client {
         if prepared.array_columns.iter().any(|&index| formats.of(index) == Format::Binary) {
             return Err(Error::unsupported("an array in a binary result"));
         }
-        Ok(Portal { statement, formats, parameters: Some(parameters), cursor: None })
+        Ok(Portal { statement, formats, parameters: Some(parameters), cursor: None, _memory })
     }
 
     fn read_parameters(
         &self,
-        Named { prepared, parameter_oids }: &Named,
+        Named { prepared, parameter_oids, .. }: &Named,
         formats: &Formats,
         values: &[Option<Bytes>],
     ) -> Result<Vec<ScalarValue>> {

@@ -2,12 +2,13 @@
 
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::access::{User, Verifier};
+use tidemark_catalog::access::Verifier;
+use tidemark_query::{Client, Protocol};
 
-use super::cancel::Key;
 use super::wire::{Body, Wire, violation};
 use crate::Shared;
 use crate::accept::tls_required;
+use crate::admission::Admitted;
 use crate::connection::Settings;
 use crate::login::scram::{BOUND_MECHANISM, Exchange, MECHANISM};
 use crate::login::{Challenge, wrong_password};
@@ -18,8 +19,8 @@ const TLS_REQUEST: i32 = 80_877_103;
 const GSS_REQUEST: i32 = 80_877_104;
 
 pub enum Request {
-    Cancel(Key),
-    Connect(User, Settings),
+    Cancel { pid: i32, secret: i32 },
+    Connect(Admitted, Settings),
 }
 
 /// Learns what a client wants. One that wants to connect has proved who it is.
@@ -30,7 +31,7 @@ pub async fn greet(wire: &mut Wire, shared: &Shared) -> Result<Request> {
             TLS_REQUEST if wire.socket.can_start_tls() => wire.start_tls().await?,
             TLS_REQUEST | GSS_REQUEST => wire.output.extend_from_slice(b"N"),
             CANCEL_REQUEST => {
-                return Ok(Request::Cancel(Key { id: body.int()?, secret: body.int()? }));
+                return Ok(Request::Cancel { pid: body.int()?, secret: body.int()? });
             }
             version if version >> 16 == 3 => break (version, body),
             version => {
@@ -55,18 +56,25 @@ pub async fn greet(wire: &mut Wire, shared: &Shared) -> Result<Request> {
     }
     let name = parameters.iter().find(|(parameter, _)| parameter == "user");
     let (_, name) = name.ok_or_else(|| Code(*b"28000").error("no user name was given"))?;
+    let address = wire.socket.address;
     let user = match shared.challenge(name).await? {
         Challenge::None(user) => user,
         Challenge::Password(verifier, user) => {
-            scram(wire, verifier).await?;
-            user.ok_or_else(wrong_password)?
+            let proven = scram(wire, verifier).await;
+            let verdict = proven.and_then(|proof| user.zip(Some(proof)).ok_or_else(wrong_password));
+            let (user, own_proof) = shared.judge(address, name, verdict).await?;
+            wire.send(Authentication::SASLFinal(own_proof.into()));
+            user
         }
     };
     wire.send(Authentication::Ok);
-    Ok(Request::Connect(user, settings(&parameters)?))
+    let client = Client { user, protocol: Protocol::Postgres, address };
+    let (admitted, of_role) = shared.admit(client).await?;
+    Ok(Request::Connect(admitted, settings(of_role, &parameters)?))
 }
 
-async fn scram(wire: &mut Wire, verifier: Verifier) -> Result<()> {
+/// Gives the server's own proof, if the client's is right.
+async fn scram(wire: &mut Wire, verifier: Verifier) -> Result<String> {
     let channel = wire.socket.channel_binding().map(<[u8]>::to_vec);
     let offered = channel.iter().map(|_| BOUND_MECHANISM).chain([MECHANISM]);
     wire.send(Authentication::SASL(offered.map(String::from).collect()));
@@ -75,8 +83,7 @@ async fn scram(wire: &mut Wire, verifier: Verifier) -> Result<()> {
     let exchange = Exchange::start(verifier, &mechanism, &first, channel.as_deref())?;
     wire.send(Authentication::SASLContinue(exchange.challenge.clone().into()));
     let Body(proof) = password_message(wire).await?;
-    wire.send(Authentication::SASLFinal(exchange.finish(&proof)?.into()));
-    Ok(())
+    exchange.finish(&proof)
 }
 
 async fn password_message(wire: &mut Wire) -> Result<Body> {
@@ -86,8 +93,7 @@ async fn password_message(wire: &mut Wire) -> Result<Body> {
     }
 }
 
-fn settings(parameters: &[(String, String)]) -> Result<Settings> {
-    let mut settings = Settings::default();
+fn settings(mut settings: Settings, parameters: &[(String, String)]) -> Result<Settings> {
     for (name, value) in parameters {
         match name.as_str() {
             "user" | "database" => {}

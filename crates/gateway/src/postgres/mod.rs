@@ -5,7 +5,6 @@
 //! `CommandComplete` whenever that is possible, since some drivers report success on seeing it.
 
 mod arrays;
-mod cancel;
 mod extended;
 mod login;
 mod reply;
@@ -30,10 +29,9 @@ use tokio::time::timeout;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket};
 use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
+use crate::interrupt::Interrupt;
 use crate::statement::Statement;
 pub use arrays::array_of;
-use cancel::Interrupt;
-pub use cancel::Registry;
 use extended::{Named, Portal};
 use login::Request;
 use reply::Cursor;
@@ -41,7 +39,6 @@ use types::Formats;
 pub use types::describe;
 use wire::{Body, Wire, violation};
 
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a client has to read the error that closes its connection.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -76,24 +73,22 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 }
 
 async fn serve(socket: Socket, shared: Arc<Shared>) {
-    let mut wire = Wire::new(socket);
-    let greeting = timeout(LOGIN_TIMEOUT, login::greet(&mut wire, &shared));
-    let admitted = match shared.closing.run_until_cancelled(greeting).await {
-        Some(Ok(Ok(Request::Connect(user, settings)))) => {
-            let place = shared.places.postgres.take();
-            place.and_then(|place| shared.clients.admit(place)).map(|entry| (user, settings, entry))
-        }
-        Some(Ok(Ok(Request::Cancel(key)))) => return shared.clients.cancel(key),
-        Some(Ok(Err(error))) => Err(error),
-        Some(Err(_)) | None => return,
+    let (deadline, mut wire) = (socket.deadline.clone(), Wire::new(socket));
+    let request = tokio::select! {
+        request = login::greet(&mut wire, &shared) => request,
+        () = deadline.passed() => return,
+        () = shared.closing.cancelled() => return,
     };
-    let error = match admitted {
-        Ok((user, settings, interrupt)) => {
-            let connection = Connection::new(shared.clone(), user, settings);
-            let mut client = Client::new(wire, shared, connection, interrupt);
-            let outcome = client.run().await;
-            wire = client.wire;
-            outcome.err()
+    let error = match request {
+        Ok(Request::Cancel { pid, secret }) => {
+            return shared.engine.sessions().cancel(pid, secret).await;
+        }
+        Ok(Request::Connect(admitted, settings)) => {
+            deadline.lift();
+            let connection = Connection::new(shared.clone(), admitted, settings);
+            let error;
+            (wire, error) = Client::new(wire, shared, connection).serve().await;
+            error
         }
         Err(error) => Some(error),
     };
@@ -104,21 +99,32 @@ async fn serve(socket: Socket, shared: Arc<Shared>) {
 }
 
 impl Client {
-    fn new(
-        mut wire: Wire,
-        shared: Arc<Shared>,
-        connection: Connection,
-        interrupt: Interrupt,
-    ) -> Self {
+    fn new(mut wire: Wire, shared: Arc<Shared>, connection: Connection) -> Self {
         wire.max_message_bytes = wire::MAX_MESSAGE_BYTES;
-        wire.send(BackendKeyData::new(interrupt.key.id, SecretKey::I32(interrupt.key.secret)));
+        let (session, interrupt) = (connection.session(), connection.interrupt());
+        wire.send(BackendKeyData::new(session.pid(), SecretKey::I32(session.secret())));
         let (statements, portals, state) = (HashMap::new(), HashMap::new(), State::Ready);
         Self { wire, connection, interrupt, shared, statements, portals, told: None, state }
+    }
+
+    /// Gives back the socket, and the error that has ended the connection.
+    async fn serve(mut self) -> (Wire, Option<Error>) {
+        let session = self.connection.session().clone();
+        let error = tokio::select! {
+            biased;
+            error = session.ended() => {
+                self.connection.withdraw(&error).await;
+                Some(self.connection.fail(error))
+            }
+            outcome = self.run() => outcome.err(),
+        };
+        (self.wire, error)
     }
 
     /// Handles messages until the client says goodbye, or an error ends the connection.
     async fn run(&mut self) -> Result<()> {
         self.ready();
+        self.connection.settle(false);
         // A token of its own spares every connection's waits from sharing one lock.
         let closing = self.shared.closing.child_token();
         while !self.wire.is_broken {
@@ -133,13 +139,17 @@ impl Client {
                 (b'S', _) | (_, State::Ready | State::Pipeline) => {}
                 (_, State::Skipping) => continue,
             }
+            let working = self.connection.session().work();
             if let Err(error) = self.handle(tag, body).await {
+                self.wire.is_broken |= self.interrupt.session.has_ended();
                 self.connection.withdraw(&error).await;
                 self.report(error)?;
             }
             if matches!(tag, b'Q' | b'S' | b'F') {
                 self.ready();
             }
+            self.connection.settle(self.state != State::Ready);
+            drop(working);
             self.pause().await?;
         }
         Ok(())
@@ -147,7 +157,7 @@ impl Client {
 
     async fn handle(&mut self, tag: u8, body: Body) -> Result<()> {
         if self.state == State::Ready {
-            self.interrupt.clear();
+            self.interrupt.session.forget_cancel();
         }
         if matches!(tag, b'P' | b'B' | b'D' | b'E' | b'C') {
             self.state = State::Pipeline;

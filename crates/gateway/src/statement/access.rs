@@ -8,23 +8,21 @@ use tidemark_catalog::access::{AccessChange, Grantable, Privilege, RoleName, Rol
 
 use super::define::check_name;
 use super::lexer::{Lexer, Token};
+use super::session::{self, setting_name};
 use super::{check_schema, relation_name};
 
 const MAX_PASSWORD_BYTES: usize = 1024;
 /// What is true of every role, and so may be asked for.
 const ALWAYS: [&str; 5] = ["inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"];
-const REFUSED: [&str; 11] = [
+const REFUSED: [&str; 8] = [
     "noinherit",
     "createdb",
     "createrole",
     "replication",
     "bypassrls",
-    "connection limit",
     "valid until",
     "admin",
     "rename",
-    "set",
-    "reset",
 ];
 
 #[derive(Clone, Debug)]
@@ -91,7 +89,8 @@ fn discreet(error: Error) -> Error {
     match error.code {
         Code::SYNTAX_ERROR => Code::SYNTAX_ERROR.error(
             "syntax error: a role's name is followed by [NO]LOGIN, [NO]SUPERUSER, \
-             PASSWORD 'text' or IN ROLE names, each at most once",
+             PASSWORD 'text', CONNECTION LIMIT number or IN ROLE names, each at most once, \
+             or by SET name = value or RESET name",
         ),
         _ => error,
     }
@@ -130,10 +129,24 @@ fn create_role(
 }
 
 fn alter_role(lexer: &mut Lexer, password: &mut Option<Password>) -> Result<AccessChange> {
-    match (role_name(lexer)?, role_options(lexer, password)?) {
-        (name, (options, groups)) if groups.is_empty() => {
-            Ok(AccessChange::AlterRole(name, options))
+    let role = role_name(lexer)?;
+    // There is one database.
+    if lexer.words("in database") {
+        lexer.name()?;
+    }
+    if lexer.words("reset all") {
+        return Ok(AccessChange::ResetDefaults(role));
+    } else if lexer.words("reset") {
+        return Ok(AccessChange::SetDefault { role, name: setting_name(lexer)?, value: None });
+    } else if lexer.words("set") {
+        let name = setting_name(lexer)?;
+        if !lexer.words("to") {
+            lexer.expect_symbol(b'=')?;
         }
+        return Ok(AccessChange::SetDefault { role, name, value: session::value(lexer)? });
+    }
+    match role_options(lexer, password)? {
+        (options, groups) if groups.is_empty() => Ok(AccessChange::AlterRole(role, options)),
         _ => Err(lexer.unexpected()),
     }
 }
@@ -156,6 +169,8 @@ fn role_options(
         } else if lexer.words("password") || lexer.words("encrypted password") {
             *password = password_text(lexer)?;
             options.verifier.replace(None).is_some()
+        } else if lexer.words("connection limit") {
+            options.connection_limit.replace(connection_limit(lexer)?).is_some()
         } else if lexer.words("in role") || lexer.words("in group") {
             !std::mem::replace(&mut groups, lexer.list(role_name)?).is_empty()
         } else if let Some(option) = REFUSED.iter().find(|option| lexer.words(option)) {
@@ -168,6 +183,13 @@ fn role_options(
         }
     }
     Ok((options, groups))
+}
+
+fn connection_limit(lexer: &mut Lexer) -> Result<Option<u32>> {
+    match lexer.value()?.parse::<i32>() {
+        Ok(limit @ -1..) => Ok(limit.try_into().ok()),
+        _ => Err(Code::INVALID_PARAMETER.error("a connection limit is a count, or -1 for none")),
+    }
 }
 
 /// As in PostgreSQL, an empty password is none, and lets nobody in.

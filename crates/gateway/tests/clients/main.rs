@@ -6,6 +6,7 @@ mod http;
 mod limits;
 mod messages;
 mod rights;
+mod sessions;
 mod subscribe;
 
 use std::sync::Arc;

@@ -69,7 +69,7 @@ pub(crate) fn serve(engine: &Arc<Engine>) {
             };
             Ok(all.into_iter().map(hand_on).collect())
         });
-        let outcome = released.run_until_cancelled(work).await;
+        let outcome = released.unless_raised(work).await;
         engine.holdings.release(id);
         outcome.ok_or_else(|| Code::RETRY.error("the relay has given up its tasks"))
     });
@@ -233,7 +233,7 @@ impl Dispatch {
         };
         let call = async {
             let (job, id) = (self.job_for(shares.values().flatten())?, env::random());
-            let lease = Lease::new(&self.engine, Holding { node: relay, id });
+            let lease = Lease::of_task(&self.engine, job.query, Holding { node: relay, id });
             let all = self.engine.node.net().call(relay, Relay { job, id, shares }).await?;
             lease.forget();
             let leased = |done: Done| Finished {
@@ -248,7 +248,7 @@ impl Dispatch {
     /// The outer error is the call's, and the inner one the task's.
     async fn call(&self, node: NodeId, units: &[u32]) -> Result<Outcome> {
         let task = RunTask { job: self.job_for(units)?, id: env::random(), units: units.to_vec() };
-        let lease = Lease::new(&self.engine, Holding { node, id: task.id });
+        let lease = Lease::of_task(&self.engine, self.job.query, Holding { node, id: task.id });
         let outcome = match node == self.engine.node.id() {
             true => self.engine.clone().run_task(node, task).await,
             false => self.engine.node.net().call(node, task).await?,

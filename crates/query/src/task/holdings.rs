@@ -15,11 +15,10 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, NodeId, Result, codec, env};
+use tidemark_base::{Code, Error, NodeId, Result, Stop, codec, env};
 use tidemark_exchange::{ExchangeId, Flow, Output, Pool};
 use tidemark_net::{Lane, Request, Service};
 use tidemark_sql::batch::size_bytes;
-use tokio_util::sync::CancellationToken;
 
 use super::hash::BUCKETS;
 use super::runs::{self, Run};
@@ -31,6 +30,8 @@ use crate::run::Context;
 use crate::{Engine, Rows};
 
 const RELEASE: Service = Service(603);
+/// The word that a task is not wanted can overtake the task itself, so it first asks soon.
+const FIRST_ASK_AFTER: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// A task stops when its caller has been silent for this long.
 const TASK_PATIENCE: Duration = Duration::from_secs(3);
@@ -42,7 +43,7 @@ pub(crate) struct Holdings(Mutex<BTreeMap<u64, Entry>>);
 
 struct Entry {
     contents: Contents,
-    released: CancellationToken,
+    released: Stop,
 }
 
 pub(crate) enum Contents {
@@ -64,16 +65,29 @@ pub(crate) struct Owner {
 pub(crate) struct Lease {
     engine: Weak<Engine>,
     pub(crate) holding: Holding,
+    /// Given if it is listed in [`Leases`].
+    query: Option<u64>,
+    is_forgotten: bool,
 }
+
+/// The nodes of the tasks that this node has started, by query and task.
+#[derive(Default)]
+pub(crate) struct Leases(Mutex<BTreeMap<(u64, u64), NodeId>>);
 
 impl Lease {
     pub(crate) fn new(engine: &Arc<Engine>, holding: Holding) -> Self {
-        Self { engine: Arc::downgrade(engine), holding }
+        Self { engine: Arc::downgrade(engine), holding, query: None, is_forgotten: false }
+    }
+
+    /// For a task that is about to start, which [`Engine::stop_tasks_of`] then reaches.
+    pub(crate) fn of_task(engine: &Arc<Engine>, query: u64, holding: Holding) -> Self {
+        engine.leases.0.lock().insert((query, holding.id), holding.node);
+        Self { engine: Arc::downgrade(engine), holding, query: Some(query), is_forgotten: false }
     }
 
     /// For a task that has left nothing, or whose holding is now another node's concern.
     pub(crate) fn forget(mut self) {
-        self.engine = Weak::new();
+        self.is_forgotten = true;
     }
 }
 
@@ -82,10 +96,13 @@ impl Drop for Lease {
         let (Some(engine), Holding { node, id }) = (self.engine.upgrade(), self.holding) else {
             return;
         };
-        if node == engine.node.id() {
-            engine.holdings.release(id);
-        } else {
-            engine.node.net().send(node, Lane::Data, RELEASE, vec![codec::to_vec(&id).into()]);
+        let was_stopped =
+            self.query.is_some_and(|query| engine.leases.0.lock().remove(&(query, id)).is_none());
+        match node == engine.node.id() {
+            _ if self.is_forgotten => {}
+            true => engine.holdings.release(id),
+            false if was_stopped => {}
+            false => engine.tell_of_release(self.holding),
         }
     }
 }
@@ -94,7 +111,12 @@ impl Holdings {
     pub(crate) fn release(&self, id: u64) {
         // What it holds may have leases of its own, so it is dropped unlocked.
         let entry = self.0.lock().remove(&id);
-        entry.inspect(|entry| entry.released.cancel());
+        entry.inspect(|entry| entry.released.raise());
+    }
+
+    /// Stops an entry's work at once. Unlike releasing it, this frees nothing, and so takes no time.
+    fn stop(&self, id: u64) {
+        self.0.lock().get(&id).inspect(|entry| entry.released.raise());
     }
 
     /// Gives an entry its result, unless it has been released.
@@ -116,7 +138,7 @@ impl Holdings {
     }
 
     /// The rows, how many senders share their receiver, and what says that they are not wanted.
-    fn open(&self, id: u64, share: &Share) -> Result<(Rows, usize, CancellationToken)> {
+    fn open(&self, id: u64, share: &Share) -> Result<(Rows, usize, Stop)> {
         let Share { buckets: Range { start, end }, stripe } = *share;
         if start > end || end > BUCKETS || stripe.count == 0 {
             return Err(Error::internal("a fetch names no buckets"));
@@ -184,6 +206,7 @@ pub(crate) fn serve(engine: &Arc<Engine>) {
     let weak = Arc::downgrade(engine);
     engine.node.net().on_message(RELEASE, move |_, id| {
         if let (Some(engine), Ok(id)) = (weak.upgrade(), codec::from_slice(&id)) {
+            engine.holdings.stop(id);
             // Freeing much memory is not for the thread of a connection.
             let threads = engine.lanes.of(Class::Cheap).threads.clone();
             threads.spawn(async move { engine.holdings.release(id) });
@@ -200,8 +223,9 @@ pub(crate) fn serve(engine: &Arc<Engine>) {
         let (rows, fan, released) = engine.holdings.open(id, &share)?;
         let exchange = engine.node.exchange();
         let output = exchange.output(Pool::Query, ExchangeId { job: channel, edge: 0 }, to);
-        let sending = engine.lanes.of(class).spawn(send(rows, output, exchange.block_bytes(fan)));
-        released.run_until_cancelled(sending).await.unwrap_or_else(|| Err(lost()))
+        let sending = send(rows, output, exchange.block_bytes(fan));
+        let sending = released.during(|| engine.lanes.of(class).spawn(sending));
+        released.unless_raised(sending).await.unwrap_or_else(|| Err(lost()))
     });
 }
 
@@ -228,17 +252,34 @@ async fn send(mut rows: Rows, mut output: Output, block_bytes: usize) -> Result<
 
 impl Engine {
     /// Makes an entry, and returns what says that it has been released.
-    pub(crate) fn enter(self: &Arc<Self>, id: u64, owner: Owner) -> CancellationToken {
-        let released = CancellationToken::new();
+    pub(crate) fn enter(self: &Arc<Self>, id: u64, owner: Owner) -> Stop {
+        let released = Stop::new();
         let entry = Entry { contents: Contents::Running, released: released.clone() };
         self.holdings.0.lock().insert(id, entry);
         let mut others =
             [owner.caller, owner.gateway].into_iter().filter(|it| *it != self.node.id());
         if let Some(caller) = others.next() {
             let watch = watch(Arc::downgrade(self), id, Owner { caller, ..owner });
-            tokio::spawn(released.clone().run_until_cancelled_owned(watch));
+            let released = released.clone();
+            tokio::spawn(async move { released.unless_raised(watch).await });
         }
         released
+    }
+
+    /// Stops the tasks that this node has started for a query, wherever they run.
+    pub(crate) fn stop_tasks_of(&self, query: u64) {
+        let all = (query, 0)..=(query, u64::MAX);
+        let tasks: Vec<_> = self.leases.0.lock().extract_if(all, |_, _| true).collect();
+        for ((_, id), node) in tasks {
+            match node == self.node.id() {
+                true => self.holdings.stop(id),
+                false => self.tell_of_release(Holding { node, id }),
+            }
+        }
+    }
+
+    fn tell_of_release(&self, Holding { node, id }: Holding) {
+        self.node.net().send(node, Lane::Data, RELEASE, vec![codec::to_vec(&id).into()]);
     }
 
     pub(crate) async fn sift(self: Arc<Self>, request: Sift) -> Result<Bytes> {
@@ -255,12 +296,13 @@ impl Engine {
 
 /// Releases an entry whose query has ended, or cannot be asked.
 async fn watch(engine: Weak<Engine>, id: u64, Owner { caller, gateway, query }: Owner) {
-    let mut silence = Duration::ZERO;
+    let (mut silence, mut pause) = (Duration::ZERO, FIRST_ASK_AFTER);
     loop {
-        tokio::time::sleep(ASK_EVERY).await;
+        tokio::time::sleep(pause).await;
         let Some(engine) = engine.upgrade() else { return };
         let answer = engine.node.net().call(caller, IsRunning { gateway, query }).await;
-        silence = if answer.is_ok() { Duration::ZERO } else { silence + ASK_EVERY };
+        silence = if answer.is_ok() { Duration::ZERO } else { silence + pause };
+        pause = ASK_EVERY;
         let patience = if engine.holdings.is_running(id) { TASK_PATIENCE } else { RESULT_PATIENCE };
         if matches!(answer, Ok(false)) || silence > patience {
             return engine.holdings.release(id);

@@ -17,7 +17,6 @@ use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_net::{Lane, Request, Service};
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::{error, external};
-use tokio_util::sync::CancellationToken;
 
 use super::codec::{self, StageSource};
 use super::hash::BUCKETS;
@@ -58,8 +57,9 @@ impl Engine {
     pub(crate) async fn run_task(self: Arc<Self>, caller: NodeId, task: RunTask) -> Result<Done> {
         let (id, job) = (task.id, &task.job);
         let released = self.enter(id, Owner { caller, gateway: job.gateway, query: job.query });
-        let work = self.lanes.of(job.class).spawn(run(self.clone(), task, released.clone()));
-        let outcome = released.run_until_cancelled(work).await;
+        let lane = self.lanes.of(job.class);
+        let work = released.during(|| lane.spawn(run(self.clone(), task)));
+        let outcome = released.unless_raised(work).await;
         if !matches!(outcome, Some(Ok(Done { rest: Some(_), .. }))) {
             self.holdings.release(id);
         }
@@ -67,19 +67,18 @@ impl Engine {
     }
 }
 
-async fn run(
-    engine: Arc<Engine>,
-    RunTask { job, id, units }: RunTask,
-    stop: CancellationToken,
-) -> Result<Done> {
+async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result<Done> {
     let arrived = Instant::now();
-    let _turn = engine.lanes.of(job.class).admit_task().await;
+    let _turn = match &engine.lanes.of(job.class).task_turns {
+        Some(turns) => turns.wait().await,
+        None => None,
+    };
     let queued = arrived.elapsed();
     let snapshot = match job.over {
         Over::Buckets { .. } => None,
         _ => Some(engine.node.snapshot_held(job.epoch).await?),
     };
-    let context = Context::new(engine.clone(), job.query, job.class, snapshot, None, stop);
+    let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
     let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
     let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade)).transpose()?;
     let pile = pile.map(Arc::new);

@@ -83,6 +83,37 @@ async fn a_full_port_refuses_clients_and_the_node_works_on() {
 }
 
 #[tokio::test]
+async fn neither_a_role_nor_silent_strangers_lock_out_the_others() {
+    let (cluster, _process) = restarted_after("ulimit -n 512").await;
+    let (node, roles) = (&cluster.nodes[0], ["hog", "a", "b", "c", "d"]);
+    let setup = roles.map(|role| format!("CREATE USER {role} PASSWORD 'p';")).concat();
+    cluster.connect(0).await.batch_execute(&setup).await.unwrap();
+    let gone = async || (cluster.metric("tidemark_connections").await == 0.0).then_some(());
+    eventually("the administrator has left", gone).await;
+    let (mut open, mut counts) = (Vec::new(), Vec::new());
+    for role in roles {
+        let before = open.len();
+        while let Ok(client) = connect(&node.url_for(role, "p")).await {
+            open.push(client);
+        }
+        counts.push(open.len() - before);
+    }
+    assert_eq!(counts, [138, 1, 1, 1, 0]);
+
+    let address = node.sql.rsplit('@').next().unwrap().split('/').next().unwrap();
+    let mut silent = Vec::new();
+    for _ in 0..40 {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    let evict = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'hog'";
+    assert_eq!(rows(&cluster.connect(0).await, evict).await.unwrap(), ["t"; 138]);
+    // The last of them is still waiting for its deadline, so that did not make the room.
+    let last = silent.last().unwrap().try_read(&mut [0]);
+    assert_eq!(last.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    connect(&node.url_for("d", "p")).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_fullest_log_holds_no_secret() {
     let (cluster, _process) = restarted_after("export TIDEMARK_LOG_LEVEL=trace").await;
     let (node, own, wrong) = (&cluster.nodes[0], "swordfish-4711", "swordfish-4712");
@@ -112,6 +143,8 @@ async fn the_fullest_log_holds_no_secret() {
 
     let log = fs::read_to_string(&node.log).unwrap();
     assert!(log.contains(" TRACE "));
+    let is_failure = |line: &&str| line.contains("a login has failed") && line.contains("ann");
+    assert_eq!(log.lines().filter(is_failure).count(), 3);
     for secret in secrets {
         assert_eq!(log.lines().find(|line| line.contains(secret.trim_end_matches('='))), None);
     }

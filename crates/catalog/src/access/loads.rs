@@ -1,0 +1,45 @@
+//! `tidemark_loads`, the table in which `tidemark load` keeps its progress.
+//!
+//! All loaders share it, and each row begins with the OID of the table that is being loaded. A role
+//! that is not an administrator has only the rows of the tables that it may insert into.
+
+use tidemark_base::{Code, Result};
+
+use super::{Privilege, Rights};
+use crate::{ColumnType, Relation};
+
+const NAME: &str = "tidemark_loads";
+/// That of PostgreSQL's first user object.
+const FIRST_OID: u64 = 16_384;
+
+impl Relation {
+    /// What `pg_class` calls it. The next number is its primary key's.
+    pub fn oid(&self) -> u64 {
+        // A draft's ids are the highest, and an OID has 32 bits.
+        FIRST_OID + 2 * u64::from(self.id.0 % (1 << 29))
+    }
+
+    pub fn is_load_ledger(&self) -> bool {
+        let first = self.columns.first().map(|column| (&*column.name, column.data_type));
+        self.name == NAME && !self.is_view() && first == Some(("table_id", ColumnType::Text))
+    }
+}
+
+impl Rights<'_> {
+    /// The OIDs of the tables whose progress it has, unless it has all.
+    pub fn loadable_tables(&self) -> Option<Vec<u64>> {
+        let loadable = self.catalog.live().filter(|it| self.check(it, Privilege::Insert).is_ok());
+        (!self.is_administrator()).then(|| loadable.map(|table| table.oid()).collect())
+    }
+
+    /// For the uses of a table that cannot be confined to some of its rows.
+    pub fn check_all_rows(&self, table: &Relation) -> Result<()> {
+        if self.is_administrator() || !table.is_load_ledger() {
+            return Ok(());
+        }
+        Err(Code::INSUFFICIENT_PRIVILEGE.error(format!(
+            "permission denied: only an administrator may copy into {NAME}, subscribe to it, \
+             or have a view of it"
+        )))
+    }
+}

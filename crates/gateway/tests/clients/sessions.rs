@@ -1,0 +1,136 @@
+//! What a connection may hold, and how it is stopped, in every protocol.
+
+use bytes::Bytes;
+use futures::SinkExt;
+use futures::future::join_all;
+
+use super::*;
+
+async fn await_answer(client: &Client, sql: &str, expected: &str) {
+    let wait = async {
+        while ask(client, sql).await != expected {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.expect(sql);
+}
+
+/// Signals the connection of a protocol, once it is running [`ENDLESS`].
+async fn signal(admin: &Client, verb: &str, protocol: &str) {
+    let sql = format!(
+        "SELECT pg_{verb}_backend(pid) FROM pg_stat_activity
+         WHERE protocol = '{protocol}' AND state = 'active' AND query = '{ENDLESS}'"
+    );
+    await_answer(admin, &sql, "t").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flight_and_http_are_listed_and_stopped_too() {
+    let (server, admin) = Server::with(&numbers(1000)).await;
+    for (verb, code) in [("cancel", "57014"), ("terminate", "57P01")] {
+        let (answer, ()) = tokio::join!(server.sql(ENDLESS), signal(&admin, verb, "http"));
+        assert_eq!(answer["error"]["code"], code);
+    }
+    let mut flight = flight::connect(&server).await;
+    let run = flight.execute_update(ENDLESS.into(), None);
+    let (answer, ()) = tokio::join!(run, signal(&admin, "cancel", "flight"));
+    assert!(answer.unwrap_err().to_string().contains("57014"));
+    let pid = flight::run(&mut flight, "SELECT pg_backend_pid()").await;
+    assert_eq!(ask(&admin, &format!("SELECT pg_terminate_backend({pid})")).await, "t");
+    await_answer(&admin, "SELECT protocol FROM pg_stat_activity", "postgresql").await;
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_end_with_their_timeouts_or_their_roles() {
+    let setup = "CREATE TABLE t (a int); CREATE USER ann PASSWORD 'own' IN ROLE pg_write_all_data";
+    let (server, admin) = Server::with(setup).await;
+    for (own, others) in [
+        ("SET idle_session_timeout = 1", ""),
+        ("SET idle_in_transaction_session_timeout = 1; BEGIN; INSERT INTO t VALUES (1)", ""),
+        ("BEGIN; INSERT INTO t VALUES (1)", "DROP ROLE ann"),
+    ] {
+        let ann = server.connect_as("ann", "password=own").await.unwrap();
+        assert_eq!((ask(&ann, own).await, ask(&admin, others).await), Default::default());
+        await_answer(&admin, "SELECT usename FROM pg_stat_activity", "tidemark").await;
+    }
+    assert_eq!(ask(&admin, "FLUSH; SELECT count(*) FROM t").await, "0");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_connection_keeps_is_reserved_and_leaves_room_for_others() {
+    let (server, hoarder) = Server::with(&numbers(1000)).await;
+    let (other, budget) = (server.connect("").await.unwrap(), server.node.query_budget());
+    // Each of these is 500 kB: in its text, or only in its plan.
+    for sql in [format!("SELECT '{}'", "x".repeat(500_000)), "SELECT repeat('x', 500000)".into()] {
+        let mut kept = Vec::new();
+        let error = loop {
+            match hoarder.prepare(&sql).await {
+                Ok(statement) if kept.len() < 200 => kept.push(statement),
+                Ok(_) => panic!("{} bytes are reserved", budget.used_bytes()),
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(code(error), "53200");
+        assert!(budget.used_bytes() >= kept.len() * 500_000 && kept.len() > 20);
+        assert_eq!(other.query("SELECT i FROM n ORDER BY 1", &[]).await.unwrap().len(), 1000);
+    }
+    let open =
+        |n| format!("DECLARE c{n} CURSOR FOR SELECT repeat('x', 2000) || i FROM n; FETCH c{n};");
+    assert_eq!(
+        ask(&hoarder, &format!("BEGIN; {}", (0..99).map(open).collect::<String>())).await,
+        "53200"
+    );
+    server.stop().await;
+}
+
+/// Copies rows that do not compress, and take about so many megabytes.
+async fn copy(client: &Client, table: &str, megabytes: usize) {
+    let sink = client.copy_in(&format!("COPY {table} FROM STDIN")).await.unwrap();
+    let mut sink = std::pin::pin!(sink);
+    let word = |_| format!("{:016x}", tidemark_base::env::random());
+    for _ in 0..megabytes * 100 {
+        sink.feed(Bytes::from((0..625).map(word).collect::<String>() + "\n")).await.unwrap();
+    }
+    sink.finish().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_transactions_give_their_memory_to_other_writers_and_still_commit() {
+    let (server, writer) = Server::with("CREATE TABLE t (a text)").await;
+    let (plain, drafting) = (server.connect("").await.unwrap(), server.connect("").await.unwrap());
+    // No two of the three fit together.
+    let megabytes = server.node.write_budget().limit_bytes() / 1_000_000 * 2 / 3;
+    plain.batch_execute("BEGIN").await.unwrap();
+    copy(&plain, "t", megabytes).await;
+    plain.batch_execute("SAVEPOINT s; INSERT INTO t VALUES ('undone')").await.unwrap();
+    drafting.batch_execute("BEGIN; CREATE TABLE u (a text)").await.unwrap();
+    copy(&drafting, "u", megabytes / 3 * 2).await;
+    copy(&writer, "t", megabytes).await;
+    plain.batch_execute("ROLLBACK TO s; COMMIT").await.unwrap();
+    drafting.batch_execute("COMMIT").await.unwrap();
+    for (table, megabytes) in [("t", 2 * megabytes), ("u", megabytes / 3 * 2)] {
+        let sql = format!("FLUSH; SELECT count(*), sum(length(a)) FROM {table}");
+        assert_eq!(
+            ask(&writer, &sql).await,
+            format!("{}|{}", megabytes * 100, megabytes * 1_000_000)
+        );
+    }
+    assert_eq!(server.node.write_budget().used_bytes(), 0);
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_wrong_passwords_is_not_judged_and_locks_out_nobody_else() {
+    let (server, _) =
+        Server::with("CREATE USER ann PASSWORD 'other'; CREATE USER bo PASSWORD 'b'").await;
+    let by_sql = join_all((0..20).map(|_| server.connect_as("ann", "password=own")));
+    let (by_sql, by_http) = tokio::join!(by_sql, join_all((0..40).map(|_| server.sql_as_ann(""))));
+    let by_sql = by_sql.into_iter().map(|outcome| code(outcome.unwrap_err()));
+    let by_http = by_http.iter().map(|answer| answer["error"]["code"].as_str().unwrap().into());
+    let codes: std::collections::BTreeSet<String> = by_sql.chain(by_http).collect();
+    assert_eq!(Vec::from_iter(codes), ["28000", "28P01"]);
+    server.connect_as("bo", "password=b").await.unwrap();
+    server.stop().await;
+}

@@ -1,0 +1,59 @@
+//! Confines a role to its own rows of the table in which `tidemark load` keeps its progress.
+
+use std::collections::BTreeSet;
+
+use arrow::array::{AsArray, RecordBatch};
+use datafusion::common::tree_node::Transformed;
+use datafusion::functions::string::expr_fn::split_part;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use tidemark_base::{Code, Result};
+use tidemark_node::Node;
+use tidemark_sql::{Action, error};
+
+use crate::Prepared;
+use crate::tables::Source;
+
+/// The ids of the tables whose progress a statement may see and change.
+pub(crate) struct Confinement(BTreeSet<String>);
+
+impl Confinement {
+    /// Nothing if the statement does not use that table, or its role has all of it.
+    pub(crate) fn of(prepared: &Prepared, node: &Node) -> Result<Option<Self>> {
+        if !prepared.uses_ledger {
+            return Ok(None);
+        }
+        let catalog = node.known_catalog();
+        let rights = catalog.rights(prepared.session.client().user.role)?;
+        let ids = |oids: Vec<u64>| Self(oids.iter().map(u64::to_string).collect());
+        Ok(rights.loadable_tables().map(ids))
+    }
+
+    pub(crate) fn filter(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let filtered = plan.transform_up_with_subqueries(|node| {
+            let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
+            if !matches!(Source::of(scan), Some(Source::Relation(it)) if it.is_load_ledger()) {
+                return Ok(Transformed::no(node));
+            }
+            let id = split_part(Expr::from(node.schema().qualified_field(0)), lit(":"), lit(1i64));
+            let is_own = id.in_list(self.0.iter().map(lit).collect(), false);
+            // No condition is moved below a limit, where its errors could quote the others' rows.
+            let own = LogicalPlanBuilder::new(node).filter(is_own)?;
+            own.limit(0, Some(i32::MAX as usize))?.build().map(Transformed::yes)
+        });
+        Ok(filtered.map_err(error)?.data)
+    }
+
+    /// Fails if a statement's rows would be another table's progress.
+    pub(crate) fn check(&self, action: &Action, rows: &RecordBatch) -> Result<()> {
+        let (Action::Insert(table) | Action::Update(table)) = action else { return Ok(()) };
+        let is_own = |id: &str| self.0.contains(id.split_once(':').map_or(id, |(table, _)| table));
+        if !table.is_load_ledger() || rows.column(0).as_string::<i32>().iter().flatten().all(is_own)
+        {
+            return Ok(());
+        }
+        Err(Code::INSUFFICIENT_PRIVILEGE.error(
+            "permission denied: a role may record the progress of loads only for tables \
+             that it may insert into",
+        ))
+    }
+}
