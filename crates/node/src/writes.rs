@@ -77,6 +77,11 @@ pub fn check_bindings(bindings: &Bindings, catalog: &Catalog) -> Result<()> {
 }
 
 impl Node {
+    /// The error of a write that its epoch has rejected for what became of its rows.
+    pub fn rejection() -> Error {
+        Code::RETRY.error("could not serialize access due to concurrent update")
+    }
+
     /// Saves a write in its producer's region.
     ///
     /// Any error but `OUTCOME_UNKNOWN` means that it was not saved. For a guarded write, `RETRY`
@@ -135,7 +140,7 @@ impl Node {
             Some(true) => Ok(saved),
             Some(false) => {
                 check_bindings(&bindings, &self.known_catalog())?;
-                Err(Code::RETRY.error("could not serialize access due to concurrent update"))
+                Err(Self::rejection())
             }
             None => Err(in_doubt(Code::EPOCH_TOO_OLD.error("its epoch is no longer listed"))),
         }

@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
 use tidemark_catalog::{Catalog, Relation};
-use tidemark_node::ViewOptions;
+use tidemark_node::{Node, ViewOptions};
 use tidemark_query::{Action, Prepared as Plan};
 use tidemark_sql::sqlparser::ast;
 
@@ -49,6 +49,39 @@ impl Connection {
         table: &Arc<Relation>,
         privilege: Privilege,
     ) -> Result<()> {
+        self.use_privilege(table, privilege).await?;
+        if privilege != Privilege::Insert || table.is_stream() || self.only_adds_to(table) {
+            return Ok(());
+        }
+        match self.use_privilege(table, Privilege::Update).await {
+            Err(error) if error.code == Code::INSUFFICIENT_PRIVILEGE => {
+                self.transaction.only_adds_to.push(table.clone());
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether the transaction's rows must all have new keys, as replacing a row takes `UPDATE`.
+    pub(super) fn only_adds_to(&self, table: &Relation) -> bool {
+        self.transaction.only_adds_to.iter().any(|it| it.id == table.id)
+    }
+
+    /// Explains a write that its epoch has rejected, if that may be for a key that exists.
+    pub(super) fn blame_rights(&self, error: Error) -> Error {
+        let tables = &self.transaction.only_adds_to;
+        if tables.is_empty() || error != Node::rejection() {
+            return error;
+        }
+        let names = tables.iter().map(|table| &*table.name).collect::<Vec<_>>().join(" or ");
+        let cause = format!("a row's key exists, and replacing it takes UPDATE on table {names}");
+        match self.transaction.may_conflict {
+            true => error.code.error(format!("{error}, or {cause}")),
+            false => Code::INSUFFICIENT_PRIVILEGE.error(format!("permission denied: {cause}")),
+        }
+    }
+
+    async fn use_privilege(&mut self, table: &Arc<Relation>, privilege: Privilege) -> Result<()> {
         // The commit comes back here with the real table.
         if !is_provisional(table.id) {
             self.authorize(|rights| rights.check(table, privilege)).await?;

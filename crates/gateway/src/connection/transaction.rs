@@ -49,6 +49,8 @@ pub struct Transaction {
     pub has_defined: bool,
     /// Whether another's write to the same rows could have it rejected.
     pub may_conflict: bool,
+    /// The keyed tables in which its role may add rows but not replace them.
+    pub only_adds_to: Vec<Arc<Relation>>,
     /// Present once its name has turned out to be saved, so that nothing of it will be.
     pub repeat: Option<Saved>,
     /// Whether its definitions and its write have taken effect.
@@ -76,6 +78,7 @@ impl Transaction {
             must_flush: false,
             has_defined: false,
             may_conflict: false,
+            only_adds_to: Vec::new(),
             repeat: None,
             is_committed: false,
             settings_at_start: settings.clone(),

@@ -217,6 +217,10 @@ impl Connection {
     /// What an INSERT or COPY does with its rows. Those of a keyed table must not replace a row that
     /// is newer than what they were made from: `read_at`, or the epoch that the transaction holds.
     fn insertion(&mut self, table: &Relation, read_at: Option<Epoch>, has_on_conflict: bool) -> Op {
+        if self.only_adds_to(table) {
+            // Every row that exists is newer than this.
+            return Op::Upsert { read_at: Some(Epoch(0)) };
+        }
         let read_at = read_at.or(self.transaction.held.as_ref().map(|held| held.epoch));
         if table.is_stream() || read_at.is_none() && !has_on_conflict {
             return Op::Insert;
@@ -318,7 +322,7 @@ impl Connection {
         self.awaits_outcome = false;
         self.contention
             .conclude(may_conflict && outcome.as_ref().is_err_and(|e| e.code == Code::RETRY));
-        let saved = outcome?;
+        let saved = outcome.map_err(|error| self.blame_rights(error))?;
         if is_write {
             self.note_saved(saved);
             self.shared.metrics.writes.add(1);
