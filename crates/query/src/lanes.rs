@@ -33,7 +33,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
-use crate::plan::{percentile, simplify};
+use crate::plan::{percentile, rules};
 use crate::run::{Context, failure_of, task_failed};
 use crate::tables::{Source, visit};
 use crate::turns::Turns;
@@ -236,8 +236,8 @@ impl Lane {
         }
         let state = SessionStateBuilder::new()
             .with_config(config)
-            .with_optimizer_rules(simplify::rules())
-            .with_physical_optimizer_rules(simplify::physical_rules())
+            .with_optimizer_rules(rules::rules())
+            .with_physical_optimizer_rules(rules::physical_rules())
             .with_runtime_env(environment.clone())
             .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
             .with_aggregate_functions(aggregates)

@@ -13,10 +13,8 @@ use tidemark_sql::opaque;
 /// `is_sorted_later` says whether an operator above the plan may sort its rows.
 pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<LogicalPlan> {
     let sorts = is_sorted_later
-        || matches!(
-            plan,
-            LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Aggregate(_)
-        );
+        || matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Window(_))
+        || matches!(&plan, LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(is_ordered));
     let plan = plan.map_children(|input| hide_columns(input, sorts).map(Transformed::yes))?.data;
     let hidden = match &plan {
         // It takes a constant column for constant even after an outer join has padded it with
@@ -33,9 +31,18 @@ pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<L
         {
             0..usize::MAX
         }
+        // It moves a later sort into each branch, and then cannot tell that they agree on the order.
+        LogicalPlan::Union(_) if is_sorted_later => 0..usize::MAX,
         _ => return Ok(plan),
     };
     hide(plan, hidden)
+}
+
+fn is_ordered(call: &Expr) -> bool {
+    let has_order = |part: &Expr| {
+        Ok(matches!(part, Expr::AggregateFunction(it) if !it.params.order_by.is_empty()))
+    };
+    call.exists(has_order).unwrap_or(true)
 }
 
 fn hide(plan: LogicalPlan, hidden: Range<usize>) -> Result<LogicalPlan> {

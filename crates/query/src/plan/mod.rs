@@ -17,9 +17,10 @@ pub(crate) mod launch;
 mod order;
 pub(crate) mod percentile;
 mod preserving;
+pub(crate) mod rules;
 mod seams;
 mod shared;
-pub(crate) mod simplify;
+mod simplify;
 mod subqueries;
 mod two_phase;
 mod windows;
@@ -97,7 +98,7 @@ fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Resul
     async move {
         let plan = inlining::fence_heavy_columns(subqueries::remove(context, bound).await?);
         let optimized = context.lane().optimize(plan.map_err(error)?)?;
-        let optimized = simplify::with_null_safe_keys(optimized).map_err(error)?;
+        let optimized = rules::with_null_safe_keys(optimized).map_err(error)?;
         let ordered = order::reorder(optimized, context.snapshot().ok()).map_err(error)?;
         let plan = match ordered.transformed {
             true => context.lane().drop_unused_columns(ordered.data)?,

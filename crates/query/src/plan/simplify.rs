@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::DataType::{Boolean, Date32};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, NullEquality, ScalarValue};
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
@@ -18,13 +18,8 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, Volatility, binary_expr,
     create_udf, lit,
 };
-use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
-use datafusion::optimizer::{
-    ApplyOrder, Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule,
-};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 static FENCE: LazyLock<ScalarUDF> = LazyLock::new(|| {
     create_udf(
@@ -36,75 +31,8 @@ static FENCE: LazyLock<ScalarUDF> = LazyLock::new(|| {
     )
 });
 
-/// DataFusion's rules that turn subqueries into joins. They are wrong for some, and none is left.
-const UNUSED: [&str; 4] = [
-    "rewrite_set_comparison",
-    "decorrelate_predicate_subquery",
-    "scalar_subquery_to_join",
-    "decorrelate_lateral_join",
-];
-
-/// DataFusion's rules, with ours in place of some.
-pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let mut rules = Optimizer::new().rules;
-    rules.retain(|rule| !UNUSED.contains(&rule.name()));
-    let ours: [Arc<dyn OptimizerRule + Send + Sync>; 2] =
-        [Arc::new(Fenced::default()), Arc::new(PlainKeys::default())];
-    for ours in ours {
-        rules.iter_mut().filter(|it| it.name() == ours.name()).for_each(|it| *it = ours.clone());
-    }
-    rules
-}
-
-/// DataFusion's rules for physical plans, but for moving filters down once more. No scan of ours
-/// would take them, and it looks through the fences of `inlining`.
-pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    rules
-}
-
-/// Takes only `=` for a join's key. Other rules would mix such keys with those of
-/// `IS NOT DISTINCT FROM`, though NULLs match in all of a join's keys or in none.
 #[derive(Debug, Default)]
-struct PlainKeys(ExtractEquijoinPredicate);
-
-impl OptimizerRule for PlainKeys {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let matches_nulls = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Join(it) if it.null_equality == NullEquality::NullEqualsNull);
-        if !matches!(plan, LogicalPlan::Join(_)) || matches_nulls(&plan) {
-            return Ok(Transformed::no(plan));
-        }
-        let keyed = self.0.rewrite(plan.clone(), config)?;
-        Ok(if matches_nulls(&keyed.data) { Transformed::no(plan) } else { keyed })
-    }
-}
-
-/// An optimized plan in which a join that has no other key takes those of `IS NOT DISTINCT FROM`.
-pub(crate) fn with_null_safe_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let keyed = plan.transform_up(|node| match &node {
-        LogicalPlan::Join(join) if join.on.is_empty() && join.filter.is_some() => {
-            ExtractEquijoinPredicate::new().rewrite(node, &OptimizerContext::new())
-        }
-        _ => Ok(Transformed::no(node)),
-    });
-    Ok(keyed?.data)
-}
-
-#[derive(Debug, Default)]
-struct Fenced(SimplifyExpressions);
+pub(crate) struct Fenced(SimplifyExpressions);
 
 impl OptimizerRule for Fenced {
     fn name(&self) -> &str {

@@ -132,12 +132,10 @@ impl Binder<'_> {
         keys.extend(inherited.iter().zip(hidden).map(|(key, column)| key.with_expr(column.into())));
         plan = match distinct_on {
             Some(on) => {
-                let keys = keys.into_iter().enumerate();
-                let keys = keys.map(
-                    |(place, key)| if place < on.len() { key } else { self.by_value(key, &plan) },
-                );
-                let keys = keys.collect();
-                first_of_each(plan, &on, keys)?
+                let columns = columns_of(&plan);
+                let on = on.iter().map(|&index| self.ordered(columns[index].clone())).collect();
+                let keys = keys.into_iter().map(|key| self.by_value(key, &plan)).collect();
+                first_of_each(plan, on, keys)?
             }
             None if is_distinct && plan.schema().fields().len() > items.len() => {
                 let message =
@@ -321,18 +319,12 @@ fn sort_keys(
 }
 
 /// DISTINCT ON, whose result is ordered by its keys.
-fn first_of_each(plan: LogicalPlan, on: &[usize], mut order: Vec<SortExpr>) -> Result<LogicalPlan> {
-    let columns = columns_of(&plan);
-    let by_interval =
-        on.iter().any(|&index| columns[index].data_type == Some(ColumnType::Interval));
-    refuse(&[(by_interval, "DISTINCT ON an interval")])?;
-    let is_numeric = |column: &&Typed| column.data_type == Some(ColumnType::AnyNumeric);
-    for column in columns.iter().filter(is_numeric) {
-        let keys = order.iter_mut().filter(|key| key.expr == column.expr);
-        keys.for_each(|key| key.expr = column.clone().comparable());
-    }
-    let on: Vec<_> = on.iter().map(|&index| columns[index].clone().comparable()).collect();
-    let columns: Vec<_> = columns.into_iter().map(|column| column.expr).collect();
+fn first_of_each(
+    plan: LogicalPlan,
+    on: Vec<Expr>,
+    mut order: Vec<SortExpr>,
+) -> Result<LogicalPlan> {
+    let columns = plan.schema().iter().map(Expr::from).collect();
     let leading = order.iter().take_while(|key| on.contains(&key.expr));
     let mut keys: Vec<_> = leading.map(|key| key.expr.clone()).collect();
     for key in &on {

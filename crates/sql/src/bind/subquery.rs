@@ -185,17 +185,23 @@ impl Binder<'_> {
         let Some(level) = level else { return Ok(value) };
         let lifted = value.expr.transform_down(|part| {
             let Expr::AggregateFunction(call) = &part else { return Ok(Transformed::no(part)) };
-            let name = self.fresh_name(call.func.name());
-            let field = Field::new(&name, part.get_type(&DFSchema::empty())?, true);
-            let query = &mut self.outer[level];
+            let (name, data_type) =
+                (self.fresh_name(call.func.name()), part.get_type(&DFSchema::empty())?);
+            let Enclosing { scope, lifted, .. } = &mut self.outer[level];
             let call = part.transform_up(|part| match part {
-                Expr::OuterReferenceColumn(_, column) if query.scope.has(&column) => {
+                Expr::OuterReferenceColumn(_, column) if scope.has(&column) => {
                     Ok(Transformed::yes(Expr::Column(column)))
                 }
                 part => Ok(Transformed::no(part)),
+            })?;
+            // A call that is written twice is one column, so that it can match a key.
+            let known = lifted.iter().find(|(known, _)| *known == call.data);
+            let column = known.map(|(_, column)| column.clone()).unwrap_or_else(|| {
+                lifted.push((call.data, Column::from_name(&name)));
+                Column::from_name(name)
             });
-            query.lifted.push((call?.data, Column::from_name(&name)));
-            Ok(Transformed::yes(Expr::OuterReferenceColumn(field.into(), Column::from_name(name))))
+            let field = Field::new(&column.name, data_type, true);
+            Ok(Transformed::yes(Expr::OuterReferenceColumn(field.into(), column)))
         });
         Ok(Typed { expr: lifted.map_err(error)?.data, ..value })
     }

@@ -43,6 +43,19 @@ fn extremes(data_type: &str) -> &'static [&'static str] {
 struct Findings {
     outcomes: BTreeMap<String, usize>,
     faults: Vec<String>,
+    /// The shortest statement that PostgreSQL answered, for each other way to end.
+    examples: BTreeMap<String, String>,
+}
+
+impl Findings {
+    fn add(&mut self, outcome: String, count: usize, example: Option<String>) {
+        if let Some(example) = example
+            .filter(|new| self.examples.get(&outcome).is_none_or(|old| new.len() < old.len()))
+        {
+            self.examples.insert(outcome.clone(), example);
+        }
+        *self.outcomes.entry(outcome).or_default() += count;
+    }
 }
 
 /// The same tables in both systems.
@@ -97,16 +110,18 @@ impl Pair {
     fn judge(&mut self, sql: &str, ours: Answer, theirs: &Answer) -> bool {
         let code =
             |error: &tokio_postgres::Error| error.code().map_or("lost", |it| it.code()).to_owned();
-        let is_about_data = |error| matches!(&code(error)[..2], "21" | "22" | "23");
+        let is_about_data =
+            |error| matches!(&*code(error), "21000" | "22003" | "22008" | "22015" | "23502");
         let outcome = match (&ours, theirs) {
             (Ok(ours), Ok(theirs)) if ours == theirs => "equal".into(),
             (_, Err(error)) if ours.as_ref().err().is_none_or(|it| code(it) != "XX000") => {
                 format!("{} in PostgreSQL", code(error))
             }
             (Err(error), _) if is_about_data(error) => format!("{} only here", code(error)),
-            (Err(error), _) if matches!(&*code(error), "0A000" | "54001") => {
-                error.as_db_error().map(|it| it.message().into()).unwrap_or_default()
-            }
+            (Err(error), _) if matches!(&*code(error), "0A000" | "54001") => error
+                .as_db_error()
+                .map(|it| it.message().chars().take(100).collect())
+                .unwrap_or_default(),
             _ => {
                 let show = |answer: &Answer| match answer {
                     Ok((types, rows)) => format!(
@@ -126,7 +141,8 @@ impl Pair {
             }
         };
         let is_equal = outcome == "equal";
-        *self.findings.outcomes.entry(outcome).or_default() += 1;
+        let example = (!is_equal && theirs.is_ok()).then(|| format!("seed {}: {sql}", self.seed));
+        self.findings.add(outcome, 1, example);
         is_equal
     }
 
@@ -219,14 +235,16 @@ async fn generated_statements_match_postgres() {
     run(&cluster.connect(0).await, "ALTER SYSTEM SET epoch_interval = '100ms'").await;
     let seeds = stream::iter(generator::seeds().unwrap_or(0..8));
     let mut runs = seeds.map(|seed| run_seed(&cluster, seed)).buffer_unordered(SEEDS_AT_ONCE);
-    let mut outcomes = BTreeMap::<_, usize>::new();
-    while let Some(findings) = runs.next().await {
+    let mut all = Findings::default();
+    while let Some(mut findings) = runs.next().await {
         findings.faults.iter().for_each(|fault| println!("{fault}"));
-        findings
-            .outcomes
-            .into_iter()
-            .for_each(|(how, count)| *outcomes.entry(how).or_default() += count);
+        for (outcome, count) in findings.outcomes {
+            let example = findings.examples.remove(&outcome);
+            all.add(outcome, count, example);
+        }
     }
+    let Findings { outcomes, examples, .. } = all;
+    examples.iter().for_each(|(outcome, example)| println!("{outcome}, as in {example}"));
     println!("{outcomes:#?}");
     assert!(!outcomes.contains_key("fault"), "the faults are printed above");
     assert!(
