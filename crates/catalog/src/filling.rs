@@ -178,7 +178,9 @@ impl Catalog {
         for (stream, ends) in filling.truncates {
             if self.truncating.remove(&stream) && !self.is_held(stream) {
                 self.relations.entry(stream).and_modify(|it| {
-                    Arc::make_mut(it).truncated = Some(Arc::new(Truncation { ends, at }))
+                    let it = Arc::make_mut(it);
+                    it.truncated = Some(Arc::new(Truncation { ends, at }));
+                    it.truncations += 1;
                 });
             }
         }

@@ -100,6 +100,9 @@ pub struct Relation {
     pub source_widths: BTreeMap<RelationId, usize>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub standing: Standing,
+    /// How often a stream has been truncated. Clients tell by it that the rows they loaded are gone.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub truncations: u32,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -206,6 +209,7 @@ impl Relation {
             held_until: Timestamp(0),
             source_widths: BTreeMap::new(),
             standing: Standing::Current,
+            truncations: 0,
         }
     }
 

@@ -115,6 +115,9 @@ impl MetaState {
         }
         if self.is_replaying_format_1 {
             catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
+            // Format 1 counted none, and a replica that replays one must agree with one that does not.
+            let truncated = catalog.relations.values_mut().filter(|it| it.truncations > 0);
+            truncated.for_each(|stream| Arc::make_mut(stream).truncations = 0);
         }
         self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
         self.catalogs.insert(catalog.version, Arc::new(catalog));

@@ -154,14 +154,19 @@ fn classes(catalog: &Catalog) -> String {
         let is_keyed = matches!(relation.kind, Kind::Keyed { .. });
         let (owner, list) = roles::owner_and_list(&catalog.access, relation);
         let name = literal(&relation.name);
-        format!("{}, {name}, '{kind}', {is_keyed}, 0, {owner}, {list}", oid(relation))
+        let (oid, truncations) = (oid(relation), relation.truncations);
+        format!("{oid}, {name}, '{kind}', {is_keyed}, 0, {owner}, {list}, {oid} + {truncations}")
     });
     let keys = keyed(catalog).map(|(table, _)| {
         let (owner, _) = roles::owner_and_list(&catalog.access, table);
-        format!("{}, {}, 'i', false, {BTREE_OID}, {owner}, NULL", oid(table) + 1, key_name(table))
+        format!(
+            "{0}, {1}, 'i', false, {BTREE_OID}, {owner}, NULL, {0}",
+            oid(table) + 1,
+            key_name(table)
+        )
     });
     let columns = format!(
-        "oid relname:text relkind:text relhasindex:bool relam relowner relacl:text \
+        "oid relname:text relkind:text relhasindex:bool relam relowner relacl:text relfilenode \
          relnamespace={PUBLIC_OID} relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
          reltuples=-1 relpages=0 relpersistence='p' relreplident='d' relhasrules=false \
          relhastriggers=false relhassubclass=false relrowsecurity=false \

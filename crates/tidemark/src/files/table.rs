@@ -9,7 +9,7 @@ use super::explain;
 
 pub struct Table {
     pub name: String,
-    /// Differs from that of any earlier table with this name.
+    /// Differs from that of any earlier table with this name, and changes with a `TRUNCATE`.
     pub id: String,
     pub columns: Vec<Column>,
     pub is_keyed: bool,
@@ -38,7 +38,8 @@ impl Table {
     /// `name` is taken as it is, or else in lower case as SQL would.
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
         let sql = "SELECT c.oid::text, a.attname::text, a.atttypid::bigint, a.attnotnull, \
-            c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text \
+            c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
+            (c.relfilenode - c.oid)::bigint \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
@@ -59,7 +60,11 @@ impl Table {
                         .any(|it| it.parse() == Ok(row.get::<_, i32>(6))),
                 }
             };
-            let (id, is_keyed) = (first.get(0), first.get(4));
+            let (oid, is_keyed): (String, _) = (first.get(0), first.get(4));
+            let id = match first.get::<_, i64>(8) {
+                0 => oid,
+                truncations => format!("{oid}:{truncations}"),
+            };
             return Ok(Self { name, id, columns: rows.iter().map(column).collect(), is_keyed });
         }
         bail!("there is no table \"{name}\"; create it first")

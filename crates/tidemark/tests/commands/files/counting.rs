@@ -108,3 +108,16 @@ async fn points_and_empty_rows_are_read_only_where_the_file_settles_them() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_truncated_stream_forgets_its_loads() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.write("a.csv", "n\n1\n");
+    desk.write("b.csv", "n\n2\n");
+    desk.run(&["load", "t", "a.csv"]).unwrap();
+    desk.rows("TRUNCATE t").await;
+    for name in ["b.csv", "a.csv", "a.csv"] {
+        desk.run(&["load", "t", name]).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await, ["1", "2"]);
+}
