@@ -9,6 +9,7 @@ has today's behaviour. Of the options below we built only those that we chose.
 A query's remote tasks were stopped by dropping their leases, which its own task held. That task shares its threads with the
 query's local tasks. A join that finds few matches never yields, so when such joins had every thread, the task that would have
 stopped them could not be dropped. The word to stop a remote task likewise waited for a thread of the cheap queries.
+We found this by reading the code, and did not trace a runaway join of 0.1.0 to confirm it.
 
 Now the client's own task raises the signal and tells every node, and a node raises a task's signal in its message handler.
 Nothing on the way needs a query thread.
@@ -59,3 +60,15 @@ at one name in a minute, 75 are judged. We keep no debt for a name alone, as any
 Asking for `UPDATE` on every write to a keyed table, as PostgreSQL does for `ON CONFLICT DO UPDATE`, would break each role that
 only adds keys. Granting it in a migration would keep the leak. Instead such a role's rows are guarded as if read at epoch 0,
 so their epoch rejects the write if a key exists, with no read at the gateway.
+
+## Figures
+
+Single runs of debug builds with three nodes, on a shared 32-core machine at a load of 70 to 90.
+
+| | 0.1.0 | now |
+|---|---|---|
+| 600 prepared statements of 500 kB at `--memory 512MiB`: the node's peak | 658 MiB | 100 MiB; the 15th gets `53200` |
+| Two joins without a key, 55 s in: CPU of their nodes in the 0.25 s after `pg_cancel_backend` | | from 1.4 to 2.1 cores each, to 0.1 at most |
+| A scan of 250,000 rows beside those two, with psql's start | | 0.1 s |
+| A subscription whose node's peers are frozen | no error | `40001` after 8.0 s |
+| Wrong passwords that one HTTP socket tries in its first 5 s | | 16 |
