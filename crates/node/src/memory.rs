@@ -37,6 +37,7 @@ impl Budgets {
         let set_aside_bytes = MAX_SET_ASIDE_BYTES.min(memory_bytes / 2);
         let shared_bytes = memory_bytes - set_aside_bytes;
         let share = |name, percent| Budget::new(name, shared_bytes / 100 * percent);
+        tidemark_sql::limit_expressions(Budget::new("expressions", memory_bytes / 16));
         Self {
             tails: share("unflushed writes", 15),
             state: share("view state", 28),

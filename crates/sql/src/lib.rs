@@ -1,6 +1,6 @@
 //! PostgreSQL's meaning on DataFusion, shared by views and queries so that they cannot differ.
 //!
-//! SQL is parsed by `sqlparser` and bound here, straight to DataFusion's logical plans. The binder
+//! SQL is parsed and bound here, straight to DataFusion's logical plans. The binder
 //! accepts only what it lists, with PostgreSQL's names and types, and refuses the rest with `0A000`.
 //! It knows no files, so SQL cannot reach the server's.
 
@@ -10,11 +10,14 @@ mod error;
 pub mod exact;
 mod functions;
 mod lower;
+mod memory;
 mod number;
 mod parse;
+mod regex;
 mod types;
 pub mod value;
 mod view;
+mod wide;
 
 pub use bind::{
     Action, Bound, Table, Tables, as_subquery, bind, outer_references, undefined_table,
@@ -24,13 +27,16 @@ pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
     Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
     interpolate, is_recomputed, numerics_as_text, opaque, ordered_set, percentile_cont, ranking,
-    recomputed,
+    recomputed, running_text,
 };
 pub use lower::{
     Arguments, compile, converted, evaluate_constant, fenced, only_row, physical_expr, weight,
 };
+pub use memory::limit_expressions;
 pub use number::NumericSum;
-pub use parse::{MAX_SQL_BYTES, identifier, parse};
+pub use parse::{
+    MAX_SQL_BYTES, identifier, keywords, lexer, parse, parse_expr, parse_name, parse_table,
+};
 pub use types::column_type;
 pub use value::Zone;
 pub use view::{PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1};

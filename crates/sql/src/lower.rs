@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Volatility, lit,
@@ -18,6 +19,7 @@ use tidemark_base::{Code, Epoch, Error, Result, Timestamp};
 use tidemark_catalog::{ColumnType, UTC};
 
 use crate::functions::{Arithmetic, Function, Kernel, cast_scalar};
+use crate::wide::{fits_in_plan, reserving, with_constants};
 use crate::{Zone, error, external};
 
 /// An expression of a view's plan, ready to evaluate at the epoch that was pinned at `now`.
@@ -30,6 +32,7 @@ pub fn physical_expr(
         if Function::of(&expr).is_some_and(|function| function.kernel == Kernel::Now) {
             return Ok(Transformed::yes(timestamp(now)));
         }
+        let expr = reserving(expr);
         let operand = match &expr {
             Expr::BinaryExpr(binary) if Arithmetic::of(binary.op).is_some() => &binary.left,
             Expr::Negative(operand) => operand,
@@ -40,17 +43,33 @@ pub fn physical_expr(
             Some(data_type) => Transformed::yes(checked(expr, data_type)),
         })
     });
-    compile(&lowered.map_err(error)?.data, schema)
+    compile_with(&lowered.map_err(error)?.data, schema, &OF_VIEWS)
+}
+
+/// Without options of ours, each function call would build a default set.
+fn properties() -> ExecutionProps {
+    ExecutionProps { config_options: Some(Arc::default()), ..Default::default() }
+}
+
+static OF_VIEWS: LazyLock<ExecutionProps> = LazyLock::new(properties);
+
+/// Whether these are the options that the functions in views are called with.
+pub(crate) fn is_of_view(options: &Arc<ConfigOptions>) -> bool {
+    OF_VIEWS.config_options.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, options))
 }
 
 /// An expression that is already lowered, ready to evaluate.
 pub fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
-    // Without options of ours, each function call would build a default set.
-    static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| ExecutionProps {
-        config_options: Some(Arc::default()),
-        ..Default::default()
-    });
-    create_physical_expr(expr, schema, &PROPERTIES, &Default::default()).map_err(error)
+    static OF_QUERIES: LazyLock<ExecutionProps> = LazyLock::new(properties);
+    compile_with(expr, schema, &OF_QUERIES)
+}
+
+fn compile_with(
+    expr: &Expr,
+    schema: &DFSchema,
+    properties: &ExecutionProps,
+) -> Result<Arc<dyn PhysicalExpr>> {
+    create_physical_expr(expr, schema, properties, &Default::default()).map_err(error)
 }
 
 /// The value of a lowered expression without columns.
@@ -85,9 +104,9 @@ pub(crate) fn is_foldable(expr: &Expr) -> bool {
     foldable && has_operands
 }
 
-/// The checked function for an arithmetic operator whose result has its first operand's type.
+/// The checked function for an operator of text, or one whose result has its first operand's type.
 pub(crate) fn checked(expr: Expr, returns: ColumnType) -> Expr {
-    match expr {
+    match reserving(expr) {
         Expr::Negative(operand) => {
             Function { kernel: Kernel::Negate, returns }.call(vec![*operand])
         }
@@ -170,7 +189,9 @@ impl Arguments<'_> {
     pub fn apply(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let replace = |expr| self.replace(expr).map_err(external);
         let applied = plan.transform_up_with_subqueries(|node| {
-            node.map_expressions(|expr| expr.transform_up(replace))
+            node.map_expressions(|expr| {
+                expr.transform_up(replace)?.transform_data(|it| it.transform_up(with_constants))
+            })
         });
         Ok(applied.map_err(error)?.data)
     }
@@ -193,7 +214,9 @@ impl Arguments<'_> {
                     None => lit(value.clone()),
                 }
             }
-            _ if is_foldable(&expr) => evaluate_constant(&expr).map_or(expr, lit),
+            _ if is_foldable(&expr) => {
+                evaluate_constant(&expr).ok().filter(fits_in_plan).map_or(expr, lit)
+            }
             _ => return Ok(Transformed::no(expr)),
         }))
     }

@@ -101,7 +101,11 @@ fn plan(
     zone: Zone,
     format_1: bool,
 ) -> Result<PlannedView> {
-    let statements = crate::parse(query)?;
+    let statements = match crate::parse(query) {
+        Ok(statements) if !format_1 => statements,
+        Err(error) if !format_1 && sources.is_none() => return Err(error),
+        _ => crate::parse::parse_lax(query)?,
+    };
     let [Statement::Query(query)] = statements.as_slice() else {
         return Err(Code::SYNTAX_ERROR.error("a view is defined by one query"));
     };

@@ -6,6 +6,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use tidemark_base::{Code, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, Kind, Relation};
+use tidemark_sql::lexer::Lexer;
 use tidemark_sql::sqlparser::ast::Statement;
 use tidemark_sql::{Zone, column_type, parse, physical_expr, plan_view};
 
@@ -14,9 +15,11 @@ const VIEWS: &str = include_str!("../../bench/halvard/views.sql");
 
 fn catalog(sql: &str) -> Catalog {
     let mut catalog = Catalog::default();
-    for statement in parse(sql).unwrap() {
-        let relation = match statement {
-            Statement::CreateTable(table) => {
+    let mut statements = Lexer::new(sql);
+    while let Some(statement) = statements.next_statement() {
+        let mut view = Lexer::new(statement);
+        let relation = match view.words("create materialized view") {
+            false if let Statement::CreateTable(table) = parse(statement).unwrap().remove(0) => {
                 let columns = table.columns.iter();
                 let columns = columns.map(|it| {
                     Column::new(&it.name.value, column_type(&it.data_type).unwrap(), true)
@@ -27,18 +30,18 @@ fn catalog(sql: &str) -> Catalog {
                     Kind::Stream { shard_by: None },
                 )
             }
-            Statement::CreateView(view) => {
-                let query = view.query.to_string();
+            true => {
+                let name = view.name().unwrap();
+                while !view.words("as") {
+                    view.next();
+                }
+                let query = view.rest().to_owned();
                 let planned = plan_view(&catalog, &query, None, Zone::UTC)
                     .unwrap_or_else(|error| panic!("{query}: {error}"));
                 check(&planned.plan, &planned.columns);
-                Relation::new(
-                    view.name.to_string(),
-                    planned.columns,
-                    Kind::View { query, sources: planned.sources },
-                )
+                Relation::new(name, planned.columns, Kind::View { query, sources: planned.sources })
             }
-            other => panic!("unexpected {other}"),
+            false => panic!("unexpected {statement}"),
         };
         catalog = catalog.with(Change::Create(relation), |_| true).unwrap();
     }

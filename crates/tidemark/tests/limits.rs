@@ -451,3 +451,30 @@ async fn malformed_frames_and_wrong_secrets_end_only_their_connection() {
     noise.write(2, &[]).await;
     noise.check(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn wide_expressions_are_refused_within_the_cap() {
+    let cluster = Cluster::start(&["--memory", &format!("{CAP_MIB}MiB")]).await;
+    let client = cluster.connect(0).await;
+    let longest = |value: &str, rows: u32| {
+        format!("SELECT max(length(s)) FROM (SELECT {value} s FROM generate_series(1, {rows}) g) z")
+    };
+    for value in [
+        "repeat('x', 100000) || g",
+        "concat_ws(repeat('x', 100000), g, g)",
+        "replace(repeat('x', g), 'x', repeat('y', 1000))",
+        "regexp_replace(repeat('x', g % 100), 'x', repeat('y', 2000), 'g')",
+        "CASE WHEN g > 1 THEN repeat('x', 100000) END",
+        "substr(repeat('x', 100000), g)",
+        "lpad('', 100000, g::text)",
+        "string_agg(md5(g::text), ',') OVER (ORDER BY g)",
+        "string_agg(md5(g::text), ',') OVER (ORDER BY g ROWS 5000 PRECEDING)",
+        "string_agg(md5(g::text), ',') OVER ()",
+    ] {
+        let error = client.simple_query(&longest(value, 8192)).await.unwrap_err();
+        assert_eq!(code(&error), "53200", "{value}");
+        client.simple_query(&longest(value, 10)).await.unwrap();
+        assert_within_cap(&cluster, value);
+    }
+}

@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 use tidemark_base::{Code, Error, Result};
 use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast::*;
+use tidemark_sql::{parse_expr, parse_name, parse_table};
 
 use super::tables::{keyed, values};
 use super::{Expander, Template, bare, call_of, column_of, literal, parse, text_of};
@@ -147,10 +148,10 @@ impl Expander<'_> {
         if let TableFactor::Table { name, args: Some(list), alias: Some(alias), .. } = factor
             && let arguments = list.args.iter().map(ToString::to_string).collect::<Vec<_>>()
             && let call = format!("{name}({})", arguments.join(", "))
-            && makes_array(&parse(&call, |parser| parser.parse_expr())?)
+            && makes_array(&parse(&call, parse_expr)?)
         {
             let sql = format!("(SELECT {call} AS {0}) AS {0}", alias.name);
-            *factor = parse(&sql, |parser| parser.parse_table_factor())?;
+            *factor = parse(&sql, parse_table)?.relation;
         }
         Ok(())
     }
@@ -166,7 +167,7 @@ impl Expander<'_> {
         let longest = keyed(self.catalog).map(|(_, key)| key.len()).max().unwrap_or(1);
         let positions = values("n", (1..=longest).map(|n| n.to_string()));
         let positions = format!("({positions}) AS {ELEMENTS}");
-        select.from.push(parse(&positions, |parser| parser.parse_table_and_joins())?);
+        select.from.push(parse(&positions, parse_table)?);
         let condition = select.selection.take().unwrap_or(Expr::value(Value::Boolean(true)));
         let sql = format!("$2 AND {ELEMENTS}.n <= {}", length(&array));
         select.selection = Some(self.fill(Template(sql, vec![array, condition]))?);
@@ -256,7 +257,7 @@ fn call(name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
 
 fn parts_of(name: &Expr) -> Result<String> {
     let text = text_of(name).ok_or_else(|| Error::unsupported("parse_ident of a variable"))?;
-    let parts = parse(text, |parser| parser.parse_multipart_identifier()).map_err(|_| {
+    let parts = parse_name(text).map_err(|_| {
         Code::INVALID_PARAMETER
             .error(format!("string is not a valid identifier: {}", excerpt(text)))
     })?;

@@ -1,30 +1,15 @@
 //! The catalog's functions, casts and operators, in plain SQL.
 
-use std::collections::BTreeMap;
-
+use pgwire::api::Type;
 use tidemark_base::Result;
 use tidemark_catalog::{Kind, Relation};
+use tidemark_sql::keywords;
 use tidemark_sql::sqlparser::ast::*;
 
 use super::tables::{TYPES, keyed, oid};
 use super::{Expander, Template, bare, call_of, literal, text_of};
 use crate::connection::Settings;
-use crate::postgres::describe;
 use crate::statement::quote;
-
-/// The words that PostgreSQL takes as a name only in quotes, at least in some places.
-pub const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between \
-    bigint binary bit boolean both case cast char character check coalesce collate collation \
-    column concurrently constraint create cross current_catalog current_date current_role \
-    current_schema current_time current_timestamp current_user dec decimal default deferrable desc \
-    distinct do else end except exists extract false fetch float for foreign freeze from full \
-    grant greatest group grouping having ilike in initially inner inout int integer intersect \
-    interval into is isnull join lateral leading least left like limit localtime localtimestamp \
-    national natural nchar none normalize not notnull null nullif numeric offset on only or order \
-    out outer overlaps overlay placing position precision primary real references returning right \
-    row select session_user setof similar smallint some substring symmetric table tablesample then \
-    time timestamp to trailing treat trim true union unique user using values varchar variadic \
-    verbose when where window with";
 
 /// The OIDs of the catalogs that descriptions refer to.
 const CATALOGS: [(&str, u64); 5] = [
@@ -51,9 +36,6 @@ pub fn needs_catalog(expr: &Expr) -> bool {
 impl Expander<'_> {
     pub(super) fn of_functions(&self, expr: &Expr) -> Result<Option<Template>> {
         Ok(match expr {
-            Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(parts), right } => {
-                parts.last().map(|op| Template::new(format!("$1 {op} $2"), [&**left, right]))
-            }
             Expr::Cast { expr, data_type, .. } => {
                 self.cast(expr, data_type).map(|sql| Template::new(sql, [&**expr]))
             }
@@ -62,6 +44,28 @@ impl Expander<'_> {
             }
             _ => None,
         })
+    }
+
+    /// Has a result show a `regclass` or `regtype` by its name, though it is an OID until then.
+    pub(super) fn show_names(&mut self, query: &mut Query) -> Result<()> {
+        let SetExpr::Select(select) = &mut *query.body else { return Ok(()) };
+        for item in &mut select.projection {
+            super::keep_name(item);
+            let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item
+            else {
+                continue;
+            };
+            let function = match bare(expr) {
+                Expr::Cast { expr, data_type, .. } => self.cast(expr, data_type),
+                other => call_of(other).map(|(name, _)| format!("{name}($1)")),
+            };
+            if let Some(of @ ("regclass" | "regtype")) =
+                function.as_deref().and_then(|it| it.strip_prefix("to_")?.strip_suffix("($1)"))
+            {
+                *expr = self.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
+            }
+        }
+        Ok(())
     }
 
     /// A name that is cast to `regclass` or `regtype` gives its OID, and an OID its name.
@@ -73,9 +77,11 @@ impl Expander<'_> {
             "regclass" if is_name => "to_regclass($1)".into(),
             "regtype" if is_name => "to_regtype($1)".into(),
             "regtype" => "format_type($1, -1)".into(),
-            "regclass" => texts("$1", self.catalog.live().map(|it| (oid(it), shown(&it.name)))),
+            "regclass" => {
+                let own = self.catalog.live().map(|it| (oid(it), shown(&it.name)));
+                texts("$1", own.chain(CATALOGS.map(|(name, oid)| (oid, name.into()))))
+            }
             "name" | "regproc" | "\"char\"" => "CAST($1 AS text)".into(),
-            "text" if matches!(to, DataType::Custom(..)) => "CAST($1 AS text)".into(),
             _ => return None,
         })
     }
@@ -99,7 +105,7 @@ impl Expander<'_> {
                 };
                 texts("$1", self.catalog.live().filter_map(|view| query(view)))
             }
-            ("format_type", [_, _]) => self.format_type(),
+            ("format_type", [_, _]) => format_type(),
             ("to_regclass", [_]) => self.to_regclass(),
             ("to_regtype", [_]) => {
                 let names = TYPES.iter().flat_map(|(of, name, _)| {
@@ -110,6 +116,11 @@ impl Expander<'_> {
             ("current_setting", [name]) if let Some(name) = text_of(name) => {
                 format!("{}::text", literal(self.settings.get(name)?))
             }
+            ("current_setting", [name, Expr::Value(may_lack)])
+                if let (Some(name), Value::Boolean(false)) = (text_of(name), &may_lack.value) =>
+            {
+                format!("{}::text", literal(self.settings.get(name)?))
+            }
             ("current_setting", [_] | [_, _]) => {
                 let setting = |name: &str| {
                     Some((literal(&name.to_lowercase()), self.settings.get(name).ok()?.into()))
@@ -117,8 +128,9 @@ impl Expander<'_> {
                 texts("lower($1)", Settings::names().filter_map(setting))
             }
             ("quote_ident", [_]) => format!(
-                "CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND strpos(' {KEYWORDS} ', ' ' || $1 || ' ') = 0 \
-                 THEN $1 ELSE '\"' || replace($1, '\"', '\"\"') || '\"' END"
+                "CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND strpos(' {} ', ' ' || $1 || ' ') = 0 \
+                 THEN $1 ELSE '\"' || replace($1, '\"', '\"\"') || '\"' END",
+                Vec::from_iter(keywords()).join(" ")
             ),
             _ => return Ok(None),
         }))
@@ -143,17 +155,6 @@ impl Expander<'_> {
         texts("concat_ws(' ', $1, $2)", columns)
     }
 
-    fn format_type(&self) -> String {
-        let columns = self.catalog.live().flat_map(|relation| &relation.columns);
-        let modified = columns.map(|column| (describe(column.data_type), column.data_type));
-        let modified = modified.map(|((of, _, modifier), name)| ((of, modifier), name.to_string()));
-        let plain = TYPES.iter().map(|(of, name, _)| ((of.oid(), -1), name.to_string()));
-        let names: BTreeMap<_, _> = modified.chain(plain).collect();
-        let names =
-            names.into_iter().map(|((of, modifier), name)| (format!("'{of} {modifier}'"), name));
-        texts("concat_ws(' ', $1, coalesce($2, -1))", names)
-    }
-
     fn to_regclass(&self) -> String {
         let own = self.catalog.live().flat_map(|relation| {
             let plain = Some(relation.name.clone()).filter(|name| is_plain(name));
@@ -164,6 +165,27 @@ impl Expander<'_> {
         let key = format!("replace(replace({key}, 'public.', ''), 'pg_catalog.', '')");
         look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")
     }
+}
+
+/// The name of the type `$1` with the modifier `$2`.
+fn format_type() -> String {
+    let arm = |(of, name, _): &(Type, &str, i16)| {
+        let (first, zone) = name.split_at(name.find(" with").unwrap_or(name.len()));
+        let modifier = match *of {
+            Type::NUMERIC => {
+                "CASE WHEN $2 >= 4 THEN \
+                concat('(', ($2 - 4) >> 16, ',', ((($2 - 4) & 2047) # 1024) - 1024, ')') END"
+            }
+            Type::VARCHAR => "CASE WHEN $2 > 4 THEN concat('(', $2 - 4, ')') END",
+            Type::INTERVAL => "CASE WHEN $2 >= 0 THEN concat('(', $2 & 65535, ')') END",
+            Type::BOOL | Type::INT2 | Type::INT4 | Type::INT8 | Type::FLOAT4 | Type::FLOAT8 => "''",
+            _ => "CASE WHEN $2 >= 0 THEN concat('(', $2, ')') END",
+        };
+        format!(" WHEN $1 = {} THEN concat('{first}', {modifier}, '{zone}')", of.oid())
+    };
+    let arms: String = TYPES.iter().map(arm).collect();
+    format!("CASE{arms} WHEN $1 = 0 THEN '-' WHEN $1 IS NOT NULL THEN '???' END")
+        .replace("$2", "$2::int")
 }
 
 fn index(table: &str) -> String {
@@ -195,6 +217,6 @@ fn is_plain(name: &str) -> bool {
 
 /// A name, quoted only if it needs to be.
 fn shown(name: &str) -> String {
-    let is_keyword = KEYWORDS.split(' ').any(|word| word == name);
+    let is_keyword = keywords().any(|word| word == name);
     if is_plain(name) && !is_keyword { name.into() } else { quote(name) }
 }

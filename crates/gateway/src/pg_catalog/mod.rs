@@ -19,10 +19,8 @@ use std::ops::ControlFlow;
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Catalog;
-use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast::*;
-use tidemark_sql::sqlparser::dialect::PostgreSqlDialect;
-use tidemark_sql::sqlparser::parser::{Parser, ParserError};
+use tidemark_sql::{identifier, parse_expr, parse_table};
 
 use crate::connection::Settings;
 
@@ -61,6 +59,7 @@ pub fn expand(
         return Ok(None);
     }
     expander.skip_if_empty(query)?;
+    expander.show_names(query)?;
     let array_columns = expander.show_arrays(query)?;
     match VisitMut::visit(query, &mut expander) {
         ControlFlow::Break(error) => Err(error),
@@ -107,8 +106,8 @@ impl VisitorMut for Expander<'_> {
             && let Some(rows) = self.rows_of(&name)
         {
             let alias = alias.as_ref().map_or(name, |alias| alias.name.to_string());
-            let derived = parse(&format!("({rows}) AS {alias}"), |it| it.parse_table_factor());
-            return flow(derived.map(|derived| *factor = derived));
+            let derived = parse(&format!("({rows}) AS {alias}"), parse_table);
+            return flow(derived.map(|derived| *factor = derived.relation));
         }
         ControlFlow::Continue(())
     }
@@ -140,7 +139,7 @@ impl Expander<'_> {
 
     /// The result is in parentheses, so that the visitor goes on into all of it.
     fn fill(&mut self, Template(sql, arguments): Template) -> Result<Expr> {
-        let mut expr = parse(&format!("({sql})"), |parser| parser.parse_expr())?;
+        let mut expr = parse(&format!("({sql})"), parse_expr)?;
         let filled = visit_expressions_mut(&mut expr, |expr| {
             if let Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) = expr
                 && let Some(argument) =
@@ -186,8 +185,10 @@ impl Expander<'_> {
             }
         };
         let blanks: Vec<_> = select.projection.iter().map(blank).collect();
-        let sql = format!("SELECT {} WHERE false", blanks.join(", "));
-        *query = *parse(&sql, |parser| parser.parse_query())?;
+        let sql = format!("(SELECT {} WHERE false)", blanks.join(", "));
+        if let Expr::Subquery(empty) = parse(&sql, parse_expr)? {
+            *query = *empty;
+        }
         Ok(())
     }
 
@@ -217,10 +218,8 @@ impl Expander<'_> {
     }
 }
 
-fn parse<T>(sql: &str, read: impl FnOnce(&mut Parser) -> Result<T, ParserError>) -> Result<T> {
-    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql);
-    let parsed = parser.and_then(|mut parser| read(&mut parser));
-    parsed.map_err(|_| Error::unsupported("this use of pg_catalog"))
+fn parse<T>(sql: &str, read: fn(&str) -> Result<T>) -> Result<T> {
+    read(sql).map_err(|_| Error::unsupported("this use of pg_catalog"))
 }
 
 /// A column is named after its function, which is about to be replaced.

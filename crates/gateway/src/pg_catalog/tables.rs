@@ -6,7 +6,6 @@
 use pgwire::api::Type;
 use tidemark_catalog::{Catalog, Kind, Relation};
 
-use super::functions::KEYWORDS;
 use super::roles::{self, OWNER_OID};
 use super::{Expander, literal};
 use crate::connection::Settings;
@@ -111,7 +110,7 @@ impl Expander<'_> {
             "pg_roles" => roles::roles(access),
             "pg_user" => roles::users(access),
             "pg_auth_members" => roles::memberships(access),
-            "pg_get_keywords" => values("word:text", KEYWORDS.split(' ').map(literal)),
+            "pg_get_keywords" => values("word:text", tidemark_sql::keywords().map(literal)),
             "pg_type" => types(),
             "pg_class" => classes(catalog),
             "pg_attribute" => attributes(catalog),

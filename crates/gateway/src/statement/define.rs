@@ -8,7 +8,7 @@ use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
 use tidemark_sql::{column_type, identifier, refusal};
 
-use super::lexer::Lexer;
+use super::lexer::{Lexer, Token};
 use super::{
     Definition, Statement, column_list, planned, quote, relation_name, session, with_data,
 };
@@ -157,7 +157,8 @@ fn new_column(name: String, data_type: ColumnType, earlier: &[Column]) -> Result
 }
 
 fn refuse_clause(lexer: &mut Lexer) -> Result<()> {
-    let clauses = ["as", "of", "partition", "inherits", "using", "on commit", "tablespace"];
+    let clauses =
+        ["as", "of", "partition", "inherits", "using", "on commit", "tablespace", "without oids"];
     match clauses.into_iter().find(|clause| lexer.words(clause)) {
         Some(clause) => {
             Err(Error::unsupported(format!("CREATE TABLE with {}", clause.to_uppercase())))
@@ -259,7 +260,7 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
         let value = match lexer.symbol(b'=') {
             true => lexer.value()?,
             false if name == "forget_expired" => "true".into(),
-            false => return Err(lexer.unexpected()),
+            false => return Err(invalid(format!("parameter \"{name}\" takes = and a value"))),
         };
         let is_repeated = match name.as_str() {
             "forget_expired" => {
@@ -307,10 +308,11 @@ fn alter_table(lexer: &mut Lexer) -> Result<Definition> {
     let if_not_exists = lexer.words("if not exists");
     let mut ahead = *lexer;
     while !ahead.is_at_end() {
-        if ahead.symbol(b',') && ahead.words("add") {
-            return Err(other());
+        match ahead.next() {
+            Token::Symbol(b'(') => ahead.enclosed().map(|_| ())?,
+            Token::Symbol(b',') => return Err(other()),
+            _ => {}
         }
-        ahead.next();
     }
     match columns_and_key(&format!("{}\n", lexer.take_rest()))? {
         (mut columns, None) if columns.len() == 1 && columns[0].nullable => {

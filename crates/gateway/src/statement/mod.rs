@@ -6,7 +6,6 @@
 mod access;
 mod cursor;
 mod define;
-mod lexer;
 mod needless;
 mod session;
 
@@ -17,7 +16,7 @@ use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result}
 use tidemark_catalog::{Column, Relation};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast;
-use tidemark_sql::{MAX_SQL_BYTES, refusal};
+use tidemark_sql::{MAX_SQL_BYTES, lexer, refusal};
 
 use crate::copy::{Columns, Options};
 pub use access::AccessCommand;
@@ -35,7 +34,7 @@ const PLANNING_BYTES_PER_TOKEN: usize = 512;
 
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter call checkpoint cluster comment create discard do drop execute \
-    import listen load lock merge move notify prepare reindex security subscribe unlisten";
+    import listen load lock merge move notify prepare reassign reindex security subscribe unlisten";
 
 #[derive(Debug)]
 pub enum Statement {
@@ -246,10 +245,6 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     }
     if let Some(command) = needless::parse(lexer)? {
         return Ok(Statement::Needless(command));
-    }
-    if lexer.words("table") {
-        let query = planned(&format!("SELECT * FROM {}", lexer.take_rest()))?;
-        return Ok(Statement::Planned(query, None));
     }
     if lexer.words("truncate") {
         return define::truncate(lexer);

@@ -30,7 +30,7 @@ async fn deep_or_long_sql_is_refused_and_the_connection_lives() {
             ),
             "54001",
         ),
-        (format!("CREATE TABLE u (a {})", deep("array<#>")), "54001"),
+        (format!("CREATE TABLE u (a int DEFAULT {})", deep("(#)")), "54001"),
         (format!("CREATE TABLE u AS SELECT {}", deep("(#)")), "54001"),
         (format!("CREATE MATERIALIZED VIEW v AS SELECT {} FROM t", deep("(#)")), "54001"),
         ("END;".repeat(100_001), "54000"),

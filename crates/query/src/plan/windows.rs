@@ -90,12 +90,12 @@ impl Recipe {
         let ignores_peers = matches!(call.fun.name(), "row_number" | "ntile")
             || is_aggregate && params.window_frame.units == WindowFrameUnits::Rows;
         let (total, finish) = match (&call.fun, call.fun.name(), &params.order_by[..]) {
-            (WindowFunctionDefinition::AggregateUDF(function), name, order) => {
+            (WindowFunctionDefinition::AggregateUDF(function), name, _) => {
                 let (function, args, filter) = (function.clone(), params.args, params.filter);
                 let all = AggregateFunction::new_udf(function, args, false, filter, vec![], None);
                 match (&params.window_frame.end_bound, name) {
                     _ if !params.window_frame.is_ever_expanding() => return None,
-                    (_, "string_agg") if !order.is_empty() => return None,
+                    (_, "running_string_agg") => return None,
                     (end, _) if end.is_unbounded() => {
                         return Some(Self::Whole(Expr::AggregateFunction(all)));
                     }

@@ -304,6 +304,9 @@ impl LogicalExtensionCodec for Functions {
     }
 
     fn try_decode_udaf(&self, name: &str, _: &[u8]) -> DataFusionResult<Arc<AggregateUDF>> {
+        if name == tidemark_sql::running_text().name() {
+            return Ok(tidemark_sql::running_text());
+        }
         let task = self.0.as_ref().ok_or_else(|| external(malformed()))?;
         task.udaf(name).map(tidemark_sql::recomputed)
     }

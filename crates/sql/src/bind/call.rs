@@ -1,9 +1,8 @@
 //! The syntax of calls, for scalar, aggregate and window functions alike.
 
-use datafusion::logical_expr::{Operator, lit};
+use datafusion::logical_expr::Operator;
 use datafusion::sql::sqlparser::ast::{
-    self, CeilFloorKind, DateTimeField, Expr as Sql, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, TrimWhereField,
+    self, Expr as Sql, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
@@ -70,6 +69,16 @@ impl<'a> Call<'a> {
     }
 }
 
+/// Whether a call has anything that only an aggregate or a window function may.
+pub(super) fn has_clauses(call: &ast::Function) -> bool {
+    let FunctionArguments::List(list) = &call.args else { return false };
+    list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct)
+        || !list.clauses.is_empty()
+        || !call.within_group.is_empty()
+        || call.filter.is_some()
+        || call.over.is_some()
+}
+
 pub(super) fn function_name(name: &ast::ObjectName) -> Result<String> {
     Ok(match name_parts(name)?.as_slice() {
         [schema, name] if schema == "pg_catalog" => name.clone(),
@@ -121,15 +130,15 @@ impl Binder<'_> {
             Code::UNDEFINED_FUNCTION.error(format!("function {} does not exist", excerpt(syntax)))
         };
         let FunctionArguments::List(list) = &syntax.args else { return Err(wrong()) };
+        if has_clauses(syntax) {
+            return Err(Code::WRONG_OBJECT_TYPE.error("make_interval is not an aggregate function"));
+        }
         let (mut sum, mut left) = (Typed::untyped(Some("0".into())), UNITS.to_vec());
         sum = Typed::new(self.convert(sum, ColumnType::Interval)?, ColumnType::Interval);
         for arg in &list.args {
             let (name, value) = match arg {
                 FunctionArg::Unnamed(value) => (None, value),
-                FunctionArg::Named { name, arg, .. }
-                | FunctionArg::ExprNamed { name: Sql::Identifier(name), arg, .. } => {
-                    (Some(identifier(name)), arg)
-                }
+                FunctionArg::Named { name, arg, .. } => (Some(identifier(name)), arg),
                 _ => return Err(wrong()),
             };
             let place = left.iter().position(|unit| name.as_ref().is_none_or(|name| name == unit));
@@ -151,53 +160,14 @@ impl Binder<'_> {
         Ok(sum)
     }
 
-    /// The functions that have a syntax of their own.
+    /// What is neither an operator nor a call.
     pub(super) fn special_call(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
-        const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
-        let (name, args): (_, Vec<&Sql>) = match sql {
-            Sql::Ceil { expr, field: PLAIN } => ("ceil", vec![expr]),
-            Sql::Floor { expr, field: PLAIN } => ("floor", vec![expr]),
-            Sql::Position { expr, r#in } => ("strpos", vec![r#in, expr]),
-            Sql::AtTimeZone { timestamp, time_zone } => ("timezone", vec![time_zone, timestamp]),
-            Sql::Trim { trim_where, trim_what, expr, trim_characters } => {
-                let characters =
-                    trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
-                (trim_function(trim_where), [&**expr].into_iter().chain(characters).collect())
-            }
-            Sql::Extract { field, expr, .. } => {
-                let unit = field.to_string().trim_matches(['\'', '"']).to_owned();
-                let args = vec![Typed::untyped(Some(unit)), self.expr(expr, at)?];
-                return self.scalar("extract", args);
-            }
-            Sql::Substring { expr, substring_from, substring_for, shorthand, .. } => {
-                let mut args =
-                    self.exprs([&**expr].into_iter().chain(substring_from.as_deref()), at)?;
-                if substring_from.is_none() {
-                    args.push(Typed::new(lit(1), ColumnType::Int));
-                }
-                args.extend(self.exprs(substring_for.as_deref(), at)?);
-                let is_similar = args.len() == 3 && args[1].constant_text().is_some();
-                refuse(&[(is_similar && !shorthand, "substring by a pattern of SIMILAR TO")])?;
-                return self.scalar(if *shorthand { "substr" } else { "substring" }, args);
-            }
-            Sql::CompoundFieldAccess { root, access_chain } => {
-                return self.element(root, access_chain, at);
-            }
-            Sql::Tuple(_) => return Err(Error::unsupported("a row constructor")),
-            Sql::Array(_) => return Err(Error::unsupported("an array")),
-            Sql::SimilarTo { .. } => return Err(Error::unsupported("SIMILAR TO")),
-            _ => return Err(Error::unsupported(format!("the expression {}", excerpt(sql)))),
-        };
-        let args = self.exprs(args, at)?;
-        self.scalar(name, args)
-    }
-}
-
-pub(super) fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
-    match side {
-        Some(TrimWhereField::Leading) => "ltrim",
-        Some(TrimWhereField::Trailing) => "rtrim",
-        _ => "btrim",
+        match sql {
+            Sql::CompoundFieldAccess { root, access_chain } => self.element(root, access_chain, at),
+            Sql::Tuple(_) => Err(Error::unsupported("a row constructor")),
+            Sql::Array(_) => Err(Error::unsupported("an array")),
+            _ => Err(Error::unsupported(format!("the expression {}", excerpt(sql)))),
+        }
     }
 }
 

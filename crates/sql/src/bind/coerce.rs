@@ -54,7 +54,7 @@ impl Typed {
     pub(super) fn folded(expr: Expr, data_type: ColumnType) -> Self {
         let value =
             is_foldable(&expr).then(|| evaluate_constant(&checked(expr.clone(), data_type)).ok());
-        Self::new(value.flatten().map_or(expr, lit), data_type)
+        Self::new(value.flatten().filter(crate::wide::fits_in_plan).map_or(expr, lit), data_type)
     }
 
     /// A call of one of our functions.

@@ -1,5 +1,6 @@
 //! Expressions, by their syntax.
 
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{Case, Exists};
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr as Sql, UnaryOperator, Value};
@@ -10,9 +11,13 @@ use super::scope::Place;
 use super::sets::comparison;
 use super::subquery::as_subquery;
 use super::{Binder, Typed, excerpt, name_parts, visit};
+use crate::functions::{Kernel, Unit};
 use crate::lower::{no_parameter, parameter_index};
-use crate::types::Context;
+use crate::types::{Context, is_text};
+use crate::value::{ALL_FIELDS, parse_interval};
 use crate::{column_type, identifier};
+
+const SCHEMAS: [&str; 4] = ["public", "system", "pg_catalog", "information_schema"];
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
@@ -39,19 +44,17 @@ impl Binder<'_> {
     fn expr_here(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
         match sql {
             Sql::Nested(inner) => self.expr(inner, at),
-            Sql::Identifier(name) => self.name(name, at),
+            Sql::Identifier(name) => self.column(at.scope, None, &identifier(name)),
             Sql::CompoundIdentifier(parts) => match parts.as_slice() {
+                [schema, table, _] if !SCHEMAS.contains(&&*identifier(schema)) => {
+                    Err(super::undefined_table(&format!("{schema}.{table}")))
+                }
                 [table, name] | [_, table, name] => {
                     self.column(at.scope, Some(&identifier(table)), &identifier(name))
                 }
                 _ => Err(Error::unsupported(format!("the name {sql}"))),
             },
             Sql::Value(value) => self.constant(&value.value),
-            Sql::TypedString(typed) => {
-                let text = self.constant(&typed.value.value)?;
-                self.explicit_cast(text, &typed.data_type)
-            }
-            Sql::Interval(interval) => self.interval(interval, at),
             Sql::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
@@ -60,7 +63,17 @@ impl Binder<'_> {
                 format: None,
             } => {
                 let value = self.expr(expr, at)?;
-                self.explicit_cast(value, data_type)
+                if value.data_type.is_some_and(is_text)
+                    && !column_type(data_type).is_ok_and(is_text)
+                {
+                    self.parsed_texts.insert(value.expr.clone());
+                }
+                match data_type {
+                    ast::DataType::Interval { fields, precision } => {
+                        self.interval(value, *fields, *precision)
+                    }
+                    _ => self.explicit_cast(value, data_type),
+                }
             }
             Sql::UnaryOp { op, expr } => match (op, &**expr) {
                 (
@@ -91,7 +104,13 @@ impl Binder<'_> {
             Sql::Subquery(query) => self.scalar_subquery(query, at),
             Sql::Collate { expr, collation } => {
                 match name_parts(collation)?.last().map(String::as_str) {
-                    Some("C" | "POSIX" | "default") => self.expr(expr, at),
+                    Some("C" | "POSIX" | "default") => match self.expr(expr, at)? {
+                        text if is_text(text.type_or_text()) || self.format_1 => Ok(text),
+                        other => Err(Code::DATATYPE_MISMATCH.error(format!(
+                            "collations are not supported by type {}",
+                            other.type_name()
+                        ))),
+                    },
                     _ => Err(Error::unsupported(format!("collation {collation}"))),
                 }
             }
@@ -145,24 +164,18 @@ impl Binder<'_> {
                 let (value, list) = (self.expr(expr, at)?, self.exprs(list, at)?);
                 (self.in_list(value, list, *negated)?, false)
             }
-            Sql::Like { negated, any: false, expr, pattern, escape_char }
-            | Sql::ILike { negated, any: false, expr, pattern, escape_char } => {
-                let escape = escape_char.as_ref().map(|escape| escape.value.clone().into_string());
-                let (text, pattern) = (self.expr(expr, at)?, self.expr(pattern, at)?);
-                let ignore_case = matches!(sql, Sql::ILike { .. });
-                (self.like(text, pattern, escape.flatten(), ignore_case)?, *negated)
-            }
-            Sql::Like { negated, any: true, expr, pattern, escape_char: None }
-            | Sql::ILike { negated, any: true, expr, pattern, escape_char: None } => {
-                let manner = (*negated, matches!(sql, Sql::ILike { .. }));
-                (self.like_any(expr, pattern, manner, at)?, false)
-            }
             Sql::Exists { subquery, negated } => {
                 let subquery = as_subquery(self.subquery(subquery, at)?.plan);
                 (Typed::new(Expr::Exists(Exists::new(subquery, *negated)), Boolean), false)
             }
             Sql::InSubquery { expr, subquery, negated } => {
                 (self.in_subquery(expr, subquery, *negated, at)?, false)
+            }
+            Sql::AnyOp { left, compare_op, right, .. } if comparison(compare_op).is_none() => {
+                (self.with_each(left, compare_op, right, Operator::Or, at)?, false)
+            }
+            Sql::AllOp { left, compare_op, right } if comparison(compare_op).is_none() => {
+                (self.with_each(left, compare_op, right, Operator::And, at)?, false)
             }
             Sql::AnyOp { left, compare_op, right, .. } => {
                 (self.quantified(left, compare_op, right, false, at)?, false)
@@ -179,22 +192,10 @@ impl Binder<'_> {
         }))
     }
 
-    fn name(&mut self, name: &ast::Ident, at: Place) -> Result<Typed> {
-        match identifier(name).as_str() {
-            keyword @ ("current_schema" | "current_role") if name.quote_style.is_none() => {
-                self.scalar(keyword, Vec::new())
-            }
-            name => self.column(at.scope, None, name),
-        }
-    }
-
     fn constant(&mut self, value: &Value) -> Result<Typed> {
         match value {
             Value::Number(text, _) => self.number(text),
-            Value::SingleQuotedString(text)
-            | Value::EscapedStringLiteral(text)
-            | Value::UnicodeStringLiteral(text)
-            | Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+            Value::SingleQuotedString(text) => {
                 if text.contains('\0') {
                     let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
                     return Err(Code::INVALID_ENCODING.error(message));
@@ -225,19 +226,34 @@ impl Binder<'_> {
         Ok(Typed::new(self.cast(value, to, Context::Explicit)?, to))
     }
 
-    /// `INTERVAL 'text'`, or `INTERVAL 'integer' unit`.
-    fn interval(&mut self, interval: &ast::Interval, at: Place) -> Result<Typed> {
-        let mut value = self.expr(&interval.value, at)?;
-        let whole = value.constant_text().and_then(|text| text.trim().parse::<i64>().ok());
-        let qualified = interval.last_field.is_some() || interval.leading_precision.is_some();
-        match (&interval.leading_field, whole) {
-            (None, _) => {}
-            (Some(unit), Some(whole)) if !qualified => {
-                value = Typed::untyped(Some(format!("{whole} {unit}")))
-            }
-            _ => return Err(Error::unsupported(excerpt(interval))),
+    /// A cast to an interval that may name its fields and the digits of its seconds.
+    fn interval(
+        &mut self,
+        mut value: Typed,
+        fields: Option<ast::IntervalFields>,
+        precision: Option<u64>,
+    ) -> Result<Typed> {
+        use Unit::*;
+        use ast::IntervalFields as Named;
+        let (first, last) = fields.map_or(ALL_FIELDS, |fields| match fields {
+            Named::Year => (Year, Year),
+            Named::Month | Named::YearToMonth => (Year, Month),
+            Named::Day => (Day, Day),
+            Named::Hour | Named::DayToHour => (Day, Hour),
+            Named::Minute | Named::DayToMinute | Named::HourToMinute => (Day, Minute),
+            Named::Second | Named::DayToSecond | Named::HourToSecond => (Day, Second),
+            Named::MinuteToSecond => (Minute, Second),
+        });
+        if let Some(text) = value.constant_text().filter(|_| value.data_type.is_none()) {
+            let read = parse_interval(text.trim_ascii(), (first, last))?;
+            value = Typed::new(lit(ScalarValue::IntervalMonthDayNano(Some(read))), Interval);
         }
-        Ok(Typed::new(self.cast(value, Interval, Context::Explicit)?, Interval))
+        let value = self.cast(value, Interval, Context::Explicit)?;
+        let digits = precision.filter(|_| !self.format_1).map_or(6, |digits| digits.min(6) as u8);
+        Ok(match (last, digits) {
+            (Second, 6) => Typed::new(value, Interval),
+            _ => Typed::call(Kernel::FitInterval { last, digits }, vec![value], Interval),
+        })
     }
 
     /// A run of ANDs or of ORs, which may be too long to follow by recursion.
@@ -331,15 +347,6 @@ fn own_name(mut sql: &Sql) -> Option<String> {
                 _ => return None,
             },
             Sql::Exists { negated: false, .. } => break "exists",
-            Sql::Extract { .. } => break "extract",
-            Sql::Ceil { .. } => break "ceil",
-            Sql::Floor { .. } => break "floor",
-            Sql::Position { .. } => break "position",
-            Sql::Substring { shorthand: true, .. } => break "substr",
-            Sql::Substring { .. } => break "substring",
-            Sql::Overlay { .. } => break "overlay",
-            Sql::AtTimeZone { .. } => break "timezone",
-            Sql::Trim { trim_where, .. } => break super::call::trim_function(trim_where),
             _ => return None,
         };
     };
@@ -350,8 +357,8 @@ fn fallback_name(sql: &Sql) -> &'static str {
     match sql {
         Sql::Nested(inner) => fallback_name(inner),
         Sql::Case { .. } => "case",
-        Sql::Interval(_) => "interval",
-        Sql::Cast { data_type, .. } | Sql::TypedString(ast::TypedString { data_type, .. }) => {
+        Sql::Cast { data_type: ast::DataType::Interval { .. }, .. } => "interval",
+        Sql::Cast { data_type, .. } => {
             column_type(data_type).map_or("?column?", |data_type| match data_type {
                 Boolean => "bool",
                 SmallInt => "int2",

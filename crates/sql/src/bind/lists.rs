@@ -1,7 +1,7 @@
 //! The uses of arrays that never need one as a value, since no column can hold it.
 
 use datafusion::logical_expr::{Operator, lit};
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr as Sql, Subscript};
+use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr as Sql, Subscript};
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType::Text;
 
@@ -9,6 +9,7 @@ use super::aggregate::FIRST_OF_LIST;
 use super::call::Call;
 use super::expr::choose;
 use super::scope::Place;
+use super::sets::elements;
 use super::{Binder, Typed, refuse};
 
 fn unnested(sql: &Sql) -> &Sql {
@@ -62,23 +63,21 @@ impl Binder<'_> {
         text.map(Some)
     }
 
-    /// `text LIKE ANY (ARRAY[...])`.
-    pub(super) fn like_any(
+    /// `value op ANY (ARRAY[...])` or `ALL`, for an operator such as LIKE.
+    pub(super) fn with_each(
         &mut self,
-        text: &Sql,
-        patterns: &Sql,
-        (negated, ignore_case): (bool, bool),
+        value: &Sql,
+        op: &BinaryOperator,
+        list: &Sql,
+        connective: Operator,
         at: Place,
     ) -> Result<Typed> {
-        let Sql::Array(patterns) = unnested(patterns) else {
-            return Err(Error::unsupported("LIKE ANY of anything but ARRAY[...]"));
-        };
-        let (text, mut tests) = (self.expr(text, at)?, Vec::new());
-        for pattern in self.exprs(&patterns.elem, at)? {
-            let text = self.copy(&text)?;
-            let test = self.like(text, pattern, None, ignore_case)?.expr;
-            tests.push(if negated { !test } else { test });
+        let (value, mut tests) = (self.expr(value, at)?, Vec::new());
+        for element in self.exprs(&elements(unnested(list))?, at)? {
+            let value = self.copy(&value)?;
+            let test = self.binary(value, op, element)?;
+            tests.push(self.boolean(test, "ANY or ALL")?);
         }
-        self.connect(Operator::Or, tests)
+        self.connect(connective, tests)
     }
 }

@@ -16,6 +16,7 @@ mod format_1;
 mod from;
 mod grouping;
 mod lists;
+mod logic;
 mod numbers;
 mod operator;
 mod ordering;
@@ -30,7 +31,7 @@ mod subquery;
 mod sums;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -174,6 +175,8 @@ struct Binder<'a> {
     depth: usize,
     relations: usize,
     copied_nodes: usize,
+    /// The texts that the statement casts to other types, which can fail.
+    parsed_texts: HashSet<Expr>,
 }
 
 /// A query's plan and its columns, by position.
@@ -229,6 +232,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             relations: 0,
             copied_nodes: 0,
+            parsed_texts: HashSet::new(),
         }
     }
 

@@ -1,15 +1,14 @@
 //! Operators: which exist, and in what types they work.
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Like, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, UnaryOperator};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
-use super::expr::choose;
-use super::{Binder, Typed, visit};
+use super::{Binder, Typed};
 use crate::Zone;
-use crate::functions::{Arithmetic, Function, Kernel, cast_scalar};
+use crate::functions::{Arithmetic, Kernel, cast_scalar};
 use crate::lower::checked;
 use crate::types::{digits, is_float, is_integer, is_number, is_text, is_time, operand_type};
 
@@ -21,14 +20,26 @@ impl Binder<'_> {
                 Ok(Typed::folded(Expr::Not(Box::new(self.boolean(operand, "NOT")?)), Boolean))
             }
             (UnaryOperator::Plus, Some(_)) => Ok(operand),
+            (UnaryOperator::Plus, _) if operand.data_type.is_none() => self.adopt(operand, Double),
             (UnaryOperator::Minus, Some(data_type)) => {
                 Ok(self.plain_operator(Expr::Negative(Box::new(operand.expr)), data_type))
             }
-            (UnaryOperator::Plus | UnaryOperator::Minus, None) => {
+            (UnaryOperator::BitwiseNot, Some(data_type)) if is_integer(data_type) => {
+                let ones = Typed::new(lit(-1i16), SmallInt);
+                self.bitwise(operand, Operator::BitwiseXor, ones)
+            }
+            (UnaryOperator::PGAbs, _) => self.scalar("abs", vec![operand]),
+            (UnaryOperator::PGSquareRoot | UnaryOperator::PGCubeRoot, _)
+                if let Some(mut value) =
+                    self.arguments(std::slice::from_ref(&operand), &[Double])? =>
+            {
+                let name = if *op == UnaryOperator::PGSquareRoot { "sqrt" } else { "cbrt" };
+                self.scalar(name, vec![Typed::new(value.remove(0), Double)])
+            }
+            _ => {
                 let message = format!("operator does not exist: {op} {}", operand.type_name());
                 Err(Code::UNDEFINED_FUNCTION.error(message))
             }
-            _ => Err(Error::unsupported(format!("operator {op}"))),
         }
     }
 
@@ -54,18 +65,17 @@ impl Binder<'_> {
             Sql::BitwiseAnd => self.bitwise(left, Operator::BitwiseAnd, right),
             Sql::BitwiseOr => self.bitwise(left, Operator::BitwiseOr, right),
             Sql::PGBitwiseXor => self.bitwise(left, Operator::BitwiseXor, right),
-            Sql::PGRegexMatch => self.matches(left, Operator::RegexMatch, right),
-            Sql::PGRegexIMatch => self.matches(left, Operator::RegexIMatch, right),
-            Sql::PGRegexNotMatch => self.matches(left, Operator::RegexNotMatch, right),
-            Sql::PGRegexNotIMatch => self.matches(left, Operator::RegexNotIMatch, right),
+            Sql::PGBitwiseShiftLeft | Sql::PGBitwiseShiftRight => self.shift_bits(left, op, right),
             Sql::PGExp => self.scalar("power", vec![left, right]),
             Sql::PGStartsWith => self.scalar("starts_with", vec![left, right]),
             Sql::StringConcat if is_text(left.type_or_text()) || is_text(right.type_or_text()) => {
                 let (left, right) = (self.convert(left, Text)?, self.convert(right, Text)?);
-                Ok(Typed::folded(binary_expr(left, Operator::StringConcat, right), Text))
+                Ok(self.widening(binary_expr(left, Operator::StringConcat, right)))
             }
             Sql::StringConcat => Err(no_operator(&left, op, &right)),
-            _ => Err(Error::unsupported(format!("operator {op}"))),
+            _ => self
+                .pattern_test(&left, op, &right)?
+                .ok_or_else(|| Error::unsupported(format!("operator {op}"))),
         }
     }
 
@@ -217,69 +227,18 @@ impl Binder<'_> {
         ))
     }
 
-    fn texts(&mut self, left: Typed, op: Operator, right: Typed) -> Result<(Expr, Expr)> {
-        if !is_text(left.type_or_text()) || !is_text(right.type_or_text()) {
-            return Err(no_operator(&left, op, &right));
-        }
-        Ok((self.convert(left, Text)?, self.convert(right, Text)?))
+    fn shift_bits(&mut self, value: Typed, op: &BinaryOperator, count: Typed) -> Result<Typed> {
+        let (returns, left) =
+            (value.data_type.unwrap_or(Int), *op == BinaryOperator::PGBitwiseShiftLeft);
+        let args = self.arguments(&[value.clone(), count.clone()], &[returns, Int])?;
+        let args =
+            args.filter(|_| is_integer(returns)).ok_or_else(|| no_operator(&value, op, &count))?;
+        Ok(Typed::call(Kernel::ShiftBits { left }, args, returns))
     }
 
-    fn matches(&mut self, text: Typed, op: Operator, pattern: Typed) -> Result<Typed> {
-        let written = pattern.constant_text().map(regular_expression);
-        let (text, pattern) = self.texts(text, op, pattern)?;
-        let pattern =
-            written.map_or_else(|| binary_expr(lit("(?s)"), Operator::StringConcat, pattern), lit);
-        Ok(Typed::folded(binary_expr(text, op, pattern), Boolean))
-    }
-
-    pub(super) fn like(
-        &mut self,
-        text: Typed,
-        mut pattern: Typed,
-        escape: Option<String>,
-        ignore_case: bool,
-    ) -> Result<Typed> {
-        if let Some(escape) = escape.filter(|escape| escape != "\\") {
-            if escape.chars().count() > 1 {
-                return Err(Code(*b"22025").error("invalid escape string"));
-            }
-            let kernel = Kernel::Escape(escape.chars().next());
-            pattern = Typed::call(kernel, vec![self.convert(pattern, Text)?], Text);
-        }
-        let (mut text, mut pattern) = self.texts(text, Operator::LikeMatch, pattern)?;
-        if ignore_case {
-            text = self.scalar("lower", vec![Typed::new(text, Text)])?.expr;
-            pattern = self.scalar("lower", vec![Typed::new(pattern, Text)])?.expr;
-        }
-        let like = Like::new(false, Box::new(text), Box::new(pattern), None, false);
-        Ok(Typed::folded(Expr::Like(like), Boolean))
-    }
-
-    /// Joins operands with AND or OR, as a balanced tree.
-    ///
-    /// Operators work on whole columns, so `n <> 0 AND 1 / n > 2` would divide by the zeros. A
-    /// division is therefore evaluated only where the earlier tests of its divisor leave the result open.
-    pub(super) fn connect(&mut self, op: Operator, mut operands: Vec<Expr>) -> Result<Typed> {
-        for index in 1..operands.len() {
-            let divisors = divisor_columns(&operands[index]);
-            let mut guards = Vec::new();
-            for earlier in operands[..index].iter().filter(|_| !divisors.is_empty()) {
-                if earlier.column_refs().iter().any(|&column| divisors.contains(column))
-                    && divisor_columns(earlier).is_empty()
-                    && is_plain(earlier)
-                {
-                    guards.push(self.copy(&Typed::new(earlier.clone(), Boolean))?.expr);
-                }
-            }
-            if !guards.is_empty() {
-                let guard = balanced(op, guards);
-                let open =
-                    if op == Operator::And { guard.is_not_false() } else { guard.is_not_true() };
-                let guarded = std::mem::take(&mut operands[index]);
-                operands[index] = choose(vec![open], vec![guarded], Boolean).expr;
-            }
-        }
-        Ok(Typed::new(balanced(op, operands), Boolean))
+    /// An operator or function of DataFusion's that gives text. A view's plan keeps it as it is.
+    pub(super) fn widening(&self, expr: Expr) -> Typed {
+        self.plain_operator(expr, Text)
     }
 }
 
@@ -287,39 +246,6 @@ impl Binder<'_> {
 fn is_only_time(interval: &Typed) -> bool {
     matches!(interval.constant(), Some(ScalarValue::IntervalMonthDayNano(Some(it)))
         if it.months == 0 && it.days == 0)
-}
-
-fn balanced(op: Operator, mut operands: Vec<Expr>) -> Expr {
-    if operands.len() <= 1 {
-        return operands.pop().unwrap_or(lit(op == Operator::And));
-    }
-    let right = operands.split_off(operands.len().div_ceil(2));
-    Typed::folded(binary_expr(balanced(op, operands), op, balanced(op, right)), Boolean).expr
-}
-
-fn divisor_columns(expr: &Expr) -> Vec<datafusion::common::Column> {
-    let mut columns = Vec::new();
-    visit(expr, |node| {
-        let (op, divisor) = match (node, Function::of(node).map(|function| function.kernel)) {
-            (Expr::BinaryExpr(binary), _) => (Arithmetic::of(binary.op), &*binary.right),
-            (Expr::ScalarFunction(call), Some(Kernel::Arithmetic(op))) => (Some(op), &call.args[1]),
-            _ => return,
-        };
-        if matches!(op, Some(Arithmetic::Divide | Arithmetic::Remainder)) {
-            columns.extend(divisor.column_refs().into_iter().cloned());
-        }
-    });
-    columns
-}
-
-/// Whether an expression can be repeated anywhere: it has no subquery, and reads no clock or dice.
-fn is_plain(expr: &Expr) -> bool {
-    let mut plain = !expr.is_volatile();
-    visit(expr, |node| {
-        plain &= !matches!(node, Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_));
-        plain &= Function::of(node).is_none_or(|function| function.kernel != Kernel::Now);
-    });
-    plain
 }
 
 /// An exact constant in the type of the value that it is compared with, if that loses nothing.
@@ -337,27 +263,7 @@ fn narrowed(value: Typed, to: ColumnType) -> Typed {
     }
 }
 
-/// A pattern of PostgreSQL's as the `regex` crate spells it: a dot also matches a newline, and
-/// the escapes for the edges of words differ.
-pub(super) fn regular_expression(pattern: &str) -> String {
-    let (mut rewritten, mut chars) = (String::from("(?s)"), pattern.chars());
-    while let Some(c) = chars.next() {
-        match (c, if c == '\\' { chars.next() } else { None }) {
-            (_, Some('y')) => rewritten.push_str(r"\b"),
-            (_, Some('Y')) => rewritten.push_str(r"\B"),
-            (_, Some('m')) => rewritten.push_str(r"\b{start}"),
-            (_, Some('M')) => rewritten.push_str(r"\b{end}"),
-            (_, Some('Z')) => rewritten.push_str(r"\z"),
-            (_, Some('b')) => rewritten.push_str(r"\x08"),
-            (_, Some('B')) => rewritten.push_str(r"\\"),
-            (_, Some(plain @ ('<' | '>'))) => rewritten.push(plain),
-            (c, escaped) => rewritten.extend([c].into_iter().chain(escaped)),
-        }
-    }
-    rewritten
-}
-
-fn no_operator(left: &Typed, op: impl std::fmt::Display, right: &Typed) -> Error {
+pub(super) fn no_operator(left: &Typed, op: impl std::fmt::Display, right: &Typed) -> Error {
     let (left, right) = (left.type_name(), right.type_name());
     Code::UNDEFINED_FUNCTION.error(format!("operator does not exist: {left} {op} {right}"))
 }

@@ -17,21 +17,11 @@ use super::expr::choose;
 use super::{Binder, Typed, refuse};
 use crate::functions::{IntervalPart, Kernel, Unit, check_template};
 use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
+use crate::value::MICROS_PER_DAY;
 use crate::{Zone, error};
 
-/// PostgreSQL's functions that are refused by name. Any other unknown name does not exist.
-const NOT_BUILT: &str = "\
-    acosh any_value array_agg array_length array_to_string asinh atanh bit_length bit_xor \
-    cardinality clock_timestamp convert_from convert_to cosd cosh cot current_setting \
-    current_time date_add date_subtract decode encode factorial gcd gen_random_uuid \
-    generate_series isfinite json_agg json_build_array json_build_object json_object_agg \
-    jsonb_agg jsonb_build_object jsonb_object_agg justify_days justify_hours justify_interval lcm \
-    localtime make_time make_timestamp make_timestamptz normalize \
-    num_nonnulls num_nulls pg_sleep quote_ident quote_literal quote_nullable range_agg \
-    regexp_count regexp_instr regexp_match regexp_matches regexp_replace regexp_split_to_array \
-    regexp_split_to_table regexp_substr row row_to_json sha224 sha256 sha384 sha512 sind \
-    sinh string_to_array string_to_table tand tanh timeofday to_date to_hex to_json to_jsonb \
-    to_number to_tsquery to_tsvector unnest xmlagg";
+/// PostgreSQL's other functions, which are refused by name. Any other unknown name does not exist.
+const NOT_BUILT: &str = include_str!("functions_not_built.txt");
 
 /// A function of DataFusion's: its parameters, how many of them are required, and its result.
 type Borrowed = (Arc<ScalarUDF>, &'static [ColumnType], usize, ColumnType);
@@ -51,7 +41,7 @@ fn borrowed(name: &str) -> Option<Borrowed> {
         "translate" => (unicode::translate(), &[Text, Text, Text], 3, Text),
         "split_part" => (string::split_part(), &[Text, Text, Int], 3, Text),
         "starts_with" => (string::starts_with(), &[Text, Text], 2, Boolean),
-        "strpos" => (unicode::strpos(), &[Text, Text], 2, Int),
+        "strpos" | "position" => (unicode::strpos(), &[Text, Text], 2, Int),
         "substr" | "substring" => (unicode::substr(), &[Text, Int, Int], 2, Text),
         "left" => (unicode::left(), &[Text, Int], 2, Text),
         "right" => (unicode::right(), &[Text, Int], 2, Text),
@@ -76,7 +66,12 @@ impl Binder<'_> {
                 return Ok(value);
             }
         }
-        refuse(&[(NOT_BUILT.split(' ').any(|known| known == name), &format!("function {name}"))])?;
+        let mut names = NOT_BUILT
+            .lines()
+            .filter(|line| !line.starts_with('#'))
+            .flat_map(|line| line.split(' '));
+        let exists = name.starts_with("pg_") || names.any(|known| known == name);
+        refuse(&[(exists, &format!("function {name}"))])?;
         Err(missing)
     }
 
@@ -122,6 +117,9 @@ impl Binder<'_> {
                 now_as(TimestampTz)?
             }
             ("localtimestamp", []) => now_as(Timestamp)?,
+            ("current_timestamp" | "localtimestamp", [_]) => {
+                return Err(Error::unsupported(format!("{name} with a precision")));
+            }
             ("current_date", []) => now_as(Date)?,
             ("current_epoch", []) => {
                 self.uses_epoch = true;
@@ -181,6 +179,7 @@ impl Binder<'_> {
             ("lower", _) => return self.ours(Kernel::Lower, args, &[Text], Text),
             ("upper", _) => return self.ours(Kernel::Upper, args, &[Text], Text),
             ("initcap", _) => return self.ours(Kernel::InitCap, args, &[Text], Text),
+            ("chr", _) if !self.format_1 => return self.ours(Kernel::Chr, args, &[Int], Text),
             ("md5", _) => return self.ours(Kernel::Md5, args, &[Text], Text),
             ("repeat", _) => return self.ours(Kernel::Repeat, args, &[Text, Int], Text),
             ("lpad" | "rpad", 2 | 3) => {
@@ -204,12 +203,13 @@ impl Binder<'_> {
                     .collect::<Result<Vec<_>>>()?;
                 let function =
                     if name == "concat" { string::concat() } else { string::concat_ws() };
-                return call_borrowed(
-                    function,
-                    texts.into_iter().map(|text| (text, Text)).collect(),
-                    Text,
-                )
-                .map(Some);
+                return self
+                    .call_borrowed(
+                        function,
+                        texts.into_iter().map(|text| (text, Text)).collect(),
+                        Text,
+                    )
+                    .map(Some);
             }
             _ => {}
         }
@@ -222,7 +222,8 @@ impl Binder<'_> {
             let wide = if parameter == Int { BigInt } else { parameter };
             Ok((self.convert(Typed::new(arg, parameter), wide)?, wide))
         });
-        call_borrowed(function, widened.collect::<Result<_>>()?, returns).map(Some)
+        let widened = widened.collect::<Result<_>>()?;
+        self.call_borrowed(function, widened, returns).map(Some)
     }
 
     /// `to_char`.
@@ -269,7 +270,7 @@ impl Binder<'_> {
                 refuse(&[(has(Interval), "date_trunc of an interval")])?;
                 unit.constant_text().map(Unit::parse).transpose()?;
                 let (time, zone) = match (zone, time) {
-                    ([zone], _) => (TimestampTz, constant_zone(zone)?),
+                    ([zone], _) => (TimestampTz, self.constant_zone(zone)?),
                     (_, Timestamp) => (time, Zone::UTC),
                     _ => (time, self.zone),
                 };
@@ -286,13 +287,19 @@ impl Binder<'_> {
                 Ok(Some(Typed::call(Kernel::Age, local, Interval)))
             }
             ("date_bin", _) => self.ours(Kernel::DateBin, args, &[Interval, time, time], time),
-            ("extract", [unit, value]) => self.extract(unit, value),
+            ("extract", [unit, value]) => {
+                let width_us = unit.constant_text().and_then(Unit::named).and_then(Unit::width_us);
+                let is_of_clock = width_us.is_some_and(|width_us| width_us < MICROS_PER_DAY);
+                let is_wrong = is_of_clock && has(Date) && !self.format_1;
+                refuse(&[(is_wrong, "a field of the clock from a date")])?;
+                self.extract(unit, value)
+            }
             ("date_part", [unit, value]) => {
                 let field = self.extract(unit, value)?;
                 field.map(|field| Ok(Typed::new(self.convert(field, Double)?, Double))).transpose()
             }
             ("timezone", [zone, _]) => {
-                let kernel = Kernel::Cast { zone: constant_zone(zone)?, explicit: false };
+                let kernel = Kernel::Cast { zone: self.constant_zone(zone)?, explicit: false };
                 self.ours(
                     kernel,
                     &args[1..],
@@ -347,34 +354,44 @@ fn promotion(value: ColumnType, other: ColumnType) -> Option<ColumnType> {
     }
 }
 
-/// The zone that an argument names. Written as an offset, it counts westwards, as POSIX's do.
-fn constant_zone(zone: &Typed) -> Result<Zone> {
-    let name = zone
-        .constant_text()
-        .ok_or_else(|| Error::unsupported("a time zone that is not a constant text"))?;
-    let is_number = name.parse::<f64>().is_ok();
-    match Zone::parse_setting(name).ok_or_else(|| Zone::unknown(name))? {
-        Zone::Fixed { seconds_east } if is_number => {
-            Ok(Zone::Fixed { seconds_east: -seconds_east })
+impl Binder<'_> {
+    fn call_borrowed(
+        &self,
+        function: Arc<ScalarUDF>,
+        args: Vec<(Expr, ColumnType)>,
+        returns: ColumnType,
+    ) -> Result<Typed> {
+        let fields: Vec<FieldRef> =
+            args.iter().map(|(_, it)| Field::new("", it.arrow(), true).into()).collect();
+        let scalar_arguments = &vec![None; args.len()];
+        let asked = ReturnFieldArgs { arg_fields: &fields, scalar_arguments };
+        let own = function.return_field_from_args(asked).map_err(error)?;
+        let args = args.into_iter().map(|(arg, _)| arg).collect();
+        let call = Expr::ScalarFunction(ScalarFunction::new_udf(function, args));
+        let call = if returns == Text { self.widening(call) } else { Typed::folded(call, returns) };
+        if *own.data_type() == returns.arrow() {
+            return Ok(call);
         }
-        zone => Ok(zone),
+        Ok(Typed::folded(Expr::Cast(Cast::new(Box::new(call.expr), returns.arrow())), returns))
     }
-}
 
-fn call_borrowed(
-    function: Arc<ScalarUDF>,
-    args: Vec<(Expr, ColumnType)>,
-    returns: ColumnType,
-) -> Result<Typed> {
-    let fields: Vec<FieldRef> =
-        args.iter().map(|(_, it)| Field::new("", it.arrow(), true).into()).collect();
-    let asked = ReturnFieldArgs { arg_fields: &fields, scalar_arguments: &vec![None; args.len()] };
-    let own = function.return_field_from_args(asked).map_err(error)?;
-    let args = args.into_iter().map(|(arg, _)| arg).collect();
-    let call =
-        Typed::folded(Expr::ScalarFunction(ScalarFunction::new_udf(function, args)), returns);
-    if *own.data_type() == returns.arrow() {
-        return Ok(call);
+    /// The zone that an argument names. Written as an offset, it counts westwards, as POSIX's do.
+    fn constant_zone(&self, zone: &Typed) -> Result<Zone> {
+        let name = zone
+            .constant_text()
+            .ok_or_else(|| Error::unsupported("a time zone that is not a constant text"))?;
+        if !self.format_1
+            && let Some(zone) = Zone::abbreviated(name)?
+        {
+            return Ok(zone);
+        }
+        let is_number = name.parse::<f64>().is_ok();
+        let is_whole = !is_number || name.parse::<i8>().is_ok() || self.format_1;
+        match Zone::parse_setting(name).filter(|_| is_whole).ok_or_else(|| Zone::unknown(name))? {
+            Zone::Fixed { seconds_east } if is_number => {
+                Ok(Zone::Fixed { seconds_east: -seconds_east })
+            }
+            zone => Ok(zone),
+        }
     }
-    Ok(Typed::folded(Expr::Cast(Cast::new(Box::new(call.expr), returns.arrow())), returns))
 }

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::*;
 
-use super::call::{function_name, no_function, plain_arguments};
+use super::call::{function_name, has_clauses, no_function, plain_arguments};
 use super::expr::choose;
 use super::from::{Source, aliased};
 use super::scope::Scope;
@@ -74,8 +74,8 @@ impl Binder<'_> {
             && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
         for (index, item) in select.projection.iter().enumerate() {
             if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-                && let ast::Expr::Function(call @ ast::Function { over: None, filter: None, .. }) =
-                    expr
+                && let ast::Expr::Function(call) = expr
+                && !has_clauses(call)
                 && let ast::FunctionArguments::List(arguments) = &call.args
                 && select.from.is_empty()
                 && is_plain

@@ -202,7 +202,7 @@ impl Binder<'_> {
 }
 
 /// The elements of `ARRAY[1, 2]` or `'{1,2}'`, either of which may be cast.
-fn elements(array: &Sql) -> Result<Vec<Sql>> {
+pub(super) fn elements(array: &Sql) -> Result<Vec<Sql>> {
     use ast::{ArrayElemTypeDef::SquareBracket, CastKind, DataType, Value};
     match array {
         Sql::Array(array) => Ok(array.elem.clone()),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
-use super::{Args, finish, map};
+use super::{Args, Unit, finish, map};
 use crate::error::division_by_zero;
 use crate::value::MICROS_PER_DAY;
 
@@ -39,6 +39,22 @@ pub(super) fn part(array: &ArrayRef, part: IntervalPart) -> ArrayRef {
         IntervalPart::Days => x.days.into(),
         IntervalPart::Micros => x.nanoseconds / 1000,
     }))
+}
+
+pub(super) fn fit(array: &ArrayRef, last: Unit, digits: u8) -> Result<ArrayRef> {
+    map::<IntervalMonthDayNanoType, IntervalMonthDayNanoType>(array, ColumnType::Interval, |x| {
+        let (months, days, micros) = (x.months.into(), x.days.into(), x.nanoseconds / 1000);
+        let step = 10i64.pow(6 - u32::from(digits));
+        match (last, last.width_us()) {
+            (Unit::Year, _) => new(months / 12 * 12, 0, 0),
+            (_, None) => new(months, 0, 0),
+            (Unit::Day, _) => new(months, days, 0),
+            (Unit::Second, _) => {
+                new(months, days, (micros + micros.signum() * (step / 2)) / step * step)
+            }
+            (_, Some(width_us)) => new(months, days, micros / width_us * width_us),
+        }
+    })
 }
 
 const DAY_US: i128 = MICROS_PER_DAY as i128;

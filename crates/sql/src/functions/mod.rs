@@ -5,17 +5,20 @@
 
 mod any_numeric;
 mod arithmetic;
+mod bits;
 mod cast;
 mod extremes;
+pub(crate) mod format_1;
 mod histogram;
 mod interval;
 pub(crate) mod math;
 mod moving;
 pub(crate) mod numeric;
 mod ordered_set;
-pub(crate) mod patterns;
+mod patterns;
 mod percentile;
 mod ranking;
+mod running;
 mod strings;
 mod text;
 mod time;
@@ -47,8 +50,11 @@ pub(crate) use math::Math;
 pub use moving::{is_recomputed, recomputed};
 pub(crate) use numeric::Rounding;
 pub use ordered_set::{counted_set, ordered_set};
+pub(crate) use patterns::Search;
 pub use percentile::{interpolate, percentile_cont};
 pub use ranking::ranking;
+pub use running::running_text;
+pub(crate) use strings::Concat;
 pub(crate) use time::Unit;
 pub(crate) use to_char::check_template;
 pub(crate) use totals::exact_aggregate;
@@ -56,7 +62,8 @@ pub use totals::{Phase, exact_aggregates};
 
 use crate::{Zone, error, external};
 
-/// A scalar function of ours. It is NULL exactly where an argument is, or a pattern has no match.
+/// A scalar function of ours. But for `concat`, it is NULL exactly where an argument is or a pattern
+/// has no match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Function {
     pub(crate) kernel: Kernel,
@@ -123,6 +130,7 @@ pub(crate) enum Kernel {
     WidthBucket,
     InitCap,
     Md5,
+    /// Only views of format 1 have these two.
     RegexSubstring,
     RegexReplace {
         all: bool,
@@ -143,6 +151,26 @@ pub(crate) enum Kernel {
     },
     /// An aggregate's result, from the totals of two sets of rows.
     FinishBoth(totals::Statistic),
+    Regex(Search),
+    Like,
+    /// A pattern and its escape character, as a pattern for [`Self::Like`] or [`Self::Regex`].
+    LikeEscape,
+    SimilarEscape,
+    Concat(Concat),
+    Replace,
+    ShiftBits {
+        left: bool,
+    },
+    /// Drops an interval's fields after the last, or rounds its seconds.
+    FitInterval {
+        last: Unit,
+        digits: u8,
+    },
+    Chr,
+    Trim {
+        start: bool,
+        end: bool,
+    },
 }
 
 impl Function {
@@ -197,7 +225,9 @@ impl Function {
                 Ok(strings::change_case(&args.array(0)?, <[u8]>::make_ascii_uppercase))
             }
             Kernel::Repeat => strings::repeat(args),
-            Kernel::Escape(escape) => Ok(strings::with_backslash_escapes(&args.array(0)?, escape)),
+            Kernel::Escape(escape) => {
+                strings::map(args, |pattern, out| patterns::like_escape(pattern, escape, out))
+            }
             Kernel::Opaque if args.values.is_empty() => {
                 Ok(Arc::new(BooleanArray::from(vec![true; args.rows])))
             }
@@ -221,16 +251,26 @@ impl Function {
             Kernel::ToChar(zone) => to_char::to_char(args, zone),
             Kernel::Age => time::age(args),
             Kernel::WidthBucket => histogram::width_bucket(args),
-            Kernel::InitCap => Ok(strings::initcap(&args.array(0)?)),
-            Kernel::Md5 => Ok(strings::md5(&args.array(0)?)),
-            Kernel::RegexSubstring => patterns::substring(args),
-            Kernel::RegexReplace { all } => patterns::replace(args, all),
             Kernel::AnyScale { .. } => any_numeric::from_exact(&args.array(0)?),
             Kernel::Logarithm | Kernel::WholeQuotient | Kernel::Spread { .. } => {
                 any_numeric::evaluate(self.kernel, args)
             }
             Kernel::Scale => any_numeric::scale(&args.array(0)?),
             Kernel::FinishBoth(statistic) => totals::finish_both(statistic, args),
+            Kernel::InitCap => strings::map(args, strings::initcap),
+            Kernel::Md5 => strings::map(args, strings::md5),
+            Kernel::RegexSubstring => format_1::substring(args),
+            Kernel::RegexReplace { all } => format_1::replace(args, all),
+            Kernel::Regex(search) => patterns::search(args, search),
+            Kernel::Like => patterns::like(args),
+            Kernel::LikeEscape => patterns::with_escapes(args, patterns::like_escape),
+            Kernel::SimilarEscape => patterns::with_escapes(args, patterns::similar_escape),
+            Kernel::Concat(kind) => strings::concat(args, kind),
+            Kernel::Trim { start, end } => strings::trim(args, start, end),
+            Kernel::Chr => strings::chr(args),
+            Kernel::Replace => strings::replace(args),
+            Kernel::ShiftBits { left } => bits::shift(args, left, returns),
+            Kernel::FitInterval { last, digits } => interval::fit(&args.array(0)?, last, digits),
         }
     }
 }
@@ -259,7 +299,7 @@ impl ScalarUDFImpl for Function {
             Kernel::Lower => "lower",
             Kernel::Upper => "upper",
             Kernel::Repeat => "repeat",
-            Kernel::Escape(_) => "like_escape",
+            Kernel::Escape(_) | Kernel::LikeEscape => "like_escape",
             Kernel::Pad { left: true } => "lpad",
             Kernel::Pad { left: false } => "rpad",
             Kernel::DateTrunc(_) => "date_trunc",
@@ -291,6 +331,20 @@ impl ScalarUDFImpl for Function {
             Kernel::Scale => "scale",
             Kernel::Spread { .. } => "spread",
             Kernel::FinishBoth(_) => "finish_both",
+            Kernel::Regex(Search::Match) => "regexp_matches",
+            Kernel::Regex(Search::Substring) => "regexp_substring",
+            Kernel::Regex(Search::Replace) => "regexp_substitute",
+            Kernel::Like => "is_like",
+            Kernel::SimilarEscape => "similar_to_escape",
+            Kernel::Concat(Concat::Operator) => "append",
+            Kernel::Concat(Concat::Plain) => "append_all",
+            Kernel::Concat(Concat::WithSeparator) => "append_between",
+            Kernel::Trim { .. } => "trim",
+            Kernel::Chr => "character",
+            Kernel::Replace => "substitute",
+            Kernel::ShiftBits { left: true } => "shift_left",
+            Kernel::ShiftBits { left: false } => "shift_right",
+            Kernel::FitInterval { .. } => "fit_interval",
         }
     }
 
@@ -319,7 +373,10 @@ impl ScalarUDFImpl for Function {
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> datafusion::error::Result<FieldRef> {
         let nullable = matches!(
             self.kernel,
-            Kernel::RegexSubstring | Kernel::Spread { .. } | Kernel::FinishBoth(_)
+            Kernel::RegexSubstring
+                | Kernel::Regex(Search::Substring)
+                | Kernel::Spread { .. }
+                | Kernel::FinishBoth(_)
         ) || args.arg_fields.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name(), self.returns.arrow(), nullable)))
     }
@@ -327,6 +384,7 @@ impl ScalarUDFImpl for Function {
     fn is_strict(&self) -> bool {
         // A planner could otherwise check the rows of groups that no outer row asks for.
         self.kernel != Kernel::OnlyRow
+            && !matches!(self.kernel, Kernel::Concat(Concat::Plain | Concat::WithSeparator))
     }
 
     fn invoke_with_args(
@@ -334,14 +392,27 @@ impl ScalarUDFImpl for Function {
         call: ScalarFunctionArgs,
     ) -> datafusion::error::Result<ColumnarValue> {
         // The optimizer probes predicates with NULLs of no type.
-        if call.args.iter().any(|arg| arg.data_type().is_null()) {
+        let skips_nulls = matches!(self.kernel, Kernel::Concat(_));
+        if !skips_nulls && call.args.iter().any(|arg| arg.data_type().is_null()) {
             return ScalarValue::try_new_null(&self.returns.arrow()).map(ColumnarValue::Scalar);
         }
         let constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
         // Without rows there is nothing to fail on, not even a constant.
         let constant = constant && call.number_rows > 0;
         let rows = if constant { 1 } else { call.number_rows };
-        let result = self.evaluate(&Args { values: call.args, rows }).map_err(external)?;
+        let is_for_view = crate::lower::is_of_view(&call.config_options);
+        let args = Args { values: call.args, rows, is_for_view };
+        let result =
+            tidemark_base::stop::check().and_then(|()| self.evaluate(&args)).map_err(external)?;
+        // DataFusion would repeat a wide constant for each row, and reserve nothing.
+        if let Some(text) = result.as_string_opt::<i32>().filter(|_| constant && !is_for_view)
+            && call.number_rows > 1
+            && text.value(0).len() > crate::wide::MAX_NARROW_BYTES
+        {
+            let all = Args { rows: call.number_rows, ..args };
+            let texts = all.build_texts(|_, out| out.push(text.value(0)).map(Some));
+            return texts.map(ColumnarValue::Array).map_err(external);
+        }
         Ok(match constant {
             true => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),
             false => ColumnarValue::Array(result),
@@ -377,11 +448,17 @@ pub fn opaque(value: Expr, returns: ColumnType) -> Expr {
 struct Args {
     values: Vec<ColumnarValue>,
     rows: usize,
+    is_for_view: bool,
 }
 
 impl Args {
     fn array(&self, index: usize) -> Result<ArrayRef> {
-        self.values[index].to_array(self.rows).map_err(error)
+        match self.constant(index) {
+            Some(ScalarValue::Utf8(Some(text))) => {
+                self.build_texts(|_, out| out.push(text).map(Some))
+            }
+            _ => self.values[index].to_array(self.rows).map_err(error),
+        }
     }
 
     fn constant(&self, index: usize) -> Option<&ScalarValue> {

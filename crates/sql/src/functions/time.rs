@@ -18,7 +18,7 @@ use tidemark_catalog::ColumnType;
 
 use super::{Args, finish, finish_as, interval, map};
 use crate::Zone;
-use crate::value::{MICROS_PER_DAY, MICROS_PER_SECOND, timestamp_out_of_range};
+use crate::value::{DAYS, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, timestamp_out_of_range};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Unit {
@@ -45,9 +45,18 @@ pub(crate) enum Unit {
 
 impl Unit {
     pub(crate) fn parse(name: &str) -> Result<Self> {
-        Ok(match name.to_ascii_lowercase().as_str() {
-            "microsecond" | "microseconds" | "us" | "usec" => Self::Microsecond,
-            "millisecond" | "milliseconds" | "ms" | "msec" => Self::Millisecond,
+        const NOT_BUILT: [&str; 5] = ["julian", "j", "jd", "timezone_hour", "timezone_minute"];
+        Self::named(name).ok_or_else(|| match NOT_BUILT.contains(&&*name.to_ascii_lowercase()) {
+            true => Error::unsupported(format!("unit \"{name}\"")),
+            false => Code::INVALID_PARAMETER.error(format!("unit \"{name}\" not recognized")),
+        })
+    }
+
+    /// Only a name's first ten letters count.
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        Some(match &*name.get(..10).unwrap_or(name).to_ascii_lowercase() {
+            "microsecon" | "us" | "usec" | "usecs" | "usecond" | "useconds" => Self::Microsecond,
+            "millisecon" | "ms" | "msec" | "msecs" | "msecond" | "mseconds" => Self::Millisecond,
             "second" | "seconds" | "sec" | "secs" | "s" => Self::Second,
             "minute" | "minutes" | "min" | "mins" | "m" => Self::Minute,
             "hour" | "hours" | "hr" | "hrs" | "h" => Self::Hour,
@@ -56,20 +65,16 @@ impl Unit {
             "month" | "months" | "mon" | "mons" => Self::Month,
             "quarter" | "qtr" => Self::Quarter,
             "year" | "years" | "yr" | "yrs" | "y" => Self::Year,
-            "decade" | "decades" => Self::Decade,
-            "century" | "centuries" => Self::Century,
-            "millennium" | "millennia" => Self::Millennium,
+            "decade" | "decades" | "dec" | "decs" => Self::Decade,
+            "century" | "centuries" | "cent" | "c" => Self::Century,
+            "millennium" | "millennia" | "mil" | "mils" => Self::Millennium,
             "epoch" => Self::Epoch,
             "dow" => Self::DayOfWeek,
             "isodow" => Self::IsoDayOfWeek,
             "doy" => Self::DayOfYear,
             "isoyear" => Self::IsoYear,
             "timezone" => Self::Timezone,
-            _ => {
-                return Err(
-                    Code::INVALID_PARAMETER.error(format!("unit \"{name}\" not recognized"))
-                );
-            }
+            _ => return None,
         })
     }
 
@@ -301,7 +306,8 @@ pub(super) fn shift(args: &Args, zone: Zone, back: bool, returns: ColumnType) ->
             let moved = days_us.and_then(|days_us| local.checked_add(days_us));
             time = zone.to_instant(moved.ok_or_else(timestamp_out_of_range)?)?;
         }
-        time.checked_add(by.nanoseconds / 1000 * sign).ok_or_else(timestamp_out_of_range)
+        let time = time.checked_add(by.nanoseconds / 1000 * sign);
+        time.filter(|time| MICROS.contains(time)).ok_or_else(timestamp_out_of_range)
     });
     Ok(finish_as(shifted?, returns))
 }
@@ -340,9 +346,7 @@ pub(super) fn age(args: &Args) -> Result<ArrayRef> {
 
 pub(super) fn add_days(args: &Args) -> Result<ArrayRef> {
     let dates = args.zip(|date: i32, days: i32| {
-        let date =
-            date.checked_add(days).filter(|&date| NaiveDate::from_epoch_days(date).is_some());
-        date.ok_or_else(date_out_of_range)
+        date.checked_add(days).filter(|date| DAYS.contains(date)).ok_or_else(date_out_of_range)
     });
     dates.map(finish::<Date32Type>)
 }
@@ -350,7 +354,8 @@ pub(super) fn add_days(args: &Args) -> Result<ArrayRef> {
 pub(super) fn make_date(args: &Args) -> Result<ArrayRef> {
     let dates = args.zip3(|year: i32, month: i32, day: i32| {
         let date = NaiveDate::from_ymd_opt(year + i32::from(year < 0), month as u32, day as u32);
-        Ok(date.filter(|_| year != 0).ok_or_else(date_out_of_range)?.to_epoch_days())
+        let days = date.map(|date| date.to_epoch_days());
+        days.filter(|days| year != 0 && DAYS.contains(days)).ok_or_else(date_out_of_range)
     });
     dates.map(finish::<Date32Type>)
 }
@@ -358,11 +363,8 @@ pub(super) fn make_date(args: &Args) -> Result<ArrayRef> {
 pub(super) fn from_unix_seconds(array: &ArrayRef) -> Result<ArrayRef> {
     map::<Float64Type, Micros>(array, ColumnType::TimestampTz, |seconds| {
         let time = (seconds * 1e6).round_ties_even();
-        if time.is_nan() {
-            Err(timestamp_out_of_range())
-        } else {
-            calendar(time as i64).map(micros)
-        }
+        let is_valid = !time.is_nan() && MICROS.contains(&(time as i64));
+        is_valid.then_some(time as i64).ok_or_else(timestamp_out_of_range)
     })
 }
 

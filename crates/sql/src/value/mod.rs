@@ -3,11 +3,13 @@
 //! Nothing here allocates for each value, and no input makes it panic. Values that Arrow cannot
 //! hold (infinite times, a numeric NaN) are refused by name.
 
+mod abbreviation;
 mod array;
 mod interval;
 mod numeric;
 mod read;
 mod time;
+mod time_words;
 mod write;
 mod zone;
 
@@ -15,9 +17,12 @@ use tidemark_base::{Code, Error, Result};
 
 pub use array::{check_array_length, split_array};
 pub use interval::parse_duration;
+pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
-pub(crate) use time::{MICROS_PER_DAY, MICROS_PER_SECOND, out_of_range as timestamp_out_of_range};
+pub(crate) use time::{
+    DAYS, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, out_of_range as timestamp_out_of_range,
+};
 pub use write::ColumnWriter;
 pub use zone::Zone;
 

@@ -9,6 +9,7 @@ use chrono::{Datelike, NaiveDate};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
+use super::time_words::reordered;
 use super::{Zone, excerpt, invalid_syntax, put_padded};
 
 pub const MICROS_PER_SECOND: i64 = 1_000_000;
@@ -50,7 +51,11 @@ pub fn parse_timestamp(text: &str, default_zone: Option<Zone>) -> Result<i64> {
 }
 
 fn parse(text: &str, data_type: ColumnType) -> Result<Written> {
-    parse_parts(text).map_err(|flaw| match flaw {
+    let written = match parse_parts(text) {
+        Err(Flaw::Syntax) => reordered(text)?.map_or(Err(Flaw::Syntax), |text| parse_parts(&text)),
+        other => other,
+    };
+    written.map_err(|flaw| match flaw {
         Flaw::Range => Code::DATETIME_OVERFLOW
             .error(format!("date/time field value out of range: {}", excerpt(text))),
         Flaw::Syntax if text.trim_start_matches(['+', '-']).eq_ignore_ascii_case("infinity") => {
@@ -88,7 +93,7 @@ fn parse_parts(text: &str) -> Result<Written, Flaw> {
         "" => None,
         name => {
             let fixed = Zone::parse_offset(name).map(|seconds_east| Zone::Fixed { seconds_east });
-            // An abbreviation such as CET names a zone with summer time here, but not in PostgreSQL.
+            // An abbreviation such as CET means its offset, and not the zone that has its name.
             let is_certain = |zone: &Zone| *zone == Zone::UTC || name.contains('/');
             Some(fixed.or_else(|| Zone::named(name).filter(is_certain)).ok_or(Flaw::Syntax)?)
         }

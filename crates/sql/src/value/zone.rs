@@ -67,7 +67,10 @@ impl Zone {
         }
         Self::named(text).or_else(|| {
             let offset = text.trim_start_matches(|c: char| c.is_ascii_alphabetic());
-            let west = Self::parse_offset(offset).filter(|seconds| seconds % 60 == 0)?;
+            // POSIX has no `+HHMM`.
+            let has_hours = offset.split(':').next().is_some_and(|hours| hours.len() <= 3);
+            let west =
+                Self::parse_offset(offset).filter(|seconds| seconds % 60 == 0 && has_hours)?;
             Some(Self::Fixed { seconds_east: -west })
         })
     }

@@ -200,7 +200,7 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("SELECT rank(3) WITHIN GROUP (ORDER BY n) FROM t", "hypothetical-set aggregate rank"),
         ("SELECT n FROM t GROUP BY DISTINCT ROLLUP (n), ROLLUP (n)", "GROUP BY DISTINCT"),
         ("SELECT n BETWEEN SYMMETRIC 2 AND 1 FROM t", "SYMMETRIC"),
-        ("SELECT n FROM t ORDER BY n USING < LIMIT 1", "USING"),
+        ("SELECT n FROM t ORDER BY n USING ~<~ LIMIT 1", "USING"),
         ("SELECT array_agg(n) FROM t", "array_agg"),
         ("SELECT to_char(n, '999PR') FROM t", "PR"),
         ("SELECT now() - ts AS age FROM s", "now()"),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, TimestampMicrosecondType};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
 
 use super::Args;
 use super::any_numeric::number_at;
@@ -19,32 +19,37 @@ pub(super) fn to_char(args: &Args, zone: Zone) -> Result<ArrayRef> {
     let template = template.ok_or_else(|| Error::internal("a template is not constant"))?;
     let Some(template) = template else { return Ok(Arc::new(StringArray::new_null(args.rows))) };
     let values = args.array(0)?;
+    let each = |show: &dyn Fn(usize) -> Result<Option<String>>| {
+        args.build_texts(|row, out| {
+            let text = if values.is_valid(row) { show(row)? } else { None };
+            text.map(|text| out.push(&text)).transpose()
+        })
+    };
     if let DataType::Timestamp(_, its_zone) = values.data_type() {
         let (template, zone) = (time::Template::parse(template)?, its_zone.as_ref().map(|_| zone));
-        let times = values.as_primitive::<TimestampMicrosecondType>().iter();
-        let texts = times.map(|time| time.map(|time| template.show(time, zone)).transpose());
-        return Ok(Arc::new(texts.collect::<Result<StringArray>>()?));
+        let times = values.as_primitive::<TimestampMicrosecondType>();
+        return each(&|row| template.show(times.value(row), zone).map(Some));
     }
     let template = number::Template::parse(template)?;
-    let texts: StringArray = match *values.data_type() {
-        DataType::Decimal128(..) | DataType::Binary => {
-            let show = |row| Ok(number_at(&values, row)?.map(|it| template.show_exact(&it)));
-            (0..values.len()).map(show).collect::<Result<_>>()?
-        }
-        DataType::Float32 => {
-            let show = |value: f32| template.show_float(value.into(), f32::DIGITS as usize);
-            values.as_primitive::<Float32Type>().iter().map(|it| it.map(show)).collect()
-        }
-        _ => {
-            let show = |value| template.show_float(value, f64::DIGITS as usize);
-            values.as_primitive::<Float64Type>().iter().map(|it| it.map(show)).collect()
-        }
-    };
-    Ok(Arc::new(texts))
+    each(&|row| {
+        let (value, digits) = match *values.data_type() {
+            DataType::Float32 => {
+                (values.as_primitive::<Float32Type>().value(row).into(), f32::DIGITS)
+            }
+            DataType::Float64 => (values.as_primitive::<Float64Type>().value(row), f64::DIGITS),
+            _ => return Ok(number_at(&values, row)?.map(|it| template.show_exact(&it))),
+        };
+        Ok(Some(template.show_float(value, digits as usize)))
+    })
 }
 
 /// Refuses a template that has a pattern which is not built.
 pub(crate) fn check_template(template: &str, is_time: bool) -> Result<()> {
+    const MAX_BYTES: usize = 64 << 10;
+    if template.len() > MAX_BYTES {
+        let message = format!("a template of to_char may have at most {MAX_BYTES} bytes");
+        return Err(Code::LIMIT_EXCEEDED.error(message));
+    }
     match is_time {
         true => time::Template::parse(template).map(drop),
         false => number::Template::parse(template).map(drop),

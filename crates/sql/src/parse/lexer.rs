@@ -1,5 +1,5 @@
-//! Just enough of PostgreSQL's lexical rules to split a text into statements and to read the
-//! commands that need no planner. Tokens borrow from the text.
+//! PostgreSQL's lexical rules, for the parser and for the gateway, which splits a text into
+//! statements and reads the commands that need no planner. Tokens borrow from the text.
 
 use tidemark_base::{Code, Error, Result};
 
@@ -18,6 +18,8 @@ pub enum Token<'a> {
     Verbatim(&'a str),
     Number(&'a str),
     Symbol(u8),
+    /// Only from [`Lexer::next_in_query`]. Elsewhere each of its characters is a symbol.
+    Operator(&'a str),
     /// A quote or comment that never ends.
     Unclosed,
     End,
@@ -55,6 +57,7 @@ impl<'a> Lexer<'a> {
         self.next()
     }
 
+    #[expect(clippy::should_implement_trait, reason = "the end is a token too")]
     pub fn next(&mut self) -> Token<'a> {
         self.skip_blanks();
         let text = self.rest;
@@ -81,6 +84,42 @@ impl<'a> Lexer<'a> {
         let (token, length) = token.unwrap_or((Token::Unclosed, text.len()));
         self.rest = &text[length..];
         token
+    }
+
+    /// As [`Self::next`], with whole operators and numbers.
+    pub(super) fn next_in_query(&mut self) -> Token<'a> {
+        self.skip_blanks();
+        let (token, length): (fn(_) -> _, _) = match self.rest.as_bytes() {
+            bytes @ ([b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..]) => {
+                (Token::Number, number_length(bytes))
+            }
+            [b':', b':' | b'=', ..] => (Token::Operator, 2),
+            bytes if let length @ 1.. = operator_length(bytes) => (Token::Operator, length),
+            _ => return self.next(),
+        };
+        let text;
+        (text, self.rest) = self.rest.split_at(length);
+        token(text)
+    }
+
+    /// Whether such a byte follows the last token, with no space between.
+    pub(super) fn is_touching(self, wanted: fn(u8) -> bool) -> bool {
+        self.rest.bytes().next().is_some_and(wanted)
+    }
+
+    /// A string and those that continue it, each on a later line.
+    fn continued(&mut self, first: &'a str, has_escapes: bool) -> Vec<&'a str> {
+        let mut pieces = vec![first];
+        loop {
+            let next = self.rest();
+            let gap = &self.rest[..self.rest.len() - next.len()];
+            let continues = next.starts_with('\'') && gap.contains(['\n', '\r']);
+            let Some(end) = continues.then(|| closing(next, 1, has_escapes)).flatten() else {
+                return pieces;
+            };
+            pieces.push(&next[1..end]);
+            self.rest = &next[end + 1..];
+        }
     }
 
     fn skip_blanks(&mut self) {
@@ -143,10 +182,12 @@ impl<'a> Lexer<'a> {
     pub fn value(&mut self) -> Result<String> {
         let before = *self;
         match self.next() {
-            Token::Text(text) => Ok(text.replace("''", "'")),
+            Token::Text(text) => Ok(self.continued(text, false).concat().replace("''", "'")),
             Token::Escaped(text) => {
                 let mut bytes = Vec::new();
-                unescape(text.as_bytes(), true, &mut bytes);
+                for piece in self.continued(text, true) {
+                    unescape(piece.as_bytes(), true, &mut bytes);
+                }
                 utf8(&bytes).map(str::to_owned)
             }
             Token::Verbatim(text) | Token::Number(text) => Ok(text.into()),
@@ -214,6 +255,39 @@ fn is_in_word(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
 
+fn number_length(bytes: &[u8]) -> usize {
+    let digits_from = |mut at: usize| loop {
+        match bytes[at..] {
+            [b'0'..=b'9', b'_', b'0'..=b'9', ..] => at += 2,
+            [b'0'..=b'9', ..] => at += 1,
+            _ => return at,
+        }
+    };
+    let whole = digits_from(0);
+    let end = if bytes.get(whole) == Some(&b'.') { digits_from(whole + 1) } else { whole };
+    match bytes[end..] {
+        [b'e' | b'E', b'0'..=b'9', ..] => digits_from(end + 1),
+        [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] => digits_from(end + 2),
+        _ => end,
+    }
+}
+
+/// An operator stops at a comment. Unless it has a character that standard SQL lacks, it leaves
+/// the signs at its end to the operand, so that `a<-1` is `a < -1`.
+fn operator_length(bytes: &[u8]) -> usize {
+    const MAX_BYTES: usize = 63;
+    const RARE: &[u8] = b"~!@#%^&|`?";
+    let goes_on = |&at: &usize| match bytes[at..] {
+        [b'-', b'-', ..] | [b'/', b'*', ..] | [] => false,
+        [byte, ..] => b"+-*/<>=".contains(&byte) || RARE.contains(&byte),
+    };
+    let run = &bytes[..(0..MAX_BYTES).take_while(goes_on).count()];
+    if run.len() <= 1 || run.iter().any(|byte| RARE.contains(byte)) {
+        return run.len();
+    }
+    run.iter().rposition(|byte| !b"+-".contains(byte)).map_or(1, |last| last + 1)
+}
+
 /// Where the quote that stands just before `start` is closed.
 fn closing(text: &str, start: usize, has_escapes: bool) -> Option<usize> {
     let (bytes, mut at) = (text.as_bytes(), start);
@@ -266,12 +340,22 @@ pub fn unescape(mut text: &[u8], quotes_are_doubled: bool, out: &mut Vec<u8>) {
             }
             (b'\\', [letter @ (b'u' | b'U'), after @ ..]) if quotes_are_doubled => {
                 text = after;
-                let code = number(&mut text, 16, if *letter == b'u' { 4 } else { 8 });
+                let digits = if *letter == b'u' { 4 } else { 8 };
+                let mut code = number(&mut text, 16, digits);
+                if after.len() - text.len() < digits {
+                    code = 0;
+                } else if let (0xD800..0xDC00, Some(second)) = (code, text.strip_prefix(b"\\u")) {
+                    text = second;
+                    let pair = [code as u16, number(&mut text, 16, 4) as u16];
+                    code =
+                        char::decode_utf16(pair).map_while(Result::ok).next().map_or(0, u32::from);
+                }
                 // A NUL stands for a code that is no character, and is refused as one.
                 let character = char::from_u32(code).unwrap_or('\0');
                 out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
                 continue;
             }
+            (b'\\', [b'v', ..]) if quotes_are_doubled => continue,
             (b'\\', [letter, after @ ..]) => {
                 text = after;
                 b"btnvfr".iter().position(|known| known == letter).map_or(*letter, |n| 8 + n as u8)

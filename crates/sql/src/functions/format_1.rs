@@ -1,0 +1,64 @@
+//! Regular expressions as views of format 1 have them: with the `regex` crate's syntax and rules. A
+//! view that keeps its history must take a row out as it put it in.
+
+use arrow::array::ArrayRef;
+use regex::{Captures, Regex};
+use tidemark_base::{Code, Result};
+
+use super::Args;
+use super::patterns::expand;
+
+/// A pattern as the `regex` crate spells it.
+pub(crate) fn respelled(pattern: &str) -> String {
+    let (mut rewritten, mut chars) = (String::from("(?s)"), pattern.chars());
+    while let Some(c) = chars.next() {
+        match (c, if c == '\\' { chars.next() } else { None }) {
+            (_, Some('y')) => rewritten.push_str(r"\b"),
+            (_, Some('Y')) => rewritten.push_str(r"\B"),
+            (_, Some('m')) => rewritten.push_str(r"\b{start}"),
+            (_, Some('M')) => rewritten.push_str(r"\b{end}"),
+            (_, Some('Z')) => rewritten.push_str(r"\z"),
+            (_, Some('b')) => rewritten.push_str(r"\x08"),
+            (_, Some('B')) => rewritten.push_str(r"\\"),
+            (_, Some(plain @ ('<' | '>'))) => rewritten.push(plain),
+            (c, escaped) => rewritten.extend([c].into_iter().chain(escaped)),
+        }
+    }
+    rewritten
+}
+
+/// The pattern is a constant.
+fn pattern_of(args: &Args) -> Result<Regex> {
+    let pattern = args.constant(1).and_then(|it| it.try_as_str()).flatten().unwrap_or_default();
+    Regex::new(pattern).map_err(|_| Code(*b"2201B").error("invalid regular expression"))
+}
+
+pub(super) fn substring(args: &Args) -> Result<ArrayRef> {
+    let pattern = pattern_of(args)?;
+    let group = usize::from(pattern.captures_len() > 1);
+    args.build_texts(|row, out| {
+        let part = args.text(0, row).and_then(|text| pattern.captures(text)?.get(group));
+        part.map(|part| out.push(part.as_str())).transpose()
+    })
+}
+
+pub(super) fn replace(args: &Args, all: bool) -> Result<ArrayRef> {
+    let pattern = pattern_of(args)?;
+    let spans = |groups: &Captures| Vec::from_iter(groups.iter().map(|it| Some(it?.range())));
+    args.build_texts(|row, out| {
+        let Some((text, template)) = args.text(0, row).zip(args.text(2, row)) else {
+            return Ok(None);
+        };
+        let (mut copied, mut from) = (0, Some(0));
+        while let Some(groups) = from.and_then(|from| pattern.captures_at(text, from)) {
+            let found = groups.get_match();
+            out.push(&text[copied..found.start()])?;
+            expand(template, text, &spans(&groups), out)?;
+            copied = found.end();
+            let skipped = text[copied..].chars().next().map(char::len_utf8);
+            let step = if found.is_empty() { skipped } else { Some(0) };
+            from = step.filter(|_| all).map(|step| copied + step);
+        }
+        out.push(&text[copied..]).map(Some)
+    })
+}

@@ -1,0 +1,133 @@
+//! The memory of expressions: compiled patterns, and results that are wider than usual.
+//!
+//! A query fails with `53200` when the budget is spent. A view's rows must fail alike each time they
+//! are evaluated, so a view is only charged. Its fixed limits are met by halving its batches.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, NullBufferBuilder, StringArray};
+use arrow::buffer::{Buffer, OffsetBuffer};
+use tidemark_base::{Budget, Code, Error, Reservation, Result, stop};
+
+/// The longest text that a function makes, and the most that it makes for one batch of a view.
+const MAX_TEXT_BYTES: usize = 64 << 20;
+/// A batch's column may be this large without a reservation, as the operators expect of any.
+const ORDINARY_BYTES: usize = 4 << 20;
+
+static BUDGET: OnceLock<Budget> = OnceLock::new();
+
+/// Sets the budget of this process's expressions, once. Until then they have only the fixed limits.
+pub fn limit_expressions(budget: Budget) {
+    BUDGET.get_or_init(|| budget);
+}
+
+/// The bytes that one result or pattern may take.
+#[derive(Debug)]
+pub(crate) struct Allowance {
+    bytes: usize,
+    is_for_view: bool,
+    reservation: Option<Reservation>,
+}
+
+impl Allowance {
+    pub(crate) fn new(is_for_view: bool) -> Self {
+        Self { bytes: 0, is_for_view, reservation: None }
+    }
+
+    pub(crate) fn grow(&mut self, more_bytes: usize) -> Result<()> {
+        let bytes = self.bytes + more_bytes;
+        if let Some(budget) = BUDGET.get().filter(|_| bytes > ORDINARY_BYTES) {
+            let reservation = self.reservation.get_or_insert_with(|| budget.charge(0));
+            match self.is_for_view {
+                true => reservation.resize(bytes),
+                false => reservation.try_grow(bytes - reservation.bytes())?,
+            }
+        }
+        self.bytes = bytes;
+        Ok(())
+    }
+}
+
+/// A column of text that reserves its bytes first, and keeps them reserved for as long as it lives.
+pub(crate) struct TextColumn {
+    bytes: Vec<u8>,
+    allowance: Allowance,
+    row_start: usize,
+}
+
+impl AsRef<[u8]> for TextColumn {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl TextColumn {
+    /// Has `write` append each row's text. It returns `None`, having appended nothing, for a NULL.
+    pub(crate) fn build(
+        rows: usize,
+        is_for_view: bool,
+        mut write: impl FnMut(usize, &mut Self) -> Result<Option<()>>,
+    ) -> Result<ArrayRef> {
+        let mut column =
+            Self { bytes: Vec::new(), allowance: Allowance::new(is_for_view), row_start: 0 };
+        let (mut offsets, mut nulls) = (Vec::with_capacity(rows + 1), NullBufferBuilder::new(rows));
+        offsets.push(0);
+        for row in 0..rows {
+            stop::check()?;
+            nulls.append(write(row, &mut column)?.is_some());
+            column.row_start = column.bytes.len();
+            offsets.push(column.row_start as i32);
+        }
+        column.bytes.shrink_to_fit();
+        let bytes = match &mut column.allowance.reservation {
+            None => Buffer::from_vec(column.bytes),
+            Some(reservation) => {
+                reservation.resize(column.bytes.len());
+                bytes::Bytes::from_owner(column).into()
+            }
+        };
+        let texts = StringArray::try_new(OffsetBuffer::new(offsets.into()), bytes, nulls.finish());
+        Ok(Arc::new(texts.map_err(Error::internal)?))
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, text: &str) -> Result<()> {
+        self.make_room(text.len())?;
+        self.bytes.extend_from_slice(text.as_bytes());
+        Ok(())
+    }
+
+    pub(crate) fn push_times(&mut self, text: &str, count: usize) -> Result<()> {
+        let (start, length) = (self.bytes.len(), text.len().saturating_mul(count));
+        self.make_room(length)?;
+        self.bytes.extend_from_slice(&text.as_bytes()[..text.len().min(length)]);
+        while let written = self.bytes.len() - start
+            && written < length
+        {
+            self.bytes.extend_from_within(start..start + written.min(length - written));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn make_room(&mut self, more_bytes: usize) -> Result<()> {
+        let needed = self.bytes.len().saturating_add(more_bytes);
+        let limit = match self.allowance.is_for_view {
+            true => MAX_TEXT_BYTES,
+            false => (self.row_start + MAX_TEXT_BYTES).min(i32::MAX as usize),
+        };
+        match needed {
+            _ if needed > limit => Err(Code::LIMIT_EXCEEDED.error("requested length too large")),
+            _ if needed > self.allowance.bytes => self.grow_to(needed),
+            _ => Ok(()),
+        }
+    }
+
+    fn grow_to(&mut self, needed: usize) -> Result<()> {
+        let had = self.allowance.bytes;
+        let capacity = needed.max((2 * had).min(ORDINARY_BYTES)).max(had + had / 8);
+        self.allowance.grow(capacity - had)?;
+        self.bytes.reserve_exact(capacity - self.bytes.len());
+        Ok(())
+    }
+}
