@@ -119,7 +119,8 @@ impl Clauses {
     /// An ordered-set aggregate whose result is one of its values.
     fn pick(&self, name: &str, value: &Typed, descending: bool, more: Vec<Expr>) -> Option<Typed> {
         let (function, data_type) = (ordered_set(name)?, value.type_or_text());
-        let needs_key = is_float(data_type) || name == "mode" && data_type != AnyNumeric;
+        let needs_key =
+            is_float(data_type) || name == "mode" && data_type != AnyNumeric && more.is_empty();
         let value = if needs_key { distinct_key(value.clone()) } else { value.expr.clone() };
         let call = |value| self.apply(function, [value, vec![lit(descending)], more].concat());
         Some(picked(vec![value], data_type, call))
@@ -208,6 +209,9 @@ impl Binder<'_> {
                 let fraction = self.arguments(std::slice::from_ref(fraction), &[Double])?;
                 fraction.and_then(|fraction| clauses.pick(name, value, descending, fraction))
             }
+            ("mode", [value]) if value.data_type == Some(Interval) && !self.format_1 => {
+                clauses.pick(name, value, descending, vec![lit(true)])
+            }
             ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),
             ("array_to_string", [value, separator]) => {
                 let needs_cast = !is_text(value.type_or_text());
@@ -285,6 +289,13 @@ impl Binder<'_> {
         ascending: bool,
         clauses: &Clauses,
     ) -> Result<Option<Typed>> {
+        if value.data_type == Some(Interval) && !self.format_1 {
+            let Some(mut more) = self.arguments(std::slice::from_ref(fraction), &[Double])? else {
+                return Ok(None);
+            };
+            more.push(lit(true));
+            return Ok(clauses.pick("percentile_disc", value, !ascending, more));
+        }
         if value.data_type == Some(Interval) {
             return self.percentile_of_intervals(fraction, value, ascending, clauses);
         }
@@ -299,7 +310,7 @@ impl Binder<'_> {
         Ok(Some(Typed::new(signed(clauses.apply(percentile_cont(), args)), Double)))
     }
 
-    /// Interpolates their lengths, which a double holds to the microsecond.
+    /// As a view of format 1 has it: it interpolates their lengths.
     fn percentile_of_intervals(
         &mut self,
         fraction: &Typed,

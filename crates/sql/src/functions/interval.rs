@@ -76,41 +76,59 @@ const TIME_DAYS_BIAS: i128 = 1 << (TIME_DAYS_BITS - 1);
 
 /// From the top: the length in 74 bits, the months in 32, and the whole days of the time. That is
 /// less than 38 digits.
+fn rank_of(x: IntervalMonthDayNano) -> i128 {
+    let time_days = i128::from(x.nanoseconds / 1000).div_euclid(DAY_US);
+    let upper = length_us(x) << u32::BITS | i128::from(x.months as u32);
+    upper << TIME_DAYS_BITS | (time_days + TIME_DAYS_BIAS)
+}
+
+fn with_rank(rank: i128) -> Result<IntervalMonthDayNano> {
+    let upper = rank >> TIME_DAYS_BITS;
+    let (length, months) = (upper >> u32::BITS, i64::from(upper as i32));
+    let time_days = rank.rem_euclid(1 << TIME_DAYS_BITS) - TIME_DAYS_BIAS;
+    let micros = time_days * DAY_US + length.rem_euclid(DAY_US);
+    new(months, ((length - micros) / DAY_US) as i64 - months * 30, micros as i64)
+}
+
 pub(super) fn rank(array: &ArrayRef, returns: ColumnType) -> Result<ArrayRef> {
-    map::<IntervalMonthDayNanoType, Decimal128Type>(array, returns, |x| {
-        let time_days = i128::from(x.nanoseconds / 1000).div_euclid(DAY_US);
-        let upper = length_us(x) << u32::BITS | i128::from(x.months as u32);
-        Ok(upper << TIME_DAYS_BITS | (time_days + TIME_DAYS_BIAS))
-    })
+    map::<IntervalMonthDayNanoType, Decimal128Type>(array, returns, |x| Ok(rank_of(x)))
 }
 
 pub(super) fn of_rank(array: &ArrayRef) -> Result<ArrayRef> {
-    map::<Decimal128Type, IntervalMonthDayNanoType>(array, ColumnType::Interval, |rank| {
-        let upper = rank >> TIME_DAYS_BITS;
-        let (length, months) = (upper >> u32::BITS, i64::from(upper as i32));
-        let time_days = rank.rem_euclid(1 << TIME_DAYS_BITS) - TIME_DAYS_BIAS;
-        let micros = time_days * DAY_US + length.rem_euclid(DAY_US);
-        new(months, ((length - micros) / DAY_US) as i64 - months * 30, micros as i64)
-    })
+    map::<Decimal128Type, IntervalMonthDayNanoType>(array, ColumnType::Interval, with_rank)
+}
+
+/// The part of each rank that equal intervals share.
+pub(super) fn lengths(ranks: &ArrayRef) -> ArrayRef {
+    let length = |rank| rank >> (TIME_DAYS_BITS + u32::BITS);
+    finish::<Decimal128Type>(ranks.as_primitive::<Decimal128Type>().unary(length))
+}
+
+/// `low + (high - low) * fraction`, of ranks.
+pub(super) fn rank_between(low: i128, high: i128, fraction: f64) -> Result<i128> {
+    let (low, high) = (with_rank(low)?, with_rank(high)?);
+    let step = scaled(high.checked_sub(low).ok_or_else(out_of_range)?, fraction, false)?;
+    low.checked_add(step).map(rank_of).ok_or_else(out_of_range)
+}
+
+pub(super) fn scale(args: &Args, divide: bool) -> Result<ArrayRef> {
+    args.zip(|x, factor| scaled(x, factor, divide)).map(finish::<IntervalMonthDayNanoType>)
 }
 
 /// Multiplies or divides each part. Fractions of months spill into days, and those of days into time.
-pub(super) fn scale(args: &Args, divide: bool) -> Result<ArrayRef> {
-    let scaled = args.zip(|x: IntervalMonthDayNano, factor: f64| {
-        if divide && factor == 0.0 {
-            return Err(division_by_zero());
-        }
-        let apply = |part: f64| if divide { part / factor } else { part * factor };
-        let to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
-        let (months, days) = (apply(x.months.into()), apply(x.days.into()));
-        let month_days = to_millionths(months.fract() * 30.0);
-        let seconds = to_millionths((days.fract() + month_days.fract()) * 86_400.0);
-        let days = days.trunc() + month_days.trunc() + (seconds / 86_400.0).trunc();
-        let micros = apply((x.nanoseconds / 1000) as f64) + (seconds % 86_400.0) * 1e6;
-        if !(months + days + micros).is_finite() {
-            return Err(out_of_range());
-        }
-        new(months as i64, days as i64, micros.round_ties_even() as i64)
-    });
-    scaled.map(finish::<IntervalMonthDayNanoType>)
+fn scaled(x: IntervalMonthDayNano, factor: f64, divide: bool) -> Result<IntervalMonthDayNano> {
+    if divide && factor == 0.0 {
+        return Err(division_by_zero());
+    }
+    let apply = |part: f64| if divide { part / factor } else { part * factor };
+    let to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+    let (months, days) = (apply(x.months.into()), apply(x.days.into()));
+    let month_days = to_millionths(months.fract() * 30.0);
+    let seconds = to_millionths((days.fract() + month_days.fract()) * 86_400.0);
+    let days = days.trunc() + month_days.trunc() + (seconds / 86_400.0).trunc();
+    let micros = apply((x.nanoseconds / 1000) as f64) + (seconds % 86_400.0) * 1e6;
+    if !(months + days + micros).is_finite() {
+        return Err(out_of_range());
+    }
+    new(months as i64, days as i64, micros.round_ties_even() as i64)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, new_empty_array};
 use arrow::compute::{SortOptions, concat, partition, sort_to_indices, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Int64Type};
 use datafusion::common::ScalarValue;
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::error::Result;
@@ -16,10 +16,12 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 use tidemark_base::{Code, Error};
 
+use super::interval;
 use crate::external;
 
 /// `percentile_disc` or `mode`, by its name. It takes the values, a constant that says whether they
-/// descend, and for a percentile a constant fraction.
+/// descend, and for a percentile a constant fraction. With one more constant, `true`, the values are
+/// the ranks of intervals, and a percentile is continuous.
 pub fn ordered_set(name: &str) -> Option<Arc<AggregateUDF>> {
     let name = ["percentile_disc", "mode"].into_iter().find(|known| *known == name)?;
     Some(OrderedSet::udf(name.into(), false))
@@ -67,11 +69,15 @@ impl AggregateUDFImpl for OrderedSet {
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let descending = args.exprs[1].downcast_ref::<Literal>().map(Literal::value);
+        let more = &args.exprs[2..args.exprs.len() - usize::from(self.is_counted)];
+        let last = more.last().and_then(|last| last.downcast_ref::<Literal>()).map(Literal::value);
+        let of_intervals = last == Some(&true.into());
         Ok(Box::new(Values {
-            pick: match args.exprs[..args.exprs.len() - usize::from(self.is_counted)].get(2) {
+            pick: match more[..more.len() - usize::from(of_intervals)].first() {
                 Some(fraction) => Pick::Percentile(fraction_of(fraction)?),
                 None => Pick::Mode,
             },
+            of_intervals,
             descending: descending == Some(&true.into()),
             pieces: vec![new_empty_array(args.return_type())],
             counts: self.is_counted.then(Vec::new),
@@ -102,6 +108,7 @@ enum Pick {
 #[derive(Debug)]
 struct Values {
     pick: Pick,
+    of_intervals: bool,
     descending: bool,
     /// Never empty.
     pieces: Vec<ArrayRef>,
@@ -153,12 +160,16 @@ impl Accumulator for Values {
         let count = |row: &u32| self.counts.as_ref().map_or(1, |all| all[*row as usize]);
         let keys = match values.data_type() {
             DataType::Binary => super::canonical_numerics(&values),
+            _ if self.of_intervals && matches!(self.pick, Pick::Mode) => interval::lengths(&values),
             _ => values.clone(),
         };
         let runs = partition(&[keys])?.ranges().into_iter();
         let runs = runs.map(|run| (run.start, order.values()[run].iter().map(count).sum::<i64>()));
         let mut runs = runs.filter(|(_, rows)| *rows > 0);
         let picked = match self.pick {
+            Pick::Percentile(Some(fraction)) if self.of_intervals => {
+                return between(&values, &runs.collect::<Vec<_>>(), fraction);
+            }
             Pick::Percentile(fraction) => fraction.and_then(|fraction| {
                 let rows: i64 = order.values().iter().map(count).sum();
                 let mut left = (fraction * rows as f64).ceil() as i64;
@@ -178,4 +189,22 @@ impl Accumulator for Values {
     fn size(&self) -> usize {
         size_of::<Self>() + self.size_bytes
     }
+}
+
+/// The rank of a continuous percentile. Each run is a place among sorted ranks, and a count.
+fn between(ranks: &ArrayRef, runs: &[(usize, i64)], fraction: f64) -> Result<ScalarValue> {
+    let place = fraction * (runs.iter().map(|(_, rows)| rows).sum::<i64>() - 1) as f64;
+    let rank_at = |mut left: i64| {
+        let run = runs.iter().find(|(_, rows)| {
+            left -= rows;
+            left < 0
+        });
+        run.map(|(start, _)| ranks.as_primitive::<Decimal128Type>().value(*start))
+    };
+    let ends = rank_at(place.floor() as i64).zip(rank_at(place.ceil() as i64));
+    let rank = ends.map(|(low, high)| interval::rank_between(low, high, place.fract()));
+    ScalarValue::new_primitive::<Decimal128Type>(
+        rank.transpose().map_err(external)?,
+        ranks.data_type(),
+    )
 }
