@@ -82,6 +82,4 @@ a loop into a deep tree, so its depth is also measured on the tokens, before the
 
 ## Numerics
 
-Arrow has one scale for a column, and PostgreSQL one for each value. Sums and products can match
-exactly. Quotients cannot: we give 16 digits after the point, which is what PostgreSQL printed for
-`10 / 3.0` and for most means in the comparison, while it gives 20 for a mean of exactly 1.
+[numerics.md](numerics.md) has the types of numerics, and the sums of floats that replaced the count above.

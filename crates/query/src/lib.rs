@@ -75,6 +75,8 @@ pub struct Prepared {
     pub parameters: Vec<ColumnType>,
     /// The columns of the rows. Names may repeat.
     pub columns: Vec<Column>,
+    /// Which of them are numerics whose scale nobody declared.
+    pub inferred_scales: Vec<usize>,
     /// The tables and views that the statement reads.
     pub reads: Vec<Arc<Relation>>,
     /// Whether it depends on an epoch: it reads a relation, `now()` or `current_epoch()`.
@@ -203,6 +205,7 @@ impl Engine {
             action: bound.action,
             parameters: bound.parameters,
             columns: bound.columns,
+            inferred_scales: bound.inferred_scales,
             reads,
             catalog_version: catalog.version,
             plan: bound.plan,

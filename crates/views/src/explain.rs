@@ -237,9 +237,17 @@ fn sql(expr: &Expr, names: &[String]) -> String {
 }
 
 fn literal(value: &ScalarValue) -> String {
-    let text = value.to_array().ok().and_then(|array| array_value_to_string(&array, 0).ok());
+    let is_numeric = matches!(value, ScalarValue::Binary(_));
+    let shown =
+        |array| if is_numeric { tidemark_sql::numerics_as_text(&array).ok() } else { Some(array) };
+    let text = value
+        .to_array()
+        .ok()
+        .and_then(shown)
+        .and_then(|array| array_value_to_string(&array, 0).ok());
     match text.unwrap_or_default() {
         _ if value.is_null() => "NULL".into(),
+        text if is_numeric => text,
         text if value.data_type().is_numeric() || matches!(value, ScalarValue::Boolean(_)) => text,
         text => format!("'{text}'"),
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryBuilder, Int64Array, PrimitiveBuilder};
+use arrow::array::{ArrayRef, BinaryBuilder, Int64Array, PrimitiveBuilder, StringArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::*;
@@ -45,7 +45,7 @@ pub(crate) fn kinds(
         }
         (Sum, Int8 | Int16 | Int32 | Int64, Int64 | Decimal128(_, 0)) => sums(&[Value]),
         (Sum, Decimal128(_, from), Decimal128(_, to)) if from == to => sums(&[Value]),
-        (Sum, Binary, Binary) => sums(&[Value]),
+        (Sum, Binary, Binary) | (Sum, Float64 | Utf8, Float64 | Utf8) => sums(&[Value]),
         (Sum, Interval(IntervalUnit::MonthDayNano), _) if argument == output => {
             sums(&[Months, Days, Nanos])
         }
@@ -120,6 +120,10 @@ impl Finisher {
             }
             (Function::Min | Function::Max, _) => self.extremes(states, groups)?,
             (_, DataType::Binary) => return Ok(self.numerics(states, groups)),
+            (_, DataType::Utf8) => {
+                let text = |&g: &u32| (count(g) != 0).then(|| sum(g as usize, 0).unrounded());
+                Arc::new(groups.iter().map(text).collect::<StringArray>())
+            }
             (_, DataType::Int64) => {
                 return Ok(self.each::<Int64Type>(states, groups, |group, _| {
                     narrow(sum(group, 0).integer(), "bigint out of range").map(Some)

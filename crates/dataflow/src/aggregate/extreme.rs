@@ -6,7 +6,7 @@
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::NullBuffer;
-use arrow::compute::SortOptions;
+use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::DataType;
 use multiversion::multiversion;
 use tidemark_base::Result;
@@ -23,13 +23,16 @@ fn order(is_max: bool) -> [SortOptions; 1] {
     [SortOptions { descending: is_max, nulls_first: false }]
 }
 
-/// Equal intervals and numerics can be written differently, so theirs are followed by the value as
-/// it was.
+/// Equal intervals can be written differently, so theirs are followed by the value as it was.
 fn keeps_original(data_type: &DataType) -> bool {
-    Class::of(data_type) == Some(Class::Interval) || *data_type == DataType::Binary
+    Class::of(data_type) == Some(Class::Interval)
 }
 
 pub(crate) fn bytes(values: &ArrayRef, is_max: bool) -> ByteRows {
+    // A numeric keeps its padding, which decides among equal ones as it does in a query.
+    if *values.data_type() == DataType::Binary {
+        return bytes(&cast(values, &DataType::Utf8).expect("a numeric is text"), is_max);
+    }
     let column = std::slice::from_ref(values);
     let keys = codec::encode_ordered(column, &order(is_max), values.len());
     match keeps_original(values.data_type()) {

@@ -1,30 +1,24 @@
 //! Exact sums that take one vector addition a row.
 //!
-//! A term is cut into two *lanes* of 43 bits, which are added apart with no carry and no check:
-//! half a million rows fit in the 20 bits above them. A [`Scale`] places those 86 bits within the
-//! 128 of an [exact](super::exact) sum. A double is cut by adding and subtracting two constants,
-//! each of which rounds off one lane, so that whole registers of rows are cut at once.
+//! A term is cut into two [lanes](super::exact::lanes), at a [`Scale`] that follows the values.
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano};
 use multiversion::multiversion;
 
+pub(super) use super::exact::lanes::Lanes;
+use super::exact::lanes::{LANE_BITS, MAX_SHIFT};
 use super::exact::{self, FRACTION_BITS, Wide, power_of_two};
 use super::layout::{Slot, Term};
 use super::states::States;
 use crate::codec::natives;
 
-const LANE_BITS: u32 = 43;
 /// Lanes cannot overflow while the magnitudes of their rows' weights add up to no more.
 pub(super) const MAX_LOAD: u64 = 1 << (62 - LANE_BITS);
-const MAX_SHIFT: u32 = 126 - 2 * LANE_BITS;
 const SHIFT_STEP: u32 = 4;
 /// The scale rises once more than one in this many of a batch's values is too large for it.
 const RARE: usize = 128;
-
-/// The high lane, then the low.
-pub(super) type Lanes = [i64; 2];
 
 /// The low lane counts `1 << self.0` of a sum's fixed units.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -43,18 +37,7 @@ impl Scale {
     /// Cuts a double, and gives zero beside the lanes if they hold it exactly.
     #[inline]
     fn cutter(self) -> impl Fn(f64) -> (Lanes, u64) {
-        // The last place of each is its lane's unit, and stays so when a term is added.
-        let [high, low] = [LANE_BITS as i32, 0]
-            .map(|above| 1.5 * power_of_two(52 + above + self.unit_exponent()));
-        let units = |sum: f64, base: f64| sum.to_bits().wrapping_sub(base.to_bits());
-        move |value| {
-            let first = value + high;
-            let rest = value - (first - high);
-            let second = rest + low;
-            let lanes = [units(first, high), units(second, low)];
-            let excess = lanes[0].wrapping_add(1 << LANE_BITS) >> (LANE_BITS + 1);
-            (lanes.map(|lane| lane as i64), excess | ((second - low) - rest).to_bits())
-        }
+        exact::lanes::cutter(self.0)
     }
 
     /// Adds lanes to a group's sum.

@@ -9,11 +9,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, StringArray};
 use arrow::datatypes::DataType;
 use smallvec::SmallVec;
 use tidemark_sql::NumericSum;
 
+use super::exact::Unrounded;
 use super::extreme;
 use super::feeds::{Feed, Feeds, Grouped};
 use super::lanes::{Lanes, MAX_LOAD, Scale, Terms};
@@ -135,6 +136,9 @@ impl Tally {
                 {
                     add_numerics(feeds, &targets.of(&rows), values.as_binary(), states, *slot);
                 }
+                (Kind::Sum(_), Some((_, values)), ..) if *values.data_type() == DataType::Utf8 => {
+                    add_unrounded(feeds, &targets.of(&rows), values.as_string(), states, *slot);
+                }
                 (Kind::Sum(term), Some((argument, values)), cells, _) => {
                     let terms = feeds.terms(argument, &values, term);
                     cells.add_up(feeds, &targets.of(&rows), &terms, states, *slot);
@@ -192,6 +196,27 @@ fn add_numerics(
         }
     }
     sums.into_iter().for_each(|(group, sum)| states.add_rare(group, slot, &Rare::Numerics(sum), 1));
+}
+
+/// Adds the sums of floats that a lower aggregate gave.
+fn add_unrounded(
+    feeds: &Feeds,
+    target: &Target,
+    all: &StringArray,
+    states: &mut States,
+    slot: Slot,
+) {
+    let Slot::Sum(index) = slot else { unreachable!("the part is a sum") };
+    make_room(states, target.count);
+    for (row, group) in target.each() {
+        match Unrounded::parse(all.value(row)) {
+            Some(Unrounded::Fixed(units)) => {
+                states.add_fixed(group, index, units, feeds.weight(row))
+            }
+            Some(Unrounded::Wide(wide)) => states.add_wide(group, slot, wide, feeds.weight(row)),
+            None => states.add_error(group, slot, &codec::malformed(), feeds.weight(row)),
+        }
+    }
 }
 
 fn make_room(states: &mut States, groups: usize) {

@@ -1,6 +1,7 @@
 //! CREATE TABLE AS: a CREATE TABLE and an INSERT, which are committed together.
 
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::ColumnType;
 
 use super::{Connection, Prepared, Reply};
 use crate::statement::{self, Definition, TableAs, quote};
@@ -20,7 +21,11 @@ impl Connection {
         let not_a_query =
             || Code::SYNTAX_ERROR.error("CREATE TABLE AS needs a query without parameters");
         let columns = query.columns.as_ref().filter(|_| query.parameters.is_empty());
-        let table = command.table(columns.ok_or_else(not_a_query)?)?;
+        let mut columns = columns.ok_or_else(not_a_query)?.clone();
+        for &index in &query.plan()?.inferred_scales {
+            columns[index].data_type = ColumnType::AnyNumeric;
+        }
+        let table = command.table(&columns)?;
         let (name, if_not_exists) = (table.name.clone(), command.if_not_exists);
         let steps = self.transaction.draft.steps().len();
         self.draft_definitions();

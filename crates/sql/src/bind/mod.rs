@@ -10,6 +10,7 @@ mod aggregate;
 mod alike;
 mod call;
 mod coerce;
+mod declared;
 mod dml;
 mod expr;
 mod format_1;
@@ -109,6 +110,8 @@ pub struct Bound {
     pub action: Action,
     pub plan: LogicalPlan,
     pub columns: Vec<Column>,
+    /// Which of the columns have a scale that nobody declared.
+    pub inferred_scales: Vec<usize>,
     pub parameters: Vec<ColumnType>,
     /// Whether it calls `now()` or `current_epoch()`.
     pub uses_epoch: bool,
@@ -130,12 +133,13 @@ pub fn bind(
         ast::Statement::Delete(delete) => binder.delete(delete)?,
         other => return Err(Error::unsupported(excerpt(other))),
     };
-    let columns = rows.columns();
+    let (columns, inferred_scales) = (rows.columns(), binder.inferred_scales(&rows));
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
     Ok(Bound {
         action,
         plan: rows.plan,
         columns,
+        inferred_scales,
         parameters: parameters.collect(),
         uses_epoch: binder.uses_epoch,
     })
@@ -158,6 +162,8 @@ struct Binder<'a> {
     for_view: bool,
     /// It makes the plan that a view of format 1 has its state from.
     format_1: bool,
+    /// The types that explicit casts have named.
+    cast_types: HashSet<ColumnType>,
     zone: Zone,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
@@ -220,6 +226,7 @@ impl<'a> Binder<'a> {
             tables,
             for_view,
             format_1: false,
+            cast_types: HashSet::new(),
             zone,
             parameters: Vec::new(),
             uses_epoch: false,

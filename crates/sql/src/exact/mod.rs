@@ -5,6 +5,7 @@
 //! there, being too small, too large or not finite, goes to the wide part. Integers count units of
 //! one. A result is rounded once, when it is read. Views and queries both add up in this way.
 
+pub mod lanes;
 mod total;
 
 use num_bigint::{BigInt, Sign};
@@ -134,6 +135,20 @@ impl Sum<'_> {
         }
     }
 
+    /// A sum of floats as text that loses nothing, for a column that [`Unrounded::parse`] reads.
+    /// Equal sums have one text: an odd number, `p`, and the power of two that it counts.
+    pub fn unrounded(self) -> String {
+        if let Some(value) = self.wide.and_then(Wide::non_finite) {
+            return value.to_string();
+        }
+        let (units, fraction_bits) = match self.wide {
+            None => (BigInt::from(self.fixed), FRACTION_BITS),
+            Some(_) => (self.units(), WIDE_FRACTION_BITS),
+        };
+        let Some(zeros) = units.trailing_zeros() else { return "0p0".into() };
+        format!("{}p{}", units >> zeros, zeros as i32 - fraction_bits)
+    }
+
     /// The nearest double, or an error if finite values add up to more than one holds.
     pub fn float(self) -> Result<f64> {
         match self.wide {
@@ -142,6 +157,32 @@ impl Sum<'_> {
                 wide.non_finite().map_or_else(|| round(&self.units(), WIDE_FRACTION_BITS), Ok)
             }
         }
+    }
+}
+
+/// A sum that was written by [`Sum::unrounded`], as a term of another.
+pub enum Unrounded {
+    Fixed(i128),
+    Wide(Wide),
+}
+
+impl Unrounded {
+    pub fn parse(text: &str) -> Option<Self> {
+        let Some((units, exponent)) = text.split_once('p') else {
+            return Some(Self::Wide(Wide::of_float(text.parse().ok()?)));
+        };
+        let exponent: i32 = exponent.parse().ok()?;
+        let fixed = || {
+            let unit = 2i128.checked_pow((exponent + FRACTION_BITS).try_into().ok()?)?;
+            units.parse::<i128>().ok()?.checked_mul(unit).map(Self::Fixed)
+        };
+        fixed().or_else(|| {
+            let shift = u32::try_from(exponent + WIDE_FRACTION_BITS).ok()?;
+            Some(Self::Wide(Wide {
+                units: units.parse::<BigInt>().ok()? << shift,
+                ..Wide::default()
+            }))
+        })
     }
 }
 
@@ -268,16 +309,31 @@ mod tests {
     proptest! {
         #[test]
         fn a_total_is_the_same_however_it_is_added_up(
-            values in prop::collection::vec(prop_oneof![any::<f64>(), -2e15..2e15], 0..40),
+            values in prop_oneof![
+                prop::collection::vec(prop_oneof![any::<f64>(), -2e15..2e15], 0..40),
+                prop::collection::vec(-1e9..1e9, 0..40),
+            ],
             passing in prop_oneof![any::<f64>(), Just(f64::NAN), Just(f64::INFINITY)],
         ) {
             let mut halves = [Total::default(), Total::default()];
             halves[0].add(passing, false);
-            values.iter().enumerate().for_each(|(at, &value)| halves[at % 2].add(value, false));
+            let (first, second) = values.split_at(values.len() / 2);
+            first.iter().for_each(|&value| halves[0].add(value, false));
+            halves[1].add_all(second);
             let [mut total, other] = halves;
             total.merge(&other, 1);
             total.add(passing, true);
             prop_assert_eq!(Sum { fixed: total.fixed(), wide: total.wide().as_ref() }.float(), sum(&values));
+        }
+
+        #[test]
+        fn a_sum_comes_back_from_its_text(a in prop_oneof![any::<f64>(), -9e9..9e9], b in -9e9..9e9) {
+            let total = add_up([a, b]);
+            let read = match Unrounded::parse(&view(&total).unrounded()).unwrap() {
+                Unrounded::Fixed(fixed) => (fixed, Wide::default()),
+                Unrounded::Wide(wide) => (0, wide),
+            };
+            prop_assert!(!a.is_finite() || view(&read).units() == view(&total).units());
         }
 
         /// The hardware rounds one addition correctly, so it is an oracle for two values.

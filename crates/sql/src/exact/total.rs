@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Wide, decompose, to_fixed};
+use super::{Wide, decompose, lanes, to_fixed};
 
 /// A bin takes the doubles of this many exponents, which leaves room for 2^58 of them.
 const BIN_EXPONENTS: i32 = 16;
@@ -38,6 +38,14 @@ impl Total {
         match to_fixed(signed).and_then(|units| self.fixed.checked_add(units)) {
             Some(total) => self.fixed = total,
             None => self.add_to_rest(value, if is_leaving { -1 } else { 1 }),
+        }
+    }
+
+    /// Adds up to half a million values.
+    pub fn add_all(&mut self, values: &[f64]) {
+        match lanes::add_up(values) {
+            Some(fixed) => self.merge(&Self { fixed, rest: None }, 1),
+            None => values.iter().for_each(|&value| self.add(value, false)),
         }
     }
 

@@ -84,20 +84,17 @@ impl Number {
         if estimate > if small.is_some() { MAX_PLACES as f64 * LN_10 } else { MAX_EXPONENT } {
             return Err(overflow());
         }
-        let at = |scale: i64| match small {
-            Some(n) if base.bits().saturating_mul(n.unsigned_abs().into()) <= MAX_EXACT_BITS => {
-                base.whole_power(n, scale)
-            }
-            _ => Ok(exponential(estimate, scale, ln_of_result)),
-        };
-        // A whole power has 16 places, unless that would leave nothing of it.
-        let usual = small.map(|_| at(inexact_scale(0, &[self]))).transpose()?;
-        let result = match usual.filter(|result| !result.is_zero()) {
-            Some(result) => result,
+        let scale = match small {
+            Some(_) => inexact_scale(0, &[self]),
             None => {
-                let magnitude = (estimate.max(-MAX_EXPONENT) * LOG10_E) as i64;
-                at(inexact_scale(magnitude, &[self, exponent]))?
+                inexact_scale((estimate.max(-MAX_EXPONENT) * LOG10_E) as i64, &[self, exponent])
             }
+        };
+        let result = match small {
+            Some(n) if base.bits().saturating_mul(n.unsigned_abs().into()) <= MAX_EXACT_BITS => {
+                base.whole_power(n, scale)?
+            }
+            _ => exponential(estimate, scale, ln_of_result),
         };
         let is_negative = self.is_negative() && whole.is_some_and(|whole| whole.bit(0));
         Ok(if is_negative { result.negated() } else { result })

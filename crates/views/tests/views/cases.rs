@@ -294,7 +294,7 @@ fn a_window_that_grows_with_the_square_of_its_rows_fails_until_they_are_few() {
     };
     let mut world = world_with(&[
         ("running", &over("string_agg(id::text, ',')", "UNBOUNDED PRECEDING")),
-        ("rest", &over("sum(f)", "BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")),
+        ("rest", &over("bit_or(id)", "BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")),
         ("pairs", &over("string_agg(id::text, ',')", "1 PRECEDING")),
     ]);
     world.insert("t", vec![vec![0.into(), 0.into(), 0.5.into()]]);

@@ -12,6 +12,11 @@ use super::accumulator::Totals;
 use crate::exact::{self, Sum, Total, square_remainder};
 use crate::functions::arithmetic::float_result;
 
+/// Terms are added this many at a time. One that lanes cannot hold slows only those.
+const BLOCK_ROWS: usize = 512;
+/// Fewer rows, such as those that enter a frame, are added one by one.
+const MIN_BLOCK_ROWS: usize = 32;
+
 /// The first `N` of these totals: `x`, its square and that square's remainder; the same of `y`;
 /// their product and its remainder. `x` is the last argument.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +69,25 @@ where
                 total.add(term(index, x, y), weight < 0);
             }
         });
+        Ok(())
+    }
+
+    fn add_all(&mut self, args: &[ArrayRef], weight: i64) -> Result<()> {
+        let [xs, ys] = doubles(args);
+        if weight < 0 || xs.len() < MIN_BLOCK_ROWS {
+            let rows = (0..xs.len()).map(|row| (row, 0));
+            return Self::add_rows(std::slice::from_mut(self), args, rows, weight);
+        }
+        let mut terms = Vec::new();
+        self.count += xs.len() as i64;
+        for (xs, ys) in xs.chunks(BLOCK_ROWS).zip(ys.chunks(BLOCK_ROWS)) {
+            self.totals[0].add_all(xs);
+            for (index, total) in self.totals.iter_mut().enumerate().skip(1) {
+                terms.clear();
+                terms.extend(xs.iter().zip(ys).map(|(&x, &y)| term(index, x, y)));
+                total.add_all(&terms);
+            }
+        }
         Ok(())
     }
 
