@@ -198,7 +198,7 @@ fn fits(array: &ArrayRef, column: ColumnType) -> bool {
                     .validate_decimal_precision(precision)
                     .is_ok()
         }
-        Interval => false,
+        Interval | AnyNumeric => false,
         _ => ColumnType::holding(sent) == Some(column),
     }
 }

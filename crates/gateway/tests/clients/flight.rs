@@ -1,7 +1,8 @@
 //! Arrow Flight SQL.
 
 use arrow::array::{
-    ArrayRef, Date32Array, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray,
+    ArrayRef, BinaryArray, Date32Array, DictionaryArray, Float64Array, Int64Array, RecordBatch,
+    StringArray,
 };
 use arrow::datatypes::Int8Type;
 use arrow::util::display::array_value_to_string;
@@ -216,6 +217,19 @@ async fn an_ingest_brings_in_no_value_that_a_copy_could_not() {
     assert_eq!(ingest(&mut client, "p:1", vec![batch(1)]).await, Ok(2));
     let above_zero = "FLUSH; SELECT kw, count(*) FROM t WHERE kw > 0 GROUP BY kw";
     assert_eq!(ask(&sql, above_zero).await, "NaN|2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_numeric_without_a_scale_travels_as_text_and_never_as_bytes() {
+    let (server, _sql) = Server::with("CREATE TABLE t (x numeric)").await;
+    let mut client = connect(&server).await;
+    let bytes = Arc::new(BinaryArray::from_iter_values([b"\xff"])) as ArrayRef;
+    let error = ingest(&mut client, "p:1", vec![vec![("x", bytes)]]).await.unwrap_err();
+    assert!(error.contains("0A000"), "{error}");
+    let text = Arc::new(StringArray::from(vec!["1.50"])) as ArrayRef;
+    assert_eq!(ingest(&mut client, "p:1", vec![vec![("x", text)]]).await, Ok(1));
+    assert_eq!(run(&mut client, "SELECT x * x FROM t").await, "2.2500");
     server.stop().await;
 }
 
