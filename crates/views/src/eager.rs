@@ -188,11 +188,17 @@ impl<'a> Lower<'a> {
     }
 
     /// The upper calls that do the work of one, and the expression over them that gives its result.
-    fn split(&mut self, mut whole: Call, upper: &mut Vec<(Id, Call)>) -> Option<Expr> {
+    fn split(
+        &mut self,
+        mut whole: Call,
+        is_unrounded: bool,
+        upper: &mut Vec<(Id, Call)>,
+    ) -> Option<Expr> {
         if whole.function == Function::Avg && whole.output == DataType::Float64 {
-            let sum = self.split(Call { function: Function::Sum, ..whole.clone() }, upper)?;
+            let sum =
+                self.split(Call { function: Function::Sum, ..whole.clone() }, is_unrounded, upper)?;
             let counted = Call { function: Function::Count, output: DataType::Int64, ..whole };
-            let rows = self.split(counted, upper)?;
+            let rows = self.split(counted, is_unrounded, upper)?;
             let mean = sum / cast(rows.clone(), DataType::Float64);
             let null = self.types.null(&mean).ok()?;
             return Some(case(vec![(rows.gt(lit(0i64)), mean)], null));
@@ -213,6 +219,9 @@ impl<'a> Lower<'a> {
         let mut argument;
         if is_below || is_count {
             whole.filter = take(&mut filter, |term| self.can_compute(term));
+            if is_unrounded && adds_floats(&whole) {
+                whole.output = DataType::Utf8;
+            }
             let counts_padding =
                 self.is_padded && whole.argument.is_none() && whole.filter.is_empty();
             argument = self.deferring_call(whole)?;
@@ -241,13 +250,21 @@ impl<'a> Lower<'a> {
 }
 
 /// Splits an aggregate in two, with the lower one at the end of `path`, if its calls allow it.
-fn split_at(
-    mut tree: Tree,
+fn split_at(tree: Tree, path: &[usize], types: &mut Types, rules: Rules) -> Result<Option<Tree>> {
+    split_with(tree, path, types, rules, rules == Rules::Current)
+}
+
+/// With `is_unrounded`, the lower sums of floats keep all their bits for the upper ones.
+fn split_with(
+    whole: Tree,
     path: &[usize],
     types: &mut Types,
     rules: Rules,
+    is_unrounded: bool,
 ) -> Result<Option<Tree>> {
+    let mut tree = whole.clone();
     let Op::Aggregate { mut keys, calls } = tree.op else { return Ok(None) };
+    let is_unrounded = is_unrounded && calls.iter().any(|(_, call)| adds_floats(call));
     let mut input = tree.inputs.remove(0);
     let (mut leaf, mut is_padded, mut is_inner) = (&input, false, true);
     for &side in path {
@@ -277,25 +294,34 @@ fn split_at(
     keys.iter_mut().for_each(|(_, key)| lower.rekey(key));
     let (mut upper, mut results) = (Vec::new(), Vec::new());
     for (id, call) in calls {
-        let Some(result) = lower.split(call, &mut upper) else { return Ok(None) };
+        let Some(result) = lower.split(call, is_unrounded, &mut upper) else { return Ok(None) };
         results.push((id, result));
     }
     if lower.has_blurred_keys() {
         return Ok(None);
     }
     *place = lower.finish(std::mem::replace(place, Tree::unit()));
-    Ok(Some(aggregate(input, keys, upper).map(results)))
+    if !has_lone_rows(&input, &keys, &upper) {
+        return Ok(Some(Op::Aggregate { keys, calls: upper }.over(input).map(results)));
+    }
+    // Each lower sum is then a result, and is rounded like any other.
+    if is_unrounded {
+        return split_with(whole, path, types, rules, false);
+    }
+    keys.extend(upper.into_iter().filter_map(|(id, call)| Some((id, call.argument?))));
+    Ok(Some(input.map(keys).map(results)))
 }
 
-/// An upper aggregate. Its calls are sums and extremes, so a group of one row needs none.
-fn aggregate(input: Tree, mut keys: Vec<(Id, Expr)>, calls: Vec<(Id, Call)>) -> Tree {
+fn adds_floats(call: &Call) -> bool {
+    matches!(call.function, Function::Sum | Function::Avg) && call.output == DataType::Float64
+}
+
+/// Whether an upper aggregate can be left out. Its calls are sums and extremes, so a group of one
+/// row needs none.
+fn has_lone_rows(input: &Tree, keys: &[(Id, Expr)], calls: &[(Id, Call)]) -> bool {
     let exprs: Vec<_> = keys.iter().map(|(_, key)| key.clone()).collect();
     let has_filters = calls.iter().any(|(_, call)| !call.filter.is_empty());
-    if keys.is_empty() || has_filters || !input.is_unique_on(&exprs) {
-        return Op::Aggregate { keys, calls }.over(input);
-    }
-    keys.extend(calls.into_iter().filter_map(|(id, call)| Some((id, call.argument?))));
-    input.map(keys)
+    !keys.is_empty() && !has_filters && input.is_unique_on(&exprs)
 }
 
 /// An aggregate over one inner join of a stream, as a rollup: partial results pass through the
