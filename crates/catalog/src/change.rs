@@ -185,14 +185,16 @@ impl Catalog {
     }
 
     pub(crate) fn check_sources(&self, view: &Relation) -> Result<()> {
-        for source in view.sources() {
-            let name = &self.get(source)?.name;
-            if self.suspended.contains_key(&source) {
-                return Err(wrong_state(format!("materialized view {name} is suspended")));
-            }
-            if self.replacement_of(source).is_some() {
-                return Err(wrong_state(format!("materialized view {name} is being replaced")));
-            }
+        view.sources().into_iter().try_for_each(|source| self.check_source(source))
+    }
+
+    pub(crate) fn check_source(&self, source: RelationId) -> Result<()> {
+        let name = &self.get(source)?.name;
+        if self.suspended.contains_key(&source) {
+            return Err(wrong_state(format!("materialized view {name} is suspended")));
+        }
+        if self.replacement_of(source).is_some() {
+            return Err(wrong_state(format!("materialized view {name} is being replaced")));
         }
         Ok(())
     }
@@ -280,12 +282,7 @@ impl Catalog {
         if !self.suspended.contains_key(&view) {
             return;
         }
-        let mut resumed = self.with_dependents([view].into());
-        for relation in self.relations.values().rev() {
-            if resumed.contains(&relation.id) {
-                resumed.extend(relation.sources());
-            }
-        }
+        let mut resumed = self.with_sources(self.with_dependents([view].into()));
         resumed.retain(|id| self.suspended.contains_key(id));
         for id in resumed {
             match self.home(id) {

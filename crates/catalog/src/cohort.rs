@@ -40,6 +40,9 @@ pub struct Cohort {
     /// What its state means, in the planner's stored form. It comes with the cohort's first epoch.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub graph: Option<Bytes>,
+    /// The views that were replaced while it went on reading them, each with the one in its place.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub rewired: BTreeMap<RelationId, RelationId>,
 }
 
 /// The rows that had been saved, and had expired, at some moment.
@@ -54,6 +57,11 @@ impl Cohort {
     /// The version of the rules that turn a graph into stored state. It rises whenever an operator
     /// would store other bytes. Layout 1 began without stored graphs.
     pub const LAYOUT: u32 = 2;
+
+    /// What it reads where its graph names this relation.
+    pub fn source(&self, named: RelationId) -> RelationId {
+        self.rewired.get(&named).copied().unwrap_or(named)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -181,10 +189,29 @@ impl Catalog {
 
     /// These relations, and every view that reads them, however indirectly.
     pub fn with_dependents(&self, mut reached: BTreeSet<RelationId>) -> BTreeSet<RelationId> {
-        // A view is younger than its sources, so one pass finds them all.
-        for view in self.defined() {
-            if view.sources().iter().any(|source| reached.contains(source)) {
-                reached.insert(view.id);
+        // A view is younger than its sources, unless they were replaced under it.
+        loop {
+            let known = reached.len();
+            for view in self.defined() {
+                if view.sources().iter().any(|source| reached.contains(source)) {
+                    reached.insert(view.id);
+                }
+            }
+            if reached.len() == known {
+                return reached;
+            }
+        }
+    }
+
+    /// Those of these relations that exist, and all that they read, however indirectly.
+    pub fn with_sources(
+        &self,
+        relations: impl IntoIterator<Item = RelationId>,
+    ) -> BTreeSet<RelationId> {
+        let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(relations));
+        while let Some(id) = pending.pop() {
+            if let Some(relation) = self.relations.get(&id).filter(|_| reached.insert(id)) {
+                pending.extend(relation.sources());
             }
         }
         reached

@@ -6,7 +6,7 @@
 //!
 //! Invariants: a view is served by one cohort, unless it is being created or is suspended, and is in
 //! at most one that is filling. A cohort that takes a view over also has all views that read it, so
-//! no cohort's source ever changes its home. Whatever reads a suspended view is suspended.
+//! a cohort's source changes only where it is [rewired](crate::rewiring). Whatever reads a suspended view is suspended.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -114,6 +114,11 @@ impl Catalog {
             if cost(&self.sources_of(&joined)) == Refill::Cheap
                 && !self.reads_expiring_view(&joined)
                 && self.can_regroup(&members, expired)
+                && self.rewirings(views.iter().copied()).is_empty()
+                && self
+                    .with_dependents(members)
+                    .iter()
+                    .all(|id| joined.contains(id) || self.home(*id).is_none())
             {
                 views = joined;
             }
@@ -160,6 +165,7 @@ impl Catalog {
 
     /// Lets a cohort that has all its history serve its views. `now` is the last epoch's.
     pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
+        self.rewire(cohort);
         for view in self.members(cohort).collect::<Vec<_>>() {
             self.depart(view, |other| other != cohort);
             match self.unfilled.remove(&view) {

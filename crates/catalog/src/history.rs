@@ -11,9 +11,14 @@ use tidemark_base::{Code, CohortId, Error, RelationId, Result};
 
 use crate::{Catalog, Purpose};
 
-/// Each cohort with each of its sources of which it has a row that has expired by now.
+/// What the meta group has counted, as far as it bears on history.
 #[derive(Clone, Debug, Default)]
-pub struct Expired(pub BTreeSet<(CohortId, RelationId)>);
+pub struct Expired {
+    /// Each cohort with each of its sources of which it has a row that has expired by now.
+    pub sources: BTreeSet<(CohortId, RelationId)>,
+    /// The views whose rows are too many to pass to their readers in one epoch.
+    pub large_views: BTreeSet<RelationId>,
+}
 
 /// A view that would lose what the expired rows of a stream, or of another view, gave it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,7 +49,7 @@ impl Catalog {
         for &view in views {
             let Some(home) = self.home(view) else { continue };
             for source in self.relations[&view].sources() {
-                if expired.0.contains(&(home, source)) && !self.rests_on(source, truncated) {
+                if expired.sources.contains(&(home, source)) && !self.rests_on(source, truncated) {
                     losses.push(Loss { view, source });
                 }
             }
@@ -52,29 +57,23 @@ impl Catalog {
         losses
     }
 
+    /// The names of the views that would lose something if all were filled again.
+    pub fn views_with_history(&self, expired: &Expired) -> impl Iterator<Item = &str> {
+        let views = self.live().map(|relation| relation.id).collect();
+        let losses = self.losses(&views, &BTreeSet::new(), expired);
+        let views: BTreeSet<_> = losses.iter().map(|loss| loss.view).collect();
+        views.into_iter().map(|view| self.relations[&view].name.as_str())
+    }
+
     /// Whether a relation is made of some of these streams, and of no other.
     fn rests_on(&self, relation: RelationId, streams: &BTreeSet<RelationId>) -> bool {
-        let own = self.streams_under([relation]);
+        let mut own = self.with_sources([relation]);
+        own.retain(|id| self.relations[id].is_stream());
         !own.is_empty() && own.is_subset(streams)
     }
 
-    /// The streams among these relations, and those that they read, however indirectly.
-    pub fn streams_under(
-        &self,
-        relations: impl IntoIterator<Item = RelationId>,
-    ) -> BTreeSet<RelationId> {
-        let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(relations));
-        while let Some(id) = pending.pop() {
-            if let Some(relation) = self.relations.get(&id).filter(|_| reached.insert(id)) {
-                pending.extend(relation.sources());
-            }
-        }
-        reached.retain(|id| self.relations[id].is_stream());
-        reached
-    }
-
     /// How `TRUNCATE` keeps the history that views have from other tables, or why it cannot.
-    /// `has_rows` says whether a stream has ever had any since it was last truncated.
+    /// `has_rows` says whether a stream may have had any since it was last truncated.
     pub fn emptying(
         &self,
         streams: &BTreeSet<RelationId>,
@@ -85,10 +84,10 @@ impl Catalog {
             return Ok(Emptying::Refill);
         };
         // A deletion cannot take back what expired rows gave.
-        let reached =
-            self.with_dependents(streams.iter().copied().filter(|id| has_rows(*id)).collect());
-        let kept = self.losses(&reached, &BTreeSet::new(), expired);
-        match kept.iter().any(|loss| reached.contains(&loss.source)) {
+        let written = streams.iter().copied().filter(|id| has_rows(*id)).collect();
+        let fed = &self.with_dependents(written) | streams;
+        let kept = self.losses(&self.with_dependents(streams.clone()), &BTreeSet::new(), expired);
+        match kept.iter().any(|loss| fed.contains(&loss.source)) {
             true => Err(refusal),
             false => Ok(Emptying::Delete),
         }

@@ -1,5 +1,6 @@
 //! Retention holds. A view fails for as long as it has the row that it failed on, so that row must
-//! stay within reach of `UPDATE` and `DELETE`. While a view fails, no row of its streams expires.
+//! stay within reach of `UPDATE` and `DELETE`. While a view fails, no row of its streams expires,
+//! and the views with a retention that it reads pass on every change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,17 +10,22 @@ use tidemark_base::{Code, Error, RelationId};
 use crate::{Catalog, Omission, SUSPENDED};
 
 impl Catalog {
-    /// The streams that need a hold and have none, given an epoch's errors.
-    pub fn missing_holds(&self, errors: &BTreeMap<RelationId, Error>) -> BTreeSet<RelationId> {
-        let mut streams = self.streams_under(failing(errors).filter(|id| self.get(*id).is_ok()));
-        streams.retain(|id| {
-            let stream = &self.relations[id];
-            stream.retention.is_some() && stream.hold.is_none()
-        });
-        streams
+    /// What these views read, however indirectly, that has a retention.
+    fn expiring_under(&self, views: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
+        let views = views.filter_map(|id| self.relations.get(&id));
+        let mut sources = self.with_sources(views.flat_map(|view| view.sources()));
+        sources.retain(|id| self.relations[id].retention.is_some());
+        sources
     }
 
-    /// The streams whose holds can end. A view that is not running may yet turn out to fail.
+    /// The relations that need a hold and have none, given an epoch's errors.
+    pub fn missing_holds(&self, errors: &BTreeMap<RelationId, Error>) -> BTreeSet<RelationId> {
+        let mut sources = self.expiring_under(failing(errors).filter(|id| self.get(*id).is_ok()));
+        sources.retain(|id| self.relations[id].hold.is_none());
+        sources
+    }
+
+    /// The relations whose holds can end. A view that is not running may yet turn out to fail.
     pub fn needless_holds(&self, errors: &BTreeMap<RelationId, Error>) -> BTreeSet<RelationId> {
         let held = self.live().filter(|it| it.hold.is_some() && !self.is_restoring());
         let held: BTreeSet<_> = held.map(|stream| stream.id).collect();
@@ -27,7 +33,7 @@ impl Catalog {
             return held;
         }
         let idle = self.suspended.keys().chain(self.unfilled.keys());
-        &held - &self.streams_under(errors.keys().chain(idle).copied())
+        &held - &self.expiring_under(errors.keys().chain(idle).copied())
     }
 
     /// Starts and ends holds. `expired` is what an epoch with these errors found expired and old.

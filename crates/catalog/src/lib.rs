@@ -10,6 +10,7 @@ mod holding;
 mod merging;
 mod replacing;
 mod restoring;
+mod rewiring;
 mod suspension;
 #[cfg(test)]
 mod tests;
@@ -49,7 +50,6 @@ pub struct Catalog {
     /// Includes the views that are still being created, and the dropped relations that a cohort's
     /// plan still rests on.
     pub relations: BTreeMap<RelationId, Arc<Relation>>,
-    /// A view reads only tables and the views of its own or an earlier cohort.
     pub cohorts: BTreeMap<CohortId, Cohort>,
     /// The views that wait to be filled, or are being filled, and why.
     pub unfilled: BTreeMap<RelationId, Purpose>,
@@ -89,7 +89,7 @@ pub struct Relation {
     pub time_zone: Option<String>,
     pub dropped: bool,
     pub truncated: Option<Arc<Truncation>>,
-    /// While a view of a stream fails: the only rows of the stream that count as expired.
+    /// Present while a view that rests on it fails. Of a stream, only these rows then count as expired.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub hold: Option<Arc<Omission>>,
     /// No epoch that was pinned after this has an earlier hold.
@@ -234,6 +234,12 @@ impl Relation {
 
     pub fn is_view(&self) -> bool {
         matches!(self.kind, Kind::View { .. })
+    }
+
+    pub(crate) fn rename_sources(&mut self, successors: &BTreeMap<RelationId, RelationId>) {
+        if let Kind::View { sources, .. } = &mut self.kind {
+            sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
+        }
     }
 
     /// The relations that a view's query names. A table has none.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidemark_base::{Code, RelationId, Result};
 
 use crate::change::wrong_state;
-use crate::{Catalog, Expired, Kind, Purpose, Relation};
+use crate::{Catalog, Expired, Purpose, Relation};
 
 impl Catalog {
     /// Whether a view can take on the options of a definition with the same query. Rows that it has
@@ -41,7 +41,8 @@ impl Catalog {
         self.unfilled.iter().find(|(_, purpose)| replaces(purpose)).map(|(id, _)| *id)
     }
 
-    /// The views that read the old one are created again too, and all change places together.
+    /// The views that read the old one are created again too, unless they have history and can be
+    /// rewired. They all change together.
     pub(crate) fn replace(
         &mut self,
         view: Relation,
@@ -57,24 +58,37 @@ impl Catalog {
         self.admit(&view)?;
         let affected = self.with_dependents([old.id].into());
         self.check_replaceable(&old, &view, &affected)?;
-        let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
+        let staying = self.readers_to_rewire(&old, &view, &affected, expired);
+        let refilled = staying.as_ref().map_or(affected.clone(), |staying| &affected - staying);
         if !forgets_expired {
-            self.check_replacement(&affected, expired)?;
-            self.keeps_history.insert(statement);
+            self.check_replacement(&[old.id].into(), expired)?;
+            self.check_replacement(&refilled, expired).map_err(|refusal| match &staying {
+                Ok(_) => refusal,
+                Err(why) => wrong_state(format!("{why}, so {refusal}")),
+            })?;
+            self.keeps_history.insert(self.last_relation.next());
         }
-        for id in affected {
-            let mut next = if id == old.id { &view } else { &self.relations[&id] }.clone();
-            if let Kind::View { sources, .. } = &mut next.kind {
-                sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
-            }
-            let kept = next.sources().into_iter().filter(|source| *source < statement);
-            if let Some(stopped) = kept.into_iter().find(|id| self.suspended.contains_key(id)) {
-                let name = &self.relations[&stopped].name;
-                return Err(wrong_state(format!("materialized view {name} is suspended")));
-            }
-            successors.insert(id, self.add(next, statement, Some(id)));
-        }
+        let readers = refilled.iter().filter(|id| **id != old.id);
+        let readers = readers.map(|id| (*id, Relation::clone(&self.relations[id])));
+        let views: Vec<_> = [(old.id, view)].into_iter().chain(readers).collect();
+        let mut kept =
+            views.iter().flat_map(|(_, view)| view.sources()).filter(|id| !refilled.contains(id));
+        kept.try_for_each(|source| self.check_source(source))?;
+        self.add_replacements(views);
         Ok(())
+    }
+
+    /// Adds one statement's views, each with the one whose place it is to take. They read each other
+    /// where those did.
+    pub(crate) fn add_replacements(&mut self, views: Vec<(RelationId, Relation)>) {
+        let statement = self.last_relation.next();
+        let ids = (statement.0..).map(RelationId);
+        let successors: BTreeMap<_, _> = views.iter().map(|(old, _)| *old).zip(ids).collect();
+        for (old, mut view) in views {
+            view.rename_sources(&successors);
+            view.hold = None;
+            self.add(view, statement, Some(old));
+        }
     }
 
     fn check_settled(&self, views: &BTreeSet<RelationId>) -> Result<()> {
@@ -98,7 +112,7 @@ impl Catalog {
         }
         self.check_sources(new)?;
         self.check_settled(affected)?;
-        match affected.iter().nth(1).filter(|_| old.columns != new.columns) {
+        match affected.iter().find(|id| **id != old.id).filter(|_| old.columns != new.columns) {
             Some(reader) => Err(Code::DEPENDENT_OBJECTS.error(format!(
                 "cannot change the columns of {name} because materialized view {} depends on it",
                 self.relations[reader].name

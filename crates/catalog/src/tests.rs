@@ -192,3 +192,32 @@ fn a_stream_without_views_is_frozen_while_its_truncation_waits_for_a_fill() {
     script.0.finish_fill(cohort, Timestamp(0));
     assert_eq!(frozen(&script), [false, false]);
 }
+
+#[test]
+fn a_statement_fails_if_rows_expire_before_its_fill_starts() {
+    let mut script = Script::new();
+    script.create("a", &["t", "u"], Refill::Cheap);
+    let (view, stream) = (script.id("a"), script.id("u"));
+    let sources = [(script.0.home(view).unwrap(), script.id("t"))].into();
+    let expired = Expired { sources, ..Expired::default() };
+    let replace =
+        Change::Redefine { view: script.view("a", &["t"]), same_as: None, forgets_expired: false };
+    for (change, statement) in
+        [(replace, view.next()), (Change::truncation(vec![stream], false), stream)]
+    {
+        assert_eq!(
+            script.0.altered_given(change.clone(), &expired).unwrap_err().code,
+            Code::WRONG_STATE
+        );
+        script.alter(change).unwrap();
+        assert_eq!(
+            script.0.start_fill(Timestamp(0), &[Position(7)], |_| Refill::Partial, &expired),
+            None
+        );
+        assert_eq!(script.0.failure(statement).unwrap().code, Code::WRONG_STATE);
+        assert_eq!((script.cohorts(), script.id("a")), ("a".into(), view));
+        assert!(!script.0.can_start_fill() && script.0.relations[&stream].truncated.is_none());
+    }
+    script.create("b", &["t"], Refill::Dear);
+    assert_eq!(script.0.start_merge(Timestamp(0), |_| Refill::Cheap, &expired), None);
+}

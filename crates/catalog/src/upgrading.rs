@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CohortId, Error, RelationId};
 
-use crate::{Catalog, ColumnType, Expired, Kind, Relation};
+use crate::{Catalog, ColumnType, Expired, Relation};
 
 /// How a view's definition stands with this release.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,8 +89,8 @@ impl Catalog {
 
     /// Creates these views again under this release's rules. They all change places together.
     pub fn renew(&mut self, views: &BTreeSet<RelationId>) {
-        let (statement, mut successors) = (self.last_relation.next(), BTreeMap::new());
-        self.keeps_history.insert(statement);
+        self.keeps_history.insert(self.last_relation.next());
+        let mut successors = Vec::new();
         for &id in views {
             let mut next = Relation::clone(&self.relations[&id]);
             if let Standing::Changed(types) | Standing::Follows(types) =
@@ -98,10 +98,8 @@ impl Catalog {
             {
                 next.columns.iter_mut().zip(types).for_each(|(it, new)| it.data_type = new);
             }
-            if let Kind::View { sources, .. } = &mut next.kind {
-                sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
-            }
-            successors.insert(id, self.add(next, statement, Some(id)));
+            successors.push((id, next));
         }
+        self.add_replacements(successors);
     }
 }

@@ -31,7 +31,7 @@ pub struct VertexId(pub usize);
 /// A planner may hold its operators in a form of its own, `O`.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Vertex<O = Arc<dyn Operator>> {
-    /// A stream, a keyed table, or a view of an earlier cohort, with the relation's columns.
+    /// A stream, a keyed table, or a view whose operators are not shared, with the relation's columns.
     Source(Arc<Relation>),
     /// Constant rows.
     Values(Batch),

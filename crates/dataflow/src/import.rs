@@ -24,6 +24,15 @@ const MAX_SLICE_BYTES: usize = 8 << 20;
 const CURSOR: &[u8] = b"cursor";
 const DONE: &[u8] = b"done";
 
+/// The changes that take the reader of one view to its successor, in this partition.
+pub(crate) fn exchange(context: &Context, [old, new]: [&Stored; 2]) -> Result<Batch> {
+    // Other views may go on changing the vertex that the old one was read from.
+    let stored = context.overlay.arrangement(old.state);
+    let lost = old.scan(|visit| stored.scan_committed(&[KeyRange::all()], visit))?.negated();
+    let gained = new.all_rows(&context.overlay.arrangement(new.state))?;
+    Ok(Batch::concat(&new.mapper.types(), vec![lost, gained]).consolidated())
+}
+
 /// A source of a cohort that is filling. Its task's last input is the source's stored vertex.
 #[derive(Debug)]
 pub(crate) struct Import {

@@ -4,7 +4,7 @@
 //! A task runs in the stage of its latest input, or one later if that input's letters may come from
 //! another partition. Vertices that no live view needs get no task.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
@@ -19,7 +19,7 @@ use crate::import::Import;
 use crate::map::Mapper;
 use crate::plan::{Plan, errors_of, state_of};
 use crate::read::{Store, Stored};
-use crate::retention::{Sweep, lifetimes};
+use crate::retention::{Lifetime, Sweep, lifetimes};
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::top::Ranking;
 use crate::{
@@ -70,12 +70,25 @@ pub(crate) fn only_compares(expr: &Expr) -> bool {
     }
 }
 
+/// The vertices whose flows a vertex's task takes.
+fn inputs_of(graph: &Graph, id: VertexId) -> Vec<VertexId> {
+    match graph.vertex(id) {
+        Vertex::Top(top) => vec![TopInput::of(graph, top).vertex],
+        vertex => vertex.inputs(),
+    }
+}
+
 pub(crate) struct Lowering<'a> {
-    plan: &'a mut Plan,
+    /// The plan that all cohorts add to, while it is this one's turn.
+    plan: Plan,
     graph: &'a Graph,
     catalog: &'a Catalog,
     cohorts: &'a [Arc<Graph>],
+    views: Vec<(&'a Arc<Relation>, &'a Output)>,
     is_live: Vec<bool>,
+    /// The live vertices that have yet to be lowered.
+    pending: BTreeSet<VertexId>,
+    lifetimes: BTreeMap<VertexId, Lifetime>,
     /// The task whose flow is each vertex's changes.
     tasks: BTreeMap<VertexId, TaskId>,
     /// The vertices whose flows are groups.
@@ -95,30 +108,47 @@ pub(crate) struct Lowering<'a> {
 }
 
 impl<'a> Lowering<'a> {
-    pub fn run(
-        plan: &'a mut Plan,
-        catalog: &'a Catalog,
-        cohorts: &'a [Arc<Graph>],
-        graph: &'a Graph,
-    ) -> Result<()> {
+    /// Cohorts take turns, since one that was rewired reads a later one, which may read it in turn.
+    pub fn run(plan: &mut Plan, catalog: &'a Catalog, cohorts: &'a [Arc<Graph>]) -> Result<()> {
+        let mut unfinished: VecDeque<_> =
+            cohorts.iter().map(|it| Self::new(catalog, cohorts, it)).collect();
+        let mut vain_turns = 0;
+        while let Some(mut lowering) = unfinished.pop_front() {
+            let pending = lowering.pending.len();
+            lowering.plan = std::mem::take(plan);
+            lowering.advance()?;
+            if lowering.pending.is_empty() {
+                (*plan, vain_turns) = (lowering.name_payers(), 0);
+                continue;
+            }
+            vain_turns = if lowering.pending.len() < pending { 0 } else { vain_turns + 1 };
+            if vain_turns > unfinished.len() {
+                return Err(Error::internal("a view reads one that is not planned"));
+            }
+            *plan = std::mem::take(&mut lowering.plan);
+            unfinished.push_back(lowering);
+        }
+        Ok(())
+    }
+
+    fn new(catalog: &'a Catalog, cohorts: &'a [Arc<Graph>], graph: &'a Graph) -> Self {
         let views = graph.outputs.iter().filter(|(id, _)| catalog.computes(graph.cohort, **id));
         let views: Vec<_> = views.map(|(id, output)| (&catalog.relations[id], output)).collect();
         let mut is_live = vec![false; graph.vertices.len()];
         views.iter().for_each(|(_, output)| is_live[output.vertex.0] = true);
         for id in (0..is_live.len()).rev() {
             if is_live[id] {
-                let inputs = match graph.vertex(VertexId(id)) {
-                    Vertex::Top(top) => vec![TopInput::of(graph, top).vertex],
-                    vertex => vertex.inputs(),
-                };
-                inputs.iter().for_each(|input| is_live[input.0] = true);
+                inputs_of(graph, VertexId(id)).iter().for_each(|input| is_live[input.0] = true);
             }
         }
         let demand = Demand::new(graph, views.iter().map(|(view, it)| (view.id, *it)), &is_live);
         let (tasks, schemas, finished, exchanges, readers, ends, sources, units) =
             Default::default();
-        let mut lowering = Self {
-            plan,
+        Self {
+            plan: Plan::default(),
+            pending: (0..is_live.len()).filter(|id| is_live[*id]).map(VertexId).collect(),
+            lifetimes: lifetimes(graph, &views),
+            views,
             graph,
             catalog,
             cohorts,
@@ -132,27 +162,39 @@ impl<'a> Lowering<'a> {
             ends,
             sources,
             units,
-        };
-        let lifetimes = lifetimes(graph, &views);
-        for (id, vertex) in lowering.live().collect::<Vec<_>>() {
-            if !lowering.tasks.contains_key(&id) {
-                lowering.lower(id, vertex)?;
+        }
+    }
+
+    /// Lowers the vertices whose inputs are there.
+    fn advance(&mut self) -> Result<()> {
+        let (graph, views) = (self.graph, self.views.clone());
+        for id in self.pending.clone() {
+            let vertex = graph.vertex(id);
+            let is_ready = match vertex {
+                Vertex::Source(relation) => relation.is_stream() || self.source(relation).is_some(),
+                _ => inputs_of(graph, id).iter().all(|input| !self.pending.contains(input)),
+            };
+            if !is_ready {
+                continue;
+            }
+            self.pending.remove(&id);
+            if !self.tasks.contains_key(&id) {
+                self.lower(id, vertex)?;
             }
             if let Vertex::Aggregate(_) | Vertex::Rollup(_) | Vertex::Arrange { .. } = vertex
-                && let Some(&lifetime) = lifetimes.get(&id)
-                && let Some(sweep) = Sweep::new(graph, id, lowering.store(id).0, lifetime)
+                && let Some(&lifetime) = self.lifetimes.get(&id)
+                && let Some(sweep) = Sweep::new(graph, id, self.store(id).0, lifetime)
             {
-                lowering.plan.sweeps.insert(state_of(graph.cohort, id), sweep);
+                self.plan.sweeps.insert(state_of(graph.cohort, id), sweep);
             }
             for (view, output) in views.iter().filter(|(_, output)| output.vertex == id) {
-                lowering.publish(view, output)?;
+                self.publish(view, output)?;
             }
         }
-        lowering.name_payers();
         Ok(())
     }
 
-    fn name_payers(self) {
+    fn name_payers(mut self) -> Plan {
         let task = |consumer| match consumer {
             Consumer::Vertex(id) => self.tasks[&id],
             Consumer::View(id) => self.ends[&id],
@@ -166,6 +208,7 @@ impl<'a> Lowering<'a> {
                 .push(Gate { delays: consumers.into_iter().map(task).collect(), ..gate });
         }
         self.sources.into_values().for_each(|gate| self.plan.gates.push(gate));
+        self.plan
     }
 
     /// Gives a vertex's task a gate, if rows can wait for it.
@@ -239,7 +282,7 @@ impl<'a> Lowering<'a> {
     fn lower(&mut self, id: VertexId, vertex: &Vertex) -> Result<()> {
         let (task, placed_by) = match vertex {
             Vertex::Source(stream) if stream.is_stream() => (self.stream(stream), None),
-            Vertex::Source(relation) => self.import(relation)?,
+            Vertex::Source(relation) => self.import(id, relation)?,
             Vertex::Values(rows) => {
                 (self.push(Work::Values(rows.clone()), Vec::new(), true), Some(Vec::new()))
             }
@@ -297,15 +340,33 @@ impl<'a> Lowering<'a> {
         Ok(())
     }
 
-    fn import(&mut self, relation: &Relation) -> Result<(TaskId, Option<Vec<usize>>)> {
-        let missing =
-            || Error::internal(format!("\"{}\" is not planned before its readers", relation.name));
-        let (source, stored) =
-            self.plan.relations.get(&relation.id).cloned().ok_or_else(missing)?;
-        if self.catalog.filling(self.graph.cohort).is_some() {
-            let home = self.catalog.home(relation.id);
+    /// The view or keyed table that the graph means by a relation, and the task that ends it, if
+    /// that is lowered.
+    fn source(&self, named: &Relation) -> Option<(RelationId, TaskId)> {
+        let cohort = self.catalog.cohorts.get(&self.graph.cohort);
+        let id = cohort.map_or(named.id, |cohort| cohort.source(named.id));
+        match self.views.iter().any(|(view, _)| view.id == id) {
+            true => Some((id, *self.ends.get(&id)?)),
+            false => Some((id, self.plan.relations.get(&id)?.0)),
+        }
+    }
+
+    fn import(
+        &mut self,
+        vertex: VertexId,
+        named: &Relation,
+    ) -> Result<(TaskId, Option<Vec<usize>>)> {
+        let (cohort, (id, source)) = (self.graph.cohort, self.source(named).expect("it is ready"));
+        let stored = match &self.plan.tasks[source].work {
+            Work::View { stored, .. } => Arc::clone(stored),
+            _ => Arc::clone(&self.plan.relations[&id].1),
+        };
+        self.plan.imports.insert(state_of(cohort, vertex), (id, Arc::clone(&stored)));
+        let is_own = self.ends.contains_key(&id);
+        if self.catalog.filling(cohort).is_some() && !is_own {
+            let home = self.catalog.home(id);
             let home = self.cohorts.iter().find(|graph| Some(graph.cohort) == home);
-            let import = Import::new(stored, home.map(|it| (&**it, &it.outputs[&relation.id])))?;
+            let import = Import::new(stored, home.map(|it| (&**it, &it.outputs[&id])))?;
             let inputs = [&[source][..], &self.plan.tasks[source].inputs].concat();
             let task = self.push(Work::SlicedImport(Box::new(import)), inputs, false);
             return Ok((task, self.placed_by(source)));
@@ -313,7 +374,13 @@ impl<'a> Lowering<'a> {
         if let Work::View { is_imported, .. } = &mut self.plan.tasks[source].work {
             *is_imported = true;
         }
-        Ok((self.push(Work::Import(stored), vec![source], false), self.placed_by(source)))
+        // The rows of a view that was replaced leave from wherever they were.
+        let rewired =
+            self.catalog.cohorts.get(&cohort).into_iter().flat_map(|it| it.rewired.values());
+        let placed_by = self.placed_by(source).filter(|_| !rewired.into_iter().any(|it| *it == id));
+        // A view of the same cohort has no rows from before.
+        let work = if is_own { Work::Union } else { Work::Import(stored) };
+        Ok((self.push(work, vec![source], false), placed_by))
     }
 
     /// A task whose flow is the vertex's changes as rows.

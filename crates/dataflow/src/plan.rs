@@ -52,6 +52,8 @@ pub struct Plan {
     /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,
     pub(crate) cohorts: BTreeSet<CohortId>,
+    /// The view or keyed table that each source vertex reads, by the vertex's first arrangement.
+    pub(crate) imports: BTreeMap<ArrangementId, (RelationId, Arc<Stored>)>,
     /// When each cohort that is being filled began.
     fills: BTreeMap<CohortId, Timestamp>,
     /// For each stored vertex whose rows expire, by its first arrangement.
@@ -75,6 +77,8 @@ pub struct Plan {
     pub(crate) gates: Gates,
     /// For each operator that drops changes to a view's expired rows, the tasks that it rests on.
     pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
+    /// Those of them whose view is on hold, because a view that reads it fails.
+    pub(crate) held: BTreeSet<TaskId>,
 }
 
 impl Plan {
@@ -87,10 +91,8 @@ impl Plan {
                 plan.add_table(relation, primary_key)?;
             }
         }
-        for graph in cohorts {
-            plan.cohorts.insert(graph.cohort);
-            Lowering::run(&mut plan, catalog, cohorts, graph)?;
-        }
+        plan.cohorts.extend(cohorts.iter().map(|graph| graph.cohort));
+        Lowering::run(&mut plan, catalog, cohorts)?;
         plan.index();
         plan.index_gates(catalog);
         Ok(plan)
@@ -162,7 +164,13 @@ impl Plan {
                 // It reads the view's state, so it must be given none of the changes that led there.
                 Work::SlicedImport(_) => drop(wanted.insert(task.inputs[0])),
                 Work::Operator { operator, .. } if operator.lifetime().is_some() => {
-                    self.expiries.insert(id, self.upstream(id));
+                    let tasks = self.upstream(id);
+                    let is_held = |task: &TaskId| match &self.tasks[*task].work {
+                        Work::View { id, .. } => catalog.relations[id].hold.is_some(),
+                        _ => false,
+                    };
+                    self.held.extend(tasks.iter().any(is_held).then_some(id));
+                    self.expiries.insert(id, tasks);
                 }
                 _ => {}
             }
@@ -302,6 +310,13 @@ impl Step {
     /// not expired at its start.
     pub(crate) fn sweep_clock(&self) -> Timestamp {
         self.plan.fills.values().copied().fold(self.now, Ord::min)
+    }
+
+    /// If a task's source has been replaced since the last epoch: the old view and the new one.
+    pub(crate) fn rewiring(&self, task: &Task) -> Option<[&Stored; 2]> {
+        let imports = &self.plan.imports;
+        let (old, new) = (self.previous.imports.get(&task.state)?, imports.get(&task.state)?);
+        (old.0 != new.0).then(|| [&*old.1, &*new.1])
     }
 
     pub(crate) fn is_new(&self, task: TaskId) -> bool {

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use itertools::Itertools;
 use tidemark_base::{ArrangementId, Error, PartitionId, Result};
 use tidemark_sql::batch::batch_of;
-use tidemark_state::{KeyRange, StateRead};
+use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::{Groups, Schema};
 use crate::arrangement::{Chunk, scan_chunks};
@@ -61,14 +61,16 @@ impl Stored {
 
     /// All of a partition's rows, without those that fail.
     pub fn all_rows(&self, arrangement: &Arrangement) -> Result<Batch> {
+        self.scan(|visit| arrangement.scan(&[KeyRange::all()], visit))
+    }
+
+    /// The rows of a scan's entries, without those that fail.
+    pub fn scan(&self, scan: impl FnOnce(&mut Visit) -> Result<()>) -> Result<Batch> {
         let (columns, mut batches) = (self.mapper.all_columns(), Vec::new());
-        scan_chunks(
-            |visit| arrangement.scan(&[KeyRange::all()], visit),
-            |chunk| {
-                batches.push(self.decode(chunk, &columns, &mut Errors::new())?);
-                Ok(true)
-            },
-        )?;
+        scan_chunks(scan, |chunk| {
+            batches.push(self.decode(chunk, &columns, &mut Errors::new())?);
+            Ok(true)
+        })?;
         Ok(Batch::concat(&self.mapper.types(), batches))
     }
 }

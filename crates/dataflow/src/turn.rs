@@ -252,6 +252,9 @@ impl Turn<'_, '_> {
                 let changes = self.flows.last().and_then(Option::as_deref);
                 import.run(context, changes, step.slice_rows(self.task))?.narrowed(types.len())
             }
+            (Work::Import(_) | Work::Union, _) if let Some(views) = step.rewiring(self.task) => {
+                crate::import::exchange(context, views)?
+            }
             (Work::Import(stored), _) if is_new => {
                 stored.all_rows(&context.overlay.arrangement(stored.state))?.narrowed(types.len())
             }

@@ -5,10 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{CohortId, RelationId, Timestamp};
+use tidemark_base::{Code, CohortId, RelationId, Timestamp};
 use tidemark_catalog::{Catalog, Expired, Omission};
 
 use crate::{Commit, MetaState, RelationStats};
+
+/// A view is replaced under its readers only within these, since one epoch passes on all its rows.
+const MAX_REWIRED_ROWS: i64 = 2_000_000;
+const MAX_REWIRED_BYTES: u64 = 256 << 20;
+
+fn is_large(rows: i64, state_bytes: u64) -> bool {
+    rows > MAX_REWIRED_ROWS || state_bytes > MAX_REWIRED_BYTES
+}
 
 /// What has expired at `now`, given the totals of a catalog's relations.
 pub fn expired(
@@ -16,7 +24,9 @@ pub fn expired(
     stats: &BTreeMap<RelationId, RelationStats>,
     now: Timestamp,
 ) -> Expired {
-    let mut expired = Expired::default();
+    let large = stats.iter().filter(|(_, it)| is_large(it.view_rows, it.state_bytes));
+    let mut expired =
+        Expired { large_views: large.map(|(id, _)| *id).collect(), ..Expired::default() };
     for source in catalog.defined() {
         let Some(retention) = source.retention else { continue };
         for (&id, cohort) in &catalog.cohorts {
@@ -28,7 +38,7 @@ pub fn expired(
                 stats => stats.and_then(|it| it.intake.oldest),
             };
             if oldest.is_some_and(|oldest| now.since(oldest) >= retention) {
-                expired.0.insert((id, source.id));
+                expired.sources.insert((id, source.id));
             }
         }
     }
@@ -59,7 +69,11 @@ impl MetaState {
             commit.fed.oldest.iter().for_each(|&(stream, time)| note(stream, cohort, time));
         }
         for report in commit.owners.iter().flat_map(|owner| &owner.views) {
-            report.oldest.iter().for_each(|&(view, time)| note(view, report.cohort, time));
+            let Some(cohort) = catalog.cohorts.get(&report.cohort) else { continue };
+            report
+                .oldest
+                .iter()
+                .for_each(|&(view, time)| note(cohort.source(view), report.cohort, time));
         }
         // A restore brings figures for cohorts that come only at its end.
         if !catalog.is_restoring() && !self.catalog().is_restoring() {
@@ -67,6 +81,46 @@ impl MetaState {
                 stats.oldest_in.retain(|cohort, _| catalog.cohorts.contains_key(cohort));
             }
         }
+    }
+
+    /// Whether the readers of the views that a filled cohort replaces can be rewired now. If they
+    /// never can, the statement is given up. `rows` are those of the cohort's views.
+    pub(crate) fn prepare_rewiring(
+        &mut self,
+        cohort: CohortId,
+        rows: &BTreeMap<RelationId, i64>,
+    ) -> bool {
+        let catalog = self.catalog().clone();
+        let rewirings = catalog.rewirings(catalog.members(cohort));
+        for &[reader, old, new] in &rewirings {
+            let bytes = self.stats.get(&new).map_or(0, |stats| stats.state_bytes);
+            let why = match is_large(rows.get(&new).copied().unwrap_or(0), bytes) {
+                true => Err(catalog.too_large_to_rewire(new)),
+                false => catalog.check_link(reader, old),
+            };
+            if let Err(why) = why {
+                let error = Code::WRONG_STATE
+                    .error(format!("a reader would lose its history, since {why}"));
+                self.amend(|catalog, _| catalog.suspend(new, error));
+                return false;
+            }
+        }
+        // What waits in a backlog is neither in the old view's rows nor in what a reader was given.
+        let backlogs = &self.epochs.current().backlogs;
+        if rewirings
+            .iter()
+            .any(|[reader, old, _]| backlogs.contains_key(reader) || backlogs.contains_key(old))
+        {
+            return false;
+        }
+        for [_, old, new] in rewirings {
+            let oldest = self.stats.get(&old).map(|it| it.oldest_in.clone()).unwrap_or_default();
+            let known = &mut self.stats.entry(new).or_default().oldest_in;
+            for (cohort, time) in oldest {
+                known.entry(cohort).and_modify(|it| *it = time.min(*it)).or_insert(time);
+            }
+        }
+        true
     }
 
     /// Starts and ends retention holds, after a commit whose epoch began at these positions.

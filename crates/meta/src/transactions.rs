@@ -80,7 +80,9 @@ impl MetaState {
             self.stats.remove(&stream);
         }
         self.amend(|next, _| next.close(id, write, &last.ends, last.pinned_at));
-        cohorts.into_iter().for_each(|cohort| self.finish_fill(cohort));
+        if !cohorts.into_iter().all(|cohort| self.finish_fill(cohort)) {
+            return Err(aborted());
+        }
         self.adopt(self.catalog().successor().with_changes_of(transaction)?);
         self.views.await_quiet(last.clock);
         Ok(())

@@ -309,7 +309,7 @@ impl MetaState {
             );
         }
         ran.retain(|cohort| !self.hold(*cohort));
-        ran.into_iter().for_each(|cohort| self.finish_fill(cohort));
+        ran.into_iter().for_each(|cohort| _ = self.finish_fill(cohort));
     }
 
     fn advance_fill(&mut self, commit: &Commit, importing: &BTreeSet<CohortId>) {
@@ -340,8 +340,12 @@ impl MetaState {
         }
     }
 
-    pub(crate) fn finish_fill(&mut self, cohort: CohortId) {
-        let Some(fill) = self.views.fills.remove(&cohort) else { return };
+    /// Returns whether the cohort has taken over.
+    pub(crate) fn finish_fill(&mut self, cohort: CohortId) -> bool {
+        let Some(fill) = self.views.fills.get(&cohort).cloned() else { return false };
+        if !self.prepare_rewiring(cohort, &fill.view_rows) {
+            return false;
+        }
         for view in self.catalog().clone().members(cohort) {
             let rows = fill.view_rows.get(&view).copied().unwrap_or(0);
             self.stats.entry(view).or_default().view_rows = rows;
@@ -352,6 +356,7 @@ impl MetaState {
         self.views.pace.end_run();
         let now = self.epochs.current().pinned_at;
         self.amend(|catalog, _| catalog.finish_fill(cohort, now));
+        true
     }
 
     /// The slowest of the views that have too often been too slow.

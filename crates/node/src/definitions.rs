@@ -187,7 +187,10 @@ impl Node {
         let (epoch, stats) = self.cluster()?.census().await?;
         let snapshot = self.snapshot_held(epoch).await?;
         let expired = expired(&snapshot.catalog, &stats, snapshot.pinned_at);
-        let has_rows = |id| stats.get(&id).is_some_and(|stats| stats.intake.rows > 0);
+        // A restore counts only the rows that were left.
+        let has_rows = |id| {
+            snapshot.catalog.origin.is_some() || stats.get(&id).is_some_and(|it| it.intake.rows > 0)
+        };
         snapshot.catalog.emptying(&streams.iter().copied().collect(), has_rows, &expired)
     }
 

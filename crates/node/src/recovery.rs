@@ -33,6 +33,8 @@ pub struct Recovery {
     pub groups: Vec<GroupId>,
     /// Whether the survivors were seen to lack something, so that the views are being rebuilt.
     pub rebuilds_views: bool,
+    /// The views that thereby lose what expired rows gave them.
+    pub forgetful_views: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,7 +143,9 @@ impl Node {
         };
         let rebase = compare(&record, &survey);
         let rebuilds_views = rebase.is_some();
+        let mut forgetful_views = Vec::new();
         if let Some(rebase) = rebase {
+            forgetful_views = self.views_with_history().await?;
             cluster.command(&Command::Rebase(rebase)).await?;
         }
         let skipped = if stranded.contains_key(&GroupId::Meta) { SKIPPED_POSITIONS } else { 0 };
@@ -152,7 +156,13 @@ impl Node {
             _ => None,
         };
         self.revive(&stranded, floor).await?;
-        Ok(Recovery { groups: stranded.into_keys().collect(), rebuilds_views })
+        Ok(Recovery { groups: stranded.into_keys().collect(), rebuilds_views, forgetful_views })
+    }
+
+    async fn views_with_history(&self) -> Result<Vec<String>> {
+        let (catalog, stats) = (self.catalog().await?, self.cluster()?.relation_stats().await?);
+        let expired = tidemark_meta::expired(&catalog, &stats, tidemark_base::Timestamp::now());
+        Ok(catalog.views_with_history(&expired).map(String::from).collect())
     }
 
     /// Revives the groups for which `floor` gives a position.

@@ -178,7 +178,7 @@ fn print_status(status: &Status) {
 
 #[derive(clap::Args)]
 pub struct RecoverArgs {
-    /// Confirms that writes which only the lost nodes had may be given up
+    /// Confirms that writes which only the lost nodes had may be given up, and with them what expired rows gave the views
     #[arg(long, required = true)]
     accept_data_loss: bool,
     #[command(flatten)]
@@ -187,7 +187,7 @@ pub struct RecoverArgs {
 
 pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
-    let Recovery { groups, rebuilds_views } =
+    let Recovery { groups, rebuilds_views, forgetful_views } =
         first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret))
             .await
             .context("no node could recover the cluster")?;
@@ -197,6 +197,9 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     }
     if rebuilds_views {
         say("the survivors lack some of the last epochs; the views are being rebuilt");
+    }
+    if !forgetful_views.is_empty() {
+        say(format_args!("these lose what expired rows gave them: {}", forgetful_views.join(", ")));
     }
     Ok(())
 }

@@ -72,6 +72,7 @@ struct Builder<'a> {
     /// The types of the tree at hand.
     types: &'a Types,
     rules: Rules,
+    stands_apart: bool,
     /// The cohort's views so far.
     views: BTreeMap<RelationId, Output>,
     /// The keys by which any of the cohort's views aggregates a stream below a join.
@@ -86,9 +87,17 @@ pub fn plan(views: &[(&Relation, &Normal)]) -> Result<Draft> {
     }
     let no_types = Types::default();
     let (draft, rules) = (Draft::default(), Rules::Current);
-    let mut builder = Builder { draft, types: &no_types, rules, views: BTreeMap::new(), fact_keys };
+    let mut builder = Builder {
+        draft,
+        types: &no_types,
+        rules,
+        stands_apart: false,
+        views: BTreeMap::new(),
+        fact_keys,
+    };
     for (view, normal) in views {
         (builder.types, builder.rules) = (&normal.types, normal.rules);
+        builder.stands_apart = normal.stands_apart;
         let output = builder.view(view, normal)?;
         builder.views.insert(view.id, output);
     }
@@ -175,7 +184,8 @@ impl Builder<'_> {
 
     fn scan(&mut self, relation: &Arc<Relation>, columns: &[Id]) -> Result<Flow> {
         // A view is read with all its columns, so that its readers fail whenever it does.
-        let mut vertex = match self.views.get(&relation.id).cloned() {
+        let mut vertex = match self.views.get(&relation.id).filter(|_| !self.stands_apart).cloned()
+        {
             Some(Output { vertex, filter, columns }) => self.map(vertex, filter, columns)?,
             None => self.draft.add(Node::Source(Arc::clone(relation)))?,
         };

@@ -135,7 +135,8 @@ impl Planner {
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
         // All of it is tried, so that what cannot be kept is refused and never suspended.
         let draft = cohort::plan(&[(&view, &normalize(planned.plan, Rules::Current)?)])?;
-        let draft = stored::decode(&stored::encode(&draft)?, catalog, Rules::Current)?;
+        let draft =
+            stored::decode(&stored::encode(&draft)?, catalog, &Cohort::default(), Rules::Current)?;
         draft.finish(CohortId::default())?;
         Ok(view)
     }
@@ -231,11 +232,12 @@ impl Cache {
                 stored::encode(&cohort::plan(&views)?)?
             }
         };
-        Ok((stored::decode(&graph, catalog, rules)?, graph))
+        Ok((stored::decode(&graph, catalog, cohort, rules)?, graph))
     }
 
     fn normal(&mut self, catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Arc<Normal>> {
-        if let Some(normal) = self.views.get(&view.id).filter(|normal| normal.rules == rules) {
+        let is_valid = |it: &&Arc<Normal>| it.rules == rules && it.sources == view.sources();
+        if let Some(normal) = self.views.get(&view.id).filter(is_valid) {
             return Ok(Arc::clone(normal));
         }
         let normal = Arc::new(normal_form(catalog, view, rules)?);

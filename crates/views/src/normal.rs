@@ -3,7 +3,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_sql::{PlannedView, Zone, marked};
 
@@ -22,6 +22,10 @@ pub struct Normal {
     pub query: Query,
     pub types: Types,
     pub rules: Rules,
+    /// Whether it shares no operator with the views that it reads.
+    pub stands_apart: bool,
+    /// What the view read at the time. That changes when a source is replaced under it.
+    pub sources: Vec<RelationId>,
 }
 
 /// The query of a view that exists, over its sources as they were when it was defined.
@@ -41,7 +45,8 @@ pub fn normal_form(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<N
     let planned = bind(catalog, view, rules)?;
     // An earlier release may have given the view's columns other types.
     let plan = if rules == Rules::Current { planned.giving(&view.columns)? } else { planned.plan };
-    normalize(plan, rules)
+    let stands_apart = rules == Rules::Current && catalog.reads_expiring_rows(view);
+    Ok(Normal { stands_apart, sources: view.sources(), ..normalize(plan, rules)? })
 }
 
 pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
@@ -61,7 +66,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
     check_depth(tree.depth())?;
     let tree = aggregate_below_joins(tree, &mut types, rules)?;
     let query = read_clock(Query { tree, outputs }, &mut types)?;
-    Ok(Normal { query, types, rules })
+    Ok(Normal { query, types, rules, stands_apart: false, sources: Vec::new() })
 }
 
 fn mark_constants(plan: LogicalPlan) -> Result<LogicalPlan> {

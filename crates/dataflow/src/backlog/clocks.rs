@@ -4,6 +4,8 @@
 //! waited must still count, so that clock stands still, for the operator that applies it and all that
 //! it follows, from the epoch in which one of them gets a backlog until none has any. Every partition
 //! is told of those backlogs in stage 0, and stores `operator -> time` alike.
+//!
+//! It also stands still while a view fails, so that a correction can reach the row to blame.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +41,10 @@ impl Clocks {
             let (key, mut held, mut edits) = (state.0.to_be_bytes(), None, Edits::default());
             let mut all = overlay.arrangement(ArrangementId(errors_of(cohort_of(state)).0 + 2));
             all.get_many(&[&key], |_, value| held = Some(stored::from_slice(value)))?;
-            match (held.transpose()?, delayed.contains(operator)) {
+            match (
+                held.transpose()?,
+                delayed.contains(operator) || step.plan.held.contains(operator),
+            ) {
                 (None, false) => {}
                 (Some(_), false) => edits.delete(&key),
                 (held, true) => {

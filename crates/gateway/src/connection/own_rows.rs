@@ -35,11 +35,9 @@ impl Connection {
         if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
             return Ok(());
         }
-        // A view is younger than its sources, so one pass from the youngest reaches them all.
-        for relation in draft.over(catalog).relations.values().rev() {
-            if !reached.contains(&relation.id) {
-                continue;
-            }
+        let catalog = draft.over(catalog);
+        for relation in catalog.with_sources(reached).iter().rev().map(|id| &catalog.relations[id])
+        {
             let name = format!("\"{}\"", relation.name);
             if draft.touches(relation.id) {
                 return refusal(&name, "creating, altering or truncating it");
@@ -49,7 +47,6 @@ impl Connection {
             {
                 return refusal(&name, "writing it");
             }
-            reached.extend(relation.sources());
         }
         Ok(())
     }

@@ -70,13 +70,10 @@ impl Outline {
         let is_readable = catalog.cohorts.values().all(|cohort| cohort.layout <= Cohort::LAYOUT);
         // A fill would start at some later time, by which any of the rows may have expired.
         let expired = expired(catalog, &self.stats(), Timestamp(i64::MAX));
-        let views = catalog.live().map(|relation| relation.id).collect();
-        let losses = catalog.losses(&views, &BTreeSet::new(), &expired);
-        if losses.is_empty() || may_forget {
+        let names = catalog.views_with_history(&expired).take(VIEWS_NAMED).join(", ");
+        if names.is_empty() || may_forget {
             return Ok(is_readable && partitions == self.partitions);
         }
-        let names = losses.iter().map(|loss| &catalog.relations[&loss.view].name);
-        let names = names.dedup().take(VIEWS_NAMED).join(", ");
         is_readable.then_some(true).ok_or_else(|| {
             Code::WRONG_STATE.error(format!(
                 "views such as {names} keep what expired rows gave them, and their state was laid \

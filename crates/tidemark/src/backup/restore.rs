@@ -27,7 +27,7 @@ pub struct Args {
     /// Only reads the whole backup and checks it. Needs no cluster
     #[arg(long)]
     check: bool,
-    /// If the views' state cannot be carried over, fills them from the rows that have not expired
+    /// If the cluster has another number of partitions, keeps it, and fills the views from the rows that have not expired
     #[arg(long)]
     forget_expired: bool,
     #[command(flatten)]

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use datafusion::logical_expr::Expr;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, codec};
-use tidemark_catalog::{Catalog, Relation};
+use tidemark_catalog::{Catalog, Cohort, Relation};
 use tidemark_dataflow::operators::{Join, JoinKind, JoinSide, NowFilter, TopN, Unexpired, Window};
 use tidemark_dataflow::{
     Aggregate, Batch, Call, Function, Output, Rollup, RollupCall, Top, VertexId,
@@ -165,12 +165,12 @@ pub fn encode(draft: &Draft) -> Result<Bytes> {
     Ok(codec::encode(&StoredGraph { constants: writer.finish()?, vertices, outputs }))
 }
 
-pub fn decode(sealed: &[u8], catalog: &Catalog, rules: Rules) -> Result<Draft> {
+pub fn decode(sealed: &[u8], catalog: &Catalog, cohort: &Cohort, rules: Rules) -> Result<Draft> {
     let StoredGraph { constants, vertices, outputs } = codec::decode(sealed)?;
     let (reader, mut draft) = (Reader::new(&constants, rules)?, Draft::default());
     for (inputs, vertex) in vertices {
         let inputs = inputs.into_iter().map(VertexId).collect();
-        draft.push(reader.vertex(vertex, inputs, catalog)?)?;
+        draft.push(reader.vertex(vertex, inputs, (catalog, cohort))?)?;
     }
     for StoredOutput { view, vertex, filter, columns } in outputs {
         let (filter, columns) = (reader.exprs(filter)?, reader.exprs(columns)?);
@@ -282,8 +282,14 @@ impl Writer {
 }
 
 impl Reader {
-    fn vertex(&self, vertex: StoredVertex, inputs: Vec<VertexId>, of: &Catalog) -> Result<Node> {
-        let relation = |id| of.relations.get(&id).cloned().ok_or_else(malformed);
+    fn vertex(
+        &self,
+        vertex: StoredVertex,
+        inputs: Vec<VertexId>,
+        (catalog, cohort): (&Catalog, &Cohort),
+    ) -> Result<Node> {
+        let relation =
+            |id| catalog.relations.get(&cohort.source(id)).cloned().ok_or_else(malformed);
         let input = || listed(&inputs, 0);
         let operator = match vertex {
             StoredVertex::Source { relation: id, width } => {

@@ -17,6 +17,7 @@ use tokio_postgres::Client;
 use self::model::{Model, Name, Query, RETENTION, Row, STREAMS};
 use crate::backups::{succeeds, text};
 use crate::harness::{Cluster, eventually, rows};
+use crate::sampler::run;
 
 const STEPS: usize = 40;
 const SITES: i64 = 3;
@@ -37,6 +38,28 @@ async fn views_keep_their_history_whatever_happens_to_them() {
     println!("{counts:#?}");
     let failed: Vec<_> = outcomes.iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
     assert_eq!(failed, [0; 0], "these seeds failed");
+}
+
+#[tokio::test]
+async fn a_view_that_fails_on_an_expired_row_of_another_view_heals() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let recent = format!(
+        "CREATE MATERIALIZED VIEW recent {RETENTION} AS SELECT ts, sum(kw) FROM t GROUP BY ts"
+    );
+    let ratio = "CREATE MATERIALIZED VIEW ratio AS SELECT sum(100 / sum) FROM recent";
+    let rest = [&recent, ratio, "INSERT INTO t VALUES (now() + interval '1 day', 4)"];
+    run(&client, ["CREATE TABLE t (ts timestamptz, kw int)"].into_iter().chain(rest)).await;
+    eventually("a row arrives just before it expires", async || {
+        run(&client, ["INSERT INTO t VALUES (now() - interval '59 minutes 59 seconds', 0)"]).await;
+        rows(&client, "SELECT * FROM ratio").await.err()
+    })
+    .await;
+    let is_gone =
+        async || (rows(&client, "SELECT sum FROM recent").await.unwrap() == ["4"]).then_some(());
+    eventually("it has expired", is_gone).await;
+    run(&client, ["FLUSH", "DELETE FROM t WHERE kw = 0"]).await;
+    assert_eq!(rows(&client, "SELECT * FROM ratio").await.unwrap(), ["25"]);
 }
 
 /// Returns what kinds of step it took.
@@ -127,7 +150,9 @@ impl Life {
         let (stream, view) = (self.pick(&STREAMS), self.pick(&VIEWS));
         let (expiring, site) = (self.pick(&STREAMS[..2]), self.random.i64(0..SITES));
         let exists = self.model.views.contains_key(view);
-        match self.random.u8(..32) {
+        let suspended = self.views().into_iter().filter(|it| self.model.views[it].is_suspended);
+        let suspended = self.random.choice(suspended.collect::<Vec<_>>());
+        match self.random.u8(..35) {
             0..5 => {
                 self.insert(stream, "now() + interval '1 day'").await;
                 "insert"
@@ -139,10 +164,14 @@ impl Life {
             15..19 => self.truncate(stream).await,
             19..21 if exists => self.repeat_definition(view).await,
             21 if exists => self.drop_view(view).await,
-            22..24 if exists && SUSPENDS => self.suspend(view).await,
+            22..24 if exists => self.suspend(view).await,
             24 => self.restore().await,
             25 => self.fail_and_correct().await,
-            _ if exists && self.model.views[view].is_suspended => self.resume(view).await,
+            26..29 if let Some(view) = suspended => self.resume(view).await,
+            29..32 => {
+                let source = self.pick(&VIEWS[..2]);
+                self.define(source).await
+            }
             _ => self.define(view).await,
         }
     }
@@ -278,19 +307,25 @@ impl Life {
     }
 
     async fn truncate(&mut self, stream: Name) -> &'static str {
-        let sql = format!("TRUNCATE {stream}");
-        if self.attempt(&sql, self.has_expired_rows).await {
-            self.model.truncate(stream);
-            return "truncate";
+        self.last_id += 1;
+        let (id, mut step) = (self.last_id, "truncate");
+        let row = Row { id, site: 0, kw: 9, moment: id, is_expired: false };
+        let row = self.random.bool().then_some(row);
+        let then = row.as_ref().map_or(String::new(), |_| {
+            format!("; INSERT INTO {stream} VALUES ({id}, now() + interval '1 day', 0, 9)")
+        });
+        if !self.attempt(&format!("TRUNCATE {stream}{then}"), self.has_expired_rows).await {
+            if self.random.bool() {
+                return "truncate: refused";
+            }
+            self.check().await;
+            self.run(&format!("TRUNCATE {stream} WITH (forget_expired){then}")).await;
+            self.model.readers(stream).into_iter().for_each(|name| self.model.forget_expired(name));
+            step = "truncate: refused, then with forget_expired";
         }
-        if self.random.bool() {
-            return "truncate: refused";
-        }
-        self.check().await;
-        self.run(&format!("{sql} WITH (forget_expired)")).await;
         self.model.truncate(stream);
-        self.model.readers(stream).into_iter().for_each(|name| self.model.forget_expired(name));
-        "truncate: refused, then with forget_expired"
+        self.rows(stream).extend(row);
+        step
     }
 
     fn any_query(&mut self, name: Name) -> Query {
@@ -336,14 +371,15 @@ impl Life {
         if !self.attempt(&Self::definition(name, &query, forgets), may_be_refused).await {
             return "replace: refused";
         }
-        let now = self.cohorts().await;
+        let (now, mut is_rewired) = (self.cohorts().await, false);
         for reader in self.model.readers(name) {
             // It is told to forget only what cannot be kept. What can stays in its cohort.
             let is_refilled = cohorts[reader] != now[reader];
             if is_refilled && forgets {
                 self.model.forget_expired(reader);
             }
-            self.model.views.entry(reader).and_modify(|view| view.is_suspended = false);
+            self.model.views.entry(reader).and_modify(|view| view.is_suspended &= !is_refilled);
+            is_rewired |= !is_refilled;
         }
         if old.is_some() && !forgets {
             assert!(!self.model.has_history(name), "{name} was filled again");
@@ -352,6 +388,7 @@ impl Life {
         self.model.views.entry(name).or_default().query = query;
         match (old, forgets) {
             (None, _) => "create",
+            _ if is_rewired => "replace under readers with history",
             (Some(_), true) => "replace with forget_expired",
             (Some(_), false) => "replace",
         }
@@ -438,5 +475,3 @@ impl Life {
         "fail on an expired row, and correct it"
     }
 }
-
-const SUSPENDS: bool = false;
