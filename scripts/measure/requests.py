@@ -1,11 +1,17 @@
-"""The second workload's input: a content delivery network's requests, from a seed."""
+"""Streams a web access log into a local cluster, and checks every view against DuckDB.
 
-import re
+It has little in common with `tidemark bench`: text keys, other time buckets, and filters that share
+almost nothing. So it shows whether a gain is general. It can drive any build of the binary.
+"""
+
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
+
+from measure import stream
+from measure.workload import Workload, edge_name
 
 SITES = 5_000
 PLANS = ["free", "team", "enterprise"]
@@ -16,19 +22,13 @@ SECTIONS = [("api", ""), ("shop", ".html"), ("img", ".webp"), ("news", ".html"),
 LATE_ONE_IN = 500
 
 
-def definitions() -> tuple[list[str], dict[str, str]]:
-    """The tables' statements, and each view's query by its name."""
-    sql = re.sub(r"--.*", "", Path(__file__).with_suffix(".sql").read_text())
-    views = re.findall(r"CREATE MATERIALIZED VIEW (\w+) AS\s([^;]*);", sql)
-    return re.findall(r"CREATE TABLE[^;]*", sql), dict(views)
-
-
 def site_name(number: int) -> str:
     return f"www.site-{number * 7919 % 100_003}.example"
 
 
-def edge_name(number: int) -> str:
-    return f"edge-{number:02}"
+def change(number: int) -> str:
+    """The busiest sites change their plans, one after another."""
+    return f"UPDATE sites SET plan = '{PLANS[(number + 1) % 3]}' WHERE site = '{site_name(number)}'"
 
 
 def sites() -> pa.Table:
@@ -87,3 +87,19 @@ class Generator:
                 "is_cached": random.random(rows) < 0.7,
             }
         )
+
+
+if __name__ == "__main__":
+    stream.main(
+        Workload(
+            command="second-workload",
+            description=__doc__,
+            sql=Path(__file__).with_suffix(".sql"),
+            rate=500_000,
+            stream="requests",
+            rows=Generator,
+            dimension="sites",
+            dimension_rows=sites,
+            change=change,
+        )
+    )

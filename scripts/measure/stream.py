@@ -1,8 +1,4 @@
-"""Streams a web access log into a local cluster, and checks every view against DuckDB.
-
-It has little in common with `tidemark bench`: text keys, other time buckets, and filters that share
-almost nothing. So it shows whether a gain is general. It can drive any build of the binary.
-"""
+"""Streams a workload into a local cluster, measures it, and checks every view against DuckDB."""
 
 import argparse
 import tempfile
@@ -14,13 +10,14 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 
-from measure import binary, cluster, requests
+from measure import binary, cluster
+from measure.workload import Workload, edge_name
 
 EDGES = 24
 WRITES_PER_S = 4
 # No multiple of it is an epoch's length, so the reads fall evenly over the epochs.
 READ_EVERY_S = 0.23
-PLAN_CHANGE_EVERY_S = 2
+CHANGE_EVERY_S = 2
 LINGER_S = 5
 SAVE_WITHIN_S = 10
 # Relative. DuckDB rounds its sums at each step.
@@ -30,8 +27,10 @@ TOLERANCE = 1e-9
 class Load:
     """Each write is due at a fixed time, and is late by that clock however long the last took."""
 
-    def __init__(self, nodes: cluster.Cluster, options: argparse.Namespace) -> None:
-        self.nodes, self.generator = nodes, requests.Generator(options.seed)
+    def __init__(
+        self, nodes: cluster.Cluster, workload: Workload, options: argparse.Namespace
+    ) -> None:
+        self.nodes, self.workload, self.generator = nodes, workload, workload.rows(options.seed)
         self.rows_per_write = max(1, options.rate // (EDGES * WRITES_PER_S))
         self.writes_per_edge = options.seconds * WRITES_PER_S
         self.start = time.time() + 2
@@ -50,19 +49,17 @@ class Load:
                 since, due = self.due(edge, number - 1), self.due(edge, number)
                 rows = self.generator.write(edge, number, self.rows_per_write, since, due)
                 sleep_until(due)
-                cursor.execute(f"SET write_id = '{requests.edge_name(edge)}:{number}'")
-                cursor.adbc_ingest("requests", rows, mode="append")
+                cursor.execute(f"SET write_id = '{edge_name(edge)}:{number}'")
+                cursor.adbc_ingest(self.workload.stream, rows, mode="append")
                 self.sent.append(rows)
                 worst_s = max(worst_s, time.time() - due)
         return worst_s
 
-    def change_plans(self) -> None:
-        """The busiest sites change their plans, one after another."""
+    def change_dimension(self) -> None:
         with self.nodes.cursor(1) as cursor:
-            for site, due in enumerate(np.arange(self.start, self.end, PLAN_CHANGE_EVERY_S)):
+            for number, due in enumerate(np.arange(self.start, self.end, CHANGE_EVERY_S)):
                 sleep_until(float(due))
-                plan, name = requests.PLANS[(site + 1) % 3], requests.site_name(site)
-                self.changes.append(f"UPDATE sites SET plan = '{plan}' WHERE site = '{name}'")
+                self.changes.append(self.workload.change(number))
                 cursor.execute(self.changes[-1])
 
     def watch(self) -> list[float]:
@@ -75,7 +72,7 @@ class Load:
                 shown = {row[0]: row[1] for row in cursor.fetchall()}
                 now = oldest = time.time()
                 for edge in range(EDGES):
-                    rows = shown.get(requests.edge_name(edge), 0)
+                    rows = shown.get(edge_name(edge), 0)
                     writes, rest = divmod(rows, self.rows_per_write)
                     if rest:
                         raise SystemExit(f"a read saw part of a write: {rows} rows of edge {edge}")
@@ -110,8 +107,8 @@ def check(load: Load, views: dict[str, str]) -> int:
     oracle = duckdb.connect(config={"autoinstall_known_extensions": False})
     oracle.execute("SET TimeZone = 'UTC'")
     oracle.execute("CREATE MACRO date_bin(width, t, origin) AS time_bucket(width, t, origin)")
-    oracle.register("requests", pa.concat_tables(load.sent))
-    oracle.from_arrow(requests.sites()).create("sites")
+    oracle.register(load.workload.stream, pa.concat_tables(load.sent))
+    oracle.from_arrow(load.workload.dimension_rows()).create(load.workload.dimension)
     for change in load.changes:
         oracle.execute(change)
     rows = 0
@@ -126,16 +123,16 @@ def check(load: Load, views: dict[str, str]) -> int:
     return rows
 
 
-def run(nodes: cluster.Cluster, options: argparse.Namespace) -> None:
-    tables, views = requests.definitions()
+def run(nodes: cluster.Cluster, workload: Workload, options: argparse.Namespace) -> None:
+    tables, views = workload.definitions()
     if options.single_view:
         views = {"edge_traffic": views["edge_traffic"]}
     with nodes.cursor(0) as cursor, ThreadPoolExecutor(EDGES + 2) as threads:
         for sql in tables + [f"CREATE MATERIALIZED VIEW {n} AS {sql}" for n, sql in views.items()]:
             cursor.execute(sql)
-        cursor.adbc_ingest("sites", requests.sites(), mode="append")
-        load = Load(nodes, options)
-        watching, changing = threads.submit(load.watch), threads.submit(load.change_plans)
+        cursor.adbc_ingest(workload.dimension, workload.dimension_rows(), mode="append")
+        load = Load(nodes, workload, options)
+        watching, changing = threads.submit(load.watch), threads.submit(load.change_dimension)
         writing = threads.map(load.write, range(EDGES))
         sleep_until(load.start)
         cpu_at_start = nodes.cpu_s()
@@ -153,11 +150,13 @@ def run(nodes: cluster.Cluster, options: argparse.Namespace) -> None:
         raise SystemExit("the writes fell behind; use a lower --rate")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser("second-workload", description=__doc__)
+def main(workload: Workload) -> None:
+    parser = argparse.ArgumentParser(workload.command, description=workload.description)
     number = binary.positive
     parser.add_argument("--seconds", type=number, default=60, help="of load (default: 60)")
-    parser.add_argument("--rate", type=number, default=500_000, help="rows/s (default: 500000)")
+    parser.add_argument(
+        "--rate", type=number, default=workload.rate, help="rows/s (default: %(default)s)"
+    )
     parser.add_argument("--seed", type=number, default=1, help="decides the rows (default: 1)")
     parser.add_argument("--single-view", action="store_true", help="create only the first view")
     binary.add_options(parser)
@@ -167,8 +166,4 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=options.dir) as folder,
         cluster.start(tidemark, Path(folder)) as nodes,
     ):
-        run(nodes, options)
-
-
-if __name__ == "__main__":
-    main()
+        run(nodes, workload, options)
