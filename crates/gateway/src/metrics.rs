@@ -124,10 +124,16 @@ impl Page {
             "Memory held by writes in progress",
             node.write_budget().used_bytes() as f64,
         );
+        let kept_bytes = shared.engine.sessions().kept_bytes();
+        self.put(
+            "tidemark_connection_bytes",
+            "Memory held by prepared statements and unfetched rows",
+            kept_bytes as f64,
+        );
         self.put(
             "tidemark_query_bytes",
             "Memory held by queries",
-            node.query_budget().used_bytes() as f64,
+            node.query_budget().used_bytes().saturating_sub(kept_bytes) as f64,
         );
     }
 

@@ -143,6 +143,11 @@ impl Sessions {
         self.open.lock().by_pid.values().cloned().collect()
     }
 
+    /// How much of the memory for queries they keep.
+    pub fn kept_bytes(&self) -> usize {
+        self.kept.used_bytes()
+    }
+
     pub fn count(&self, is_counted: impl Fn(&Client) -> bool) -> usize {
         self.open.lock().by_pid.values().filter(|session| is_counted(session.client())).count()
     }
