@@ -49,6 +49,12 @@ leaves. The price is that `count(pg_terminate_backend(pid))` is refused.
 | Always spill when a statement ends | Most drivers send `BEGIN; COPY; COMMIT`, so every bulk write would pay. |
 | The writer that is short spills the idle ones | Chosen. It costs nothing while memory is free, and also covers a client that stalls inside `COPY`. |
 
+## Unfetched rows
+
+We first counted every batch on its way to a client. At `--memory 384MiB` a sorted result of wide rows then failed with `53200` in
+one run of two, as its read-ahead took memory that its merge needed. So a connection's only result is not counted, as in 0.1.0, and
+further ones are. Counting it needs a read-ahead that is bounded by bytes.
+
 ## Failed logins
 
 A delay after each wrong password is no limit, since a client can open more sockets, and can take a short silence for a no. So

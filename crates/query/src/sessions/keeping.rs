@@ -81,11 +81,11 @@ impl Session {
         self.0.allowance.results.load(Relaxed) > 0
     }
 
-    /// Reserves for a batch on its way to the client. A session's only result is never refused, as
-    /// that runs just a few batches ahead.
+    /// Reserves for a batch on its way to the client. A session's only result is not counted. It runs
+    /// just a few batches ahead, and on a small node those would crowd out the query's own merge.
     pub(crate) fn keep_rows(&self, bytes: usize) -> Result<Kept> {
         match self.0.allowance.results.load(Relaxed) {
-            ..=1 => Ok(self.charge(bytes)),
+            ..=1 => Ok(self.charge(0)),
             _ => self.keep(bytes),
         }
     }
