@@ -547,16 +547,24 @@ impl<'a> Lowering<'a> {
         let Store::Rows(rows) = self.store(dimension).0 else {
             unreachable!("the graph checked the dimension")
         };
+        let group = Some(rows.layout().keys().to_vec());
+        let layout = Layout { group, ..Layout::whole(rows.layout().types().to_vec()) };
         let state = |id| state_of(self.graph.cohort, id);
         let sides = ((state(facts), Arc::clone(&self.schemas[&facts])), (state(dimension), rows));
         let rollups = Arc::new(Rollups::new(sides.0, sides.1, &members)?);
-        let inputs = vec![self.tasks[&facts], self.tasks[&dimension]];
+        let reprobe =
+            self.push(Work::Reprobe(Arc::clone(&rollups)), vec![self.tasks[&dimension]], false);
+        // Its queue is named after the first of these rollups, live or not.
+        let first = self.graph.vertices().find_map(of_pair).map_or(ids[0], |(id, _)| id);
+        let gate = Gate::new(self.graph.cohort, Name::Vertex(first), reprobe, vec![layout]);
+        self.plan.gates.push(gate);
+        let inputs = vec![self.tasks[&facts], reprobe];
         let probe = self.push(Work::Probe(Arc::clone(&rollups)), inputs, false);
         let mut merges = Vec::new();
         for (member, &id) in ids.iter().enumerate() {
             merges.push(self.push(
                 Work::RollupMerge { rollups: Arc::clone(&rollups), member },
-                vec![probe],
+                vec![reprobe, probe],
                 true,
             ));
             self.bind_groups(id, merges[member], &rollups.members[member].schema);

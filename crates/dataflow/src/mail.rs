@@ -225,6 +225,12 @@ impl Inbox {
     }
 }
 
+impl FromIterator<Letters> for Letters {
+    fn from_iter<I: IntoIterator<Item = Letters>>(all: I) -> Self {
+        Self(all.into_iter().flat_map(|letters| letters.0).collect())
+    }
+}
+
 impl Letters {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

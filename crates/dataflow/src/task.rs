@@ -49,7 +49,7 @@ impl Task {
     /// Whether its flow may be a part of a change, given that of each task. An aggregate has one
     /// row for each key, whatever it has been given.
     pub fn passes_on(&self, is_partial: &[bool]) -> bool {
-        !matches!(self.work, Work::Send(Sender::Combine(_)) | Work::Probe(_))
+        !matches!(self.work, Work::Send(Sender::Combine(_)) | Work::RollupMerge { .. })
             && self.inputs.iter().any(|&input| is_partial[input])
     }
 }
@@ -88,6 +88,9 @@ pub(crate) enum Work {
     Merge(Merge),
     /// Takes the shortlists from one port of a [`Sender::Combine`].
     Top(Arc<Ranking>, usize),
+    /// Takes the dimension's changes.
+    Reprobe(Arc<Rollups>),
+    /// Takes the facts' changes, after the reprobe that is its second input.
     Probe(Arc<Rollups>),
     RollupMerge {
         rollups: Arc<Rollups>,

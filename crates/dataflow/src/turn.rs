@@ -11,7 +11,7 @@ use tidemark_catalog::SUSPENDED;
 
 use crate::aggregate::{Combine, Gathered, Groups, rollup};
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Ledger, Passage, Terms, Verdict, combine_at_owner};
+use crate::backlog::{Clocks, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner};
 use crate::correct::{Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox, Port};
 use crate::meter::Meter;
@@ -146,9 +146,11 @@ impl Tasks<'_> {
             let outcome = work(flows, terms, outbox)?;
             match (passage.settle(terms, outcome.as_ref().err().cloned())?, outcome) {
                 (Verdict::Kept, Ok(kept)) => output = kept,
-                // A map's or view's state is another task's.
-                _ if matches!(task.work, Work::Map(_) | Work::View { .. }) => {}
-                _ => overlay.undo(task.state),
+                // No other task that has a gate has state of its own.
+                _ if matches!(task.work, Work::Operator { .. } | Work::Arrange(_)) => {
+                    overlay.undo(task.state)
+                }
+                _ => {}
             }
         }
         let Passage { header, errors, fault, .. } = passage;
@@ -217,6 +219,13 @@ impl Tasks<'_> {
         self.shared.lock().ledger.headers.extend(headers);
         slices?.iter().for_each(|slice| meter.absorb(slice));
         Ok(())
+    }
+
+    /// The backlog of a task that has had its turn.
+    fn untaken(&self, task: TaskId) -> Option<Untaken<'_>> {
+        let (overlay, id) = (self.overlay, self.step.plan.gates.before(task)?);
+        let header = self.shared.lock().ledger.headers.get(&id).cloned()?;
+        Some(Untaken { overlay, gate: &self.step.plan.gates[id], header })
     }
 
     fn letters(&self, task: TaskId, port: usize) -> Letters {
@@ -337,19 +346,19 @@ impl Turn<'_, '_> {
                 return (is_new || !letters.is_empty()).then(gather).transpose();
             }
             (Work::Merge(merge), Some(Flow::Gathered(family))) => merge.run(context, family)?,
-            (Work::Probe(rollups), facts) => {
-                rollups.probe(
-                    context,
-                    facts.map(Flow::groups),
-                    flow(1).map(Flow::rows),
-                    self.id,
-                    self.outbox,
-                )?;
+            (Work::Reprobe(rollups), Some(changes)) => {
+                return rollups
+                    .reprobe(context, changes.rows(), self.id, self.outbox)
+                    .map(|()| None);
+            }
+            (Work::Probe(rollups), Some(facts)) => {
+                let untaken = self.tasks.untaken(inputs[1]);
+                rollups.probe(context, (facts.groups(), untaken.as_ref()), self.id, self.outbox)?;
                 return Ok(None);
             }
             (Work::RollupMerge { rollups, member }, _) => {
-                let letters =
-                    rollup::probe_ports(*member).map(|port| self.tasks.letters(inputs[0], port));
+                let letters: [Letters; 3] = rollup::probe_ports(*member)
+                    .map(|port| inputs.iter().map(|&it| self.tasks.letters(it, port)).collect());
                 if !is_new && letters.iter().all(|letters| letters.is_empty()) {
                     return Ok(None);
                 }
@@ -363,7 +372,9 @@ impl Turn<'_, '_> {
             (Work::Rescan(rollups), _) => {
                 let requests: Vec<_> =
                     inputs.iter().map(|&merge| self.tasks.letters(merge, 0)).collect();
-                return rollups.rescan(context, &requests, self.id, self.outbox).map(|()| None);
+                let untaken = self.tasks.untaken(self.tasks.step.plan.tasks[inputs[0]].inputs[0]);
+                rollups.rescan(context, (&requests, untaken.as_ref()), self.id, self.outbox)?;
+                return Ok(None);
             }
             (Work::RollupRepair { rollups, member }, _) => {
                 let Some(merged) = self.flows[0].take() else { return Ok(None) };

@@ -18,6 +18,7 @@ mod layout;
 mod merge;
 mod ordered;
 mod packed;
+mod reprobe;
 pub(crate) mod rollup;
 mod states;
 mod tally;

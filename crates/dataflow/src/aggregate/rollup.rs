@@ -3,8 +3,8 @@
 //! With facts F and a dimension D, an epoch changes the join by `ΔF ⋈ D(new) + F(old) ⋈ ΔD`. It
 //! takes up to four stages:
 //!
-//! 1. *Probe*, where the join key lives, works out both terms and sends each group's owner what was
-//!    added and what was removed.
+//! 1. *Probe*, where the join key lives, works out the first term, and [*reprobe*](super::reprobe)
+//!    the second. They send each group's owner what was added and what was removed.
 //! 2. *Merge*, at that owner, applies them. Counts and sums subtract, but an extreme that may have
 //!    been removed, and was not matched by an addition, is *lost*. All partitions are told.
 //!    So is one that came from facts whose own extreme a correction has removed.
@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use itertools::Itertools;
 use tidemark_base::{ArrangementId, Map, Result, Set};
 use tidemark_state::KeyRange;
 
@@ -24,8 +25,10 @@ use super::call::compile_filter;
 use super::groups::{self, Added, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
 use super::merge::Gathered;
+use super::reprobe::{as_met, within};
 use super::states::States;
 use crate::arrangement::{Chunk, scan_chunks};
+use crate::backlog::Untaken;
 use crate::bucket::Bucket;
 use crate::frame::{ExprId, Frame, Program, Selection};
 use crate::mail::{Address, Letters, Outbox};
@@ -34,7 +37,7 @@ use crate::{Batch, ByteRows, Context, Multiset, Rollup, codec, position_of};
 /// Every rollup of one aggregate and one dimension.
 #[derive(Debug)]
 pub(crate) struct Rollups {
-    facts: (ArrangementId, Arc<Schema>),
+    pub(super) facts: (ArrangementId, Arc<Schema>),
     dimension: (ArrangementId, Multiset),
     /// Over the facts' keys, then the dimension's columns.
     program: Program,
@@ -56,7 +59,7 @@ pub(crate) struct Member {
     time_key: Option<(usize, Bucket)>,
 }
 
-/// The ports of a probe.
+/// The ports of a probe: for what is added, removed and mended.
 pub(crate) fn probe_ports(member: usize) -> [usize; 3] {
     [3 * member, 3 * member + 1, 3 * member + 2]
 }
@@ -77,52 +80,49 @@ impl Rollups {
         Ok(Self { facts, dimension, program, members, blends })
     }
 
+    /// `untaken` is the backlog of the dimension's changes, if there is one.
     pub fn probe(
         &self,
         context: &mut Context,
-        facts: Option<&Groups>,
-        changes: Option<&Batch>,
+        (facts, untaken): (&Groups, Option<&Untaken>),
         task: usize,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        if facts.is_none() && changes.is_none() {
-            return Ok(());
-        }
-        let partials = || self.members.iter().map(|member| member.partial()).collect::<Vec<_>>();
-        let (mut added, mut removed, mut mended) = (partials(), partials(), partials());
-        let add_to = |partials: &mut [Partial], joined: &Joined| {
-            for blend in &self.blends {
-                self.add(blend, joined, |member, frame, cells| {
-                    self.members[member].add(frame, cells, &mut partials[member]);
-                });
-            }
-        };
-        if let Some(facts) = facts {
-            let states = facts.added.as_ref().expect("a rollup's facts keep what was added");
-            add_to(&mut added, &self.join_added(context, facts, states)?);
-            if let Some(states) = &facts.mended {
-                add_to(&mut mended, &self.join_added(context, facts, states)?);
-            }
-        }
-        let changes = changes.filter(|_| context.previous_now().is_some()).map(Batch::consolidated);
-        for (sign, partials) in [(1, &mut added), (-1, &mut removed)] {
-            let Some(changes) = &changes else { break };
-            let (rows, keys) = self.joinable(changes);
-            let rows =
-                rows.into_iter().filter(|&row| changes.weights[row as usize].signum() == sign);
-            let ranges = rows.map(|row| (KeyRange::prefix(keys.get(row as usize)), row)).collect();
-            self.join_stored(context, changes, ranges, true, &mut |joined| {
-                add_to(partials, joined)
-            })?;
-        }
-        for (index, ((added, removed), mended)) in
-            added.into_iter().zip(removed).zip(mended).enumerate()
+        let added = facts.added.as_ref().expect("a rollup's facts keep what was added");
+        for (port, states) in [(0, added)].into_iter().chain(facts.mended.iter().map(|it| (2, it)))
         {
-            for (partial, port) in [added, removed, mended].into_iter().zip(probe_ports(index)) {
-                self.members[index].send(partial, Address::new(task, port), outbox, |_| true);
+            let mut partials = self.partials();
+            for joined in self.join_added(context, facts, states, untaken)? {
+                self.add_to(&mut partials, &joined);
             }
+            self.send_all(partials, task, port, outbox);
         }
         Ok(())
+    }
+
+    pub(super) fn partials(&self) -> Vec<Partial> {
+        self.members.iter().map(Member::partial).collect()
+    }
+
+    pub(super) fn add_to(&self, partials: &mut [Partial], joined: &Joined) {
+        for blend in &self.blends {
+            self.add(blend, joined, |member, frame, cells| {
+                self.members[member].add(frame, cells, &mut partials[member]);
+            });
+        }
+    }
+
+    /// Sends each member's results from the same one of its [ports](probe_ports).
+    pub(super) fn send_all(
+        &self,
+        partials: Vec<Partial>,
+        task: usize,
+        port: usize,
+        outbox: &mut Outbox,
+    ) {
+        for (index, (member, partial)) in self.members.iter().zip(partials).enumerate() {
+            member.send(partial, Address::new(task, probe_ports(index)[port]), outbox, |_| true);
+        }
     }
 
     /// Blends the joined rows, and gives the cells to each of the blend's members.
@@ -133,7 +133,7 @@ impl Rollups {
     }
 
     /// The dimension's rows that have no NULL in the join key, and every row's join key.
-    fn joinable(&self, dimension: &Batch) -> (Vec<u32>, ByteRows) {
+    pub(super) fn joinable(&self, dimension: &Batch) -> (Vec<u32>, ByteRows) {
         let keys = dimension.select(self.dimension.1.layout().keys());
         let nulls: Vec<_> = keys.iter().filter_map(|key| key.logical_nulls()).collect();
         let rows = (0..dimension.len() as u32)
@@ -147,27 +147,46 @@ impl Rollups {
         context: &mut Context,
         facts: &Groups,
         added: &'a Added,
-    ) -> Result<Joined<'a>> {
+        untaken: Option<&Untaken>,
+    ) -> Result<Vec<Joined<'a>>> {
         let key_columns = facts.key_columns()?;
         let join_keys =
             codec::encode_keys(&key_columns[..facts.schema.partition_keys], facts.keys.len());
         let (join_keys, places) = join_keys.distinct();
         let arrangement = context.overlay.arrangement(self.dimension.0);
         let (dimension, owners) = self.dimension.1.lookup(&arrangement, &join_keys)?;
-        let rows = self.joinable(&dimension).0;
-        let (mut pairs, mut first) = (Vec::with_capacity(added.targets.len()), 0);
-        for &(state, fact) in &added.targets {
-            let owner = |row: &u32| owners[*row as usize].cmp(&places[fact as usize]);
-            first += rows[first..].iter().take_while(|row| owner(row).is_lt()).count();
-            let partners = rows[first..].iter().take_while(|row| owner(row).is_eq());
-            pairs.extend(partners.map(|&partner| Pair { fact, state, partner }));
+        // `owners` has the place of each row's join key, ascending.
+        let pair_up = |dimension: Batch, owners: Vec<u32>, range: KeyRange| {
+            let (rows, is_all) = (self.joinable(&dimension).0, range == KeyRange::all());
+            let is_within = |key: &[u8]| *key >= *range.start && range.reaches(key);
+            let (mut pairs, mut first) = (Vec::with_capacity(added.targets.len()), 0);
+            for &(state, fact) in &added.targets {
+                if !is_all && !is_within(facts.keys.get(fact as usize)) {
+                    continue;
+                }
+                let owner = |row: &u32| owners[*row as usize].cmp(&places[fact as usize]);
+                first += rows[first..].iter().take_while(|row| owner(row).is_lt()).count();
+                let partners = rows[first..].iter().take_while(|row| owner(row).is_eq());
+                pairs.extend(partners.map(|&partner| Pair { fact, state, partner }));
+            }
+            let (keys, mapping) = (key_columns.to_vec(), Some(&*added.mapping));
+            Joined { keys, states: &added.states, mapping, dimension, pairs }
+        };
+        if untaken.is_none() {
+            return Ok(vec![pair_up(dimension, owners, KeyRange::all())]);
         }
-        let (keys, mapping) = (key_columns.to_vec(), Some(&*added.mapping));
-        Ok(Joined { keys, states: &added.states, mapping, dimension, pairs })
+        let wanted = join_keys.slices();
+        let in_order = |(dimension, range): (Batch, KeyRange)| {
+            let keys = self.joinable(&dimension).1;
+            let owners = keys.iter().map(|key| wanted.partition_point(|it| *it < key) as u32);
+            let (owners, rows): (Vec<u32>, Vec<u32>) = owners.zip(0..).sorted_unstable().unzip();
+            pair_up(dimension.take(&rows), owners, range)
+        };
+        Ok(as_met(dimension, Some(&join_keys), untaken)?.into_iter().map(in_order).collect())
     }
 
     /// Joins each range of stored facts with one row of `dimension`.
-    fn join_stored(
+    pub(super) fn join_stored(
         &self,
         context: &mut Context,
         dimension: &Batch,
@@ -210,7 +229,7 @@ impl Rollups {
     pub fn rescan(
         &self,
         context: &mut Context,
-        requests: &[Letters],
+        (requests, untaken): (&[Letters], Option<&Untaken>),
         task: usize,
         outbox: &mut Outbox,
     ) -> Result<()> {
@@ -218,8 +237,22 @@ impl Rollups {
             return Ok(());
         }
         let arrangement = context.overlay.arrangement(self.dimension.0);
-        let dimension = self.dimension.1.scan(&arrangement, &[KeyRange::all()])?.0;
-        let (rows, join_keys) = self.joinable(&dimension);
+        let stored = self.dimension.1.scan(&arrangement, &[KeyRange::all()])?.0;
+        as_met(stored, None, untaken)?
+            .iter()
+            .try_for_each(|version| self.rescan_with(context, version, requests, task, outbox))
+    }
+
+    /// Joins one version of the dimension with those facts that have met it.
+    fn rescan_with(
+        &self,
+        context: &mut Context,
+        (dimension, facts): &(Batch, KeyRange),
+        requests: &[Letters],
+        task: usize,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        let (rows, join_keys) = self.joinable(dimension);
         let placeholders = self.facts.1.key_types.iter().map(arrow::array::new_empty_array);
         let columns: Vec<ArrayRef> =
             placeholders.chain(dimension.columns.iter().cloned()).collect();
@@ -229,9 +262,9 @@ impl Rollups {
             if lost.is_empty() {
                 continue;
             }
-            let ranges = member.ranges_of(&lost, &frame, &rows, &join_keys)?;
+            let ranges = within(member.ranges_of(&lost, &frame, &rows, &join_keys)?, facts);
             let (mut partial, blend) = (member.partial(), Blend::of(index, member, &self.program));
-            self.join_stored(context, &dimension, ranges, false, &mut |joined| {
+            self.join_stored(context, dimension, ranges, false, &mut |joined| {
                 self.add(&blend, joined, |_, frame, cells| member.add(frame, cells, &mut partial));
             })?;
             let lost: Set<&[u8]> = lost.into_iter().collect();

@@ -24,6 +24,7 @@ pub(crate) enum Name {
     /// All that the cohort takes of a relation.
     Source(RelationId),
     View(RelationId),
+    /// A rollup's is for the changes of its dimension, which its siblings share.
     Vertex(VertexId),
     Unit(usize),
 }

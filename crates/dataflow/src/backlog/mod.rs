@@ -35,6 +35,6 @@ pub(crate) use clocks::Clocks;
 pub(crate) use combining::{Combining, combine_at_owner};
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
 pub(crate) use ledger::{Header, Ledger};
-pub(crate) use passage::{Passage, Terms, Verdict};
+pub(crate) use passage::{Passage, Terms, Untaken, Verdict};
 pub(crate) use queue::{Layout, Queued};
 pub(crate) use units::{Unit, units_of};

@@ -11,7 +11,7 @@ use super::{Gate, Header, Mode, Queued};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::task::{Flow, Flows};
-use crate::{Batch, Errors, Step};
+use crate::{Batch, ByteRows, Errors, Step};
 
 /// Under what conditions a task runs.
 pub(crate) struct Terms {
@@ -180,4 +180,25 @@ impl<'a> Passage<'a> {
 
 fn started_rows(gate: &Gate) -> ArrangementId {
     ArrangementId(gate.queue.0 + 1)
+}
+
+/// What a task of one input has yet to take, for the tasks that must make up for that.
+pub(crate) struct Untaken<'a> {
+    pub overlay: &'a Overlay,
+    pub gate: &'a Gate,
+    pub header: Header,
+}
+
+impl Untaken<'_> {
+    /// The rows that wait: those of these groups, or else all.
+    pub fn waiting(&self, groups: Option<&ByteRows>) -> Result<Batch> {
+        self.gate.layouts[0].rows_of(&self.overlay.arrangement(self.gate.queue), groups)
+    }
+
+    /// The same for the rows that it has paused in, with its bookmark.
+    pub fn started(&self, groups: Option<&ByteRows>) -> Result<Option<(Batch, &[u8])>> {
+        let Some(started) = &self.header.started else { return Ok(None) };
+        let queue = self.overlay.arrangement(started_rows(self.gate));
+        Ok(Some((self.gate.layouts[0].rows_of(&queue, groups)?, &started.bookmark)))
+    }
 }

@@ -77,6 +77,23 @@ impl Layout {
         queued.weights.extend(&rows.weights);
     }
 
+    /// The rows of a task's only input in a queue: those of these groups, or else all.
+    pub fn rows_of(&self, queue: &Arrangement, groups: Option<&ByteRows>) -> Result<Batch> {
+        let range = |group| {
+            let mut prefix = vec![GROUPED];
+            codec::put_bytes(&mut prefix, group);
+            KeyRange::prefix(&prefix)
+        };
+        let mut ranges = groups.map_or(vec![KeyRange::all()], |it| it.iter().map(range).collect());
+        ranges.sort_unstable();
+        let (mut queued, mut outcome) = (Queued::default(), Ok(()));
+        queue.scan(&ranges, |_, key, mut value| {
+            outcome = codec::take_varint(&mut value).map(|weight| queued.push(key, value, weight));
+            if outcome.is_ok() { Next::Continue } else { Next::Stop }
+        })?;
+        outcome.and_then(|()| self.decode(0, &queued))
+    }
+
     pub fn decode(&self, input: usize, queued: &Queued) -> Result<Batch> {
         let (mut rows, mut weights) = (Vec::new(), Vec::new());
         for (key, long_row, weight) in queued.iter() {

@@ -76,6 +76,28 @@ fn one_changed_row_that_joins_many_is_worked_off_in_slices() {
 }
 
 #[test]
+fn a_changed_row_that_moves_many_stored_groups_does_so_while_more_come() {
+    let query = "SELECT f, s.n % 5 AS kind, count(*) AS c, max(ts) AS last, min(s.n) AS least
+                 FROM s JOIN t ON k = id WHERE s.n > t.n GROUP BY 1, 2";
+    let by_row =
+        "SELECT f, s.n, count(*) AS c, max(ts) AS last FROM s JOIN t ON k = id GROUP BY 1, 2";
+    let mut world = with_little_room(&[("kinds", query), ("by_row", by_row)]);
+    world.engine.shares_cohort = false;
+    world.create_view("v", "SELECT count(*) AS n FROM t");
+    (1..=2).for_each(|id| put(&mut world, id, Some(0), 1.0));
+    append(&mut world, (0..8000).map(|n| (1 + n % 2, n)));
+    world.engine.catch_up();
+    for (round, f) in [2.0, 3.0, 1.0, 2.0].into_iter().enumerate() {
+        put(&mut world, 1 + round as i32 % 2, Some(0), f);
+        append(&mut world, [(1, 0), (1, 7998), (2, 1), (2, 9001)]);
+        assert_eq!([after_epoch(&mut world, "v"), world.show("by_row")], ["2", BEHIND]);
+    }
+    let text = world.engine.planner.explain(&world.engine.catalog, world.engine.id("by_row"));
+    assert!(text.as_ref().unwrap().to_lowercase().contains("rollup"), "{text:?}");
+    work_off(&mut world, ("v", "2"));
+}
+
+#[test]
 fn a_join_of_many_rows_with_many_is_worked_off_in_slices() {
     let mut world = with_little_room(&[
         ("pairs", "SELECT p.n, q.n AS other FROM s p JOIN s q ON p.k = q.k"),
