@@ -46,7 +46,7 @@ impl Site<'_> {
         for (&arrangement, stack) in &version.stacks {
             let merged = count_merged(stack);
             if stack.len() - merged >= min_layers {
-                let mut merge = Merge::new(arrangement, since, stack, merged..stack.len() - 1);
+                let mut merge = Merge::new(arrangement, since, stack, merged..stack.len() - 1)?;
                 self.advance(&mut merge, &mut { usize::MAX })?;
             }
         }
@@ -77,7 +77,7 @@ impl Compaction {
             if let Some(start) =
                 free.clone().find(|&start| is_due(&stack[start..free.end], start == 0))
             {
-                self.running.push(Merge::new(arrangement, since, stack, start..free.end));
+                self.running.push(Merge::new(arrangement, since, stack, start..free.end)?);
             }
         }
         self.running.sort_by_cached_key(|merge| std::cmp::Reverse(merge.input_bytes()));

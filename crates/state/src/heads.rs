@@ -21,11 +21,11 @@ pub struct Heads {
 
 impl Heads {
     /// Starts at the first key of `layers`, which are oldest first.
-    pub fn new(layers: &[Arc<Layer>]) -> Self {
-        let cursors = layers.iter().rev().cloned().map(Cursor::new).collect();
+    pub fn new(layers: &[Arc<Layer>]) -> Result<Self> {
+        let cursors = layers.iter().rev().cloned().map(Cursor::new).collect::<Result<_>>()?;
         let mut heads = Self { cursors, least: Vec::new(), runner_up: None };
         heads.rank();
-        heads
+        Ok(heads)
     }
 
     #[inline]
@@ -38,9 +38,8 @@ impl Heads {
         &mut self.cursors[self.least[0]]
     }
 
-    pub fn rewind(&mut self) {
-        self.cursors.iter_mut().for_each(Cursor::rewind);
-        self.rank();
+    pub fn rewind(&mut self) -> Result<()> {
+        self.cursors.iter_mut().try_for_each(Cursor::rewind).map(|()| self.rank())
     }
 
     /// Moves forwards, if need be, to the first key at or after `key`.
@@ -80,9 +79,8 @@ impl Heads {
     }
 
     /// Moves past the block that `lone_block` gave.
-    pub fn skip_block(&mut self) {
-        self.winner().skip_block();
-        self.rank();
+    pub fn skip_block(&mut self) -> Result<()> {
+        self.winner().skip_block().map(|()| self.rank())
     }
 
     fn rank(&mut self) {

@@ -44,19 +44,19 @@ impl Merge {
         since: Attempt,
         stack: &[Arc<Layer>],
         inputs: std::ops::Range<usize>,
-    ) -> Self {
+    ) -> Result<Self> {
         let shadows = stack[inputs.end..].iter().rev().filter(|layer| layer.origin == Origin::Log);
-        Self {
+        Ok(Self {
             arrangement,
             since,
-            heads: Heads::new(&stack[inputs.clone()]),
-            shadows: shadows.cloned().map(Cursor::new).collect(),
+            heads: Heads::new(&stack[inputs.clone()])?,
+            shadows: shadows.cloned().map(Cursor::new).collect::<Result<_>>()?,
             drops_deletes: inputs.start == 0,
             inputs: stack[inputs].to_vec(),
             filters: Vec::new(),
             builder: RunBuilder::with_filters(),
             file: None,
-        }
+        })
     }
 
     pub fn input_bytes(&self) -> u64 {
@@ -125,7 +125,7 @@ impl Merge {
         }
         let (_, filters) = &self.filters[known.unwrap_or(self.filters.len() - 1)];
         self.builder.push_block(index, number, &stored, &filters[block.filter()]);
-        self.heads.skip_block();
+        self.heads.skip_block()?;
         Ok(Some(stored.len()))
     }
 

@@ -105,7 +105,7 @@ impl StateRead for Version {
             if missing.is_empty() {
                 break;
             }
-            let (mut probe, mut kept) = (Probe::new(layer), 0);
+            let (mut probe, mut kept) = (Probe::new(layer)?, 0);
             for at in 0..missing.len() {
                 let index = missing[at];
                 if !probe.finds(keys[index])? {
@@ -125,13 +125,13 @@ impl StateRead for Version {
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()> {
-        let mut heads = Heads::new(self.readable(arrangement)?);
+        let mut heads = Heads::new(self.readable(arrangement)?)?;
         for (index, range) in ranges.iter().enumerate() {
             let has_passed = |last: &KeyRange| {
                 last.reaches(&range.start) || compare(&range.start, &last.start).is_lt()
             };
             if ranges[..index].last().is_some_and(has_passed) {
-                heads.rewind();
+                heads.rewind()?;
             }
             heads.catch_up(&range.start)?;
             while heads.key().is_some_and(|key| range.reaches(key)) {
@@ -154,8 +154,8 @@ struct Probe {
 }
 
 impl Probe {
-    fn new(layer: &Arc<Layer>) -> Self {
-        Self { cursor: Cursor::new(layer.clone()), filters: layer.filters_in_memory() }
+    fn new(layer: &Arc<Layer>) -> Result<Self> {
+        Ok(Self { cursor: Cursor::new(layer.clone())?, filters: layer.filters_in_memory() })
     }
 
     /// Whether the layer has an entry for `key`. If so, the cursor is at it.
@@ -167,18 +167,18 @@ impl Probe {
             self.cursor.nudge()?;
             place = order(&self.cursor);
         }
-        if place.is_lt() && self.may_have(key) {
+        if place.is_lt() && self.may_have(key)? {
             self.cursor.leap(key)?;
             place = order(&self.cursor);
         }
         Ok(place.is_eq())
     }
 
-    fn may_have(&mut self, key: &[u8]) -> bool {
-        let block = self.cursor.skip_blocks_before(key);
-        let Some(block) = self.cursor.source().index().blocks.get(block) else { return false };
+    fn may_have(&mut self, key: &[u8]) -> Result<bool> {
+        let block = self.cursor.skip_blocks_before(key)?;
+        let Some(block) = self.cursor.source().index().blocks.get(block) else { return Ok(false) };
         let filters = self.filters.as_ref().filter(|_| block.shape.has_filter);
-        filters.is_none_or(|all| filter::may_contain(&all[block.filter()], filter::hash(key)))
+        Ok(filters.is_none_or(|all| filter::may_contain(&all[block.filter()], filter::hash(key))))
     }
 }
 

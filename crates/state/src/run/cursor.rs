@@ -1,12 +1,13 @@
 //! A position in a run that reads as little as it can: at a block's first entry the index gives the
-//! key, the keys are read on moving into the block, and the values when one is asked for.
+//! key, the keys are read on moving into the block, and the values when one is asked for. A key that
+//! is too long for the index is read at once.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Error, Result};
 
-use super::index::Index;
+use super::index::{Block, Index, bound_of, is_whole};
 use super::keys::{Key, KeyReader};
 use super::malformed;
 use super::section::Section;
@@ -37,12 +38,11 @@ fn bad_block() -> Error {
 }
 
 impl<S: Source> Cursor<S> {
-    pub fn new(source: S) -> Self {
+    pub fn new(source: S) -> Result<Self> {
         let (index, key) = (source.index().clone(), Key::default());
         let mut cursor =
             Self { source, index, block: 0, is_at_end: true, key, keys: None, values: None };
-        cursor.enter(0);
-        cursor
+        cursor.enter(0).map(|()| cursor)
     }
 
     pub fn source(&self) -> &S {
@@ -86,13 +86,12 @@ impl<S: Source> Cursor<S> {
             self.read_keys()?;
             return self.advance();
         }
-        self.skip_block();
-        Ok(())
+        self.skip_block()
     }
 
     /// Moves back to the first entry.
-    pub fn rewind(&mut self) {
-        self.enter(0);
+    pub fn rewind(&mut self) -> Result<()> {
+        self.enter(0)
     }
 
     #[inline(always)]
@@ -121,7 +120,7 @@ impl<S: Source> Cursor<S> {
 
     /// As [`Self::catch_up`], for a key that is some way ahead.
     pub fn leap(&mut self, key: &[u8]) -> Result<()> {
-        self.skip_blocks_before(key);
+        self.skip_blocks_before(key)?;
         if self.is_before(key) {
             if self.keys.is_none() {
                 self.read_keys()?;
@@ -134,40 +133,73 @@ impl<S: Source> Cursor<S> {
 
     /// Moves forwards to the first block that reaches `key`, without reading it. Returns its number.
     #[inline]
-    pub fn skip_blocks_before(&mut self, key: &[u8]) -> usize {
-        let block = self.index.find(key, self.block);
-        if block != self.block {
-            self.enter(block);
+    pub fn skip_blocks_before(&mut self, key: &[u8]) -> Result<usize> {
+        let mut block = self.index.find(key, self.block);
+        if !is_whole(key) {
+            block = self.find_by_reading(key, block)?;
         }
-        block
+        if block != self.block {
+            self.enter(block)?;
+        }
+        Ok(block)
     }
 
-    /// The current block's number and last key, if the cursor is at its first entry.
+    /// As [`Index::find`], among the blocks whose last keys the index cannot tell from `key`.
+    #[cold]
+    fn find_by_reading(&self, key: &[u8], mut low: usize) -> Result<usize> {
+        let is_alike = |block: &Block| self.index.last_key(block) == bound_of(key);
+        let (mut high, mut stride) = (low + self.index.blocks[low..].partition_point(is_alike), 1);
+        while low < high {
+            // Most keys are near the last one that was looked for.
+            let (probe, mut last) =
+                ((low + stride - 1).min(low + (high - low) / 2), Key::default());
+            let mut keys = self.keys_of(&self.index.blocks[probe], &mut last)?;
+            while !keys.is_at_last() {
+                keys.step(&mut last).ok_or_else(bad_block)?;
+            }
+            match compare(last.get(), key).is_lt() {
+                true => (low, stride) = (probe + 1, (stride * 2).min(high)),
+                false => high = probe,
+            }
+        }
+        Ok(low)
+    }
+
+    /// The current block's number and last key, if the cursor is at its first entry and the index
+    /// has both of its bounds.
     #[inline]
     pub fn whole_block(&self) -> Option<(usize, &[u8])> {
         let is_at_first = self.keys.as_ref().is_none_or(KeyReader::is_at_first);
         let block = self.index.blocks.get(self.block).filter(|_| is_at_first)?;
-        Some((self.block, self.index.last_key(block)))
+        let last = self.index.last_key(block);
+        (is_whole(self.key.get()) && is_whole(last)).then_some((self.block, last))
     }
 
-    pub fn skip_block(&mut self) {
-        self.enter(self.block + 1);
+    pub fn skip_block(&mut self) -> Result<()> {
+        self.enter(self.block + 1)
     }
 
-    fn enter(&mut self, number: usize) {
+    fn enter(&mut self, number: usize) -> Result<()> {
         let block = self.index.blocks.get(number);
         (self.block, self.is_at_end, self.keys, self.values) =
             (number, block.is_none(), None, None);
         self.key.set(block.map_or(&[], |block| self.index.first_key(block)));
+        if is_whole(self.key.get()) { Ok(()) } else { self.read_keys() }
     }
 
     fn read_keys(&mut self) -> Result<()> {
-        let block = &self.index.blocks[self.block];
+        let mut key = std::mem::take(&mut self.key);
+        let keys = self.keys_of(&self.index.blocks[self.block], &mut key);
+        self.key = key;
+        keys.map(|keys| self.keys = Some(keys))
+    }
+
+    /// Reads a block's keys, and puts the first in `key`.
+    fn keys_of(&self, block: &Block, key: &mut Key) -> Result<KeyReader> {
         let offset = block.offset + u64::from(block.shape.values.stored_bytes);
         let bytes = block.shape.keys.unpack(self.source.read(offset, block.shape.keys)?)?;
-        let keys = KeyReader::new(bytes, block.shape.entries as usize, &mut self.key);
-        self.keys = keys.filter(|_| self.key.get() == self.index.first_key(block));
-        self.keys.as_ref().map(drop).ok_or_else(bad_block)
+        let keys = KeyReader::new(bytes, block.shape.entries as usize, key);
+        keys.filter(|_| bound_of(key.get()) == self.index.first_key(block)).ok_or_else(bad_block)
     }
 
     fn read_values(&mut self) -> Result<()> {

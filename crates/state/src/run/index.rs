@@ -1,4 +1,6 @@
 //! A run's table of contents: each block's sizes, checksums and first and last key.
+//!
+//! It is always in memory, so it has only the start of a long key. The rest is in the block.
 
 use std::ops::Range;
 
@@ -10,6 +12,8 @@ use super::section::Section;
 use super::{filter, malformed};
 use crate::order::compare;
 
+/// A first or last key of this length may have been cut.
+const BOUND_BYTES: usize = if cfg!(test) { 12 } else { 256 };
 const LENGTH_BYTES: u64 = 4;
 /// What sealing adds to the filters.
 const SEAL_BYTES: u64 = 5;
@@ -57,6 +61,16 @@ impl Block {
     }
 }
 
+/// A block's first or last key as the index has it.
+pub fn bound_of(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(BOUND_BYTES)]
+}
+
+#[inline]
+pub fn is_whole(bound: &[u8]) -> bool {
+    bound.len() < BOUND_BYTES
+}
+
 #[derive(Default)]
 pub struct Index {
     pub blocks: Vec<Block>,
@@ -69,7 +83,7 @@ pub struct Index {
 
 impl Index {
     pub fn push(&mut self, shape: Shape, first: &[u8], last: &[u8]) {
-        let start = self.bounds.len();
+        let (start, first, last) = (self.bounds.len(), bound_of(first), bound_of(last));
         self.bounds.extend_from_slice(first);
         self.bounds.extend_from_slice(last);
         let bounds = [start, start + first.len(), self.bounds.len()];
@@ -90,9 +104,10 @@ impl Index {
         &self.bounds[block.bounds[1]..block.bounds[2]]
     }
 
-    /// The first block, from the block `from` on, that reaches `key`.
+    /// The first block, from the block `from` on, that reaches `key`, or that may if that is long.
     #[inline]
     pub fn find(&self, key: &[u8], from: usize) -> usize {
+        let key = bound_of(key);
         let is_before = |block: &Block| compare(self.last_key(block), key).is_lt();
         match self.blocks.get(from..).unwrap_or_default() {
             [first, ..] if !is_before(first) => from,
@@ -132,7 +147,8 @@ impl Index {
             let (shape, after) = codec::split::<Shape>(rest)?;
             let (first, after) = split_key(after)?;
             let (last, after) = split_key(after)?;
-            let follows = index.blocks.last().is_none_or(|block| index.last_key(block) < first);
+            let precedes = |last: &[u8]| last < first || last == first && !is_whole(first);
+            let follows = index.blocks.last().is_none_or(|block| precedes(index.last_key(block)));
             let sizes_agree = shape.keys.is_plausible()
                 && shape.values.is_plausible()
                 && (1..=shape.keys.raw_bytes / 2).contains(&shape.entries);

@@ -65,7 +65,7 @@ impl Run {
 
     /// Visits every key with its value, or with `None` for a delete.
     pub fn for_each(&self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) -> Result<()> {
-        let mut cursor = Cursor::new(self.clone());
+        let mut cursor = Cursor::new(self.clone())?;
         while cursor.key().is_some() {
             let (key, value) = cursor.entry()?;
             visit(key, value);
