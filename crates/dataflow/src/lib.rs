@@ -60,7 +60,7 @@ pub use diff::Diff;
 pub(crate) use errors::Errors;
 pub use expiry::Expiry;
 pub use graph::*;
-pub use limits::Limits;
+pub use limits::{Limits, Witness};
 pub use multiset::{Entries, Multiset, RowLayout, add_weights};
 pub use operator::{Context, Need, Operator, Shape};
 pub use owner::{Outcome, Owner, Threads};

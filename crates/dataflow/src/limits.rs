@@ -3,12 +3,13 @@
 //! Work in proportion to a task's input is free, since the epoch's width bounds that. The limits are
 //! on what goes beyond: a slow expression, or a row that becomes many.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::{Budget, Reservation};
+use tidemark_base::{ArrangementId, Budget, Reservation};
 
 /// What a task makes is held about this many times over, until its epoch is staged: as rows, as
 /// letters, as edits and as log entries.
@@ -58,18 +59,33 @@ impl Default for Limits {
     }
 }
 
+/// Keeps a note of the work that is running, where it outlives the process.
+pub trait Witness: Debug + Send + Sync {
+    /// Calls `run`, which does the work for which input would wait in `queue`.
+    fn watch(&self, queue: ArrangementId, run: &mut dyn FnMut());
+}
+
 /// One attempt's use of the limits on one node.
 #[derive(Debug)]
 pub(crate) struct Allowance {
     pub limits: Limits,
+    witness: Option<Arc<dyn Witness>>,
     overruns: AtomicU32,
     reserved: Mutex<Reservation>,
 }
 
 impl Allowance {
-    pub fn new(limits: Limits) -> Arc<Self> {
+    pub fn new(limits: Limits, witness: Option<Arc<dyn Witness>>) -> Arc<Self> {
         let reserved = Mutex::new(limits.memory.charge(0));
-        Arc::new(Self { limits, overruns: AtomicU32::new(0), reserved })
+        Arc::new(Self { limits, witness, overruns: AtomicU32::new(0), reserved })
+    }
+
+    /// Does the work that a queue is for, in sight of the witness if there is one.
+    pub fn watch<T>(&self, queue: ArrangementId, work: impl FnOnce() -> T) -> T {
+        let Some(witness) = &self.witness else { return work() };
+        let (mut work, mut outcome) = (Some(work), None);
+        witness.watch(queue, &mut || outcome = work.take().map(|work| work()));
+        outcome.expect("a witness runs the work once")
     }
 
     pub fn cpu(&self) -> Duration {

@@ -43,6 +43,8 @@ pub(crate) enum Port {
     Behind,
     /// The operators that end a retention, and follow a backlog in some partition.
     Delayed,
+    /// The gates whose work has killed a node. Partition 0 gets them.
+    Fatal,
     // The rest belong to corrections.
     Submissions,
     Intents,

@@ -124,6 +124,10 @@ impl Meter {
         self.free_bytes() + if self.allowance.reserve(wanted) { wanted } else { 0 }
     }
 
+    pub fn allowance(&self) -> &Allowance {
+        &self.allowance
+    }
+
     pub fn allow_stop(&self, can_stop: bool) {
         self.can_stop.set(can_stop);
     }

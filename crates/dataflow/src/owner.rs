@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidemark_base::{
     ArrangementId, Error, Parcel, PartitionId, RelationId, Result, WriteAt, codec as stored,
 };
-use tidemark_catalog::ViewReport;
+use tidemark_catalog::{SUSPENDED, ViewReport};
 use tidemark_state::{Changes, StateRead};
 
 use crate::arrangement::Overlay;
@@ -179,6 +179,12 @@ impl Run {
         store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
         self.clocks = Clocks::set(&self.step, &self.overlay, &mut self.inbox)?;
         let plan = Arc::clone(&self.step.plan);
+        for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
+            for &task in &plan.gates[stored::from_slice(gate)?].delays {
+                self.tally
+                    .suspend(task, SUSPENDED.error("a node has died twice while computing it"));
+            }
+        }
         for (_, charges) in self.inbox.take(Port::Bills.into()).open()? {
             self.tally.charge_reader(&plan, stored::from_slice(charges)?);
         }

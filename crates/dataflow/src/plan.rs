@@ -8,7 +8,7 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 
-use crate::backlog::{GateId, Gates};
+use crate::backlog::{Gate, GateId, Gates, Mode};
 use crate::correct::Site;
 use crate::frame::ExprId;
 use crate::limits::Allowance;
@@ -19,7 +19,7 @@ use crate::retention::Sweep;
 use crate::schedule::Schedule;
 use crate::table::Table;
 use crate::task::{READERS, Task, TaskId, Work};
-use crate::{Context, Expiry, Graph, Limits, RowLayout, VertexId};
+use crate::{Context, Expiry, Graph, Limits, RowLayout, VertexId, Witness};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
 pub(crate) const TABLE_BIT: u64 = 1 << 63;
@@ -236,6 +236,9 @@ pub struct Duties {
     pub limits: Limits,
     /// The last epoch's [`Outcome::queues`](crate::Outcome::queues), of all partitions.
     pub queues: BTreeSet<ArrangementId>,
+    pub witness: Option<Arc<dyn Witness>>,
+    /// The queues whose work has killed this node. It is not done, and its views are suspended.
+    pub fatal: BTreeSet<ArrangementId>,
 }
 
 /// One epoch's work.
@@ -265,7 +268,7 @@ impl Step {
         partitions: u32,
         duties: Duties,
     ) -> Arc<Self> {
-        let allowance = Allowance::new(duties.limits.clone());
+        let allowance = Allowance::new(duties.limits.clone(), duties.witness.clone());
         let backlogs = duties.queues.iter().filter_map(|queue| plan.gates.find(queue)).collect();
         Arc::new(Self {
             plan,
@@ -280,9 +283,17 @@ impl Step {
         })
     }
 
+    pub(crate) fn mode(&self, gate: &Gate) -> Mode {
+        if self.duties.fatal.contains(&gate.queue) { Mode::Paused } else { gate.mode }
+    }
+
     /// Whether some rows of a stream have yet to reach a minimum, maximum or top.
     pub(crate) fn has_stale_extremes(&self, stream: RelationId) -> bool {
-        self.backlogs.iter().any(|&id| self.plan.gates[id].feeds_extremes_of.contains(&stream))
+        let is_stale = |(id, gate): (GateId, &Gate)| {
+            gate.feeds_extremes_of.contains(&stream)
+                && (self.backlogs.contains(&id) || self.mode(gate) == Mode::Paused)
+        };
+        self.plan.gates.iter().enumerate().any(is_stale)
     }
 
     /// How many stages each owner runs. It is at least one.

@@ -91,6 +91,7 @@ impl Reader {
         self.live.finish(desk);
         self.history.into_values().for_each(|lane| lane.finish(desk));
         self.bill.post(&mut self.outbox);
+        post_fatal(&self.step, &mut self.outbox);
         Ok(self.outbox.take_all())
     }
 }
@@ -105,7 +106,15 @@ pub(crate) fn combine_forwarded(step: &Step, inbox: &mut Inbox, outbox: &mut Out
     }
     lane.finish(desk);
     bill.post(outbox);
+    post_fatal(step, outbox);
     Ok(())
+}
+
+/// Names the gates whose work has killed this node.
+fn post_fatal(step: &Step, outbox: &mut Outbox) {
+    for gate in step.duties.fatal.iter().filter_map(|queue| step.plan.gates.find(queue)) {
+        outbox.post(Port::Fatal.into(), PartitionId(0), &[], |it| it.extend(stored::to_vec(&gate)));
+    }
 }
 
 /// Takes a slice of each backlog that this partition has for a reader's task.
@@ -118,7 +127,7 @@ pub(crate) fn work_off_backlogs(
     let plan = &step.plan;
     for (&id, header) in &mut ledger.headers {
         let (gate, task) = (&plan.gates[id], &plan.tasks[plan.gates[id].task]);
-        if task.stage != READERS || gate.mode != Mode::Running {
+        if task.stage != READERS || step.mode(gate) != Mode::Running {
             continue;
         }
         let meter = Meter::for_slice(&step.allowance, ledger.active);
@@ -329,7 +338,7 @@ impl Lane {
 
     /// Whether rows go to a gate's queue however little they would cost.
     fn must_queue(&self, step: &Step, gate: GateId) -> bool {
-        let mode = step.plan.gates[gate].mode;
+        let mode = step.mode(&step.plan.gates[gate]);
         let may_retract = self.deletes || self.entry.is_some();
         self.entry.is_none_or(|entry| entry.gate != gate)
             && (mode == Mode::Paused
@@ -360,7 +369,8 @@ impl Lane {
             let is_due = self.deletes && !step.plan.gates[gate].feeds_extremes_of.is_empty();
             meter.allow_stop(self.may_stop(work, rows) && !is_due);
             let mut raised = Errors::new();
-            let mapped = mapper.map_rows(rows, &mapper.all_columns(), &mut raised, Some(meter));
+            let map = || mapper.map_rows(rows, &mapper.all_columns(), &mut raised, Some(meter));
+            let mapped = step.allowance.watch(step.plan.gates[gate].queue, map);
             if !meter.take_stop() {
                 raised.into_iter().for_each(|(error, weight)| {
                     *self.errors.entry(id).or_default().entry(error).or_default() += weight
@@ -389,7 +399,7 @@ impl Lane {
         let (held, can_stop) = (held.collect(), self.may_stop(work, rows));
         let start = || Combining::new(combine, id, gates, only);
         let held = self.combinings.entry(id).or_insert_with(start).push(
-            std::slice::from_ref(rows),
+            (gates, std::slice::from_ref(rows)),
             held,
             |unit| can_stop && !(deletes && unit.has_extremes),
             meter,

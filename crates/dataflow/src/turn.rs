@@ -143,7 +143,7 @@ impl Tasks<'_> {
         let (mut passage, mut output) =
             (Passage::new(step, overlay, gate, header), Output::default());
         if let Some(flows) = passage.admit(flows, terms, follows_backlog, active)? {
-            let outcome = work(flows, terms, outbox)?;
+            let outcome = step.allowance.watch(gate.queue, || work(flows, terms, outbox))?;
             match (passage.settle(terms, outcome.as_ref().err().cloned())?, outcome) {
                 (Verdict::Kept, Ok(kept)) => output = kept,
                 // No other task that has a gate has state of its own.

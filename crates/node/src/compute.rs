@@ -12,6 +12,7 @@ use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
 
+use crate::crashes::Crashes;
 use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
@@ -28,6 +29,7 @@ pub(crate) struct Dataflow {
     pub replicas: Arc<Replicas>,
     pub plans: Arc<Plans>,
     pub budgets: Budgets,
+    crashes: Arc<Crashes>,
     last_step: tokio::sync::Mutex<Option<(Attempt, Planned)>>,
 }
 
@@ -43,8 +45,9 @@ impl Dataflow {
         replicas: Arc<Replicas>,
         plans: Arc<Plans>,
         budgets: Budgets,
+        crashes: Arc<Crashes>,
     ) -> Self {
-        Self { cluster, replicas, plans, budgets, last_step: Default::default() }
+        Self { cluster, replicas, plans, budgets, crashes, last_step: Default::default() }
     }
 
     /// How many partitions this node owns, and at least one.
@@ -60,6 +63,7 @@ impl Dataflow {
         let previous = self.cluster.catalog_at(job.previous.catalog).await?;
         let catalog = self.cluster.catalog_at(job.open.catalog).await?;
         let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
+        let crashes = self.crashes.clone();
         let limits = Limits::within(self.budgets.changes.clone(), self.owned(&job));
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
@@ -75,6 +79,8 @@ impl Dataflow {
                 slice: job.open.slice,
                 isolates_bugs: failed >= BUGS_ISOLATED_AFTER,
                 limits,
+                witness: (failed > 0).then(|| crashes.witness(job.open.epoch)),
+                fatal: crashes.fatal(job.open.epoch),
                 queues: job.queues.clone(),
             };
             let step = Step::new(

@@ -10,6 +10,7 @@ pub mod backup;
 mod changes;
 mod compute;
 mod corrections;
+mod crashes;
 mod cutoff;
 mod definitions;
 mod fences;
@@ -109,6 +110,7 @@ pub struct Node {
     net: Net,
     exchange: Exchange,
     budgets: Budgets,
+    crashes: Arc<crashes::Crashes>,
     scratch_dir: PathBuf,
     replicas: Arc<Replicas>,
     plans: Arc<Plans>,
@@ -150,6 +152,7 @@ impl Node {
             exchange: Exchange::start(net.clone(), Limits::for_memory(memory_bytes)),
             replicas: Arc::new(Replicas::new(dir.join("replicas"), &budgets)),
             budgets,
+            crashes: crashes::Crashes::open(&dir)?,
             scratch_dir,
             plans: Arc::default(),
             tokens: Tokens::new(),
@@ -196,8 +199,13 @@ impl Node {
         let cluster = Cluster::join(config).await.unwrap_or_else(|error| env::halt(error));
         self.cluster.get_or_init(|| cluster.clone());
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
-        let dataflow =
-            Dataflow::new(cluster.clone(), replicas.clone(), self.plans.clone(), budgets);
+        let dataflow = Dataflow::new(
+            cluster.clone(),
+            replicas.clone(),
+            self.plans.clone(),
+            budgets,
+            self.crashes.clone(),
+        );
         let dataflow = Arc::new(dataflow);
         self.participant.get_or_init(|| {
             tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone())

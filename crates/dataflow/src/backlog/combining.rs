@@ -39,7 +39,7 @@ impl Combining {
     /// those that are `held`, and those that the meter stopped. It stops only those that `may_wait`.
     pub fn push(
         &mut self,
-        batches: &[Batch],
+        (gates, batches): (&Gates, &[Batch]),
         mut held: BTreeSet<GateId>,
         may_wait: impl Fn(&Unit) -> bool,
         meter: &Meter,
@@ -52,12 +52,10 @@ impl Combining {
             .map(|rows| Frame::new(program, &rows.columns, rows.len()).metered(Some(meter)))
             .collect();
         for &expr in &combine.costly {
-            if self.users(expr, &held).next().is_none() {
-                continue;
-            }
+            let Some((first, _)) = self.users(expr, &held).next() else { continue };
             meter.allow_stop(self.users(expr, &held).all(|(_, unit)| may_wait(unit)));
             let mut stops = frames.iter().map(|frame| (frame.whole(expr), meter.take_stop()).1);
-            if stops.any(|is_stopped| is_stopped) {
+            if meter.allowance().watch(gates[first].queue, || stops.any(|is_stopped| is_stopped)) {
                 held.extend(self.users(expr, &held).map(|(id, _)| id).collect::<Vec<_>>());
             }
         }
@@ -127,13 +125,14 @@ pub(crate) fn combine_at_owner(
     let mut run = |rows: &Batch, only, held, can_stop: bool, meter: &Meter| {
         let mut combining = Combining::new(combine, task, gates, only);
         let batches: Vec<_> = rows.split(BATCH_ROWS).collect();
-        let held = combining.push(&batches, held, |_| can_stop, meter, outbox);
+        let held = combining.push((gates, &batches), held, |_| can_stop, meter, outbox);
         combining.finish(outbox);
         held
     };
     if let Some(rows) = rows {
         meter.earn(rows);
-        for id in run(rows, None, behind.clone(), true, meter) {
+        let paused = gates.of(task).filter(|&id| step.mode(&gates[id]) == Mode::Paused);
+        for id in run(rows, None, paused.chain(behind.clone()).collect(), true, meter) {
             let mut queued = Queued::default();
             gates[id].layouts[0].encode(0, rows, &mut queued);
             let header = headers.entry(id).or_insert_with(|| Header::overrun(step.now, rows.len()));
@@ -142,7 +141,7 @@ pub(crate) fn combine_at_owner(
     }
     let mut meters = Vec::new();
     for (&id, header) in headers.iter_mut().filter(|(id, _)| behind.contains(id)) {
-        if gates[id].mode != Mode::Running {
+        if step.mode(&gates[id]) != Mode::Running {
             continue;
         }
         let meter = Meter::for_slice(&step.allowance, active);

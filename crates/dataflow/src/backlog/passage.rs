@@ -69,7 +69,7 @@ impl<'a> Passage<'a> {
     ) -> Result<Option<Flows>> {
         let Self { step, overlay, gate, .. } = *self;
         let must_wait = gate.is_strict && follows_backlog;
-        if self.header.is_none() && gate.mode != Mode::Paused && !must_wait {
+        if self.header.is_none() && step.mode(gate) != Mode::Paused && !must_wait {
             flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
             terms.meter.allow_stop(true);
             self.given = Some(Given::New(flows.clone()));
@@ -82,7 +82,7 @@ impl<'a> Passage<'a> {
         header.enqueue(overlay, gate, &queued)?;
         terms.previous_now = header.ran_at;
         let given = match &header.started {
-            _ if gate.mode != Mode::Running => return Ok(None),
+            _ if step.mode(gate) != Mode::Running => return Ok(None),
             Some(Started { now, bookmark, rows }) => {
                 (terms.now, terms.bookmark) = (*now, Some(bookmark.clone()));
                 let queue = overlay.arrangement(started_rows(gate));

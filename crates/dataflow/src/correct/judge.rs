@@ -129,11 +129,14 @@ impl Corrections {
     fn load_watches(&mut self, step: &Step, overlay: &mut Overlay) -> Result<()> {
         let stored = overlay.arrangement(WATCHES);
         let watches = watch::read(|ranges, visit| stored.scan(ranges, visit), KeyRange::all())?;
+        let mut stale = BTreeMap::new();
+        let mut is_stale =
+            |stream| *stale.entry(stream).or_insert_with(|| step.has_stale_extremes(stream));
         for (id, group, watch) in watches {
             match step.plan.sites()?.get(&group.0) {
                 _ if watch.until < step.now => self.edits.delete(&watch::key_of(id, &group)),
                 // The rescan has seen rows that would be noted as added once more.
-                Some(site) if site.paths.iter().any(|it| step.has_stale_extremes(it.stream.id)) => {
+                Some(site) if site.paths.iter().any(|it| is_stale(it.stream.id)) => {
                     self.edits.delete(&watch::key_of(id, &group))
                 }
                 Some(site) => {

@@ -1,9 +1,12 @@
 //! Views that are suspended, or take a change in slices, while the others go on.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tidemark_base::ArrangementId;
 use tidemark_catalog::{Change, Op};
-use tidemark_dataflow::Limits;
+use tidemark_dataflow::{Limits, Witness};
 
 use crate::cases::{after_epoch, append, put, world_with};
 use crate::halvard::time;
@@ -42,7 +45,7 @@ fn views_of_many_shapes_are_right_whenever_they_have_caught_up() {
     for seed in crate::seeds(1) {
         let mut world = shapes::with_views(seed);
         world.engine.is_strained = true;
-        let mut were_behind = std::collections::BTreeSet::new();
+        let mut were_behind = BTreeSet::new();
         for _ in 0..2 {
             for _ in 0..6 {
                 shapes::epoch(&mut world);
@@ -93,7 +96,7 @@ fn a_changed_row_that_moves_many_stored_groups_does_so_while_more_come() {
         assert_eq!([after_epoch(&mut world, "v"), world.show("by_row")], ["2", BEHIND]);
     }
     let text = world.engine.planner.explain(&world.engine.catalog, world.engine.id("by_row"));
-    assert!(text.as_ref().unwrap().to_lowercase().contains("rollup"), "{text:?}");
+    assert!(text.as_ref().unwrap().contains("Join and aggregate"), "{text:?}");
     work_off(&mut world, ("v", "2"));
 }
 
@@ -241,5 +244,47 @@ fn rows_that_expire_in_a_view_while_it_is_held_up_still_reach_its_readers() {
         world.engine.limits = Limits::default();
         world.engine.catch_up();
         assert_eq!(world.show("total"), "200", "{held}");
+    }
+}
+
+#[derive(Debug, Default)]
+struct Seen(Mutex<BTreeSet<ArrangementId>>);
+
+impl Witness for Seen {
+    fn watch(&self, queue: ArrangementId, run: &mut dyn FnMut()) {
+        self.0.lock().unwrap().insert(queue);
+        run();
+    }
+}
+
+#[test]
+fn work_that_has_killed_its_node_is_set_aside_with_its_state() {
+    let mut world = world_with(&[
+        ("mapped", "SELECT s.n + 1 AS n, f FROM s LEFT JOIN t ON k = id"),
+        ("summed", "SELECT sum(n + 1) AS n FROM s"),
+        ("keyed", "SELECT sum(n + 1) AS n FROM t"),
+    ]);
+    world.engine.shares_cohort = false;
+    world.create_view("v", "SELECT count(*) AS n FROM s");
+    let mut rounds = 1..;
+    let mut write = |world: &mut World| {
+        let round = rounds.next().unwrap();
+        append(world, [(1, round)]);
+        put(world, 1, Some(round), round.into());
+        let seen = Arc::new(Seen::default());
+        world.engine.witness = Some(seen.clone());
+        world.engine.commit(SECOND);
+        (round.to_string(), seen.0.lock().unwrap().clone())
+    };
+    let (_, all) = write(&mut world);
+    assert!(all.len() > 8, "{all:?}");
+    for queue in all {
+        world.engine.fatal = [queue].into();
+        let (rows, seen) = write(&mut world);
+        assert!(!seen.contains(&queue));
+        let suspended = ["mapped", "summed", "keyed", "v"].map(|view| world.show(view) == "53400");
+        assert_eq!(suspended.iter().filter(|it| **it).count(), 1, "{suspended:?}");
+        assert!(suspended[3] || world.show("v") == rows);
+        world.catch_up_and_check();
     }
 }

@@ -10,7 +10,7 @@ use tidemark_base::{
     Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, SUSPENDED, Slice};
-use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Plan, Reader, Step, Threads};
+use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Plan, Reader, Step, Threads, Witness};
 use tidemark_sql::Zone;
 use tidemark_state::{MemoryState, StateRead};
 use tidemark_views::Planner;
@@ -25,6 +25,9 @@ pub struct Engine {
     /// The zone of the session that creates views.
     pub zone: Zone,
     pub limits: Limits,
+    pub witness: Option<Arc<dyn Witness>>,
+    /// The queues whose work the next epoch takes to have killed its node.
+    pub fatal: BTreeSet<ArrangementId>,
     /// Whether some epochs have next to no room or time, and views are suspended now and then.
     pub is_strained: bool,
     /// The views that the last epoch left with a backlog, and its rows.
@@ -82,6 +85,8 @@ impl Engine {
             shares_cohort: true,
             zone: Zone::UTC,
             limits: Limits::default(),
+            witness: None,
+            fatal: BTreeSet::new(),
             is_strained: false,
             backlogs: BTreeMap::new(),
             queues: BTreeSet::new(),
@@ -191,7 +196,8 @@ impl Engine {
     pub fn commit(&mut self, elapsed: Duration) {
         let limits = if self.is_strained { self.strain() } else { self.limits.clone() };
         let (slice, queues) = (self.next_slice(), std::mem::take(&mut self.queues));
-        let duties = Duties { slice, limits, queues, ..Duties::default() };
+        let (witness, fatal) = (self.witness.clone(), std::mem::take(&mut self.fatal));
+        let duties = Duties { slice, limits, queues, witness, fatal, ..Duties::default() };
         let plan = self.planner.plan(&self.catalog).unwrap();
         let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let (then, partitions) = (self.now, self.partitions.len() as u32);
