@@ -29,6 +29,7 @@ mod frame;
 mod graph;
 mod grouper;
 mod import;
+mod lane;
 mod limits;
 mod lower;
 mod mail;

@@ -11,6 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, Reservation};
 
+/// What a row takes in memory besides its values.
+pub(crate) const ROW_OVERHEAD_BYTES: usize = 32;
 /// What a task makes is held about this many times over, until its epoch is staged: as rows, as
 /// letters, as edits and as log entries.
 const COPIES: usize = 8;
@@ -31,6 +33,8 @@ pub struct Limits {
     /// How much more it may make, if `memory` has room.
     pub bytes: usize,
     pub memory: Budget,
+    /// How much of one vertex's rows a reader's thread sends as they are. Only a huge write has more.
+    pub spool_bytes: usize,
     /// A task whose one backlog has made this much in one partition suspends its views.
     pub runaway_bytes: u64,
 }
@@ -46,6 +50,7 @@ impl Limits {
             free_growth: 4,
             bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 2 / partitions.max(1)),
             memory,
+            spool_bytes: 48 << 20,
             runaway_bytes: 16 << 30,
         }
     }

@@ -421,7 +421,8 @@ impl<'a> Lowering<'a> {
         {
             return known.2;
         }
-        let send = self.push(Work::Send(Sender::Rows(need.clone())), vec![input], false);
+        let sent = if self.plan.tasks[input].stage == READERS { self.spool(input) } else { input };
+        let send = self.push(Work::Send(Sender::Rows(need.clone())), vec![sent], false);
         let receive = self.push(Work::Receive, vec![send], true);
         self.plan.tasks[receive].types = self.plan.tasks[input].types.clone();
         if let Need::By(columns) = &need {
@@ -429,6 +430,21 @@ impl<'a> Lowering<'a> {
         }
         self.exchanges.push((input, need, receive));
         receive
+    }
+
+    /// The one task through which the rows of a reader's vertex are sent, wherever they are needed.
+    fn spool(&mut self, input: TaskId) -> TaskId {
+        let is_spool = |task: &Task| matches!(task.work, Work::Spool) && task.inputs == [input];
+        if let Some(known) = self.plan.tasks.iter().rposition(is_spool) {
+            return known;
+        }
+        let vertex =
+            self.tasks.iter().find(|(_, task)| **task == input).expect("it is a vertex's").0;
+        let layout = Layout::whole(self.plan.tasks[input].types.clone());
+        let (name, layouts) = (Name::Spool(*vertex), vec![Layout { is_chunked: true, ..layout }]);
+        let task = self.push(Work::Spool, vec![input], false);
+        self.plan.gates.push(Gate::new(self.graph.cohort, name, task, layouts));
+        task
     }
 
     /// Lowers all the live aggregates and tops over one input.

@@ -287,10 +287,10 @@ impl Step {
         if self.duties.fatal.contains(&gate.queue) { Mode::Paused } else { gate.mode }
     }
 
-    /// Whether some rows of a stream have yet to reach a minimum, maximum or top.
-    pub(crate) fn has_stale_extremes(&self, stream: RelationId) -> bool {
+    /// Whether rows of a stream wait where a correction cannot be judged or cannot follow them.
+    pub(crate) fn holds_corrections(&self, stream: RelationId) -> bool {
         let is_stale = |(id, gate): (GateId, &Gate)| {
-            gate.feeds_extremes_of.contains(&stream)
+            gate.holds_corrections_of.contains(&stream)
                 && (self.backlogs.contains(&id) || self.mode(gate) == Mode::Paused)
         };
         self.plan.gates.iter().enumerate().any(is_stale)

@@ -72,6 +72,8 @@ pub(crate) enum Work {
         is_imported: bool,
     },
     Union,
+    /// Passes on rows that a reader sends as they are, unless they are too many for one epoch.
+    Spool,
     Send(Sender),
     /// Takes the rows of a [`Sender::Rows`].
     Receive,

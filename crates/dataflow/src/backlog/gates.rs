@@ -16,7 +16,7 @@ pub(crate) type GateId = usize;
 
 /// Sets a cohort's queues apart from its vertices' arrangements.
 const QUEUE_BIT: u64 = 1 << 31;
-const KIND_SHIFT: u32 = 29;
+const KIND_SHIFT: u32 = 28;
 
 /// What names a queue within its cohort, in every plan.
 #[derive(Clone, Copy)]
@@ -27,6 +27,8 @@ pub(crate) enum Name {
     /// A rollup's is for the changes of its dimension, which its siblings share.
     Vertex(VertexId),
     Unit(usize),
+    /// The rows of a reader's vertex that are sent as they are.
+    Spool(VertexId),
 }
 
 impl Name {
@@ -36,6 +38,7 @@ impl Name {
             Self::View(id) => (1, id.0.into()),
             Self::Vertex(id) => (2, id.0 as u64),
             Self::Unit(number) => (3, number as u64),
+            Self::Spool(id) => (4, id.0 as u64),
         };
         let offset = number * u64::from(Context::ARRANGEMENTS);
         assert!(offset < 1 << KIND_SHIFT, "a queue's number is out of range");
@@ -66,8 +69,9 @@ pub(crate) struct Gate {
     /// The task has work when `now()` moves.
     pub follows_clock: bool,
     pub mode: Mode,
-    /// The streams whose rows pass it on their way to a minimum, maximum or top.
-    pub feeds_extremes_of: Vec<RelationId>,
+    /// The streams whose corrections wait while it has a backlog: because their rows are on their way
+    /// to a minimum, maximum or top, or because a retraction would not meet its row in the queue.
+    pub holds_corrections_of: Vec<RelationId>,
 }
 
 impl Gate {
@@ -81,7 +85,7 @@ impl Gate {
             is_strict: false,
             follows_clock: false,
             mode: Mode::Running,
-            feeds_extremes_of: Vec::new(),
+            holds_corrections_of: Vec::new(),
         }
     }
 }
@@ -142,19 +146,24 @@ impl Gates {
         let feeds_extremes = feeders_of_extremes(tasks);
         for gate in &mut self.all {
             let is_at_readers = tasks[gate.task].stage == READERS;
-            if gate.mode == Mode::Running && !gate.delays.iter().any(|it| wanted.contains(it)) {
+            // It only passes its rows on to other gates.
+            let is_exempt = matches!(tasks[gate.task].work, Work::Spool);
+            if gate.mode == Mode::Running
+                && !is_exempt
+                && !gate.delays.iter().any(|it| wanted.contains(it))
+            {
                 let coasts = is_at_readers || gate.unit.is_some() || timed.contains(&gate.task);
                 gate.mode = if coasts { Mode::Coasting } else { Mode::Paused };
             }
             let feeds = match (&gate.unit, &tasks[gate.task].work) {
                 (Some(unit), _) => unit.has_extremes,
-                // Its rows may be of several widths, so a retraction may not meet its row.
-                (None, Work::Stream(_)) => true,
+                // Their rows wait in several widths, or in chunks.
+                (None, Work::Stream(_) | Work::Spool) => true,
                 (None, _) => feeds_extremes[gate.task],
             };
             let streams =
                 routes.iter().filter(|(_, route)| route.binary_search(&gate.task).is_ok());
-            gate.feeds_extremes_of = streams.filter(|_| feeds).map(|(id, _)| *id).collect();
+            gate.holds_corrections_of = streams.filter(|_| feeds).map(|(id, _)| *id).collect();
         }
     }
 }

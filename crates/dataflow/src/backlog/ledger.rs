@@ -23,6 +23,8 @@ const CAUTIOUS_SLICE_ROWS: u64 = 64;
 const TARGET_LOAD: f64 = 0.7;
 const SHRINK: u64 = 8;
 const MAX_GROWTH: f64 = 16.0;
+/// The narrow rows of a chunk take about this many times its size once they are read.
+const CHUNK_GROWTH: usize = 4;
 
 /// One gate's backlog in one partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +79,8 @@ impl Header {
 
     /// The next slice. The meter may stop it unless it is one group.
     pub fn slice(&self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
-        let bytes = meter.room_for_slice(self.waiting.memory_bytes());
+        let growth = if gate.layouts[0].is_chunked { CHUNK_GROWTH } else { 1 };
+        let bytes = meter.room_for_slice(self.waiting.memory_bytes() * growth) / growth;
         let queue = overlay.arrangement(gate.queue);
         let slice = self.waiting.read(&queue, &self.cursor, self.slice_rows, bytes)?;
         meter.allow_stop(slice.groups > 1);

@@ -21,7 +21,8 @@
 //!    A *strict* task, which relies on such keys, only queues until all that it follows has caught up.
 //! 3. A retraction at a reader joins the queue if its row may still be in there.
 //! 4. No row of a view expires for the views that read it while changes to it wait ([`Clocks`]).
-//! 5. A correction is judged against current extremes: it waits while their gates have a backlog.
+//! 5. A correction is judged against current extremes: it waits while their gates have a backlog. It
+//!    also waits for the queues that do not cancel single rows.
 
 mod clocks;
 mod combining;

@@ -2,6 +2,9 @@
 //!
 //! An entry is `input | group | row -> weight`. A long row is in the value instead, after the weight,
 //! and its digest in the key. The rows of one *group* are never split between two slices.
+//!
+//! Rows that wait only because they are so many are kept in *chunks*, each of which is stored as one
+//! long row. That costs a fraction of sorting them.
 
 use arrow::array::new_null_array;
 use arrow::datatypes::DataType;
@@ -10,14 +13,13 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next, RunBuilder};
 
+use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
 
 const LONGEST_KEY_ROW_BYTES: usize = 128;
 /// Set in a key's first byte if a group follows.
 const GROUPED: u8 = 0x80;
-/// What a row takes in memory besides its values.
-const ROW_OVERHEAD_BYTES: usize = 32;
 
 /// How the rows of one input of a task are queued.
 #[derive(Clone, Debug)]
@@ -27,6 +29,7 @@ pub(crate) struct Layout {
     pub kept: Vec<usize>,
     /// The columns that make a group. Without them each row is one.
     pub group: Option<Vec<usize>>,
+    pub is_chunked: bool,
 }
 
 /// Some entries of a queue.
@@ -56,12 +59,24 @@ pub(crate) struct Slice {
 
 impl Layout {
     pub fn whole(types: Vec<DataType>) -> Self {
-        Self { kept: (0..types.len()).collect(), types, group: None }
+        Self { kept: (0..types.len()).collect(), types, group: None, is_chunked: false }
     }
 
     pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {
         let groups = self.group.as_ref().map(|it| codec::encode_keys(&rows.select(it), rows.len()));
         let values = codec::encode_values(&rows.select(&self.kept), rows.len());
+        if self.is_chunked {
+            let mut chunk = Vec::with_capacity(values.size_bytes() + 3 * rows.len());
+            for (row, &weight) in values.iter().zip(&rows.weights) {
+                codec::put_varint(&mut chunk, weight);
+                codec::put_bytes(&mut chunk, row);
+            }
+            return queued.push(
+                &[&[input as u8], digest(&SHA256, &chunk).as_ref()].concat(),
+                &chunk,
+                1,
+            );
+        }
         for (index, row) in values.iter().enumerate() {
             let is_long = row.len() > LONGEST_KEY_ROW_BYTES;
             queued.keys.push_with(|key| {
@@ -96,10 +111,15 @@ impl Layout {
 
     pub fn decode(&self, input: usize, queued: &Queued) -> Result<Batch> {
         let (mut rows, mut weights) = (Vec::new(), Vec::new());
-        for (key, long_row, weight) in queued.iter() {
-            if key.first().is_some_and(|first| usize::from(first & !GROUPED) == input) {
+        let is_own = |key: &[u8]| key.first().is_some_and(|it| usize::from(it & !GROUPED) == input);
+        for (key, mut long_row, weight) in queued.iter().filter(|entry| is_own(entry.0)) {
+            if !self.is_chunked {
                 rows.push(if long_row.is_empty() { split(key)?.1 } else { long_row });
                 weights.push(weight);
+            }
+            while self.is_chunked && !long_row.is_empty() {
+                weights.push(weight * codec::take_varint(&mut long_row)?);
+                rows.push(codec::take_bytes(&mut long_row)?);
             }
         }
         let types: Vec<_> = self.kept.iter().map(|&column| self.types[column].clone()).collect();

@@ -131,7 +131,7 @@ impl Corrections {
         let watches = watch::read(|ranges, visit| stored.scan(ranges, visit), KeyRange::all())?;
         let mut stale = BTreeMap::new();
         let mut is_stale =
-            |stream| *stale.entry(stream).or_insert_with(|| step.has_stale_extremes(stream));
+            |stream| *stale.entry(stream).or_insert_with(|| step.holds_corrections(stream));
         for (id, group, watch) in watches {
             match step.plan.sites()?.get(&group.0) {
                 _ if watch.until < step.now => self.edits.delete(&watch::key_of(id, &group)),

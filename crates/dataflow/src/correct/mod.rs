@@ -135,7 +135,7 @@ impl Correction<'_> {
         let Self { step, at, note, .. } = *self;
         let mut outbox = Outbox::new(step.partitions);
         let is_late = step.now > note.deadline || step.now.since(note.read_at) > LONGEST_CORRECTION;
-        let is_early = note.claims.keys().any(|stream| step.has_stale_extremes(*stream));
+        let is_early = note.claims.keys().any(|stream| step.holds_corrections(*stream));
         let objection = match objection {
             _ if is_late => Some(Objection::Conflict),
             None if is_early => Some(Objection::NotNow),

@@ -20,10 +20,9 @@ pub use top_n::TopN;
 pub use unexpired::Unexpired;
 pub use window::Window;
 
+use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::{Batch, Context, Operator, Rows, Scalar, take_rows};
 
-/// What a stored row takes in memory once it is read, besides its entry.
-const ROW_OVERHEAD_BYTES: usize = 32;
 /// Rows that are only read are held far fewer times than those that are passed on.
 const READ_BYTES_PER_MADE: usize = 4;
 

@@ -179,6 +179,19 @@ fn a_union_of_many_copies_takes_its_rows_in_slices() {
 }
 
 #[test]
+fn a_huge_write_reaches_a_view_of_its_rows_in_slices() {
+    let mut world = with_little_room(&[
+        ("rows", "SELECT n FROM s WHERE k > 0"),
+        ("v", "SELECT count(*) AS n FROM s"),
+    ]);
+    world.engine.limits.spool_bytes = ROOM_BYTES;
+    // Some of its chunks are the same.
+    append(&mut world, (0..40_960).map(|n| (1, n % 4096)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("rows")], ["40960", BEHIND]);
+    work_off(&mut world, ("v", "40960"));
+}
+
+#[test]
 fn a_row_that_is_deleted_while_it_waits_is_never_evaluated() {
     let mut world = world_with(&[
         ("rows", "SELECT n + 1 AS n FROM s"),

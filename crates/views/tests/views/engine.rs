@@ -165,11 +165,12 @@ impl Engine {
             }
         }
         let (usual, free_bytes) = (self.limits.clone(), self.random.usize(..2000));
-        match self.random.u8(..6) {
+        match self.random.u8(..7) {
             0 => Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..usual },
             1 | 2 => {
                 Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, bytes: 0, ..usual }
             }
+            3 => Limits { spool_bytes: free_bytes / 4, ..usual },
             _ => usual,
         }
     }
