@@ -13,7 +13,7 @@ use crate::correct::Corrections;
 use crate::order::Order;
 
 const CHUNK_ENTRIES: usize = 4096;
-const CHUNK_BYTES: usize = 4 << 20;
+pub(crate) const CHUNK_BYTES: usize = 4 << 20;
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -281,7 +281,8 @@ pub(crate) fn scan_chunks(
         chunk.keys.push(key);
         chunk.values.push(value);
         chunk.ranges.push(range as u32);
-        if chunk.ranges.len() == CHUNK_ENTRIES || chunk.values.size_bytes() >= CHUNK_BYTES {
+        let bytes = chunk.keys.size_bytes() + chunk.values.size_bytes();
+        if chunk.ranges.len() == CHUNK_ENTRIES || bytes >= CHUNK_BYTES {
             wants_more = take(std::mem::take(&mut chunk));
         }
         if wants_more == Ok(true) { Next::Continue } else { Next::Stop }

@@ -13,7 +13,7 @@ use tidemark_sql::batch::batch_of;
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::{Groups, Schema};
-use crate::arrangement::{Chunk, scan_chunks};
+use crate::arrangement::{CHUNK_BYTES, Chunk, scan_chunks};
 use crate::map::Mapper;
 use crate::table::Table;
 use crate::task::{BATCH_ROWS, Flow};
@@ -156,6 +156,8 @@ impl Read {
         scan_chunks(
             |visit| state.scan(self.stored.state, &self.ranges, visit),
             |chunk| {
+                let entries = chunk.keys.iter().zip(chunk.values.iter());
+                let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
                 let mut errors = Errors::new();
                 let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
                 if let Some((error, _)) = errors.pop_first() {
@@ -173,7 +175,8 @@ impl Read {
                     .iter()
                     .zip(0..)
                     .flat_map(|(&weight, row)| (0..weight).map(move |_| row));
-                for copies in &copies.chunks(BATCH_ROWS) {
+                let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
+                for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
                     if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
                         return Ok(false);
                     }

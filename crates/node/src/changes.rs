@@ -221,7 +221,7 @@ impl Node {
         let compared = compute_off_thread(move || {
             let (mut keys, mut next) = (ByteRows::default(), None);
             let mut take = |key: &[u8]| {
-                match keys.len() < KEYS_AT_ONCE {
+                match keys.len() < KEYS_AT_ONCE && keys.size_bytes() < PAGE_BYTES {
                     true => keys.push(key),
                     false => next = Some(key.to_vec()),
                 }

@@ -137,7 +137,8 @@ fn a_slow_call_delays_its_view_and_not_one_that_shares_its_groups() {
     world.commit_and_check(SECOND);
     let text = world.engine.planner.explain(&world.engine.catalog, world.engine.id("v")).unwrap();
     assert!(text.contains("shared with 1 view"), "{text}");
-    world.engine.limits = without_time();
+    // Text is evaluated a few rows at a time, so that only its first rows get through.
+    world.engine.limits = Limits { cpu: Duration::from_nanos(100), ..without_time() };
     append(&mut world, (0..200).map(|n| (2, n)));
     assert_eq!([after_epoch(&mut world, "v"), world.show("slow")], ["1 1, 2 200", BEHIND]);
     work_off(&mut world, ("v", "1 1, 2 200"));

@@ -317,7 +317,11 @@ impl Engine {
         self.rejected.extend(outcome.rejected);
         self.costs.change_bytes += outcome.changes.encoded_bytes();
         Arc::make_mut(&mut self.partitions[partition].1).apply(&outcome.changes);
-        self.errors.extend(outcome.errors);
+        for (view, error) in outcome.errors {
+            if self.errors.get(&view).is_none_or(|known| known.code != SUSPENDED) {
+                self.errors.insert(view, error);
+            }
+        }
         self.queues.extend(outcome.queues);
         for report in outcome.views {
             let count = self.counts.entry((report.cohort, report.id)).or_default();
