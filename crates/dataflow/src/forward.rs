@@ -59,6 +59,9 @@ impl<'a> Needs<'a> {
         let (mut reads, mut combines) = (BTreeSet::new(), Vec::new());
         for (id, task) in route.iter().map(|&id| (id, &plan.tasks[id])) {
             match &task.work {
+                _ if task.cohort.is_some_and(|it| plan.unplanned.contains_key(&it)) => {
+                    reads.extend(0..types.len())
+                }
                 _ if !task.inputs.iter().any(is_stream) => {}
                 Work::Map(mapper) => reads.extend(&mapper.reads),
                 // Such a combine has no other input, so it is over this stream.

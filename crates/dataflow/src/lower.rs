@@ -4,6 +4,8 @@
 //! A task runs in the stage of its latest input, or one later if that input's letters may come from
 //! another partition. Vertices that no live view needs get no task.
 
+mod gates;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -23,8 +25,7 @@ use crate::retention::{Lifetime, Sweep, lifetimes};
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::top::Ranking;
 use crate::{
-    Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col, columns_of,
-    position_of,
+    Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col, position_of,
 };
 
 /// Sets views' sites apart from vertices'.
@@ -102,7 +103,7 @@ pub(crate) struct Lowering<'a> {
     readers: Vec<((TaskId, ExprId), Consumers)>,
     /// The task that ends each view.
     ends: BTreeMap<RelationId, TaskId>,
-    /// The gates of streams, and those of units with their readers. They are completed last.
+    /// The gates of sources, and those of units with their readers. They are completed last.
     sources: BTreeMap<RelationId, Gate>,
     units: Vec<(Gate, Consumers)>,
 }
@@ -209,47 +210,6 @@ impl<'a> Lowering<'a> {
         }
         self.sources.into_values().for_each(|gate| self.plan.gates.push(gate));
         self.plan
-    }
-
-    /// Gives a vertex's task a gate, if rows can wait for it.
-    fn add_gate(&mut self, id: VertexId, task: TaskId) {
-        let whole = |input: &VertexId| Layout::whole(self.graph.rows(*input).types.clone());
-        let mut gate = Gate::new(self.graph.cohort, Name::Vertex(id), task, Vec::new());
-        match (self.graph.vertex(id), &self.plan.tasks[task].work) {
-            (Vertex::Map { input, .. }, Work::Map(mapper)) => {
-                gate.layouts.push(Layout { kept: mapper.reads.clone(), ..whole(input) });
-            }
-            (Vertex::Arrange { input, keys, is_unique, .. }, _) => {
-                gate.layouts
-                    .push(Layout { group: is_unique.then(|| keys.clone()), ..whole(input) });
-                gate.is_strict = *is_unique;
-            }
-            // One that ends a retention must see each change when it comes.
-            (Vertex::Operator { inputs, operator }, _) if operator.lifetime().is_none() => {
-                let layout =
-                    |(at, input)| Layout { group: operator.indivisible_by(at), ..whole(input) };
-                gate.layouts = inputs.iter().enumerate().map(layout).collect();
-                (gate.is_strict, gate.follows_clock) = (true, operator.follows_clock());
-            }
-            _ => return,
-        }
-        self.plan.gates.push(gate);
-    }
-
-    /// A task whose flow is a stream's rows, with the columns that `stream` has.
-    fn stream(&mut self, stream: &Relation) -> TaskId {
-        // A route's first task has all of the stream's columns, and a view may know fewer.
-        let (first, columns) = (self.plan.tasks.len(), &self.catalog.relations[&stream.id].columns);
-        let types: Vec<_> = columns.iter().map(|it| it.data_type.arrow()).collect();
-        if columns.len() > stream.columns.len() {
-            let whole = self.push(Work::Stream(stream.id), Vec::new(), false);
-            self.plan.tasks[whole].types.clone_from(&types);
-        }
-        let task = self.push(Work::Stream(stream.id), Vec::new(), false);
-        let (name, layouts) = (Name::Source(stream.id), vec![Layout::whole(types)]);
-        let gate = Gate::new(self.graph.cohort, name, first, layouts);
-        self.sources.entry(stream.id).or_insert(gate).delays.push(task);
-        task
     }
 
     fn live(&self) -> impl Iterator<Item = (VertexId, &'a Vertex)> {
@@ -380,6 +340,7 @@ impl<'a> Lowering<'a> {
         let placed_by = self.placed_by(source).filter(|_| !rewired.into_iter().any(|it| *it == id));
         // A view of the same cohort has no rows from before.
         let work = if is_own { Work::Union } else { Work::Import(stored) };
+        let source = if is_own { source } else { self.changes_of(id, source) };
         Ok((self.push(work, vec![source], false), placed_by))
     }
 
@@ -430,21 +391,6 @@ impl<'a> Lowering<'a> {
         }
         self.exchanges.push((input, need, receive));
         receive
-    }
-
-    /// The one task through which the rows of a reader's vertex are sent, wherever they are needed.
-    fn spool(&mut self, input: TaskId) -> TaskId {
-        let is_spool = |task: &Task| matches!(task.work, Work::Spool) && task.inputs == [input];
-        if let Some(known) = self.plan.tasks.iter().rposition(is_spool) {
-            return known;
-        }
-        let vertex =
-            self.tasks.iter().find(|(_, task)| **task == input).expect("it is a vertex's").0;
-        let layout = Layout::whole(self.plan.tasks[input].types.clone());
-        let (name, layouts) = (Name::Spool(*vertex), vec![Layout { is_chunked: true, ..layout }]);
-        let task = self.push(Work::Spool, vec![input], false);
-        self.plan.gates.push(Gate::new(self.graph.cohort, name, task, layouts));
-        task
     }
 
     /// Lowers all the live aggregates and tops over one input.
@@ -505,20 +451,6 @@ impl<'a> Lowering<'a> {
                 .extend(unread.map(|call| (state_of(self.graph.cohort, id), call)));
         }
         Ok(())
-    }
-
-    /// How rows wait for the aggregates over `input`: with what any of them reads, live or not.
-    fn aggregated_columns(&self, input: VertexId) -> Layout {
-        let mut exprs = Vec::new();
-        for (_, vertex) in self.graph.vertices() {
-            if let Vertex::Aggregate(it) = vertex
-                && it.input == input
-            {
-                exprs.extend(&it.keys);
-                exprs.extend(it.calls.iter().flat_map(|it| it.filter.iter().chain(&it.argument)));
-            }
-        }
-        Layout { kept: columns_of(exprs), ..Layout::whole(self.graph.rows(input).types.clone()) }
     }
 
     /// Adds the live tops over `input`, and gives each with its columns in terms of the input's.

@@ -115,7 +115,7 @@ impl Owner {
         run.ledger.save(plan, &run.overlay, run.step.now);
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
         let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
-        let queues = queues.collect();
+        let queues = queues.chain(run.ledger.unknown.iter().copied()).collect();
         let (views, errors) = run.tally.reports(plan, &mut run.overlay, &run.ledger)?;
         let effects = Corrections::finish(&mut run.overlay);
         let mut runs = run.overlay.finish();
@@ -177,7 +177,7 @@ impl Run {
         Corrections::admit(step, *partition, overlay, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
-        self.clocks = Clocks::set(&self.step, &self.overlay, &mut self.inbox)?;
+        self.clocks = Clocks::set(&self.step, &self.overlay, &self.ledger, &mut self.inbox)?;
         let plan = Arc::clone(&self.step.plan);
         for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
             for &task in &plan.gates[stored::from_slice(gate)?].delays {

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::logical_expr::Expr;
-use tidemark_base::{ArrangementId, Code, CohortId, Epoch, RelationId, Result, Timestamp};
+use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 
-use crate::backlog::{Gate, GateId, Gates, Mode};
+use crate::backlog::{Gate, GateId, Gates, Mode, Unplanned};
 use crate::correct::Site;
 use crate::frame::ExprId;
 use crate::limits::Allowance;
@@ -75,6 +75,7 @@ pub struct Plan {
     /// The calls that no view reads any more, by their aggregate's first arrangement.
     pub(crate) unread_calls: BTreeSet<(ArrangementId, usize)>,
     pub(crate) gates: Gates,
+    pub(crate) unplanned: BTreeMap<CohortId, Unplanned>,
     /// For each operator that drops changes to a view's expired rows, the tasks that it rests on.
     pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
     /// Those of them whose view is on hold, because a view that reads it fails.
@@ -84,6 +85,15 @@ pub struct Plan {
 impl Plan {
     /// `cohorts` are in ascending order. Views that `catalog` has dropped are not computed.
     pub fn new(catalog: &Catalog, cohorts: &[Arc<Graph>]) -> Result<Self> {
+        Self::without(catalog, cohorts, &BTreeMap::new())
+    }
+
+    /// As [`Self::new`], but some cohorts could not be given a graph, nor could those that read them.
+    pub fn without(
+        catalog: &Catalog,
+        cohorts: &[Arc<Graph>],
+        unplanned: &BTreeMap<CohortId, Error>,
+    ) -> Result<Self> {
         let fills = catalog.fillings().map(|(id, filling)| (id, filling.since)).collect();
         let mut plan = Self { graphs: cohorts.to_vec(), fills, ..Self::default() };
         for relation in catalog.live() {
@@ -93,6 +103,7 @@ impl Plan {
         }
         plan.cohorts.extend(cohorts.iter().map(|graph| graph.cohort));
         Lowering::run(&mut plan, catalog, cohorts)?;
+        unplanned.iter().for_each(|(&cohort, error)| plan.add_unplanned(catalog, cohort, error));
         plan.index();
         plan.index_gates(catalog);
         Ok(plan)
@@ -177,6 +188,26 @@ impl Plan {
         }
         let timed = self.expiries.values().flatten().copied().collect();
         self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
+    }
+
+    /// Every queue in which rows may wait.
+    pub fn queues(&self) -> BTreeSet<ArrangementId> {
+        self.gates.iter().map(|gate| gate.queue).collect()
+    }
+
+    /// Whether a stream's corrections cannot be taken until a view is resumed or dropped, given the
+    /// queues that an epoch's record lists.
+    pub fn suspends_corrections(
+        &self,
+        stream: RelationId,
+        queues: &BTreeSet<ArrangementId>,
+    ) -> bool {
+        let is_stuck = |gate: &&Gate| match gate.mode {
+            Mode::Running => false,
+            Mode::Coasting => queues.contains(&gate.queue),
+            Mode::Paused => true,
+        };
+        self.gates.iter().filter(is_stuck).any(|gate| gate.holds_corrections_of.contains(&stream))
     }
 
     pub(crate) fn sites(&self) -> Result<&BTreeMap<ArrangementId, Arc<Site>>> {
@@ -355,7 +386,12 @@ impl Step {
             return dropped;
         }
         let kept = self.plan.states();
-        for &first in self.previous.states().difference(&kept) {
+        // What a cohort without a graph stores is not known, so all of it stays or all of it goes.
+        let is_unplanned = |state: &ArrangementId| {
+            let has = |plan: &Plan| plan.unplanned.contains_key(&cohort_of(*state));
+            state.0 < TABLE_BIT && (has(&self.plan) || has(&self.previous))
+        };
+        for &first in self.previous.states().difference(&kept).filter(|it| !is_unplanned(it)) {
             let end = ArrangementId(first.0 + VERTEX_ARRANGEMENTS);
             match dropped.last_mut() {
                 // Within a cohort, an arrangement that is not in use now never will be.
@@ -369,6 +405,8 @@ impl Step {
                 _ => dropped.push(first..end),
             }
         }
+        let gone = self.previous.unplanned.keys().filter(|it| !self.plan.cohorts.contains(it));
+        dropped.extend(gone.map(|&cohort| errors_of(cohort)..errors_of(cohort.next())));
         dropped
     }
 }

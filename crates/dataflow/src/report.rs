@@ -7,7 +7,7 @@ use tidemark_base::{Error, RelationId, Result, Timestamp};
 use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 
 use crate::arrangement::Overlay;
-use crate::backlog::Ledger;
+use crate::backlog::{Ledger, Unplanned};
 use crate::import::Import;
 use crate::meter::Charge;
 use crate::plan::errors_of;
@@ -135,6 +135,18 @@ impl Tally {
                 is_busy: !is_served && backlog.is_some(),
                 backlog: backlog.filter(|_| is_served),
             });
+        }
+        for (&cohort, Unplanned { error, views, tasks }) in &plan.unplanned {
+            let (suspension, backlog) = (Some(error.clone()), backlog_of(tasks, plan, ledger));
+            let report = ViewReport {
+                cohort,
+                suspension,
+                backlog,
+                is_importing: true,
+                ..Default::default()
+            };
+            reports.extend(views.iter().map(|&id| ViewReport { id, ..report.clone() }));
+            view_errors.extend(views.iter().map(|&id| (id, error.clone())));
         }
         Ok((reports, view_errors))
     }

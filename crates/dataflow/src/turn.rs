@@ -74,11 +74,12 @@ impl Tasks<'_> {
         let follows_backlog = task.passes_on(shared.is_behind);
         shared.is_behind[id] |= follows_backlog;
         let mut mending = shared.mendings.remove(&task.state);
+        let revived = task.cohort.and_then(|cohort| shared.ledger.revived.get(&cohort).copied());
         drop(shared);
         let mut terms = Terms {
             meter: Meter::new(&step.allowance),
             now: step.now,
-            previous_now: (!step.is_new(id)).then_some(step.previous_now),
+            previous_now: (!step.is_new(id)).then_some(revived.unwrap_or(step.previous_now)),
             bookmark: None,
         };
         let started = terms.meter.stopwatch();

@@ -261,7 +261,7 @@ fn only_a_view_that_stays_too_slow_is_suspended() {
         script.commit(commit).unwrap();
     }
     assert_eq!(script.state.catalog().suspended[&id].code, SUSPENDED);
-    assert_eq!(script.cohort_sizes(), [1]);
+    assert_eq!(script.state.catalog().home(id), Some(cohort));
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{RelationId, Result};
+use itertools::Itertools;
+use tidemark_base::{Code, RelationId, Result};
 use tidemark_cluster::Need;
 use tokio::time::timeout;
 
@@ -44,6 +45,27 @@ impl Node {
         let snapshot = self.until_caught_up(snapshot, &views).await.map_err(in_doubt)?;
         let catalog = &snapshot.catalog;
         catalog.suspended.get(&catalog.get(view)?.id).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Refuses a correction of these streams that would wait for a suspended view.
+    pub(crate) fn check_correctable<'a>(
+        &self,
+        snapshot: &Snapshot,
+        mut streams: impl Iterator<Item = &'a RelationId>,
+    ) -> Result<()> {
+        let (plan, record, catalog) = (self.plan(snapshot)?, snapshot.record(), &snapshot.catalog);
+        let Some(&stream) = streams.find(|it| plan.suspends_corrections(**it, &record.queues))
+        else {
+            return Ok(());
+        };
+        let readers = catalog.with_dependents([stream].into());
+        let views = readers.iter().filter(|it| record.backlogs.contains_key(it));
+        let names = views.map(|it| &catalog.relations[it].name).join(", ");
+        Err(Code::WRONG_STATE.error(format!(
+            "rows of \"{}\" cannot be corrected while they wait for a suspended view; \
+             resume or drop {names}",
+            catalog.relations[&stream].name
+        )))
     }
 
     async fn until_caught_up(

@@ -67,9 +67,12 @@ impl Dataflow {
         let limits = Limits::within(self.budgets.changes.clone(), self.owned(&job));
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
+            let mut queues = job.queues.clone();
             let (previous, before) = match &previous.origin {
-                // Restored cohorts are not new: they go on from the backup's epoch.
+                // Restored cohorts are not new: they go on from the backup's epoch, with backlogs
+                // that no record lists.
                 Some(origin) if previous.is_restoring() && !catalog.is_restoring() => {
+                    queues = plan.queues();
                     (plans.planner.plan(&previous.finish_restore())?, origin.pinned_at)
                 }
                 _ => (plans.of(&previous)?, job.previous.pinned_at),
@@ -81,7 +84,7 @@ impl Dataflow {
                 limits,
                 witness: (failed > 0).then(|| crashes.witness(job.open.epoch)),
                 fatal: crashes.fatal(job.open.epoch),
-                queues: job.queues.clone(),
+                queues,
             };
             let step = Step::new(
                 plan,

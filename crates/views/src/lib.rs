@@ -186,28 +186,33 @@ impl Cache {
     fn plan(&mut self, catalog: &Catalog) -> Result<Planned> {
         let (mut cohorts, mut unplanned) = (BTreeMap::new(), BTreeMap::<CohortId, Error>::new());
         for &id in catalog.cohorts.keys() {
-            let sources = catalog.sources_of(&catalog.members(id).collect());
-            let graph = match sources.iter().find_map(|it| unplanned.get(&catalog.home(*it)?)) {
-                Some(error) => Err(error.clone()),
-                None => env::contain(|| self.graph(catalog, id)).map_err(|error| {
-                    let names = catalog.members(id).map(|view| &catalog.relations[&view].name);
-                    let names = names.format(", ");
-                    error
-                        .code
-                        .error(format!("materialized view {names} cannot be planned: {error}"))
-                }),
-            };
-            match graph {
+            match env::contain(|| self.graph(catalog, id)) {
                 Ok(graph) => drop(cohorts.insert(id, graph)),
-                Err(error) => drop(unplanned.insert(id, error)),
+                Err(error) => {
+                    let names = catalog.members(id).map(|view| &catalog.relations[&view].name);
+                    let why = format!(
+                        "materialized view {} cannot be planned: {error}",
+                        names.format(", ")
+                    );
+                    unplanned.insert(id, error.code.error(why));
+                }
             }
         }
-        // An epoch without such a cohort would pass its input by.
-        if let Some(error) = unplanned.values().next() {
-            return Err(error.clone());
+        // Nor can those that read them, which may be earlier cohorts.
+        while let Some((id, error)) =
+            cohorts.keys().filter(|_| !unplanned.is_empty()).find_map(|&id| {
+                let sources = catalog.sources_of(&catalog.members(id).collect());
+                Some((
+                    id,
+                    sources.iter().find_map(|it| unplanned.get(&catalog.home(*it)?))?.clone(),
+                ))
+            })
+        {
+            cohorts.remove(&id);
+            unplanned.insert(id, error);
         }
         let graphs: Vec<_> = cohorts.values().map(|(graph, _)| Arc::clone(graph)).collect();
-        let plan = Arc::new(Plan::new(catalog, &graphs)?);
+        let plan = Arc::new(Plan::without(catalog, &graphs, &unplanned)?);
         Ok(Planned { catalog: catalog.clone(), cohorts, plan })
     }
 

@@ -3,7 +3,7 @@
 //! A view that reads one with a retention gets only the changes to unexpired rows. A change that
 //! waited must still count, so that clock stands still, for the operator that applies it and all that
 //! it follows, from the epoch in which one of them gets a backlog until none has any. Every partition
-//! is told of those backlogs in stage 0, and stores `operator -> time` alike.
+//! is told of those backlogs in stage 0, and stores `operator -> times` alike.
 //!
 //! It also stands still while a view fails, so that a correction can reach the row to blame.
 
@@ -32,7 +32,7 @@ impl Clocks {
         }
     }
 
-    pub fn set(step: &Step, overlay: &Overlay, inbox: &mut Inbox) -> Result<Self> {
+    pub fn set(step: &Step, overlay: &Overlay, ledger: &Ledger, inbox: &mut Inbox) -> Result<Self> {
         let (letters, mut clocks) = (inbox.take(Port::Delayed.into()), Self::default());
         let delayed = letters.open()?.into_iter().map(|(_, value)| stored::from_slice(value));
         let delayed: BTreeSet<usize> = delayed.collect::<Result<_>>()?;
@@ -48,9 +48,14 @@ impl Clocks {
                 (None, false) => {}
                 (Some(_), false) => edits.delete(&key),
                 (held, true) => {
-                    let time = held.unwrap_or(step.expiry_clock(state).min(step.previous_now));
-                    held.is_none().then(|| edits.put(&key, &stored::to_vec(&time)));
+                    // Its own cohort may have stood still for longer than those before it.
+                    let (cohort, usual) =
+                        (cohort_of(state), step.expiry_clock(state).min(step.previous_now));
+                    let times = held
+                        .unwrap_or([usual, ledger.revived.get(&cohort).copied().unwrap_or(usual)]);
+                    held.is_none().then(|| edits.put(&key, &stored::to_vec(&times)));
                     for &task in tasks {
+                        let time = times[usize::from(step.plan.tasks[task].cohort == Some(cohort))];
                         let own = clocks.0.entry(step.plan.tasks[task].state).or_insert(time);
                         *own = time.min(*own);
                     }

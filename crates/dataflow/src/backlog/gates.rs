@@ -29,16 +29,19 @@ pub(crate) enum Name {
     Unit(usize),
     /// The rows of a reader's vertex that are sent as they are.
     Spool(VertexId),
+    /// It has no rows, and only a cohort without a graph has it.
+    Clock,
 }
 
 impl Name {
-    fn queue(self, cohort: CohortId) -> ArrangementId {
+    pub fn queue(self, cohort: CohortId) -> ArrangementId {
         let (kind, number) = match self {
             Self::Source(id) => (0, id.0.into()),
             Self::View(id) => (1, id.0.into()),
             Self::Vertex(id) => (2, id.0 as u64),
             Self::Unit(number) => (3, number as u64),
             Self::Spool(id) => (4, id.0 as u64),
+            Self::Clock => (5, 0),
         };
         let offset = number * u64::from(Context::ARRANGEMENTS);
         assert!(offset < 1 << KIND_SHIFT, "a queue's number is out of range");
@@ -146,8 +149,8 @@ impl Gates {
         let feeds_extremes = feeders_of_extremes(tasks);
         for gate in &mut self.all {
             let is_at_readers = tasks[gate.task].stage == READERS;
-            // It only passes its rows on to other gates.
-            let is_exempt = matches!(tasks[gate.task].work, Work::Spool);
+            // These only pass their rows on to other gates.
+            let is_exempt = matches!(tasks[gate.task].work, Work::Spool | Work::Union);
             if gate.mode == Mode::Running
                 && !is_exempt
                 && !gate.delays.iter().any(|it| wanted.contains(it))

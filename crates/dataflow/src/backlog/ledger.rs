@@ -10,7 +10,7 @@ use tidemark_base::{ArrangementId, CohortId, Result, Timestamp, codec as stored}
 use tidemark_state::{KeyRange, Next};
 
 use super::queue::{Extent, Queued, Slice};
-use super::{Gate, GateId, Mode};
+use super::{Gate, GateId, Mode, Name};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::plan::{cohort_of, errors_of};
@@ -117,6 +117,10 @@ pub(crate) struct Ledger {
     pub headers: BTreeMap<GateId, Header>,
     /// How many backlogs were being worked off as the epoch began.
     pub active: u32,
+    /// The cohorts that have a graph again, and when they last had one.
+    pub revived: BTreeMap<CohortId, Timestamp>,
+    /// The queues of cohorts without a graph that no gate is known for.
+    pub unknown: Vec<ArrangementId>,
 }
 
 impl Ledger {
@@ -132,13 +136,21 @@ impl Ledger {
                 Next::Continue
             })?;
         }
-        let stored: BTreeMap<_, _> = found.into_iter().collect::<Result<_>>()?;
+        let mut stored: BTreeMap<_, _> = found.into_iter().collect::<Result<_>>()?;
+        let is_unplanned = |queue: &ArrangementId| plan.unplanned.contains_key(&cohort_of(*queue));
+        let unknown =
+            stored.extract_if(.., |it, _| is_unplanned(it) && plan.gates.find(it).is_none());
+        let unknown = unknown.map(|(queue, _)| queue).collect();
+        let clocks = stored.iter().filter(|(it, _)| **it == Name::Clock.queue(cohort_of(**it)));
+        let revived = clocks.filter(|(queue, _)| !is_unplanned(queue));
+        let revived =
+            revived.filter_map(|(it, header)| Some((cohort_of(*it), header.ran_at?))).collect();
         // The others are of gates that no view needs any more.
         let planned =
             |(queue, header): (_, &Header)| Some((plan.gates.find(queue)?, header.clone()));
         let headers: BTreeMap<_, _> = stored.iter().filter_map(planned).collect();
         let active = headers.keys().filter(|&&id| plan.gates[id].mode == Mode::Running).count();
-        Ok(Self { stored, headers, active: active as u32 })
+        Ok(Self { stored, headers, active: active as u32, revived, unknown })
     }
 
     /// Stores the headers that have changed, and forgets those of the gates that have caught up.

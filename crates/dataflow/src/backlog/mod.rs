@@ -31,6 +31,7 @@ mod ledger;
 mod passage;
 mod queue;
 mod units;
+mod unplanned;
 
 pub(crate) use clocks::Clocks;
 pub(crate) use combining::{Combining, combine_at_owner};
@@ -39,3 +40,4 @@ pub(crate) use ledger::{Header, Ledger};
 pub(crate) use passage::{Passage, Terms, Untaken, Verdict};
 pub(crate) use queue::{Layout, Queued};
 pub(crate) use units::{Unit, units_of};
+pub(crate) use unplanned::Unplanned;

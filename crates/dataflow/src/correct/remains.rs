@@ -30,12 +30,18 @@ impl Plan {
     /// The cohorts that keep minima, maxima or top rows of a stream.
     pub fn cohorts_with_extremes(&self, stream: &Relation) -> Result<BTreeSet<CohortId>> {
         let sites = self.sites()?.values().filter(|site| site.reads(stream.id));
-        Ok(sites.map(|site| cohort_of(site.vertex)).collect())
+        Ok(sites
+            .map(|site| cohort_of(site.vertex))
+            .chain(self.unplanned_readers(stream.id))
+            .collect())
     }
 }
 
 impl<'a> Summarizer<'a> {
     pub fn new(plan: &'a Plan, stream: &'a Relation, newest: i64) -> Result<Self> {
+        if let Some(cohort) = plan.unplanned_readers(stream.id).next() {
+            return Err(plan.unplanned[&cohort].error.clone());
+        }
         let sites = plan.sites()?.values().filter(|site| site.reads(stream.id));
         Ok(Self { stream, newest, sites: sites.map(|it| (&**it, Standings::default())).collect() })
     }

@@ -178,6 +178,7 @@ impl Node {
             };
             postponed_in = snapshot.epoch;
             if inquiries.is_empty() {
+                self.check_correctable(&snapshot, envelope.definitions.keys())?;
                 self.wait_for_fills(&snapshot.catalog, started.elapsed()).await?;
             } else if rescans < MAX_RESCANS {
                 rescans += 1;
@@ -192,7 +193,9 @@ impl Node {
     /// Pauses a correction that was postponed, and has nothing to look for.
     async fn wait_for_fills(&self, catalog: &Catalog, waited: Duration) -> Result<()> {
         if waited > FILL_PATIENCE {
-            return Err(Code::RETRY.error("a view of this table is still being filled"));
+            return Err(
+                Code::RETRY.error("a view of this table is still being filled, or is catching up")
+            );
         }
         if catalog.fillings().any(|(cohort, _)| catalog.is_merge(cohort)) {
             // If this fails, the next pause tries again.

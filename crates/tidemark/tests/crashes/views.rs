@@ -279,3 +279,42 @@ async fn a_deleted_extreme_gives_way_to_one_that_has_left_the_disk() {
         "SELECT max, (SELECT sum(n) FROM top), (SELECT max FROM weekly) FROM most WHERE k = 0";
     assert_eq!(rows(&client, all).await.unwrap(), ["30000 70000 30000"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backlogs_outlast_a_crash_of_all_nodes_and_are_in_backups() {
+    let mut cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    for statement in [
+        "CREATE TABLE s (ts timestamptz, k int, n int) WITH (time_column = 'ts', retention = '1 hour')",
+        "CREATE TABLE d (k int PRIMARY KEY, note text)",
+        "CREATE MATERIALIZED VIEW noted AS SELECT n, note FROM s JOIN d USING (k)",
+        "CREATE MATERIALIZED VIEW stopped AS SELECT n FROM s WHERE n < 10",
+        "INSERT INTO s VALUES (now() - interval '2 hours', 1, 1); FLUSH",
+        "ALTER MATERIALIZED VIEW stopped SUSPEND",
+        "INSERT INTO s SELECT now() - interval '2 hours', 1, n FROM generate_series(2, 6000) n",
+        "INSERT INTO d VALUES (1, repeat('x', 20000))",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    await_answer(&cluster, "SELECT state FROM system.views WHERE name = 'noted'", "catching_up")
+        .await;
+    cluster.kill(&[0, 1, 2]).await;
+    (0..3).for_each(|node| cluster.restart(node));
+    cluster.await_ready().await;
+    let place = tempfile::TempDir::new().unwrap();
+    let folder = place.path().to_str().unwrap();
+    let backup = cluster.command(&["backup", folder]);
+    assert!(backup.status.success(), "{backup:?}");
+    assert_eq!(cluster.metric("tidemark_suspended_views").await, 3.0);
+    assert!(cluster.metric("tidemark_view_backlog_bytes").await > 0.0);
+    let copy = Cluster::start(&["--nodes", "1"]).await;
+    let restore = copy.command(&["restore", folder]);
+    assert!(restore.status.success(), "{restore:?}");
+    for cluster in [&cluster, &copy] {
+        let backlog = "SELECT backlog_rows FROM system.views WHERE name = 'stopped'";
+        await_answer(cluster, backlog, "8").await;
+        ask(cluster, "ALTER MATERIALIZED VIEW stopped RESUME").await;
+        assert_eq!(ask(cluster, "SELECT sum(n) FROM stopped").await, ["45"]);
+        assert_eq!(ask(cluster, "SELECT sum(length(note)) FROM noted").await, ["120000000"]);
+    }
+}

@@ -297,8 +297,46 @@ fn work_that_has_killed_its_node_is_set_aside_with_its_state() {
         let (rows, seen) = write(&mut world);
         assert!(!seen.contains(&queue));
         let suspended = ["mapped", "summed", "keyed", "v"].map(|view| world.show(view) == "53400");
-        assert_eq!(suspended.iter().filter(|it| **it).count(), 1, "{suspended:?}");
+        // Two views share the way in of `t`.
+        let count = suspended.iter().filter(|it| **it).count();
+        assert!(count == 1 || suspended == [true, false, true, false], "{suspended:?}");
         assert!(suspended[3] || world.show("v") == rows);
         world.catch_up_and_check();
     }
+}
+
+#[test]
+fn a_cohort_that_cannot_be_planned_is_set_aside_and_takes_up_where_it_stopped() {
+    let recent = "SELECT s.n, f FROM s JOIN t ON k = id WHERE ts > now() - interval '3 minutes'";
+    let mut world = world_with(&[("v", "SELECT count(*) AS n FROM s")]);
+    world.engine.shares_cohort = false;
+    world.create_view("recent", recent);
+    world.create_view("most", "SELECT max(n + c) AS n FROM recent, (SELECT n AS c FROM v) v");
+    let cohort = world.engine.catalog.home(world.engine.id("recent")).unwrap();
+    let change_release = |world: &mut World, by: i32| {
+        world.engine.catalog = world.engine.catalog.successor();
+        let layout = &mut world.engine.catalog.cohorts.get_mut(&cohort).unwrap().layout;
+        *layout = layout.wrapping_add_signed(by);
+        world.engine.planner = Default::default();
+    };
+    for round in 0..8 {
+        match round {
+            2 | 7 => change_release(&mut world, 100),
+            6 => change_release(&mut world, -100),
+            _ => {}
+        }
+        append(&mut world, [(1, round)]);
+        put(&mut world, 1, None, round.into());
+        world.engine.commit(MINUTE);
+        assert_eq!(world.show("v"), (round + 1).to_string());
+        match round {
+            0 | 1 | 6 => drop(world.catch_up_and_check()),
+            _ => assert_eq!([world.show("recent"), world.show("most")], ["53400"; 2]),
+        }
+    }
+    let error = world.engine.rows("most").unwrap_err();
+    assert!(error.message.contains("recent cannot be planned: its state has layout"), "{error}");
+    world.engine.alter(Change::Drop { ids: vec![world.engine.id("recent")], cascade: true });
+    world.commit_and_check(SECOND);
+    assert_eq!(world.engine.stored_entries(), 2);
 }

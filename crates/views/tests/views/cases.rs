@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use tidemark_base::Code;
-use tidemark_catalog::{Catalog, Change, Op};
+use tidemark_catalog::{Change, Op};
 use tidemark_sql::Zone;
 
 use crate::halvard::time;
@@ -332,22 +332,4 @@ fn equal_intervals_that_shift_differently_stay_apart_below_a_join() {
     world.insert("waits", ["1 month", "30 days"].map(|wait| vec![1.into(), wait.into()]).into());
     assert_eq!(after_epoch(&mut world, "v"), "2026-03-01 1, 2026-03-03 1");
     assert_eq!(world.show("w"), "1");
-}
-
-#[test]
-fn a_cohort_of_an_unknown_layout_is_refused() {
-    use tidemark_views::Planner;
-    let empty = Catalog::default();
-    let table = schema::tables("CREATE TABLE t (k int)").remove(0);
-    let catalog = empty.with(Change::Create(table), |_| true).unwrap();
-    let view =
-        Planner::default().define(&catalog, "v", "SELECT count(*) FROM t", Zone::UTC).unwrap();
-    let mut catalog = catalog.with(Change::Create(view), |_| true).unwrap();
-    assert!(Planner::default().plan(&catalog).is_ok());
-    catalog.cohorts.values_mut().for_each(|cohort| cohort.layout += 1);
-    let error = Planner::default().plan(&catalog).err().unwrap();
-    assert!(
-        error.to_string().contains("view v cannot be planned: its state has layout"),
-        "{error}"
-    );
 }
