@@ -37,8 +37,8 @@ Against PostgreSQL 15, comparing text and type:
 | source | statements | other values |
 |---|---|---|
 | Generated constant expressions, up to 90 digits | 40,000 | 1 |
-| Generated queries with groups, joins, windows and set operations | 500 | 0 |
-| 147 generated views, before and after two rounds of changes | 441 | 0 |
+| Generated queries with groups, joins, windows and set operations | 4,200 | 0, but for which of `0` and `0.0` a percentile shows |
+| About 300 generated views, before and after two rounds of changes | 891 | 0 |
 | PostgreSQL's regression files `numeric`, `numeric_big`, `int*`, `float*` and `aggregates` | all that we accept | 0 in numbers |
 
 The first row leaves out `width_bucket`, and floats are compared to nine digits.
@@ -72,6 +72,19 @@ busy 32-core machine:
 | 300 groups, values near 1e-12 | 1.1 | **7.7**, in bins of 16 exponents | |
 
 A big integer for each such small value, as views use, takes about 100 ns.
+
+Whole queries over 5 million rows on one node, in nanoseconds of CPU a row. These are single runs of
+development builds, which optimize our code less than DataFusion's, so they overstate the new costs:
+
+| | 0.1.0 | now |
+|---|---|---|
+| `sum(x)` of doubles | 10 | 11 |
+| `avg(x)` in 300 groups | 21 | 33 to 42 |
+| `sum(x)` in 200,000 groups | 114 | 126; 364 while each group's totals were serialized as varints |
+| `sum(p * (1 - p))` of `numeric(15,2)` | 26 | 28 |
+| `sum(CASE .. THEN p ELSE 0 END)` | 33 | 14 |
+| `sum(a)` of `numeric` | 23 | 170 |
+| `max(p / 7)` | 137 | 639 |
 
 Where a view aggregates a stream below an outer join or a `now()` filter, each lower group's sum was
 rounded on its way up. It now travels as text that holds all its bits, unless each upper group has only

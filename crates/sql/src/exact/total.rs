@@ -31,6 +31,14 @@ impl Rest {
 }
 
 impl Total {
+    pub fn of_fixed(fixed: i128) -> Self {
+        Self { fixed, rest: None }
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        self.rest.is_none()
+    }
+
     /// Adds a value, or takes it out again.
     #[inline(always)]
     pub fn add(&mut self, value: f64, is_leaving: bool) {
@@ -44,7 +52,7 @@ impl Total {
     /// Adds up to half a million values.
     pub fn add_all(&mut self, values: &[f64]) {
         match lanes::add_up(values) {
-            Some(fixed) => self.merge(&Self { fixed, rest: None }, 1),
+            Some(fixed) => self.merge(&Self::of_fixed(fixed), 1),
             None => values.iter().for_each(|&value| self.add(value, false)),
         }
     }

@@ -5,7 +5,9 @@ use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Float64Array,
+};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::Float64Type;
 use datafusion::common::ScalarValue;
@@ -41,6 +43,15 @@ pub(super) trait Totals:
     }
 
     fn merge(&mut self, other: &Self, weight: i64);
+
+    /// Appends the form in which it goes from one phase to the next.
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend(codec::to_vec(self));
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        codec::from_slice(bytes)
+    }
 
     fn finish(groups: &[Self], statistic: Statistic) -> Result<ArrayRef>;
 
@@ -82,7 +93,7 @@ impl<T: Totals> Groups<T> {
                 let totals = args[0].as_binary::<i32>();
                 let is_wanted = |row: &usize| wanted.as_ref().is_none_or(|it| it.is_valid(*row));
                 for (row, group) in (0..totals.len()).filter(is_wanted).map(with_group) {
-                    self.groups[group].merge(&codec::from_slice(totals.value(row))?, weight);
+                    self.groups[group].merge(&T::decode(totals.value(row))?, weight);
                 }
                 Ok(())
             }
@@ -111,7 +122,13 @@ impl<T: Totals> Groups<T> {
 }
 
 fn encoded<T: Totals>(groups: &[T]) -> ArrayRef {
-    Arc::new(BinaryArray::from_iter_values(groups.iter().map(codec::to_vec)))
+    let (mut column, mut bytes) = (BinaryBuilder::with_capacity(groups.len(), 0), Vec::new());
+    for group in groups {
+        bytes.clear();
+        group.encode(&mut bytes);
+        column.append_value(&bytes);
+    }
+    Arc::new(column.finish())
 }
 
 impl<T: Totals> GroupsAccumulator for Groups<T> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array};
 use arrow::datatypes::Float64Type;
 use serde::{Deserialize, Serialize};
-use tidemark_base::Result;
+use tidemark_base::{Result, codec};
 
 use super::Statistic::{self, *};
 use super::accumulator::Totals;
@@ -94,6 +94,28 @@ where
     fn merge(&mut self, other: &Self, weight: i64) {
         self.count += other.count * weight;
         self.totals.iter_mut().zip(&other.totals).for_each(|(own, its)| own.merge(its, weight));
+    }
+
+    /// Totals that have only fixed parts, as nearly all do, are copied as they are.
+    fn encode(&self, out: &mut Vec<u8>) {
+        let is_plain = self.totals.iter().all(Total::is_fixed);
+        out.push(is_plain.into());
+        if !is_plain {
+            return out.extend(codec::to_vec(self));
+        }
+        out.extend_from_slice(&self.count.to_le_bytes());
+        self.totals.iter().for_each(|total| out.extend_from_slice(&total.fixed().to_le_bytes()));
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let body = bytes.get(1..).unwrap_or_default();
+        match body.split_first_chunk().map(|(count, fixed)| (count, fixed.as_chunks().0)) {
+            Some((count, fixed)) if bytes[0] != 0 && fixed.len() == N => Ok(Self {
+                count: i64::from_le_bytes(*count),
+                totals: std::array::from_fn(|at| Total::of_fixed(i128::from_le_bytes(fixed[at]))),
+            }),
+            _ => codec::from_slice(body),
+        }
     }
 
     fn finish(groups: &[Self], statistic: Statistic) -> Result<ArrayRef> {
