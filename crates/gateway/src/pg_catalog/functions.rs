@@ -1,14 +1,15 @@
 //! The catalog's functions, casts and operators, in plain SQL.
 
 use pgwire::api::Type;
-use tidemark_base::Result;
+use tidemark_base::{Error, Result};
 use tidemark_catalog::{Kind, Relation};
-use tidemark_sql::keywords;
 use tidemark_sql::sqlparser::ast::*;
+use tidemark_sql::{column_type, keywords, parse_expr};
 
 use super::tables::{TYPES, keyed, oid};
 use super::{Expander, Template, bare, call_of, literal, text_of};
 use crate::connection::Settings;
+use crate::postgres::describe;
 use crate::statement::quote;
 
 /// The OIDs of the catalogs that descriptions refer to.
@@ -37,7 +38,11 @@ impl Expander<'_> {
     pub(super) fn of_functions(&self, expr: &Expr) -> Result<Option<Template>> {
         Ok(match expr {
             Expr::Cast { expr, data_type, .. } => {
-                self.cast(expr, data_type).map(|sql| Template::new(sql, [&**expr]))
+                let sql = self.cast(expr, data_type);
+                if let (Some("to_regtype($1)"), Some(name)) = (sql.as_deref(), text_of(expr)) {
+                    type_oid(name).ok_or_else(|| Error::unsupported(format!("type {name}")))?;
+                }
+                sql.map(|sql| Template::new(sql, [&**expr]))
             }
             Expr::Function(_) if let Some((name, arguments)) = call_of(expr) => {
                 self.call(&name, &arguments)?.map(|sql| Template::new(sql, arguments))
@@ -107,6 +112,9 @@ impl Expander<'_> {
             }
             ("format_type", [_, _]) => format_type(),
             ("to_regclass", [_]) => self.to_regclass(),
+            ("to_regtype", [name]) if let Some(oid) = text_of(name).and_then(type_oid) => {
+                oid.to_string()
+            }
             ("to_regtype", [_]) => {
                 let names = TYPES.iter().flat_map(|(of, name, _)| {
                     [of.name(), name].map(|name| (literal(name), of.oid()))
@@ -165,6 +173,15 @@ impl Expander<'_> {
         let key = format!("replace(replace({key}, 'public.', ''), 'pg_catalog.', '')");
         look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")
     }
+}
+
+/// The OID of one of our types, by any of its names.
+fn type_oid(name: &str) -> Option<u32> {
+    let listed = TYPES.iter().find(|(of, ..)| of.name() == name).map(|(of, ..)| of.oid());
+    listed.or_else(|| match parse_expr(&format!("NULL::{name}")).ok()? {
+        Expr::Cast { data_type, .. } => Some(describe(column_type(&data_type).ok()?).0),
+        _ => None,
+    })
 }
 
 /// The name of the type `$1` with the modifier `$2`.

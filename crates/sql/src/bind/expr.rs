@@ -342,6 +342,9 @@ fn own_name(mut sql: &Sql) -> Option<String> {
             Sql::Identifier(name) => return Some(identifier(name)),
             Sql::CompoundIdentifier(parts) => return parts.last().map(identifier),
             Sql::Function(function) => return name_parts(&function.name).ok()?.pop(),
+            Sql::Subquery(query) if matches!(*query.body, ast::SetExpr::Values(_)) => {
+                break "column1";
+            }
             Sql::Subquery(query) => match query.body.as_select()?.projection.first()? {
                 ast::SelectItem::ExprWithAlias { alias, .. } => return Some(identifier(alias)),
                 ast::SelectItem::UnnamedExpr(inner) => return Some(column_name(inner)),

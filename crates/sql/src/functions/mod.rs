@@ -13,6 +13,7 @@ mod histogram;
 mod interval;
 pub(crate) mod math;
 mod moving;
+mod names;
 pub(crate) mod numeric;
 mod ordered_set;
 mod patterns;
@@ -277,75 +278,7 @@ impl Function {
 
 impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
-        match self.kernel {
-            // Planners nest the buckets of the plain names, which is sound only in UTC.
-            Kernel::Cast { zone, .. } if zone != Zone::UTC => "cast_in_zone",
-            Kernel::DateTrunc(zone) if zone != Zone::UTC => "date_trunc_in_zone",
-            Kernel::Shift { zone, back: false } if zone != Zone::UTC => "add_interval_in_zone",
-            Kernel::Shift { zone, back: true } if zone != Zone::UTC => "subtract_interval_in_zone",
-            Kernel::Now => "now",
-            Kernel::CurrentEpoch => "current_epoch",
-            Kernel::Arithmetic(op) => op.name(),
-            Kernel::Negate => "negate",
-            Kernel::Abs => "abs",
-            Kernel::Math(function) => function.name(),
-            Kernel::Power => "power",
-            Kernel::Atan2 => "atan2",
-            Kernel::Round(rounding) => rounding.name(),
-            Kernel::Cast { .. } => "cast",
-            Kernel::Canonical => "canonical",
-            Kernel::OnlyRow => "only_row",
-            Kernel::Opaque => "opaque",
-            Kernel::Lower => "lower",
-            Kernel::Upper => "upper",
-            Kernel::Repeat => "repeat",
-            Kernel::Escape(_) | Kernel::LikeEscape => "like_escape",
-            Kernel::Pad { left: true } => "lpad",
-            Kernel::Pad { left: false } => "rpad",
-            Kernel::DateTrunc(_) => "date_trunc",
-            Kernel::DateBin => "date_bin",
-            Kernel::Extract(..) => "extract",
-            Kernel::Shift { back: false, .. } => "add_interval",
-            Kernel::Shift { back: true, .. } => "subtract_interval",
-            Kernel::Difference => "difference",
-            Kernel::AddDays => "add_days",
-            Kernel::FromUnixSeconds => "to_timestamp",
-            Kernel::MakeDate => "make_date",
-            Kernel::ScaleInterval { .. } => "scale_interval",
-            Kernel::Justify => "justify",
-            Kernel::IntervalPart(_) => "interval_part",
-            Kernel::MakeInterval => "make_interval",
-            Kernel::IntervalRank => "interval_rank",
-            Kernel::IntervalOfRank => "interval_of_rank",
-            Kernel::ToChar(_) => "to_char",
-            Kernel::Age => "age",
-            Kernel::WidthBucket => "width_bucket",
-            Kernel::InitCap => "initcap",
-            Kernel::Md5 => "md5",
-            Kernel::RegexSubstring => "regex_substring",
-            Kernel::RegexReplace { all: false } => "regex_replace",
-            Kernel::RegexReplace { all: true } => "regex_replace_all",
-            Kernel::AnyScale { .. } => "any_scale",
-            Kernel::Logarithm => "log",
-            Kernel::WholeQuotient => "div",
-            Kernel::Scale => "scale",
-            Kernel::Spread { .. } => "spread",
-            Kernel::FinishBoth(_) => "finish_both",
-            Kernel::Regex(Search::Match) => "regexp_matches",
-            Kernel::Regex(Search::Substring) => "regexp_substring",
-            Kernel::Regex(Search::Replace) => "regexp_substitute",
-            Kernel::Like => "is_like",
-            Kernel::SimilarEscape => "similar_to_escape",
-            Kernel::Concat(Concat::Operator) => "append",
-            Kernel::Concat(Concat::Plain) => "append_all",
-            Kernel::Concat(Concat::WithSeparator) => "append_between",
-            Kernel::Trim { .. } => "trim",
-            Kernel::Chr => "character",
-            Kernel::Replace => "substitute",
-            Kernel::ShiftBits { left: true } => "shift_left",
-            Kernel::ShiftBits { left: false } => "shift_right",
-            Kernel::FitInterval { .. } => "fit_interval",
-        }
+        self.kernel.name()
     }
 
     fn signature(&self) -> &Signature {

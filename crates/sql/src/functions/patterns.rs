@@ -231,3 +231,30 @@ pub(super) fn similar_escape(
     }
     out.push(")$")
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::stop::Stop;
+
+    use super::*;
+
+    /// Unless it is stopped, each search takes some 10^11 steps for its one row.
+    #[test]
+    fn a_search_is_stopped_within_one_row() {
+        let text = "a".repeat(1 << 20);
+        let like = || is_like(&text, &format!("%{}b", "a_".repeat(100_000))).map(drop);
+        let regex = || {
+            let mut regex = Regex::new("a|a*b", Options::default(), false)?;
+            let row = |_, out: &mut _| replace(&mut regex, &text, "x", true, out).map(Some);
+            TextColumn::build(1, false, row).map(drop)
+        };
+        for search in [&like as &dyn Fn() -> Result<()>, &regex] {
+            let stop = Stop::new();
+            let outcome = std::thread::scope(|scope| {
+                scope.spawn(|| stop.raise());
+                stop.during(search)
+            });
+            assert_eq!(outcome.unwrap_err().code, Code::CANCELED);
+        }
+    }
+}

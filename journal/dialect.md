@@ -1,0 +1,108 @@
+# PostgreSQL's grammar, patterns and constants
+
+## The problem
+
+Release 0.1.0 answered `SELECT 7 ISNULL` with 7, ignored `ESCAPE NULL` and `interval(0)`, took `CET`
+for a zone with summer time, and matched `http|https` by Perl's rule. To learn how much else there
+was, we sent PostgreSQL 15's regression SQL to a cluster of three nodes and to PostgreSQL 15.18, and
+compared rows, column names and SQLSTATEs. Tables of `name` and `char(n)` were made with `text`. Writes
+went to PostgreSQL only if we had taken them, so both held the same rows. Statements about roles,
+`COPY` and transactions were left out.
+
+| of about 35,800 statements | 0.1.0 | now |
+|---|---|---|
+| The same rows, or a write that both take | 5,302 | 5,727 |
+| Other rows | 114 | 15 |
+| `XX000` | 0 | 0 |
+| `42601` for valid SQL | 795 | 0 |
+| `42883` where PostgreSQL answers | 1,011 | 5 |
+| Another error where PostgreSQL answers | 703 | 483 |
+| An answer where PostgreSQL fails | 288 | 268 |
+| Both fail | 2,129 | 1,481 |
+| `0A000` | 15,720 | 18,025 |
+| Not judged: a table was never made, or the rows describe the server | 9,785 | 9,784 |
+
+"Now" includes the new numerics and the one planner of subqueries, which account for most of the rows
+that became the same. One `CREATE TABLE AS` met the run's timeout of 5 s on a loaded machine (not again when its file ran alone), and
+two inserts into its table rightly gave `42601`; they are not counted.
+
+Of the 15, seven are windows over ties, whose order is open. Four are powers of numerics, where we show
+more digits than PostgreSQL 15 does. Two are cube roots, where its C library differs in the last digits
+(it gives 3.0000000000000004 for 27). Two gave NULL for a type that we lack, which is now refused. The five
+`42883` are four queries of the catalog's `reg*` columns and `width_bucket` of an array. Most of the other errors are
+columns that our catalog lacks, storage options, and dates such as `1/8/1999`, which we refuse on purpose.
+Most of the answers where PostgreSQL fails cast a name that is not there to `regclass`, which gives NULL
+here. That is still to be fixed, as is `date_bin`, which can give a time before 4714 BC.
+
+## The parser
+
+| option | |
+|---|---|
+| Keep `sqlparser`, and patch its tokens and its tree | What 0.1.0 did, for two precedences and five constructs. It cannot tell a mistake from syntax that it lacks, so each false `42601` needs its own patch, and a misreading such as `ISNULL` shows only when someone meets it. |
+| `libpg_query`, PostgreSQL's own parser | Exact, but it brings a C build and `bindgen`, and its tree would have to be converted to the binder's, which is about as much code as a parser. Not built. |
+| Our own descent into `sqlparser`'s tree | Chosen. The grammar of queries is small and stable, and the binder did not change. |
+
+It shares one lexer with the gateway's commands. It reads each token once, so the count of rereadings
+and the limit of about 16 nested calls are gone. It refuses what PostgreSQL refuses, such as
+`count(*) year` and `a == b`, so a view of format 1 is read by a lax mode that still takes them.
+
+## Regular expressions
+
+PostgreSQL fixes the whole match first, as the longest or the shortest, and then divides it among the
+parts. The `regex` crate cannot be configured to do that. Translating only the syntax would serve `~`,
+where the choice of match does not show, but `substring` and `regexp_replace` would have had to refuse
+every alternation and lazy quantifier.
+
+We read the pattern ourselves, and ask `regex-automata`'s lazy DFAs two things: where a part can end,
+going forward, and where the rest can begin, going backward. Each division is then two linear scans.
+Stepping the DFA by hand gives up the crate's search for literals, and is what lets a search be stopped.
+Nothing is cached between batches, so no pattern holds memory while it is not in use.
+
+We compared seeded random input with PostgreSQL, the patterns over 12 texts each. No value differed.
+
+| input | statements | one side alone fails |
+|---|---|---|
+| Nested groups, alternations, greedy and lazy quantifiers | 5,500 | 1, which PostgreSQL finds too complex |
+| Jumbles of a pattern's special characters | 5,500 | 0 |
+| `LIKE`; `SIMILAR TO` | 5,500 each | 0 |
+| Intervals, with and without fields | 5,500 | 749 that we refuse; those we read had a stray unit, as in `1:2 week`, which PostgreSQL 15 ignores |
+| Operators without parentheses | 5,500 | 7 of `+'1'`, since mended; 5 that only we take, such as `'1' >> NULL` |
+
+Views of format 1 keep the old kernels, since a row must leave a view with the value that it came with.
+
+## AND and OR
+
+PostgreSQL promises no order, but people rely on `n = 0 OR 1 / n > 2` and on `kind = 'n' AND s::int > 5`.
+Release 0.1.0 guarded only a division, and only by earlier tests of the same column. Now anything that
+can fail for ordinary values is guarded by the earlier operands. In an `AND` the guard must read only
+the operand's own tables, and an equality of two tables gets none, or filters would stop sinking and
+joins would lose their keys. Overflow is left out: guarding it would put a `CASE` around every sum.
+
+## Memory
+
+A function's result is built in a buffer that reserves before it grows, and the Arrow buffer owns the
+reservation, so it lasts as long as any operator holds the column. The first 4 MiB of a column are free,
+or an ordinary sort of concatenated text would spend the budget instead of spilling. The budget is its
+own, since a sort keeps the queries' pool nearly full by design. A view is charged but never refused by
+the budget: it stores a row's error, and must get the same one when the row leaves.
+
+Peaks of the fullest node in MiB, at `--memory 512MiB`:
+
+| | 0.1.0 (release build) | now |
+|---|---|---|
+| `'q' ~ repeat('ab.c', 1500000)` | 1,346 | 93, `54000` |
+| `repeat('x', 100000) \|\| g` for 8,192 rows | 1,651 | 131, `53200` |
+| `replace(repeat('x', 100000), 'x', repeat('y', 100000))` | over 2,000 | 131, `53200` |
+| A running `string_agg` over 12,000 rows | over 2,000 | 116, `53200` |
+| `string_agg(..) OVER ()` over 8,000 rows | over 2,000 | 111, `53200` |
+| A constant of 100 kB in a `CASE`, for 8,192 rows | 1,652 | 141, `53200` |
+| Another pattern for each of 8,192 rows | not measured | 113, answered |
+
+Our first attempt bounded only the functions, and left three cases. DataFusion repeats a wide constant
+for each row of a `CASE`, a projection or one of its own functions (885 to 1,665 MiB). A folded constant
+of 30 MB was copied by the planner until it took 1,118 MiB. And `string_agg(..) OVER ()` became an
+aggregate joined to every row (over 2,000 MiB). So a constant of over 2 KiB is repeated by us, a call
+that gives over 1 MiB is not folded, and that window stays a window.
+
+Operators that copy a wide value for many rows are not covered by this: `lag` with a default of 100 kB
+over 8,192 rows peaked at 992 MiB.
