@@ -79,3 +79,4 @@ It runs real clusters against a model that keeps every row.
 |---|---|
 | After a restore, `TRUNCATE` left a stream's expired rows in a view | The stream counted as never written, since the backup had none of its rows. |
 | A fill failed after a source had been replaced under its reader | The planner cached the reader by its id, with its old source. |
+| A restore that filled the views again resumed the suspended ones | Since suspension keeps state, they have a cohort, and were taken for running. |

@@ -50,6 +50,8 @@ pub enum Change {
     /// Suspends a view and those that read it.
     Pause(RelationId),
     Transaction(TransactionStep),
+    /// Commits with the write of a `TRUNCATE` that deletes its streams' rows one by one.
+    CountTruncation(Vec<RelationId>),
 }
 
 impl Change {
@@ -105,6 +107,11 @@ impl Catalog {
                 next.truncate(&streams)?;
                 self.check_truncation(&streams.iter().copied().collect(), expired)?;
                 next.keeps_history.extend(&next.truncating - &self.truncating);
+            }
+            Change::CountTruncation(streams) => {
+                for id in streams {
+                    next.relations.entry(id).and_modify(|it| Arc::make_mut(it).truncations += 1);
+                }
             }
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {

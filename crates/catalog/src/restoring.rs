@@ -91,8 +91,10 @@ impl Catalog {
         let rebuilding = Code::RETRY.error("the view is being rebuilt after a restore");
         for view in backup.cohorts.keys().copied().filter(is_lost).flat_map(|id| backup.members(id))
         {
-            next.suspended.insert(view, rebuilding.clone());
-            next.unfilled.insert(view, Purpose::Resume);
+            if !backup.suspended.contains_key(&view) {
+                next.suspended.insert(view, rebuilding.clone());
+                next.unfilled.insert(view, Purpose::Resume);
+            }
         }
         next.cohorts.clear();
         next.origin = Some(Arc::new(origin));

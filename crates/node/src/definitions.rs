@@ -194,6 +194,11 @@ impl Node {
         snapshot.catalog.emptying(&streams.iter().copied().collect(), has_rows, &expired)
     }
 
+    pub async fn count_truncation(&self, streams: Vec<RelationId>) -> Result<()> {
+        let version = self.alter(Change::CountTruncation(streams)).await?;
+        self.take_effect(version).await.map_err(in_doubt)
+    }
+
     /// Removes the rows that were saved before the call, from the streams and from their views.
     pub async fn truncate(&self, streams: Vec<RelationId>, forgets_expired: bool) -> Result<()> {
         self.flush().await?;

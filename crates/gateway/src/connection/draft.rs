@@ -103,6 +103,7 @@ impl Draft {
             Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.touches(id)) => {
                 Change::truncation(ids, *forgets_expired)
             }
+            CountTruncation(streams) => Change::CountTruncation(streams.clone()),
             Access(command) => Change::Access(step.author, command.change.clone()),
             other => {
                 return Err(Code::NOT_SUPPORTED.error(format!(

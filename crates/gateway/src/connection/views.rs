@@ -77,6 +77,7 @@ impl Connection {
             self.delete_all(names, false).await?;
             // It has missed any row that expired meanwhile.
             node.emptying(&streams).await?;
+            self.draft(&Definition::CountTruncation(streams)).await?;
         }
         Ok(Reply::Done("TRUNCATE TABLE"))
     }

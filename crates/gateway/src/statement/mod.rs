@@ -116,6 +116,8 @@ pub enum Definition {
         streams: Vec<RelationId>,
         forgets_expired: bool,
     },
+    /// What is left to do of a TRUNCATE that deletes its streams' rows.
+    CountTruncation(Vec<RelationId>),
     AddColumn {
         table: String,
         column: Column,
@@ -166,7 +168,7 @@ impl Definition {
             Self::CreateView { .. } => "CREATE MATERIALIZED VIEW",
             Self::Drop { are_views: false, .. } => "DROP TABLE",
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
-            Self::Truncate { .. } => "TRUNCATE TABLE",
+            Self::Truncate { .. } | Self::CountTruncation(_) => "TRUNCATE TABLE",
             Self::AddColumn { .. } => "ALTER TABLE",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",

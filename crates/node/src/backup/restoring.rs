@@ -71,7 +71,9 @@ impl Outline {
         // A fill would start at some later time, by which any of the rows may have expired.
         let expired = expired(catalog, &self.stats(), Timestamp(i64::MAX));
         let names = catalog.views_with_history(&expired).take(VIEWS_NAMED).join(", ");
-        if names.is_empty() || may_forget {
+        // A suspended view cannot be filled, and must not miss what expires until it is resumed.
+        let is_suspended = catalog.suspended.keys().any(|view| catalog.home(*view).is_some());
+        if names.is_empty() && !(is_suspended && is_readable) || may_forget {
             return Ok(is_readable && partitions == self.partitions);
         }
         is_readable.then_some(true).ok_or_else(|| {

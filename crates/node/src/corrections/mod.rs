@@ -71,6 +71,8 @@ struct Envelope {
 fn fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
     // A new view leaves out the rows that have expired by then.
     let newest_cohort = catalog.cohorts.keys().next_back().filter(|_| stream.retention.is_some());
+    // The count rises in the very epoch of a `TRUNCATE` that is a correction.
+    let stream = Relation { truncations: 0, ..stream.clone() };
     stable_hash(&codec::to_vec(&(stream, newest_cohort)))
 }
 

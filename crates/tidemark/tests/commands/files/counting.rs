@@ -121,3 +121,22 @@ async fn a_truncated_stream_forgets_its_loads() {
     }
     assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await, ["1", "2"]);
 }
+
+#[tokio::test]
+async fn so_does_one_whose_views_keep_history_from_another() {
+    let desk = Desk::start(
+        "CREATE TABLE t (n int); \
+         CREATE TABLE old (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day'); \
+         CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM old) x",
+    )
+    .await;
+    desk.rows("INSERT INTO old VALUES ('1970-01-01', 100)").await;
+    desk.write("a.csv", "n\n1\n");
+    for between in
+        ["TRUNCATE t", "BEGIN; TRUNCATE t; ROLLBACK", "DELETE FROM t; COMMIT; TRUNCATE t", "FLUSH"]
+    {
+        desk.run(&["load", "t", "a.csv"]).unwrap();
+        assert_eq!(desk.rows("FLUSH; SELECT * FROM v").await, ["101"]);
+        desk.rows(between).await;
+    }
+}
