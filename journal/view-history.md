@@ -68,12 +68,16 @@ Passing it in slices needs the old state to outlive its view, and is not built.
 3. **Stop the stream's retention while a view fails.** Built. The hold is a time and a position in each region, so all
    replicas agree, and rows that were already hidden stay so. It costs disk for as long as the view fails.
 
+A view with a retention is held too while a reader fails: it goes on hiding its expired rows, but passes on changes to them.
+
 The hold is in the catalog, and so starts one epoch after the failure. A read that finds a failure without its
 hold waits for that epoch. Keeping it in epoch records would have saved the wait, but doubled each record on a large cluster.
 
 ## What the seeded test found
 
-It runs real clusters against a model that keeps every row.
+It runs real clusters against a model that keeps every row, 40 steps a seed. About 290 seeds found the three bugs below.
+After the last fix, 160 fresh ones passed. Its views are sums and maxima over unions and one join, so it says nothing of
+windows, top-N or `now()`, and it kills no node.
 
 | found | cause |
 |---|---|

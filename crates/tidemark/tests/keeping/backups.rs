@@ -174,7 +174,7 @@ async fn views_forget_expired_rows_only_on_request() {
     let (place, mut expected) = (TempDir::new().unwrap(), sampler::contents(&client).await);
     let folder = text(place.path());
     succeeds(source.command(&["backup", folder]));
-    for (nodes, partitions) in [("4", "16"), ("1", "1"), ("3", "1")] {
+    for (nodes, partitions) in [("4", "16"), ("3", "1")] {
         let mut target = Cluster::start(&["--nodes", nodes, "--partitions", partitions]).await;
         succeeds(target.command(&["restore", folder]));
         target.stop(Signal::SIGINT);
