@@ -254,7 +254,7 @@ mod tests {
                 scope.spawn(|| stop.raise());
                 stop.during(search)
             });
-            assert_eq!(outcome.unwrap_err().code, Code::CANCELED);
+            assert_eq!(outcome.unwrap_err().message, stop.during(stop::check).unwrap_err().message);
         }
     }
 }
