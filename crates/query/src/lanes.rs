@@ -33,7 +33,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Pool;
-use crate::plan::{percentile, rules};
+use crate::plan::{hiding, percentile, rules};
 use crate::run::{Context, failure_of, task_failed};
 use crate::tables::{Source, visit};
 use crate::turns::Turns;
@@ -327,7 +327,7 @@ impl Context {
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
         let task = &self.lane().task;
         let streams = async {
-            let plan = packing::pack_group_keys(plan.clone())?;
+            let plan = hiding::hide_window_keys(packing::pack_group_keys(plan.clone())?)?;
             let plan = stopping::guard_conditions(plan)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_windows(stopping::guard_operators(physical)?, task)?;

@@ -13,6 +13,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_dataflow::Scalar;
 use tidemark_sql::RelationSource;
 
+use crate::correlation::append_keys;
 use crate::expr::{self, col, conjuncts, same};
 use crate::tree::{JoinKind, Op, Tree, Types};
 
@@ -269,16 +270,41 @@ impl Converter {
             LeftAnti if !node.null_aware => (JoinKind::Anti, left, right),
             other => return Err(refuse(format!("a {other} join"))),
         };
-        let on = self.condition([&mut left.tree, &mut right.tree], &scope, &on)?;
-        let on = [conjuncts(on), pairing].concat();
+        let mut sides = [left.tree.clone(), right.tree.clone()];
+        let on = match self.condition(&mut sides, &scope, &on)? {
+            Some(on) => {
+                [left.tree, right.tree] = sides;
+                conjuncts(on)
+            }
+            None if kind == JoinKind::Full => {
+                return Err(Error::unsupported(
+                    "a subquery that refers to both sides of a full join",
+                ));
+            }
+            // The condition filters the padded side for each row of the other, as in a LATERAL.
+            None => {
+                let matches = self.filter(right.tree, &scope, &on)?;
+                let (matches, on) = self.for_each_row(matches, &mut left.tree)?;
+                right.tree = matches;
+                on
+            }
+        };
+        let on = [on, pairing].concat();
         let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
         let outputs = if is_filter { left.outputs } else { scope.outputs };
         Ok(Query { tree: left.tree.join(kind, right.tree, on), outputs })
     }
 
     /// Translates a join's condition. Each subquery in it is joined to the side that it refers to.
-    fn condition(&mut self, mut sides: [&mut Tree; 2], scope: &Scope, on: &Expr) -> Result<Expr> {
-        rewrite(on, |part| {
+    /// There is no result if one refers to both.
+    fn condition(
+        &mut self,
+        sides: &mut [Tree; 2],
+        scope: &Scope,
+        on: &Expr,
+    ) -> Result<Option<Expr>> {
+        let mut is_whole = true;
+        let on = rewrite(on, |part| {
             if !is_subquery(part) {
                 return self.part(&mut Tree::unit(), scope, part);
             }
@@ -287,12 +313,14 @@ impl Converter {
                 let value = self.subquery_value(&mut tree, scope, part)?;
                 let references = &tree.outer_references() | &expr::columns_of([&value]);
                 if references.is_disjoint(&sides[other].columns()) {
-                    *sides[side] = tree;
+                    sides[side] = tree;
                     return Ok(Some(value));
                 }
             }
-            Err(Error::unsupported("a subquery that refers to both sides of an outer join"))
-        })
+            is_whole = false;
+            Ok(Some(part.clone()))
+        })?;
+        Ok(is_whole.then_some(on))
     }
 
     fn window(&mut self, node: &df::Window) -> Result<Query> {
@@ -359,7 +387,11 @@ impl Converter {
             unordered => (unordered, &[][..]),
         };
         let (mut tree, scope) = self.input(input)?;
-        let order = self.order(&mut tree, &scope, order)?;
+        let mut order = self.order(&mut tree, &scope, order)?;
+        if self.is_query {
+            // `NOT IN` and `ALL` test copies of their subquery, which must pick the same rows.
+            append_keys(&mut order, scope.outputs.iter().cloned());
+        }
         let tree = Op::TopN { group: Vec::new(), order, skip, limit }.over(tree);
         Ok(Query { tree, outputs: scope.outputs })
     }

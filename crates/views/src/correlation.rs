@@ -5,7 +5,9 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Operator, SortExpr, WindowFrame, WindowFrameUnits,
+};
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::{converted, ranking};
@@ -97,6 +99,31 @@ impl Converter {
         }
     }
 
+    /// Makes each order in a tree total. A copy that reads fewer columns then picks the same rows.
+    pub fn break_ties(&self, tree: &mut Tree) {
+        tree.inputs.iter_mut().for_each(|input| self.break_ties(input));
+        let Some(input) = tree.inputs.first().filter(|_| !self.is_format_1) else { return };
+        let complete = |group: &[Expr], order: &mut Vec<SortExpr>| {
+            let keys = group.iter().chain(order.iter().map(|key| &key.expr)).cloned();
+            if !input.is_unique_on(&keys.collect::<Vec<_>>()) {
+                append_keys(order, input.columns().into_iter().map(col));
+            }
+        };
+        match &mut tree.op {
+            Op::TopN { group, order, .. } => complete(group, order),
+            Op::Window { partition, calls } => {
+                for (_, call) in calls {
+                    if let Expr::WindowFunction(call) = call
+                        && counts_rows(call)
+                    {
+                        complete(partition, &mut call.params.order_by);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Adds a column in which all of a query's outer rows differ.
     fn number_rows(&mut self, outer: &mut Tree) -> Result<Id> {
         if !outer.outer_references().is_empty() {
@@ -108,6 +135,26 @@ impl Converter {
         let rows = std::mem::replace(outer, Tree::unit());
         *outer = self.sealed(Op::Window { partition: Vec::new(), calls }.over(rows))?;
         Ok(number)
+    }
+}
+
+/// Orders the rows that tie by these values.
+pub fn append_keys(order: &mut Vec<SortExpr>, values: impl IntoIterator<Item = Expr>) {
+    for value in values {
+        if order.iter().all(|key| key.expr != value) {
+            order.push(value.sort(true, false));
+        }
+    }
+}
+
+/// Whether a window function treats rows that tie in its order differently.
+fn counts_rows(call: &WindowFunction) -> bool {
+    let frame = &call.params.window_frame;
+    match call.fun.name() {
+        "row_number" | "ntile" | "lag" | "lead" => true,
+        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
+        "first_value" | "last_value" | "nth_value" => frame.units == WindowFrameUnits::Rows,
+        _ => frame.units == WindowFrameUnits::Rows && *frame != WindowFrame::new(None),
     }
 }
 

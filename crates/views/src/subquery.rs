@@ -4,6 +4,8 @@
 //! refers to (its *domain*), and joined back on those. Where the subquery equates each such column
 //! with one of its own, that column stands in, and no domain is kept.
 
+use std::cell::Cell;
+
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
@@ -15,8 +17,8 @@ use tidemark_dataflow::Function;
 use crate::calls::{call, count};
 use crate::convert::{Converter, Query, Scope};
 use crate::expr::{
-    Bindings, as_column, case, col, comparison, or_else, same, substitute, substitute_all,
-    uses_any, uses_now, uses_only,
+    Bindings, as_column, case, col, comparison, never_fails, or_else, same, substitute,
+    substitute_all, uses_any, uses_now, uses_only,
 };
 use crate::only_row::OnlyRow;
 use crate::pushdown::push_filters;
@@ -26,6 +28,10 @@ use crate::tree::{Ids, JoinKind, Op, Tree};
 struct Domain<'a> {
     rows: &'a Tree,
     columns: Ids,
+    /// Whether what was bound last is computed for further values too.
+    is_exceeded: Cell<bool>,
+    /// Whether a copy of the rows has been made.
+    is_copied: Cell<bool>,
 }
 
 /// A subquery that refers to no outer row, and the terms that pair its rows with the outer ones.
@@ -117,12 +123,7 @@ impl Converter {
         }
         // The value is worked out above the join, from the totals of no rows where there is no match.
         let value = substitute(value, &counts_or_zero(&rows.op));
-        let mut on = Vec::new();
-        if let Some(domain) = self.domain(&mut rows, tree)? {
-            let bound;
-            (rows, bound) = self.bind_unary(push_filters(rows, Vec::new()), &domain)?;
-            on = pairing(bound);
-        }
+        let (rows, on) = self.decorrelate(rows, tree, Self::bind_unary)?;
         *tree = std::mem::replace(tree, Tree::unit()).join(JoinKind::Left, rows, on);
         Ok(value)
     }
@@ -135,12 +136,9 @@ impl Converter {
         subquery: &Subquery,
     ) -> Result<(Query, Vec<Expr>)> {
         let Query { tree, mut outputs } = self.subquery(scope, subquery)?;
-        let mut tree = tree.compute(&mut outputs, &mut self.types)?;
-        let Some(domain) = self.domain(&mut tree, outer)? else {
-            return Ok((Query { tree, outputs }, Vec::new()));
-        };
-        let (tree, bound) = self.bind(push_filters(tree, Vec::new()), &domain)?;
-        Ok((Query { tree, outputs }, pairing(bound)))
+        let tree = tree.compute(&mut outputs, &mut self.types)?;
+        let (tree, on) = self.for_each_row(tree, outer)?;
+        Ok((Query { tree, outputs }, on))
     }
 
     fn subquery(&mut self, scope: &Scope, subquery: &Subquery) -> Result<Query> {
@@ -159,22 +157,33 @@ impl Converter {
             on = std::mem::take(predicates);
             tree = tree.inputs.remove(0);
         }
-        if let Some(domain) = self.domain(&mut tree, outer)? {
-            let bound;
-            (tree, bound) = self.bind(push_filters(tree, Vec::new()), &domain)?;
-            on.extend(pairing(bound));
-        }
+        let (tree, pairing) = self.for_each_row(tree, outer)?;
+        on.extend(pairing);
         Ok(Paired { tree, on, outputs })
     }
 
-    /// The domain of a subquery, if it refers to `outer` at all.
-    fn domain<'a>(
+    /// `tree` for all of `outer`'s rows at once, and the terms that pair it with them.
+    pub fn for_each_row(&mut self, tree: Tree, outer: &mut Tree) -> Result<(Tree, Vec<Expr>)> {
+        self.decorrelate(tree, outer, Self::bind)
+    }
+
+    fn decorrelate(
         &mut self,
-        subquery: &mut Tree,
-        outer: &'a mut Tree,
-    ) -> Result<Option<Domain<'a>>> {
-        let columns = self.correlate(subquery, outer)?;
-        Ok((!columns.is_empty()).then(|| Domain { rows: narrowest(outer, &columns), columns }))
+        mut tree: Tree,
+        outer: &mut Tree,
+        bind: fn(&mut Self, Tree, &Domain) -> Result<(Tree, Bindings)>,
+    ) -> Result<(Tree, Vec<Expr>)> {
+        let columns = self.correlate(&mut tree, outer)?;
+        if columns.is_empty() {
+            return Ok((tree, Vec::new()));
+        }
+        let (is_exceeded, is_copied) = Default::default();
+        let domain = Domain { rows: narrowest(outer, &columns), columns, is_exceeded, is_copied };
+        let (tree, bound) = bind(self, push_filters(tree, Vec::new()), &domain)?;
+        if domain.is_copied.get() {
+            self.break_ties(outer);
+        }
+        Ok((tree, pairing(bound)))
     }
 
     /// Computes `tree` for each row of the domain at once, and says which expressions over the
@@ -213,10 +222,23 @@ impl Converter {
 
     fn bind_unary(&mut self, mut tree: Tree, domain: &Domain) -> Result<(Tree, Bindings)> {
         let input = tree.inputs.remove(0);
-        let (input, mut bound) = match domain.stand_ins(&tree.op, &input) {
-            Some(bound) => (input, bound),
+        let was_exceeded = domain.is_exceeded.take();
+        let (mut input, mut bound) = match domain.stand_ins(&tree.op, &input) {
+            Some(bound) => {
+                domain.is_exceeded.set(true);
+                (input, bound)
+            }
             None => self.bind(input, domain)?,
         };
+        // A value must not fail for rows that no outer row asks for.
+        let may_fail = !matches!(tree.op, Op::Filter(_))
+            && !tree.op.exprs().into_iter().all(|expr| never_fails(expr, &self.types));
+        if may_fail && !self.is_format_1 && domain.is_exceeded.take() {
+            let (values, asked) = self.values_of(domain)?;
+            let on = bound.values().cloned().zip(asked.into_values()).map(|(a, b)| same(a, b));
+            input = input.join(JoinKind::Inner, values, on.collect());
+        }
+        domain.is_exceeded.set(was_exceeded || domain.is_exceeded.get());
         substitute_all(tree.op.exprs_mut(), &bound);
         match &mut tree.op {
             Op::Aggregate { keys, .. } | Op::Group { keys, .. } => {
@@ -237,6 +259,8 @@ impl Converter {
         self.spend(domain.rows.size())?;
         let columns = domain.columns.iter().copied();
         let (mut rows, mut names) = (domain.rows.clone(), Bindings::new());
+        self.break_ties(&mut rows);
+        domain.is_copied.set(true);
         rows.rename(&mut names, &mut self.types);
         let keys = columns.clone().map(|id| substitute(col(id), &names)).collect();
         let (values, inner) = rows.distinct(keys, &mut self.types)?;

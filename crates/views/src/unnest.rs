@@ -45,7 +45,8 @@ impl Converter {
     fn unnest(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let is_lateral = plan.inputs().iter().any(|it| matches!(it, LogicalPlan::Subquery(_)));
         if !is_lateral && !plan.expressions().iter().any(has_subquery) {
-            return plan.map_children(|input| self.unnest(input).map_err(external)).map_err(error);
+            let plan = plan.map_children(|input| self.unnest(input).map_err(external));
+            return plan.and_then(|plan| plan.map_data(with_new_schema)).map_err(error);
         }
         let Query { tree, outputs } = self.operator(&plan)?;
         let rows = self.rows(push_filters(tree, Vec::new()))?;
@@ -384,6 +385,17 @@ fn is_never_null(tree: &Tree, value: &Expr) -> bool {
         }
         Op::Join { kind: JoinKind::Full, .. } | Op::Union { .. } => false,
         _ => tree.inputs.first().is_some_and(below),
+    }
+}
+
+/// DataFusion takes a subquery's value for never NULL if its column is, though it may have no row.
+/// What has replaced the subquery knows better.
+fn with_new_schema(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Union(union) => {
+            Union::try_new_with_loose_types(union.inputs).map(LogicalPlan::Union)
+        }
+        plan => plan.recompute_schema(),
     }
 }
 

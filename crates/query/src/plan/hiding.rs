@@ -4,9 +4,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::error::Result;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Projection, SkipType};
+use datafusion::error::{DataFusionError, Result};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Window,
+};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::opaque;
 
@@ -36,6 +39,50 @@ pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<L
         _ => return Ok(plan),
     };
     hide(plan, hidden)
+}
+
+/// Has each partitioned window sort by columns of its own. Where its keys are constant or equal,
+/// DataFusion drops some from the sort, and then misses them.
+pub(crate) fn hide_window_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let hidden = plan.transform_up(|node| {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        if super::window_keys(window).is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        let (schema, mut keys) = (window.input.schema(), Vec::new());
+        let mut hide = |key: &mut Expr| {
+            let data_type = key.get_type(schema)?;
+            if let Some(own) = ColumnType::holding(&data_type).filter(|it| it.arrow() == data_type)
+            {
+                let value = opaque(key.clone(), own);
+                let at = keys.iter().position(|known| *known == value).unwrap_or(keys.len());
+                keys.extend((at == keys.len()).then_some(value));
+                *key = Column::from_name(format!("window_key.{at}")).into();
+            }
+            Ok::<_, DataFusionError>(())
+        };
+        let calls = window.window_expr.iter().zip(node.schema().iter().skip(schema.fields().len()));
+        let calls = calls.map(|(call, (table, field))| {
+            let mut call = call.clone().unalias_nested().data;
+            if let Expr::WindowFunction(call) = &mut call {
+                let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+                call.params.partition_by.iter_mut().chain(order).try_for_each(&mut hide)?;
+            }
+            Ok(call.alias_qualified(table.cloned(), field.name()))
+        });
+        let calls = calls.collect::<Result<_>>()?;
+        let keys =
+            keys.into_iter().enumerate().map(|(at, key)| key.alias(format!("window_key.{at}")));
+        let columns = schema.iter().map(Expr::from).chain(keys).collect();
+        let input = LogicalPlan::Projection(Projection::try_new(columns, window.input.clone())?);
+        let hidden = LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?);
+        let columns = node.schema().iter().map(Expr::from).collect();
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(
+            columns,
+            Arc::new(hidden),
+        )?)))
+    });
+    Ok(hidden?.data)
 }
 
 fn is_ordered(call: &Expr) -> bool {

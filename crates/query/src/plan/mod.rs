@@ -5,10 +5,11 @@
 //! keys. If that result is small the rest is the gateway's, and else a new fragment starts from its
 //! buckets. So each choice rests on sizes that were measured, and no stage waits for a later one.
 
+mod aggregates;
 mod estimate;
 pub(crate) mod fragment;
 mod held;
-mod hiding;
+pub(crate) mod hiding;
 mod hints;
 mod inlining;
 mod joins;
@@ -96,7 +97,12 @@ async fn hold_bound(context: &Arc<Context>, bound: LogicalPlan) -> Result<Logica
 
 fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
     async move {
-        let plan = inlining::fence_heavy_columns(subqueries::remove(context, bound).await?);
+        let plan = subqueries::remove(context, bound).await?;
+        let plan = match aggregates::prepare(plan).map_err(error)? {
+            Transformed { data, transformed: false, .. } => data,
+            changed => shared::hold_repeated(context, changed.data).await?,
+        };
+        let plan = inlining::fence_heavy_columns(plan);
         let optimized = context.lane().optimize(plan.map_err(error)?)?;
         let optimized = rules::with_null_safe_keys(optimized).map_err(error)?;
         let ordered = order::reorder(optimized, context.snapshot().ok()).map_err(error)?;

@@ -7,12 +7,15 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
+use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::{
     ApplyOrder, Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule,
 };
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::ExecutionPlan;
@@ -37,7 +40,9 @@ const UNUSED: [&str; 4] = [
 pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| !UNUSED.contains(&rule.name()));
-    let ours: [Arc<dyn OptimizerRule + Send + Sync>; 3] = [
+    let ours: [Arc<dyn OptimizerRule + Send + Sync>; 5] = [
+        Arc::new(Guarded(EliminateDuplicatedExpr::new(), unless_sort)),
+        Arc::new(Guarded(CommonSubexprEliminate::new(), unless_windows_stack)),
         Arc::new(Fenced::default()),
         Arc::new(Guarded(ExtractEquijoinPredicate::new(), with_plain_keys)),
         Arc::new(Guarded(EliminateOuterJoin::new(), unless_fenced)),
@@ -53,6 +58,8 @@ pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    // Only constants have exact statistics here, and it counts a constant NULL as a distinct value.
+    rules.retain(|rule| rule.name() != AggregateStatistics::new().name());
     for rule in rules.iter_mut().filter(|rule| rule.name() == FilterFirst.name()) {
         *rule = Arc::new(FilterFirst);
     }
@@ -77,6 +84,19 @@ impl<R: OptimizerRule> OptimizerRule for Guarded<R> {
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
         self.1(plan, &|plan| self.0.rewrite(plan, config))
     }
+}
+
+/// The rule drops the keys that follow a unique one, even where an outer join has repeated its NULL.
+fn unless_sort(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    if matches!(plan, LogicalPlan::Sort(_)) { Ok(Transformed::no(plan)) } else { rule(plan) }
+}
+
+/// The rule computes what windows share below all of them, even if it needs the result of one.
+fn unless_windows_stack(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    let stacks = |node: &LogicalPlan| {
+        Ok(matches!(node, LogicalPlan::Window(it) if matches!(*it.input, LogicalPlan::Window(_))))
+    };
+    if plan.exists(stacks)? { Ok(Transformed::no(plan)) } else { rule(plan) }
 }
 
 /// The rule puts each projection below a filter into its condition, even a fence of `inlining`.

@@ -17,7 +17,16 @@ use super::shared::hold_repeated;
 use crate::run::Context;
 
 pub(crate) async fn remove(context: &Arc<Context>, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = evaluate(context, hold_repeated(context, plan).await?).await?;
+    let plan = hold_repeated(context, plan).await?;
+    let mut has_subquery = false;
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        has_subquery |= matches!(node, LogicalPlan::Subquery(_));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    if !has_subquery {
+        return Ok(plan);
+    }
+    let plan = evaluate(context, plan).await?;
     match tidemark_views::unnest(plan)? {
         Transformed { data, transformed: false, .. } => Ok(data),
         joined => evaluate(context, hold_repeated(context, joined.data).await?).await,

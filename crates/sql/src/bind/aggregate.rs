@@ -164,9 +164,8 @@ impl Binder<'_> {
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
         let order_by = match args.first() {
             _ if !is_ordered => Vec::new(),
-            // PostgreSQL sorts to find the distinct values, and people rely on that. A query's
-            // aggregates can have only one order among them, so there it must be asked for.
-            Some(value) if self.for_view && call.distinct && order_by.is_empty() => {
+            // PostgreSQL sorts to find the distinct values, and people rely on that.
+            Some(value) if call.distinct && order_by.is_empty() => {
                 vec![self.convert(value.clone(), value.type_or_text())?.sort(true, false)]
             }
             _ => order_by,

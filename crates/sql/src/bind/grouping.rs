@@ -61,7 +61,8 @@ impl Binder<'_> {
         };
         let mut grouping = Grouping::global();
         let all_choices = elements.iter().map(grouping_sets).collect::<Result<Vec<_>>>()?;
-        if !self.format_1 && all_choices.iter().any(|choices| choices.len() > 1) {
+        let has_sets = !self.format_1 && all_choices.iter().any(|choices| choices.len() > 1);
+        if has_sets {
             self.tell_items_apart(all_choices.iter().flatten().flatten().copied(), items, scope)?;
         }
         for choices in all_choices {
@@ -70,9 +71,17 @@ impl Binder<'_> {
             }
             let mut sets = Vec::new();
             for choice in choices {
-                let keys = choice
-                    .into_iter()
-                    .map(|key| Ok(grouping.index_of(self.group_key(key, items, scope)?)));
+                let keys = choice.into_iter().map(|key| {
+                    let key = self.group_key(key, items, scope)?;
+                    // Each set binds the subqueries of its keys anew.
+                    let is_alike =
+                        |known: &Typed| has_sets && self.are_alike(&known.expr, &key.expr);
+                    Ok(grouping
+                        .keys
+                        .iter()
+                        .position(is_alike)
+                        .unwrap_or_else(|| grouping.index_of(key)))
+                });
                 let keys = keys.collect::<Result<Vec<_>>>()?;
                 sets.extend(grouping.sets.iter().map(|set| [set.as_slice(), &keys].concat()));
             }
@@ -118,7 +127,9 @@ impl Binder<'_> {
         };
         let calls =
             |expr: &Expr| matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
-        if !collect(std::slice::from_ref(&item.value.expr), calls).is_empty() {
+        let mut outer = references_in(&item.value.expr).into_iter().filter_map(outer_column);
+        let is_lifted = outer.any(|column| self.lifted.iter().any(|(_, name)| name == column));
+        if is_lifted || !collect(std::slice::from_ref(&item.value.expr), calls).is_empty() {
             return Err(
                 Code::GROUPING_ERROR.error("aggregate functions are not allowed in GROUP BY")
             );
@@ -178,6 +189,9 @@ impl Binder<'_> {
             || !input.schema().has_column(column)
         {
             true => Ok(()),
+            false if self.in_row_tests.contains(column) => {
+                Err(Error::unsupported("IN for a row with an expression that the query groups by"))
+            }
             false => Err(ungrouped(column, scope)),
         };
         // A subquery that repeats a key is that key, unless computing it again gives the same.

@@ -56,6 +56,9 @@ const MAX_RELATIONS: usize = 400;
 /// How many nodes of expressions a statement may repeat, as `coalesce` and BETWEEN do.
 const MAX_COPIED_NODES: usize = 100_000;
 
+/// The most that a condition may weigh (`weight`), which takes about a second to plan.
+const MAX_WEIGHT: usize = 1_000_000;
+
 /// Where a statement's tables come from.
 pub trait Tables {
     /// The table of that name. `schema` is `None` for `public`.
@@ -171,6 +174,8 @@ struct Binder<'a> {
     outer: Vec<Enclosing>,
     /// The aggregates of the SELECT at hand that are written in its subqueries, and their names there.
     lifted: Vec<(Expr, PlanColumn)>,
+    /// The columns within the expressions of rows that are tested by IN, which move into its subquery.
+    in_row_tests: Vec<PlanColumn>,
     /// The WITH queries in sight, innermost last.
     named_queries: Vec<Rc<query::NamedQuery>>,
     /// The primary key, if any, of each scan, by its qualifier.
@@ -231,6 +236,7 @@ impl<'a> Binder<'a> {
             parameters: Vec::new(),
             uses_epoch: false,
             lifted: Vec::new(),
+            in_row_tests: Vec::new(),
             outer: Vec::new(),
             named_queries: Vec::new(),
             scans: BTreeMap::new(),
@@ -275,7 +281,7 @@ impl<'a> Binder<'a> {
 
     /// Each `CASE` within the condition of another doubles the work of planning.
     fn check_weight(&self, conditions: &[Expr]) -> Result<()> {
-        let is_heavy = |condition| crate::weight(condition, &|_| 1) > MAX_COPIED_NODES;
+        let is_heavy = |condition| crate::weight(condition, &|_| 1) > MAX_WEIGHT;
         if !self.format_1 && conditions.iter().any(is_heavy) { Err(too_deep()) } else { Ok(()) }
     }
 
@@ -284,6 +290,7 @@ impl<'a> Binder<'a> {
         if value.expr.is_volatile() {
             return Err(Error::unsupported("random() in an expression that evaluates it twice"));
         }
+        self.check_weight(std::slice::from_ref(&value.expr))?;
         visit(&value.expr, |_| self.copied_nodes += 1);
         if self.copied_nodes > MAX_COPIED_NODES { Err(too_deep()) } else { Ok(value.clone()) }
     }

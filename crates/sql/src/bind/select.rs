@@ -16,7 +16,7 @@ use super::grouping::{Grouping, collect, columns_of};
 use super::ordering::{inherit_order, take_order};
 use super::scope::{Place, Scope, ambiguous};
 use super::subquery::has_subquery;
-use super::window::sort_key;
+use super::window::{check_window_names, sort_key};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, name_parts, refuse};
 use crate::{error, identifier};
 
@@ -57,6 +57,9 @@ impl Binder<'_> {
         order_by: Option<&[ast::OrderByExpr]>,
     ) -> Result<Rows> {
         check_clauses(select)?;
+        if !self.format_1 {
+            check_window_names(&select.named_window)?;
+        }
         let of_others = std::mem::take(&mut self.lifted);
         let rows = self.select_here(select, order_by);
         self.lifted = of_others;

@@ -11,9 +11,9 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::Boolean;
 
 use super::coerce::null_of;
-use super::scope::{Place, seen_from_inside};
+use super::scope::Place;
 use super::subquery::{as_subquery, exists, first_column};
-use super::{Binder, Rows, Typed, filter, refuse, visit};
+use super::{Binder, Rows, Typed, filter};
 use crate::extreme;
 use crate::value::{split_array, utf8};
 
@@ -127,16 +127,7 @@ impl Binder<'_> {
         }
         let mut tests = Vec::new();
         for (value, column) in row.into_iter().zip(rows.values()) {
-            let mut is_plain = true;
-            visit(&value.expr, |node| {
-                is_plain &= !matches!(node, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
-            });
-            refuse(&[(!is_plain, "IN for a row with an aggregate or a window function")])?;
-            let value = if value.data_type.is_some() {
-                seen_from_inside(self.copy(&value)?)?
-            } else {
-                value
-            };
+            let value = if value.data_type.is_some() { self.passed_inside(&value)? } else { value };
             tests.push(self.compare(column, Operator::Eq, value)?.expr);
         }
         self.count_copies(&rows.plan, 2)?;

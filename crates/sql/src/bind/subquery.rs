@@ -14,8 +14,8 @@ use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
 
 use super::call::Call;
-use super::scope::{Place, Scope};
-use super::{Binder, Rows, Typed, projection, visit};
+use super::scope::{Place, Scope, seen_from_inside};
+use super::{Binder, Rows, Typed, projection, refuse, visit};
 use crate::error;
 
 /// A query, as its subquery sees it.
@@ -204,6 +204,25 @@ impl Binder<'_> {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(field.into(), column)))
         });
         Ok(Typed { expr: lifted.map_err(error)?.data, ..value })
+    }
+
+    /// A value of the query at hand, for a condition that is added to one of its subqueries.
+    pub(super) fn passed_inside(&mut self, value: &Typed) -> Result<Typed> {
+        let mut value = self.copy(value)?;
+        let is_window = |part: &Expr| matches!(part, Expr::WindowFunction(_));
+        let has_window = value.expr.exists(|part| Ok(is_window(part))).map_err(error)?;
+        refuse(&[(has_window, "IN for a row with a window function")])?;
+        let named = value.expr.transform_down(|part| {
+            let Expr::AggregateFunction(call) = &part else { return Ok(Transformed::no(part)) };
+            let name = Column::from_name(self.fresh_name(call.func.name()));
+            self.lifted.push((part, name.clone()));
+            Ok(Transformed::yes(name.into()))
+        });
+        value.expr = named.map_err(error)?.data;
+        if value.expr.try_as_col().is_none() {
+            self.in_row_tests.extend(value.expr.column_refs().into_iter().cloned());
+        }
+        seen_from_inside(value)
     }
 
     /// The enclosing query that an aggregate belongs to, unless it is the one of `own`.

@@ -1,5 +1,6 @@
 //! Window functions and their frames.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -18,7 +19,7 @@ use super::call::{Call, no_function};
 use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
 use super::{Binder, Typed, refuse};
-use crate::types::{Context, is_integer, is_number};
+use crate::types::{Context, is_float, is_integer, is_number};
 use crate::{error, identifier, ranking};
 
 const WINDOWING_ERROR: Code = Code(*b"42P20");
@@ -232,7 +233,10 @@ impl Binder<'_> {
         if let (Numeric { .. }, false) = (to, self.format_1) {
             let rounded = Typed::new(self.cast(value.clone(), to, Context::Assignment)?, to);
             let differs = self.compare(value.clone(), Operator::NotEq, rounded)?.expr == lit(true);
-            refuse(&[(differs, "RANGE with an offset that has more places than its key")])?;
+            refuse(&[
+                (value.data_type.is_some_and(is_float), "RANGE with a float offset over numerics"),
+                (differs, "RANGE with an offset that has more places than its key"),
+            ])?;
         }
         let Expr::Literal(offset, _) = self.cast(value, to, Context::Assignment)? else {
             return Err(Error::unsupported("a frame offset that is not a constant"));
@@ -272,6 +276,14 @@ impl Binder<'_> {
         }
         substitute(exprs, &columns, PartialEq::eq, |_| Ok(()))?;
         Ok(plan)
+    }
+}
+
+pub(super) fn check_window_names(named: &[ast::NamedWindowDefinition]) -> Result<()> {
+    let mut seen = HashSet::new();
+    match named.iter().map(|it| identifier(&it.0)).find(|name| !seen.insert(name.clone())) {
+        Some(name) => Err(WINDOWING_ERROR.error(format!("window \"{name}\" is already defined"))),
+        None => Ok(()),
     }
 }
 

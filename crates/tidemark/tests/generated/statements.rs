@@ -65,6 +65,8 @@ struct Pair {
     seed: u64,
     random: Rng,
     is_extreme: bool,
+    /// What made the tables as they are, to repeat a fault with.
+    writes: Vec<String>,
     findings: Findings,
 }
 
@@ -101,9 +103,13 @@ impl Pair {
         let rows = rows
             .unique_by(|row| row[..if table.keys == 0 { row.len() } else { table.keys }].to_vec());
         let rows = rows.map(|row| format!("({})", row.join(", "))).join(", ");
-        for client in [&self.ours, &self.postgres] {
-            run(client, &format!("INSERT INTO {} VALUES {rows}", table.name)).await;
-        }
+        self.write(format!("INSERT INTO {} VALUES {rows}", table.name)).await;
+    }
+
+    async fn write(&mut self, sql: String) {
+        run(&self.ours, &sql).await;
+        run(&self.postgres, &sql).await;
+        self.writes.push(sql);
     }
 
     /// Records how a statement ended, and says whether both systems answered alike.
@@ -134,9 +140,10 @@ impl Pair {
                     }
                 };
                 let (seed, ours, theirs) = (self.seed, show(&ours), show(theirs));
-                self.findings
-                    .faults
-                    .push(format!("seed {seed}: {sql}\n  ours: {ours}\n  PostgreSQL: {theirs}"));
+                let writes = self.writes.join("; ");
+                self.findings.faults.push(format!(
+                    "seed {seed}: {sql}\n  ours: {ours}\n  PostgreSQL: {theirs}\n  after: {writes}"
+                ));
                 "fault".into()
             }
         };
@@ -174,6 +181,7 @@ impl Pair {
         let ours = if theirs.is_ok() { Some(answer(&self.ours, sql, false).await) } else { None };
         run(&self.postgres, if matches!(ours, Some(Ok(_))) { "COMMIT" } else { "ROLLBACK" }).await;
         let Some(ours) = ours else { return };
+        self.writes.extend(ours.is_ok().then(|| sql.into()));
         let (all, faults) = (format!("SELECT * FROM {}", table.name), self.findings.faults.len());
         let (rows, their_rows) =
             (answer(&self.ours, &all, false).await, answer(&self.postgres, &all, false).await);
@@ -183,9 +191,7 @@ impl Pair {
             false => self.judge(&format!("{sql}; {all}"), rows, &their_rows),
         };
         if is_short || self.findings.faults.len() > faults {
-            for client in [&self.ours, &self.postgres] {
-                run(client, &format!("DELETE FROM {}", table.name)).await;
-            }
+            self.write(format!("DELETE FROM {}", table.name)).await;
             self.insert(table, 8).await;
         }
     }
@@ -200,9 +206,18 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
     generator.tables.iter_mut().for_each(|table| table.name += &format!("_{seed}"));
     let tables = generator.tables.clone();
     let mut grammar = Grammar::new(random.fork(), tables.clone(), is_extreme);
-    let mut pair = Pair { ours, postgres, seed, random, is_extreme, findings: Findings::default() };
+    let mut pair = Pair {
+        ours,
+        postgres,
+        seed,
+        random,
+        is_extreme,
+        writes: Vec::new(),
+        findings: Findings::default(),
+    };
     for table in &tables {
         super::create_table(&pair.ours, &pair.postgres, table).await;
+        pair.writes.push(format!("CREATE TABLE {} ({})", table.name, table.definition()));
         let count = pair.random.usize(4..12);
         pair.insert(table, count).await;
     }

@@ -1,0 +1,96 @@
+//! Aggregates in forms that DataFusion can plan, and plans correctly.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, JoinType};
+use datafusion::error::Result;
+use datafusion::logical_expr::expr::Sort;
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, lit,
+};
+
+pub(crate) fn prepare(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let mut last_name = 0;
+    plan.transform_up(|node| {
+        let (input, keys, calls) = match &node {
+            LogicalPlan::Aggregate(it) => (&it.input, it.group_expr.clone(), &it.aggr_expr[..]),
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                (input, input.schema().iter().map(Expr::from).collect(), &[][..])
+            }
+            _ => return Ok(Transformed::no(node)),
+        };
+        let families = by_order(calls);
+        if families.len() == 1 && (keys.len() < 2 || !input.exists(|it| Ok(makes_key(it)))?) {
+            return Ok(Transformed::no(node));
+        }
+        let mut names = || {
+            last_name += 1;
+            Column::from_name(format!("group${last_name}"))
+        };
+        let (mut joined, mut first_keys) = (None::<LogicalPlanBuilder>, Vec::new());
+        for calls in families {
+            // If a key has the name of one that is unique further down, DataFusion takes it for
+            // unique here too, and drops the other keys or a join. So each gets a new name.
+            let own: Vec<_> = keys.iter().map(|_| names()).collect();
+            let named =
+                keys.iter().zip(&own).map(|(key, name)| key.clone().unalias().alias(&name.name));
+            let part = LogicalPlan::Aggregate(Aggregate::try_new(
+                Arc::clone(input),
+                named.collect(),
+                calls,
+            )?);
+            let same = |(a, b): (&Column, &Column)| {
+                binary_expr(a.clone().into(), Operator::IsNotDistinctFrom, b.clone().into())
+            };
+            joined = Some(match joined {
+                Some(earlier) => {
+                    let on = first_keys.iter().zip(&own).map(same).chain([lit(true)]);
+                    earlier.join_on(part, JoinType::Inner, on)?
+                }
+                None => {
+                    first_keys = own;
+                    part.into()
+                }
+            });
+        }
+        let mut first_keys = first_keys.into_iter();
+        let columns = node.schema().columns().into_iter().map(|column| match first_keys.next() {
+            Some(key) => Expr::from(key).alias_qualified(column.relation, column.name),
+            None => column.into(),
+        });
+        let joined = joined.unwrap_or_else(|| LogicalPlanBuilder::empty(true));
+        joined.project(columns.collect::<Vec<_>>())?.build().map(Transformed::yes)
+    })
+}
+
+/// Whether DataFusion may know a column of an operator's result to be unique.
+fn makes_key(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) | LogicalPlan::Window(_))
+}
+
+/// The calls, in lists that have at most one ORDER BY each. One aggregate can follow only one order.
+fn by_order(calls: &[Expr]) -> Vec<Vec<Expr>> {
+    let mut families: Vec<(Vec<Sort>, Vec<Expr>)> = vec![Default::default()];
+    for call in calls {
+        let order = match call.clone().unalias_nested().data {
+            Expr::AggregateFunction(it) if it.func.order_sensitivity().hard_requires() => {
+                it.params.order_by
+            }
+            _ => Vec::new(),
+        };
+        match families
+            .iter_mut()
+            .find(|(own, _)| order.is_empty() || own.is_empty() || *own == order)
+        {
+            Some((own, calls)) => {
+                calls.push(call.clone());
+                if own.is_empty() {
+                    *own = order;
+                }
+            }
+            None => families.push((order, vec![call.clone()])),
+        }
+    }
+    families.into_iter().map(|(_, calls)| calls).collect()
+}
