@@ -67,8 +67,6 @@ Reading found three more. A projection was moved below its filter, and failed on
 `=` and of `IS NOT DISTINCT FROM` could end up in one join, which has one rule for NULLs. Sort keys after
 a unique one were dropped, even where an outer join had repeated its NULL.
 
-RESULTS
-
 ## Chained definitions
 
 Fourteen `WITH` queries, each with one `CASE` over the last one's column, took gigabytes to plan. There

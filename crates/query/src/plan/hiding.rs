@@ -8,10 +8,33 @@ use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Window,
+    Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Projection, SkipType, Window, lit,
 };
 use tidemark_catalog::ColumnType;
 use tidemark_sql::opaque;
+
+/// More rows than any query has, with room to add an offset.
+const ALL_ROWS: i64 = 1 << 60;
+
+/// Gives each OFFSET within a plan a LIMIT. DataFusion knows only by that that the order below matters.
+pub(crate) fn limit_offsets(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let limited = match plan {
+        LogicalPlan::Projection(_) => {
+            plan.map_children(|it| limit_offsets(it).map(Transformed::yes))
+        }
+        // The order of the result itself is kept.
+        _ => plan.map_children(|input| {
+            input.transform_up(|node| match node {
+                LogicalPlan::Limit(limit) if limit.fetch.is_none() => {
+                    let fetch = Some(Box::new(lit(ALL_ROWS)));
+                    Ok(Transformed::yes(LogicalPlan::Limit(Limit { fetch, ..limit })))
+                }
+                node => Ok(Transformed::no(node)),
+            })
+        }),
+    };
+    Ok(limited?.data)
+}
 
 /// `is_sorted_later` says whether an operator above the plan may sort its rows.
 pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<LogicalPlan> {

@@ -110,6 +110,7 @@ fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Resul
             true => context.lane().drop_unused_columns(ordered.data)?,
             false => ordered.data,
         };
+        let plan = hiding::limit_offsets(plan).map_err(error)?;
         cut(context, hiding::hide_columns(plan, false).map_err(error)?).await
     }
     .boxed()

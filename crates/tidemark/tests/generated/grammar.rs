@@ -419,10 +419,12 @@ impl Grammar {
             let list = values.iter().map(|key| &key.sql).join(", ");
             let groupings =
                 ["{}", "{}", "{}", "ROLLUP ({})", "CUBE ({})", "GROUPING SETS ({}, ())"];
+            // PostgreSQL 15 does not always make a key NULL in other sets if it has a subquery.
+            let groupings = if list.contains("SELECT") { &groupings[..1] } else { &groupings };
             let list = if list.is_empty() {
                 "()".into()
             } else {
-                self.pick(&groupings).replace("{}", &list)
+                self.pick(groupings).replace("{}", &list)
             };
             values.extend([types, &[Int]].concat().into_iter().filter_map(|it| self.aggregate(it)));
             self.levels[level] = values;
