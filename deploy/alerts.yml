@@ -1,4 +1,4 @@
-# Example Prometheus alerts, for the default epoch_interval of 1 s. Each cluster is one job, whose
+# Example Prometheus alerts, for an epoch_interval of at most 1 s, as by default. Each cluster is one job, whose
 # name starts with "tidemark". docs/monitoring.md describes the metrics.
 groups:
   - name: tidemark

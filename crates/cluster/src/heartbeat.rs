@@ -10,7 +10,7 @@ use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp};
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
 use tidemark_replication::Member;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use crate::joining::introduce_peers;
 use crate::lookup::Committed;
@@ -108,7 +108,12 @@ struct Survey {
 #[derive(Clone, Serialize, Deserialize)]
 struct FetchTopology(u64);
 
+/// Has a node make its next report now.
+#[derive(Serialize, Deserialize)]
+struct Hurry;
+
 requests! {
+    Hurry => (), 326, Control;
     Report => (News, Option<Arc<Topology>>), 320, Control;
     Survey => Overview, 321, Control;
     FetchTopology => Option<Arc<Topology>>, 323, Control;
@@ -182,7 +187,19 @@ impl Cluster {
         Overview { coordinator: None, nodes, groups: groups.collect(), trouble: None }
     }
 
+    /// Asks nodes to report without waiting for their turn.
+    pub fn ask_for_reports(self: &Arc<Self>, nodes: BTreeSet<NodeId>) {
+        for node in nodes {
+            let cluster = self.clone();
+            tokio::spawn(async move { cluster.net.call(node, Hurry).await });
+        }
+    }
+
     pub(crate) fn serve_reports(self: &Arc<Self>) {
+        self.net.serve_with(self, |cluster, _, _: Hurry| async move {
+            cluster.hurried.notify_one();
+            Ok(())
+        });
         self.answer(
             |cluster, from, report: Report| async move { cluster.take_report(from, report) },
         );
@@ -219,7 +236,8 @@ impl Cluster {
             }
             (quiet_since, answered_at) = (Instant::now(), Instant::now());
             let nodes = self.topology().nodes.len() as u32;
-            sleep((LEADER_TIME_PER_REPORT * nodes).clamp(REPORT_EVERY, LONGEST_PAUSE)).await;
+            let pause = (LEADER_TIME_PER_REPORT * nodes).clamp(REPORT_EVERY, LONGEST_PAUSE);
+            _ = timeout(pause, self.hurried.notified()).await;
         }
     }
 

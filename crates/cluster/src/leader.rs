@@ -37,6 +37,8 @@ pub enum Urgency {
 pub struct Leader {
     roster: Mutex<Option<Roster>>,
     waiters: Mutex<Waiters>,
+    /// When a node last reported writes to its regions.
+    written_at: Mutex<Option<Instant>>,
     demanded: Notify,
     concluded: Notify,
     /// Why the last attempt failed, and how many in a row have failed with that code.
@@ -70,7 +72,11 @@ impl Leader {
         }
     }
 
-    /// Resolves when the urgency may have risen.
+    pub fn has_writes_since(&self, time: Instant) -> bool {
+        *self.written_at.lock() > Some(time)
+    }
+
+    /// Resolves when the urgency may have risen, or writes have been reported.
     pub async fn demanded(&self) {
         self.demanded.notified().await;
     }
@@ -145,6 +151,10 @@ impl Cluster {
     ) -> Result<(News, Option<Arc<Topology>>), Refusal> {
         self.as_leader(|state, roster| {
             let is_behind = report.topology_version.is_some_and(|it| it < state.topology.version);
+            if !report.taken_bytes.is_empty() {
+                *self.leader.written_at.lock() = Some(Instant::now());
+                self.leader.demanded.notify_one();
+            }
             if state.topology.nodes.contains_key(&from) {
                 roster.hear(from, report);
             }

@@ -84,6 +84,8 @@ pub struct Cluster {
     /// Locked while a topology is fetched, so that a relay fetches it once.
     fetching_topology: tokio::sync::Mutex<()>,
     known: watch::Sender<Known>,
+    /// Cuts the pause before the next report short.
+    hurried: tokio::sync::Notify,
     draining: Mutex<draining::Draining>,
     /// The node that last answered as each group's leader.
     hints: Mutex<BTreeMap<GroupId, NodeId>>,
@@ -121,6 +123,7 @@ impl Cluster {
         }
         let cluster = Arc::new(Self {
             known: watch::Sender::new(Known::new(topology.clone())),
+            hurried: Default::default(),
             draining: Mutex::default(),
             hints: Mutex::default(),
             taken_bytes: Mutex::default(),

@@ -40,6 +40,7 @@ impl From<Error> for Setback {
 /// What the coordinator paces the next epoch by.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Summary {
+    pub has_rows: bool,
     pub has_backlog: bool,
     pub is_lagging: bool,
 }
@@ -161,7 +162,7 @@ impl<'a> Attempt<'a> {
         // A reader that failed has delayed the attempt by no fault of the coordinator's.
         let own = Vec::from_iter(failed.is_empty().then_some(own));
         let stints = [own, reading.stints, owning.stints].concat();
-        Ok((Summary { has_backlog, is_lagging: lagging > 0 }, stints))
+        Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0 }, stints))
     }
 
     /// Gives each region to one reader, and to another whenever that one fails.

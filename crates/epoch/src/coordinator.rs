@@ -1,29 +1,26 @@
 //! When epochs start, and what follows a failed attempt.
 //!
-//! Epochs never queue. The next starts an interval after the last one started, or at once if that
-//! time has passed. A waiting client starts it early, at a pace that leaves the nodes mostly idle.
+//! Epochs never queue. The next starts a period after the last one started (`pacing`), or at once
+//! if that time has passed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_base::{GroupId, NodeId};
-use tidemark_cluster::{Cluster, Urgency};
-use tidemark_meta::Setting;
+use tidemark_cluster::Cluster;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
 use crate::attempt::{Attempt, SUSPECT_FOR, Setback, Summary};
+use crate::pacing::Pacer;
 use crate::protocol::Ping;
 use crate::stragglers::{RESTS_FOR, Stint, Stragglers};
 
 const POLL: Duration = Duration::from_millis(20);
 /// A new coordinator waits this long to hear who leads the state groups, and so should own them.
 const FIRST_REPORTS_WITHIN: Duration = Duration::from_millis(500);
-/// An epoch that took no longer than this may be followed at once.
-const CHEAP: Duration = Duration::from_millis(25);
-/// A dearer one is followed early only after this many times its own length.
-const EARLY_PERIODS: u32 = 5;
 /// The pause after a failed attempt doubles up to this.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 /// Nodes that answer the coordinator, but cannot reach a peer that they need, are passed over for this long.
@@ -43,37 +40,14 @@ struct Coordinator<'a> {
     term: u64,
     suspects: Suspects,
     stragglers: Stragglers,
+    pacer: Pacer,
     last_commit: Instant,
-}
-
-/// The last epoch that this coordinator committed.
-#[derive(Clone, Copy)]
-struct LastEpoch {
-    started: Instant,
-    took: Duration,
-    summary: Summary,
-}
-
-impl LastEpoch {
-    /// How long after its start the next one is due.
-    fn period(self, interval: Duration, urgency: Urgency) -> Duration {
-        let early = match urgency {
-            _ if self.summary.has_backlog => Duration::ZERO,
-            Urgency::None => interval,
-            Urgency::Catalog => Duration::ZERO,
-            // The client may be waiting for the very region that lags.
-            Urgency::Client if self.summary.is_lagging => self.took.max(CHEAP) * EARLY_PERIODS,
-            Urgency::Client if self.took <= CHEAP => Duration::ZERO,
-            Urgency::Client => self.took * EARLY_PERIODS,
-        };
-        early.min(interval)
-    }
 }
 
 impl<'a> Coordinator<'a> {
     fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
-        let (suspects, stragglers) = Default::default();
-        Self { cluster, term, suspects, stragglers, last_commit: Instant::now() }
+        let (suspects, stragglers, pacer) = Default::default();
+        Self { cluster, term, suspects, stragglers, pacer, last_commit: Instant::now() }
     }
 
     fn leads(&self) -> bool {
@@ -89,8 +63,8 @@ impl<'a> Coordinator<'a> {
             match self.attempt().await {
                 Ok(summary) => {
                     (self.last_commit, backoff) = (Instant::now(), Duration::ZERO);
-                    self.wait_until_due(LastEpoch { started, took: started.elapsed(), summary })
-                        .await;
+                    self.pacer.note(started.elapsed(), summary);
+                    self.wait_until_due(started).await;
                 }
                 Err(()) => {
                     sleep(backoff).await;
@@ -101,14 +75,16 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn hear_from_owners(&self) {
-        let all_led = || {
+        loop {
             let leaders = self.cluster.outlook().unwrap_or_default().leaders;
-            self.cluster
-                .topology()
-                .partition_ids()
-                .all(|id| leaders.contains_key(&GroupId::State(id)))
-        };
-        while !all_led() {
+            let topology = self.cluster.topology();
+            let unled = topology.partition_ids().map(GroupId::State);
+            let unled = unled.filter(|group| !leaders.contains_key(group));
+            let nodes: BTreeSet<_> = unled.flat_map(|it| topology.replicas(it)).copied().collect();
+            if nodes.is_empty() {
+                return;
+            }
+            self.cluster.ask_for_reports(nodes);
             sleep(POLL).await;
         }
     }
@@ -169,12 +145,13 @@ impl<'a> Coordinator<'a> {
         culprits.into_iter().for_each(|node| self.suspects.add(node, SUSPECT_FOR));
     }
 
-    async fn wait_until_due(&self, last: LastEpoch) {
+    async fn wait_until_due(&self, last_started: Instant) {
         let leader = self.cluster.leader();
         while let Ok(period) = self.cluster.read_as_leader(|state| {
-            last.period(state.settings.get(Setting::EpochInterval), leader.urgency(state))
+            let has_writes = leader.has_writes_since(last_started);
+            self.pacer.period(&state.settings, leader.urgency(state), has_writes)
         }) {
-            let left = period.saturating_sub(last.started.elapsed());
+            let left = period.saturating_sub(last_started.elapsed());
             if left.is_zero() {
                 return;
             }

@@ -20,6 +20,7 @@ mod compute;
 mod coordinator;
 mod gather;
 mod owner;
+mod pacing;
 mod participant;
 mod protocol;
 mod reader;

@@ -9,6 +9,8 @@ use tidemark_base::{Code, Error, Result};
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
+/// The `epoch_interval` that follows the load.
+const AUTOMATIC: Duration = Duration::ZERO;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
@@ -50,12 +52,17 @@ impl Setting {
 
     pub fn default_value(self) -> Duration {
         match self {
-            Self::EpochInterval => SECOND,
+            Self::EpochInterval => AUTOMATIC,
             Self::EpochHistory | Self::ReplaceAfter => 60 * SECOND,
             Self::WriteIdRetention => 3600 * SECOND,
             Self::ViewTimeLimit => 10 * SECOND,
             Self::CompactionDelay => 300 * SECOND,
         }
+    }
+
+    /// The word that stands for a value, if one does.
+    pub fn word_for(self, value: Duration) -> Option<&'static str> {
+        (self == Self::EpochInterval && value == AUTOMATIC).then_some("auto")
     }
 
     fn range(self) -> RangeInclusive<Duration> {
@@ -111,8 +118,18 @@ impl Settings {
         self.0[setting as usize]
     }
 
+    /// Whether epochs come as often as their cost allows, while there are writes.
+    pub fn follows_load(&self) -> bool {
+        self.get(Setting::EpochInterval) == AUTOMATIC
+    }
+
+    /// The longest time between the starts of epochs that take less.
+    pub fn longest_interval(&self) -> Duration {
+        if self.follows_load() { SECOND } else { self.get(Setting::EpochInterval) }
+    }
+
     pub(crate) fn set(&mut self, setting: Setting, value: Duration) -> Result<()> {
-        if !setting.range().contains(&value) {
+        if !setting.range().contains(&value) && setting.word_for(value).is_none() {
             return Err(setting.out_of_range());
         }
         self.0[setting as usize] = value;

@@ -118,6 +118,10 @@ impl MetaState {
             Command::Found { topology, at } if !self.is_founded() => {
                 self.epochs = Epochs::new(topology.regions, topology.partitions, at);
                 self.topology = Arc::new(topology);
+                if self.is_replaying_format_1 {
+                    // That was its default, which a replica with a checkpoint still has.
+                    self.settings.set(Setting::EpochInterval, Duration::from_secs(1))?;
+                }
             }
             Command::Found { .. } => {}
             _ if !self.is_founded() => {

@@ -331,7 +331,7 @@ impl MetaState {
             let percent = views.pace.note_slice(
                 took,
                 commit.fed.took + slowest,
-                self.settings.get(Setting::EpochInterval),
+                self.settings.longest_interval(),
             );
             fill.resize(commit.fed.most_rows, percent);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, GroupId, NodeId, Result, Timestamp};
 use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, requests};
-use tidemark_meta::{EpochRecord, Setting, Topology};
+use tidemark_meta::{EpochRecord, Topology};
 use tidemark_net::Net;
 
 use crate::Node;
@@ -71,7 +71,7 @@ impl Node {
         let age = record.map(|record| Timestamp::now().since(record.pinned_at));
         let mut problems =
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
-        let overdue = cluster.news().settings.get(Setting::EpochInterval) + LATE_AFTER;
+        let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);
         } else if let Some(age) = age.filter(|age| *age > overdue) {

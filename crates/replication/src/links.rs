@@ -168,6 +168,10 @@ impl Links {
         for (&node, link) in &mut self.peers {
             link.unheard_ticks = link.unheard_ticks.saturating_add(1);
             link.silent_ticks = link.silent_ticks.saturating_add(1);
+            // One missed pulse confirms a refusal, and nothing is gained by waiting longer.
+            if link.has_exited && link.unheard_ticks > PULSE_TICKS {
+                link.silent_ticks = link.silent_ticks.max(DEAD_TICKS);
+            }
             link.unsent_ticks = link.unsent_ticks.saturating_add(1);
             link.alive_ticks = if link.is_alive() { link.alive_ticks.saturating_add(1) } else { 0 };
             link.is_wanted_there &= link.unheard_ticks < DEAD_TICKS;

@@ -109,7 +109,10 @@ impl Connection {
             "transaction_isolation" => self.transaction.isolation.into(),
             "transaction_read_only" => on_or_off(self.transaction.read_only).into(),
             _ => match Setting::named(name) {
-                Some(setting) => duration_text(self.shared.node.setting(setting).await?),
+                Some(setting) => {
+                    let value = self.shared.node.setting(setting).await?;
+                    setting.word_for(value).map_or_else(|| duration_text(value), Into::into)
+                }
                 None => self.settings.get(name)?.into(),
             },
         })

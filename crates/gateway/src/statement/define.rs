@@ -380,6 +380,9 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
     }
     let value = match if is_reset { None } else { session::value(lexer)? } {
         None => setting.default_value(),
+        Some(word) if setting.word_for(setting.default_value()) == Some(&word) => {
+            setting.default_value()
+        }
         Some(value) if value.parse::<f64>().is_ok() => {
             return Err(invalid(format!("{name} needs a unit, as in '{value}s' or '{value}ms'")));
         }

@@ -60,7 +60,7 @@ async fn a_group_of_one_works_restarts_and_grows() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_leader_is_replaced_in_time() {
     for (fault, limit) in
-        [("dead", 1.5), ("restarted", 1.0), ("deaf", 1.5), ("mute", 1.5), ("hung", 4.0)]
+        [("dead", 1.0), ("restarted", 1.0), ("deaf", 1.5), ("mute", 1.5), ("hung", 4.0)]
     {
         let mut rig = Rig::found(3).await;
         let term = rig.status(1).term;
