@@ -12,18 +12,21 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [moves](moves.md) | Sending rows to their home regions, unseen |
 | [backup](backup.md) | Rows as Parquet and views' state as stored; why restoring slept |
 | [format](format.md) | Holding the stored format still |
+| [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |
+| [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
+| [files](files.md) | Files that come back as they went out |
 
 | the cluster | the decision |
 |---|---|
 | [replication](replication.md) | Many Raft groups on one log, with elections that need no ticks |
 | [rejoining](rejoining.md) | Probation, for a disk that comes back empty, damaged or old |
+| [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |
 | [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
+| [pacing](pacing.md) | How often epochs come, and how soon they resume |
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
 | [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
-| [backup](backup.md) | What a backup holds, and how it is restored into another cluster |
-| [format](format.md) | Holding stored format 1 still |
 | [memory](memory.md) | Keeping a node within its cap, and repairing damage |
 
 | views | the decision |
@@ -31,6 +34,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [view-sharing](view-sharing.md) | Planning many views as one graph |
 | [cohorts](cohorts.md) | Sharing state among views that are created one at a time |
 | [backfill](backfill.md) | Filling a view inside ordinary epochs |
+| [backlog](backlog.md) | Queueing a costly view's input, so that it delays only itself |
+| [view-history](view-history.md) | Keeping what expired rows gave a view |
 | [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |
 | [readers](readers.md) | What a row costs before the exchange |
@@ -43,6 +48,10 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | queries and clients | the decision |
 |---|---|
 | [postgres-semantics](postgres-semantics.md) | Our own binder on DataFusion |
+| [dialect](dialect.md) | Our own parser, and PostgreSQL's regular expressions |
+| [numerics](numerics.md) | A scale for each value, and one sum of floats |
+| [subqueries](subqueries.md) | One planner for subqueries, and what generated statements found |
+| [stopping](stopping.md) | Stopping work, and what a connection may hold |
 | [queries](queries.md) | Where to cut a plan, and keeping analysts away from epochs |
 | [query-stages](query-stages.md) | Holding each stage in place of pipelining |
 | [query-balance](query-balance.md) | Trading a scan's work, windows in ranges, and small queries beside large ones |
