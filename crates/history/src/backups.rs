@@ -14,10 +14,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, output, without_logins};
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
-use crate::record::{Action, Failure, When};
+use crate::record::{Action, Failure, Kept, When};
 use crate::run::{Load, PATIENCE};
-use crate::schema::mix;
+use crate::schema::{STREAMS, mix};
 use crate::shapes::{CHANGING, Shape, Source};
+use crate::writing::Style;
 
 /// Takes away extremes and top rows, changes both sides of the joins, and appends.
 const CHANGES: [&str; 6] = [
@@ -28,6 +29,9 @@ const CHANGES: [&str; 6] = [
     "UPDATE history_groups SET grp = grp + k % 2",
     "UPDATE history_accounts SET balance = balance + id",
 ];
+
+/// How many named writes from about the time of a backup are sent again after its restore.
+const RESENT_WRITES: usize = 24;
 
 pub struct Backups {
     binary: PathBuf,
@@ -43,6 +47,7 @@ pub struct Backups {
 struct Backup {
     epoch: i64,
     place: PathBuf,
+    start_us: u64,
 }
 
 impl Backups {
@@ -99,10 +104,11 @@ impl Backups {
         {
             let _ = source.read(When::Chosen(epoch), Shape::VIEWED.map(Source::view).into()).await;
         }
-        Ok(Backup { epoch, place })
+        Ok(Backup { epoch, place, start_us })
     }
 
-    /// Restores each into a cluster of another shape. Every other one has to fill its views again.
+    /// Restores each into a cluster of another shape. Every other one is told to forget
+    /// history, and fills its views again.
     pub async fn restore_all(&mut self, shared: &Arc<Shared>) -> anyhow::Result<()> {
         let mut random = self.random.fork();
         for (index, backup) in self.kept.iter().enumerate() {
@@ -110,8 +116,8 @@ impl Backups {
             let manifest: serde_json::Value = serde_json::from_slice(&manifest)?;
             let partitions = manifest["backup"]["outline"]["partitions"].as_u64();
             let is_filled = index % 2 == 1;
-            let partitions =
-                partitions.context("a manifest has no partitions")? + u64::from(is_filled);
+            let partitions = partitions.context("a manifest has no partitions")?;
+            let partitions = partitions + if is_filled { 2 } else { random.u64(..3) } - 1;
             let (nodes, regions) = ([1, 3, 4][random.usize(..3)], random.u32(3..20));
             let flags = format!(
                 "--nodes {nodes} --regions {regions} --partitions {partitions} --memory 1GiB"
@@ -184,6 +190,33 @@ impl Restored<'_> {
         unreachable!("a cycle has no end")
     }
 
+    /// Sends named writes again, some of which the backup has. A second try would meet the first.
+    async fn resend(&self) -> Result<(), Failure> {
+        let (connection, named) = (self.connect().await?, self.shared.named.lock().clone());
+        let first = named.partition_point(|&(at_us, _)| at_us < self.backup.start_us);
+        let near = named.iter().skip(first.saturating_sub(RESENT_WRITES / 4));
+        let mut sent = Vec::new();
+        for (_, write) in named
+            .first()
+            .into_iter()
+            .filter(|_| first > RESENT_WRITES)
+            .chain(near.take(RESENT_WRITES))
+        {
+            let count = connection.attempt(write, Style::Plain).await?;
+            sent.extend(connection.receipt(write, count).await.is_repeat.map(|told| (write, told)));
+        }
+        for (write, is_repeat) in sent {
+            let stream = STREAMS[usize::from(write.rows[0] == 0)];
+            let sql = format!("SELECT count(*) FROM {stream} WHERE w = {} AND n = 0", write.id);
+            let (epoch, write) = (self.backup.epoch, write.id);
+            let describe = |rows: Vec<[i64; 1]>| {
+                Ok(Action::Resent { epoch, write, is_repeat, copies: rows.concat().iter().sum() })
+            };
+            connection.observe(&sql, describe).await?;
+        }
+        Ok(())
+    }
+
     /// Reads everything, and then shows that the views' state is fit to go on from.
     async fn read_and_change(&self) -> anyhow::Result<()> {
         let attempt = async || {
@@ -196,9 +229,21 @@ impl Restored<'_> {
             for source in queries.chain(views).chain(CHANGING.map(Source::changing)) {
                 connection.read(When::Restored(self.backup.epoch), vec![source]).await?;
             }
+            // A view that was suspended has its backlog with it.
+            for kept in Kept::ALL.into_iter().filter(|_| !self.is_filled) {
+                let when = When::Restored(self.backup.epoch);
+                if connection.ask(when, vec![kept.source()]).await.1.is_err() {
+                    connection.statement(&kept.root().resume_sql()).await?;
+                }
+                connection.read(when, vec![kept.source()]).await?;
+            }
             Ok(())
         };
         self.shared.demand("a restored cluster answers every query", PATIENCE, attempt).await?;
+        let attempt = async || self.resend().await;
+        self.shared
+            .demand("a restored cluster takes writes again", Duration::ZERO, attempt)
+            .await?;
         let attempt = async || {
             let connection = self.connect().await?;
             for sql in CHANGES {

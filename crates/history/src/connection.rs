@@ -9,7 +9,7 @@ use tidemark_client::Server;
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::record::{Action, Failure, Reading, Recorder, When};
+use crate::record::{Action, Failure, Reading, Recorder, When, Write};
 use crate::schema::NULL;
 use crate::shapes::{Source, read_sql};
 
@@ -32,6 +32,8 @@ pub struct Shared {
     pub urls: Mutex<Vec<Option<Addresses>>>,
     /// The acknowledged writes of samples, which anyone may correct.
     pub sampled: Mutex<Vec<u64>>,
+    /// The small named appends that were acknowledged, and when, to be sent again after a restore.
+    pub named: Mutex<Vec<(u64, Write)>>,
     pub is_stopping: AtomicBool,
     last_id: AtomicU64,
 }
@@ -43,6 +45,7 @@ impl Shared {
             run_name: format!("{:08x}", fastrand::u32(..)),
             urls: Mutex::new(urls.into_iter().map(Some).collect()),
             sampled: Mutex::default(),
+            named: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             last_id: AtomicU64::new(0),
         })
@@ -209,6 +212,17 @@ impl Connection {
             rows.push(values);
         }
         Ok(rows)
+    }
+
+    /// Runs a query of integers, and records it only if it fails.
+    pub async fn rows_or_record<const N: usize>(
+        &self,
+        sql: &str,
+    ) -> Result<Vec<[i64; N]>, Failure> {
+        let start_us = self.now_us();
+        let record =
+            |why: &Failure| self.record(start_us, Action::Statement(sql.into(), Err(why.clone())));
+        self.integers(sql).await.inspect_err(record)
     }
 
     /// Runs a query of integers, and records the action that `describe` makes of its rows.

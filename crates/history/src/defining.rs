@@ -6,6 +6,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::connection::{Connection, within};
+use crate::overtaking::Overtaking;
 use crate::record::{Action, Failure, When};
 use crate::run::MOST_WATCHED_NODES;
 use crate::schema::{DRAFTED_ROWS, EVENTS, STREAMS};
@@ -18,7 +19,7 @@ impl Client {
         let (connection, id) = (self.connect().await?, self.shared.next_id());
         let index = self.random.usize(..Shape::VIEWED.len());
         let shape = Shape::VIEWED[index];
-        let sql = match self.random.u32(..225) {
+        let sql = match self.random.u32(..305) {
             0..30 => return self.define(shape).await,
             30..60 => {
                 let describe = |result| Action::Replace(id, result);
@@ -37,6 +38,8 @@ impl Client {
             145..160 => "UPDATE history_jottings SET w = w".to_owned(),
             160..190 => return self.recreate(&connection, id).await,
             190..220 => return self.archive(&connection, id).await,
+            220..260 => return self.swap(&connection, id).await,
+            260..300 => return self.overtake().await,
             _ => format!(
                 "BEGIN; TRUNCATE history_samples; DROP TABLE {} CASCADE; ROLLBACK",
                 STREAMS[EVENTS]
@@ -69,6 +72,16 @@ impl Client {
         self.connect().await?.statement(&format!("DROP MATERIALIZED VIEW IF EXISTS {name}")).await
     }
 
+    async fn overtake(&mut self) -> Result<(), Failure> {
+        let (admin, mut nodes) = (self.any_node(), self.shared.nodes());
+        nodes.truncate(MOST_WATCHED_NODES);
+        let overtaking = Overtaking::prepare(&self.shared, admin, &nodes, &mut self.random).await?;
+        // A fault that begins now meets connections that know the old definition.
+        sleep(Duration::from_millis(self.random.u64(..1000))).await;
+        overtaking.redefine().await?;
+        overtaking.finish().await
+    }
+
     /// Adds a column, gives it a value in the rows so far, and reads it on other nodes.
     async fn widen(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
         let column = format!("extra_{id}");
@@ -93,22 +106,27 @@ impl Client {
     }
 
     /// Writes a table through several nodes, drops it, creates it again, and writes it again.
-    /// A node that still knows the old one must not take a row for it.
+    /// A node that still knows the old one must not take a row for it, nor a name.
     async fn recreate(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
         let table = format!("history_recreated_{}_{id}", self.shared.run_name);
         let nodes = self.shared.nodes().into_iter().take(MOST_WATCHED_NODES);
         let writers = nodes.map(|node| Connection::open(&self.shared, node, connection.timeout));
         let writers: Vec<_> = join_all(writers).await.into_iter().flatten().collect();
         let mut outcomes = [Vec::new(), Vec::new()];
-        for (life, outcomes) in outcomes.iter_mut().enumerate() {
+        for life in 0..2 {
             sleep(Duration::from_millis(self.random.u64(..1000))).await;
             connection.statement(&format!("DROP TABLE IF EXISTS {table}")).await?;
             connection.statement(&format!("CREATE TABLE {table} (life int, writer int)")).await?;
-            let inserts: Vec<_> = (0..writers.len())
-                .map(|index| format!("INSERT INTO {table} VALUES ({life}, {index})"))
-                .collect();
+            let insert = |index| {
+                // A write that is still in doubt may yet take its name to the new table.
+                let turn = u8::from(matches!(outcomes[0].get(index), Some(Err(_))));
+                let name = format!("SET write_id = '{table}-{index}:{turn}';");
+                let name = if id.is_multiple_of(2) { &name } else { "" };
+                format!("{name} INSERT INTO {table} VALUES ({life}, {index})")
+            };
+            let inserts: Vec<_> = (0..writers.len()).map(insert).collect();
             let inserts = writers.iter().zip(&inserts).map(|(writer, sql)| writer.statement(sql));
-            *outcomes = join_all(inserts).await;
+            outcomes[life] = join_all(inserts).await;
         }
         connection.flush().await?;
         let describe = |rows| Ok(Action::Recreated(outcomes, rows));

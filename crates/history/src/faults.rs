@@ -11,13 +11,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
+use futures::future::OptionFuture;
 use nix::sys::signal::Signal;
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, Node};
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
 use crate::disk::{Damage, copy_folder, damage, files_under};
+use crate::overtaking::Overtaking;
 use crate::record::{Action, Failure, Write};
 use crate::run::{PATIENCE, demand_service};
 use crate::writing::Style;
@@ -41,9 +43,11 @@ pub enum Fault {
     /// `kill -9` of one node, which returns at once.
     Bounce,
     KillAll,
-    /// SIGSTOP of one node, until the others serve.
+    /// SIGSTOP of one node, until the others serve and have changed a definition that it knows.
     Pause,
     PauseCoordinator,
+    /// The coordinator is frozen for a while, and as it wakes another node is, until the rest serve.
+    MovingPause,
     /// SIGTERM and a restart.
     Terminate,
     /// DRAIN, then SIGTERM and a restart.
@@ -139,7 +143,9 @@ impl<'a> Injector<'a> {
         }
         let all = self.shared.nodes();
         let node = match (fault, damaged) {
-            (Fault::KillCoordinator | Fault::PauseCoordinator, _) => self.coordinator().await?,
+            (Fault::KillCoordinator | Fault::PauseCoordinator | Fault::MovingPause, _) => {
+                self.coordinator().await?
+            }
             (_, Some(node)) if fault.is_forgetful() => node,
             _ => all[self.random.usize(..all.len())],
         };
@@ -152,7 +158,11 @@ impl<'a> Injector<'a> {
                 let served = demand_service(self.shared, other, "while one is dead").await;
                 self.start(&[node]).and(served)?;
             }
-            Fault::Pause | Fault::PauseCoordinator => self.pause(node, other).await?,
+            Fault::Pause | Fault::PauseCoordinator => self.pause(node, other, None).await?,
+            Fault::MovingPause => {
+                let next = others.iter().find(|&&next| next != other);
+                self.pause(node, other, Some(*next.context("a pause moves among three")?)).await?;
+            }
             Fault::Terminate => self.terminate(node).await?,
             Fault::Drain => self.drain(node, other).await?,
             Fault::Replace | Fault::ReplaceInStorm => self.replace(node, other, fault).await?,
@@ -273,12 +283,37 @@ impl<'a> Injector<'a> {
         self.shared.demand("ALTER SYSTEM succeeds", PATIENCE, attempt).await
     }
 
-    async fn pause(&mut self, node: usize, other: usize) -> anyhow::Result<()> {
+    /// Freezes `node`, and then `next` in its place. It wakes to a write that a definition has overtaken.
+    async fn pause(
+        &mut self,
+        node: usize,
+        other: usize,
+        next: Option<usize>,
+    ) -> anyhow::Result<()> {
+        let overtaking = Overtaking::prepare(self.shared, other, &[node], &mut self.random).await;
         self.signal(node, Signal::SIGSTOP);
+        let frozen = Instant::now();
         let served = demand_service(self.shared, other, "while one is frozen").await;
-        self.linger(0..1500).await;
-        self.signal(node, Signal::SIGCONT);
-        served
+        let linger = Duration::from_millis(self.random.u64(..1500));
+        let until = if next.is_some() { frozen + A_WHILE } else { Instant::now() + linger };
+        let overtaking = match overtaking {
+            Ok(overtaking) if overtaking.redefine().await.is_ok() => Some(overtaking),
+            _ => None,
+        };
+        sleep_until(until).await;
+        let wake = async {
+            sleep(FREEZE_DELAY).await;
+            self.signal(node, Signal::SIGCONT);
+            let Some(next) = next else { return Ok(()) };
+            self.signal(next, Signal::SIGSTOP);
+            let served = demand_service(self.shared, node, "when a pause has moved").await;
+            self.signal(next, Signal::SIGCONT);
+            served
+        };
+        // The record has the outcome of the write.
+        let (_, moved) =
+            tokio::join!(OptionFuture::from(overtaking.as_ref().map(Overtaking::finish)), wake);
+        served.and(moved)
     }
 
     async fn terminate(&mut self, node: usize) -> anyhow::Result<()> {

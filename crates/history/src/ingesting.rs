@@ -74,7 +74,7 @@ impl Connection {
             false => (batches.boxed(), self.timeout),
         };
         let result = match timeout(wait, client.execute_ingest(command, batches)).await {
-            Ok(Ok(count)) => Ok(Saved { count: count as u64, place: None }),
+            Ok(Ok(count)) => Ok(Saved { count: count as u64, ..Saved::default() }),
             Ok(Err(error)) => Err(error.into()),
             Err(_) if is_cut => Err(Failure::Abandoned("disconnected".into())),
             Err(_) => Err(Failure::NoAnswer("timed out".into())),

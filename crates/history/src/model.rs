@@ -162,7 +162,7 @@ impl Model {
             }]),
             _ => {
                 let samples = || self.samples.answer(shape, &self.groups);
-                let stamps = || self.stamps.answer(shape, self.pinned_at_us);
+                let stamps = || self.stamps.answer(shape, self.pinned_at_us, &self.groups);
                 return self.analysis(shape).or_else(samples).or_else(stamps);
             }
         })

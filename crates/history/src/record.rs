@@ -11,6 +11,8 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use crate::keeping::Kept;
+pub use crate::overtaking::Way;
 pub use crate::samples::Correction;
 pub use crate::schema::{Change, Row, Write};
 pub use crate::shapes::{Shape, Source};
@@ -38,6 +40,31 @@ pub enum Action {
     Flush(Result<(), Failure>),
     /// CREATE OR REPLACE of the changing view, by this version.
     Replace(u64, Result<(), Failure>),
+    Suspend(Kept, Result<(), Failure>),
+    /// RESUME, or CREATE OR REPLACE with the same query.
+    Resume(Kept, Result<(), Failure>),
+    /// CREATE OR REPLACE of a view with history, by another query with the same answer.
+    Rewrite(Result<(), Failure>),
+    /// A view with expired rows was made to double its values, and its reader had these totals
+    /// before and after.
+    ReplacedBeneath(Result<(), Failure>, [i64; 2]),
+    /// A write by a connection that knew an earlier definition, and the prices that it left.
+    Overtaken(Way, Result<(), Failure>, Vec<i64>),
+    /// A block that swaps a table's rows, and each state that readers saw in turn: the count and sum
+    /// of the table and of its view, and the count of the block's other table.
+    Swapped(Result<(), Failure>, Vec<[i64; 5]>),
+    /// A named write was sent again to a cluster restored at this epoch, which then had its rows
+    /// so many times.
+    Resent {
+        epoch: i64,
+        write: u64,
+        is_repeat: bool,
+        copies: i64,
+    },
+    /// Whether the node took a write, flushed and answered.
+    Probe(bool),
+    /// A time in which a subscriber got neither rows nor an error.
+    Silence,
     /// TRUNCATE of the jottings.
     Truncate(Result<(), Failure>),
     /// A block that creates and fills the table of this number.
@@ -108,6 +135,9 @@ pub struct Saved {
     pub count: u64,
     /// The region and position that `SHOW last_write` gave.
     pub place: Option<(i64, i64)>,
+    /// What `SHOW last_write_was_repeat` gave.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_repeat: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -219,6 +249,10 @@ impl Event {
             | Action::Revoke(_, result)
             | Action::Use(_, result)
             | Action::Truncate(result)
+            | Action::Suspend(_, result)
+            | Action::Resume(_, result)
+            | Action::Rewrite(result)
+            | Action::Overtaken(_, result, _)
             | Action::Replace(_, result)
             | Action::Statement(_, result) => result.as_ref().err(),
             _ => None,

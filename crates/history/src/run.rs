@@ -15,7 +15,8 @@ use crate::cluster::Cluster;
 use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
 use crate::loading::Files;
-use crate::record::{Action, Failure, Placed, Recorder, When};
+use crate::probing;
+use crate::record::{Action, Failure, Kept, Placed, Recorder, When};
 use crate::schema::{self, Write};
 use crate::shapes::{Shape, Source};
 use crate::summary::Report;
@@ -73,6 +74,10 @@ pub struct Remote {
     /// The `tidemark` that loads files and takes and restores backups, with the secret in TIDEMARK_SECRET.
     #[arg(long, requires = "listen")]
     pub commands: Option<PathBuf>,
+    /// Demands that a majority serves within 3 s and that a subscriber hears within 10 s. For quiet
+    /// machines, with no fault but one node at a time being cut off.
+    #[arg(long)]
+    pub timed: bool,
 }
 
 /// Loads a running cluster, whose faults are someone else's to inject. The record goes in `dir`.
@@ -91,7 +96,14 @@ pub async fn drive(
     let shared = Shared::new(Recorder::create(&record_path(dir))?, addresses.collect());
     let commands = remote.commands.as_ref().map(|binary| commands(binary, None, dir, load));
     let wait = async {
+        let mut probes = JoinSet::new();
+        for node in shared.nodes().into_iter().filter(|_| remote.timed) {
+            probes.spawn(probing::probe(shared.clone(), node));
+            probes.spawn(probing::listen(shared.clone(), node));
+        }
         tokio::time::sleep(Duration::from_secs(load.seconds)).await;
+        shared.is_stopping.store(true, Ordering::Relaxed);
+        probes.join_all().await;
         Ok(())
     };
     conduct(&shared, load, commands, wait).await?;
@@ -197,7 +209,7 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
     }));
     roles.extend(vec![Role::Definer; load.clients.div_ceil(2).into()]);
     roles.extend(vec![Role::Analyst; load.clients.div_ceil(4).into()]);
-    roles.extend([Role::Jotter, Role::Stamper, Role::Dashboard, Role::Watcher]);
+    roles.extend([Role::Keeper, Role::Jotter, Role::Stamper, Role::Dashboard, Role::Watcher]);
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);
     }
@@ -211,15 +223,17 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
     roles.into_iter().enumerate().map(spawn).collect()
 }
 
-/// Demands that a node takes a write, flushes every region and answers from a view.
+/// Has a node take a write, flush every region and answer from a view.
+pub async fn try_service(shared: &Arc<Shared>, node: usize) -> Result<(), Failure> {
+    let connection = Connection::open(shared, node, PROBE_TIMEOUT).await?;
+    let write = Write { id: shared.next_id(), rows: [1, 1, 0], ..Write::default() };
+    connection.write(&write, Style::Plain).await?;
+    connection.flush().await?;
+    connection.read(When::Latest, vec![Source::view(Shape::ByKey)]).await.map(drop)
+}
+
 pub async fn demand_service(shared: &Arc<Shared>, node: usize, when: &str) -> anyhow::Result<()> {
-    let attempt = async || {
-        let connection = Connection::open(shared, node, PROBE_TIMEOUT).await?;
-        let write = Write { id: shared.next_id(), rows: [1, 1, 0], ..Write::default() };
-        connection.write(&write, Style::Plain).await?;
-        connection.flush().await?;
-        connection.read(When::Latest, vec![Source::view(Shape::ByKey)]).await.map(drop)
-    };
+    let attempt = async || try_service(shared, node).await;
     shared.demand(&format!("a node serves {when}"), PATIENCE, attempt).await
 }
 
@@ -232,6 +246,12 @@ async fn conclude(shared: &Arc<Shared>, first_epoch: i64) -> anyhow::Result<()> 
             let connection = Connection::open(shared, node, PATIENCE).await?;
             connection.read(When::Latest, Shape::VIEWED.map(Source::view).into()).await?;
             connection.read(When::Latest, Shape::TIMED.map(Source::view).into()).await?;
+            for kept in Kept::ALL {
+                if connection.read(When::Latest, vec![kept.source()]).await.is_err() {
+                    connection.resume(kept.root()).await?;
+                    connection.read(When::Latest, vec![kept.source()]).await?;
+                }
+            }
             for shape in Shape::VIEWED.into_iter().chain(Shape::SCANS) {
                 connection.read(When::Latest, vec![Source::query(shape)]).await?;
             }

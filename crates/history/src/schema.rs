@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::keeping::{ASIDES, Kept};
 use crate::samples::{self, Correction};
 use crate::shapes::{CHANGING, Shape, replace_sql};
 use crate::stamps;
@@ -168,6 +169,7 @@ pub fn setup_sql() -> Vec<String> {
         (SAMPLES, &sharded, 0..0, 1, ""),
         ("history_jottings", "(w bigint)", 0..0, 1, ""),
         ("history_stamps", &expiring, 0..0, 1, ""),
+        (ASIDES, "(k int, v int)", 0..0, 1, ""),
         ("history_files", "(f bigint, n bigint, pad text)", 0..0, 1, ""),
         (GUARDED, "(w bigint)", 0..0, 1, ""),
         ("history_groups", "(k int PRIMARY KEY, grp int)", 0..0, 1, ""),
@@ -204,6 +206,9 @@ pub fn setup_sql() -> Vec<String> {
     };
     let shapes = Shape::VIEWED.into_iter().chain(Shape::TIMED).chain([Shape::Fragile]);
     sql.extend(shapes.map(|shape| create(&shape.view(), shape)));
+    let kept =
+        |it: Kept| format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}", it.view(), it.sql());
+    sql.extend(Kept::ALL.map(kept));
     sql.extend([replace_sql(0, 0), create(CHANGING[1], Shape::Changing)]);
     sql
 }

@@ -56,6 +56,9 @@ pub enum Shape {
     /// Views of that stream, which keep what expired rows gave them.
     StampTotals,
     StampExtremes,
+    StampRows,
+    /// Each row beside the group of its key.
+    StampGroups,
     /// A filter by `now()`.
     Recent,
     /// A view with a retention of its own.
@@ -189,7 +192,10 @@ impl Shape {
                 "SELECT count(DISTINCT k) a, count(DISTINCT w) b, \
                  count(DISTINCT w * {SPAN} + n) c FROM history_bulk"
             ),
-            Self::Stamps => "SELECT w a, k b, v c FROM history_stamps".into(),
+            Self::Stamps | Self::StampRows => "SELECT w a, k b, v c FROM history_stamps".into(),
+            Self::StampGroups => "SELECT g.grp a, s.w b, s.v c FROM history_stamps s \
+                                  JOIN history_groups g ON g.k = s.k"
+                .into(),
             Self::StampTotals => by_key("history_stamps"),
             Self::StampExtremes => extremes("history_stamps"),
             Self::Recent => {

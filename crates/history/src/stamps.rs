@@ -64,12 +64,18 @@ impl Stamps {
     }
 
     /// None for a shape that does not read this stream.
-    pub fn answer(&self, shape: Shape, now_us: i64) -> Option<Answer> {
+    pub fn answer(&self, shape: Shape, now_us: i64, groups: &BTreeMap<i64, i64>) -> Option<Answer> {
         let ago_us = |seconds| now_us - seconds * SECOND_US;
         Some(match shape {
             Shape::Stamps => {
                 let live = self.0.iter().filter(|(at_us, _)| *at_us >= ago_us(RETENTION_S));
                 live.map(|&(_, row)| row).collect()
+            }
+            Shape::StampRows => self.0.iter().map(|&(_, row)| row).collect(),
+            Shape::StampGroups => {
+                let join =
+                    |&(_, [id, key, value]): &(i64, Row)| Some([*groups.get(&key)?, id, value]);
+                self.0.iter().filter_map(join).collect()
             }
             Shape::StampTotals => self.totals(|_| Some(0)),
             Shape::StampExtremes => {

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use crate::check::{Violation, check};
+use crate::check::{Violation, check, outages_us};
 use crate::record::{Action, Change, Event, Failure, Shape, When, Write};
+use crate::writing::UNNAMED;
 
 const SHOWN_VIOLATIONS: usize = 3;
 const SHOWN_CHARACTERS: usize = 700;
@@ -27,6 +28,8 @@ pub struct Report {
     faults: usize,
     /// The longest time in which no client saw a new epoch, and when it began.
     longest_stall_us: (u64, u64),
+    /// In a timed run, each time of over a second in which no majority served.
+    outages_us: Vec<(u64, u64)>,
     /// For each SQLSTATE, its count and its first message.
     errors: BTreeMap<String, (usize, String)>,
     /// For each demand, the longest wait.
@@ -36,6 +39,8 @@ pub struct Report {
 impl Report {
     pub fn of(events: &[Event]) -> Self {
         let mut report = Self { violations: check(events), ..Self::default() };
+        report.outages_us = outages_us(events);
+        report.outages_us.retain(|(start_us, end_us)| end_us - start_us > 1_000_000);
         let mut saved = BTreeSet::new();
         let mut newest: Option<(i64, u64)> = None;
         for event in events {
@@ -72,10 +77,8 @@ impl Report {
                     report.views_created += 1
                 }
                 Action::Fault(text) if text.ends_with("begins") => report.faults += 1,
-                Action::Demand(what, _) => {
-                    let wait_us = report.waits_us.entry(what.clone()).or_default();
-                    *wait_us = (event.end_us - event.start_us).max(*wait_us);
-                }
+                Action::Demand(what, _) => report.note_wait(what, event),
+                Action::Silence => report.note_wait("a subscriber gets rows or an error", event),
                 _ => {}
             }
             if let Some(Failure::Error(code, message)) = event.failure() {
@@ -83,6 +86,11 @@ impl Report {
             }
         }
         report
+    }
+
+    fn note_wait(&mut self, what: &str, event: &Event) {
+        let wait_us = self.waits_us.entry(what.to_owned()).or_default();
+        *wait_us = (event.end_us - event.start_us).max(*wait_us);
     }
 }
 
@@ -100,6 +108,15 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
         {
             ("scans and joins of the bulk stream", 1)
         }
+        Action::Write(_, Err(Failure::Abandoned(why))) if why == UNNAMED => {
+            ("unnamed writes refused after 40003", 1)
+        }
+        Action::Suspend(_, Ok(())) => ("suspensions", 1),
+        Action::Rewrite(Err(Failure::Error(..))) => ("replacements refused for history", 1),
+        Action::ReplacedBeneath(..) => ("replacements beneath history", 1),
+        Action::Overtaken(..) => ("writes overtaken by a definition", 1),
+        Action::Swapped(..) => ("blocks that swapped a table's rows", 1),
+        Action::Resent { .. } => ("writes sent again after a restore", 1),
         Action::Traded(lots) => ("lots traded in explained scans", *lots),
         Action::Recreated(..) => ("tables dropped and created again", 1),
         Action::Archived { .. } => ("blocks that moved a table's rows", 1),
@@ -161,6 +178,10 @@ impl fmt::Display for Report {
         )?;
         for (what, &wait_us) in self.waits_us.iter().filter(|&(_, &wait_us)| wait_us >= 1_000_000) {
             writeln!(out, "longest wait until {what}: {}", seconds(wait_us))?;
+        }
+        for &(start_us, end_us) in &self.outages_us {
+            let (length, start) = (seconds(end_us - start_us), seconds(start_us));
+            writeln!(out, "no majority served for {length}, from {start}")?;
         }
         for (code, (count, message)) in &self.errors {
             writeln!(out, "{count} errors {code}, the first: {message}")?;

@@ -10,7 +10,7 @@ use tokio_postgres::SimpleQueryMessage;
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
 use crate::guarding;
-use crate::record::{Action, Failure, When};
+use crate::record::{Action, Failure, Kept, When};
 use crate::samples::{self, Correction};
 use crate::schema::{self, Change, Write};
 use crate::shapes::{CHANGING, Shape, Source};
@@ -61,6 +61,8 @@ pub enum Role {
         rows_per_s: u32,
     },
     Definer,
+    /// Alone suspends, resumes and replaces some views with history.
+    Keeper,
     /// Gives rights and takes them back.
     Guard,
     /// Lists the epochs and their pins, which do not stay for ever.
@@ -112,6 +114,7 @@ impl Client {
                 Role::Sentinel => (self.read().await, 2000),
                 Role::Loader { rows_per_s } => (self.load(rows_per_s).await, 0),
                 Role::Definer => (self.define_somehow().await, 1500),
+                Role::Keeper => (self.keep().await, 200),
                 Role::Guard => (self.guard().await, 500),
                 Role::Watcher => (self.watch().await, 2000),
             };
@@ -122,7 +125,7 @@ impl Client {
         }
     }
 
-    fn any_node(&mut self) -> usize {
+    pub fn any_node(&mut self) -> usize {
         self.random.choice(self.shared.nodes()).expect("some node remains")
     }
 
@@ -162,6 +165,7 @@ impl Client {
             12..35 => Style::Commit,
             35..45 => Style::Savepoints,
             45..55 => Style::Repeatable(Duration::from_millis(self.random.u64(..600))),
+            55..62 => Style::Hurried(1 << self.random.u32(..7)),
             _ => Style::Plain,
         }
     }
@@ -178,6 +182,9 @@ impl Client {
             }
             self.move_on().await;
         }
+        if write.change.is_none() && write.rows[schema::BULK] == 0 {
+            self.shared.named.lock().push((self.shared.recorder.now_us(), write.clone()));
+        }
         if self.saved.len() == KEPT_WRITES {
             self.saved.swap_remove(self.random.usize(..KEPT_WRITES));
         }
@@ -188,6 +195,9 @@ impl Client {
     /// One attempt, which for a named write may race another on any node.
     async fn attempt(&mut self, write: &Write) -> Result<(), Failure> {
         let (connection, style) = (self.connect().await?, self.style());
+        if let Style::Hurried(_) = style {
+            self.connection = None;
+        }
         let flight = self.shared.addresses(self.node).and_then(|addresses| addresses.flight);
         if let (Some(url), Some(stream), 0) = (flight, write.only_stream(), self.random.u32(..6)) {
             return connection.ingest(&url, write, stream, self.random.u32(..5) == 0).await;
@@ -386,6 +396,10 @@ impl Client {
                 // An error does not say its epoch, so this view is read where that is known.
                 connection.read(When::Held(epoch), vec![Source::view(Shape::Fragile)]).await?;
                 connection.statement("COMMIT").await
+            }
+            (45..60, _) => {
+                let kept = Kept::ALL[self.random.usize(..Kept::ALL.len())];
+                connection.read(When::Latest, vec![kept.source()]).await.map(drop)
             }
             (25..45, Some((at, epoch))) if at.elapsed() < OLDEST_REREAD => {
                 connection.statement(&format!("SET read_epoch = {epoch}")).await?;

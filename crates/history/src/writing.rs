@@ -18,6 +18,9 @@ const COPY_MESSAGE_BYTES: usize = 64 << 10;
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 /// How long the server gets to take in a COPY that is then cut off.
 const CUT_DELAY: Duration = Duration::from_millis(20);
+const IN_DOUBT: &str = "40003";
+/// Why a write that was sent again without its name was not saved.
+pub const UNNAMED: &str = "refused without its name";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Style {
@@ -26,13 +29,17 @@ pub enum Style {
     Commit,
     /// Each statement is first run and rolled back to a savepoint, sometimes after an error.
     Savepoints,
-    /// In REPEATABLE READ, this long after its first read. An increment writes what it read, plus one.
+    /// In REPEATABLE READ, this long after its first read. An increment writes what it read, plus
+    /// one, by an UPDATE or an upsert.
     Repeatable(Duration),
     Rollback,
     /// The connection is cut before COMMIT, or in the middle of a lone COPY.
     Disconnect,
     /// The connection is cut this long after the write is sent, so its outcome is often unknown.
     Impatient(Duration),
+    /// Plain, under a `statement_timeout` of so many milliseconds, which often gives `40003`. A named
+    /// write is then sent again without its name. The connection is not to be used again.
+    Hurried(u32),
 }
 
 enum Step {
@@ -79,18 +86,56 @@ impl Connection {
             Style::Impatient(wait) => tokio::time::timeout(wait, attempt)
                 .await
                 .unwrap_or_else(|_| Err(Failure::NoAnswer("the client left".into()))),
+            Style::Hurried(ms) => self.hurried(ms, attempt).await,
             _ => attempt.await,
         };
         let result = match result {
-            Ok(count) => Ok(Saved { count, place: self.last_write().await }),
+            Ok(count) => Ok(self.receipt(write, count).await),
             Err(failure) => Err(failure),
         };
         let outcome = result.as_ref().map(drop).map_err(Failure::clone);
         self.record(start_us, Action::Write(write.clone(), result));
+        let is_told_so = match &outcome {
+            Err(Failure::Error(code, _) | Failure::NoAnswer(code)) => code == IN_DOUBT,
+            _ => false,
+        };
+        if is_told_so && write.name.is_some() {
+            self.resend_unnamed(write).await;
+        }
         outcome
     }
 
-    async fn attempt(&self, write: &Write, style: Style) -> Result<u64, Failure> {
+    /// Does what a careless client does after `40003`. That must be refused, or be the same write.
+    async fn resend_unnamed(&self, write: &Write) {
+        let start_us = self.now_us();
+        if self.send("RESET statement_timeout").await.is_err() {
+            return;
+        }
+        let result = match self.attempt(&Write { name: None, ..write.clone() }, Style::Plain).await
+        {
+            Err(Failure::Error(code, _)) if code == "55000" => {
+                Err(Failure::Abandoned(UNNAMED.into()))
+            }
+            result => result.map(|count| Saved { count, ..Saved::default() }),
+        };
+        self.record(start_us, Action::Write(write.clone(), result));
+    }
+
+    /// Runs a request under a `statement_timeout`. The errors that it causes are the client's doing.
+    pub async fn hurried<T>(
+        &self,
+        ms: u32,
+        request: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        self.send(&format!("SET statement_timeout = {ms}")).await.map_err(before_commit)?;
+        request.await.map_err(|failure| match failure {
+            Failure::Error(code, _) if code == "57014" => Failure::Abandoned(code),
+            Failure::Error(code, _) if code == IN_DOUBT => Failure::NoAnswer(code),
+            other => other,
+        })
+    }
+
+    pub async fn attempt(&self, write: &Write, style: Style) -> Result<u64, Failure> {
         if let Style::Repeatable(_) = style {
             // The transaction's epoch must have the rows that a correction names.
             self.flush().await.map_err(|why| Failure::Abandoned(format!("{why:?}")))?;
@@ -104,12 +149,14 @@ impl Connection {
             Step::Copy(_) => None,
         });
         match (style, &steps[..], texts.collect::<Option<Vec<_>>>()) {
-            (Style::Plain | Style::Impatient(_), _, Some(texts)) => {
+            (Style::Plain | Style::Impatient(_) | Style::Hurried(_), _, Some(texts)) => {
                 self.count(&texts.join("; ")).await
             }
-            (Style::Plain | Style::Impatient(_) | Style::Disconnect, &[Step::Copy(stream)], _) => {
-                self.copy(write, stream, style == Style::Disconnect).await
-            }
+            (
+                Style::Plain | Style::Impatient(_) | Style::Hurried(_) | Style::Disconnect,
+                &[Step::Copy(stream)],
+                _,
+            ) => self.copy(write, stream, style == Style::Disconnect).await,
             (Style::Repeatable(wait), ..) => {
                 let count =
                     self.read_then_write(write, &steps, wait).await.map_err(before_commit)?;
@@ -157,9 +204,11 @@ impl Connection {
         };
         tokio::time::sleep(wait).await;
         if counter.is_some() {
-            return self
-                .count(&format!("UPDATE {table} SET n = {value} + 1 WHERE id = {id}"))
-                .await;
+            let sql = match id % 2 == 0 && write.id.is_multiple_of(2) {
+                true => format!("INSERT INTO {table} VALUES ({id}, {value} + 1)"),
+                false => format!("UPDATE {table} SET n = {value} + 1 WHERE id = {id}"),
+            };
+            return self.count(&sql).await;
         }
         let mut count = 0;
         for step in steps {
@@ -233,11 +282,21 @@ impl Connection {
         within(self.timeout, copy).await?.ok_or_else(|| Failure::Abandoned("disconnected".into()))
     }
 
-    async fn last_write(&self) -> Option<(i64, i64)> {
-        self.send("SHOW last_write").await.ok()?.iter().find_map(|message| {
-            let SimpleQueryMessage::Row(row) = message else { return None };
-            let (region, position) = row.get(0)?.split_once('/')?;
+    /// What the connection says about the write that it has just saved.
+    pub async fn receipt(&self, write: &Write, count: u64) -> Saved {
+        let sql = match write.name {
+            Some(_) => "SHOW last_write; SHOW last_write_was_repeat",
+            None => "SHOW last_write",
+        };
+        let messages = self.send(sql).await.unwrap_or_default();
+        let mut values = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0),
+            _ => None,
+        });
+        let place = values.next().and_then(|text| {
+            let (region, position) = text.split_once('/')?;
             Some((region.parse().ok()?, position.parse().ok()?))
-        })
+        });
+        Saved { count, place, is_repeat: values.next().map(|text| text == "on") }
     }
 }

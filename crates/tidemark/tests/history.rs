@@ -25,12 +25,7 @@ async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn kills_and_pauses() {
-    survive(
-        1,
-        1,
-        &[Kill, PauseCoordinator, KillCoordinator, Bounce, Pause, KillAll, KillTwo, Storm],
-    )
-    .await;
+    survive(1, 1, &[MovingPause, Kill, KillCoordinator, Bounce, KillAll, KillTwo, Storm]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

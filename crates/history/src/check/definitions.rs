@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::writes::Places;
 use super::{History, Promise, Read, Timeline, Verdict};
+use crate::overtaking::CENTS;
 use crate::record::{Action, Change, Event, Failure, Shape, When};
 use crate::schema::{DRAFTED_ROWS, NULL};
 
 /// When an attempt may have taken effect, unless it failed.
-fn span_us(event: &Event) -> Option<(u64, u64)> {
+pub fn span_us(event: &Event) -> Option<(u64, u64)> {
     match event.failure() {
         None => Some((event.start_us, event.end_us)),
         Some(failure) => failure.is_in_doubt().then_some((event.start_us, u64::MAX)),
@@ -113,7 +114,7 @@ pub fn check_truncations(history: &History, places: &Places, verdict: &mut Verdi
     }
 }
 
-/// A commit creates, then saves the rows, then truncates. One in doubt may have stopped in between.
+/// A block is one step, also when it is in doubt.
 pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
     let mut outcomes = BTreeMap::new();
     for event in events {
@@ -122,7 +123,7 @@ pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
             Action::Drafted(table, rows) => {
                 let is_allowed = match (outcomes.get(table), rows) {
                     (Some(Ok(())), _) => *rows == Some(DRAFTED_ROWS),
-                    (Some(Err(failure)), Some(0 | DRAFTED_ROWS)) => failure.is_in_doubt(),
+                    (Some(Err(failure)), Some(DRAFTED_ROWS)) => failure.is_in_doubt(),
                     _ => rows.is_none(),
                 };
                 if !is_allowed {
@@ -131,12 +132,24 @@ pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
                     verdict.broken(Promise::Blocks, detail);
                 }
             }
-            Action::Archived { truncates, outcome, counts } => {
+            Action::Archived { outcome, counts, .. } => {
                 let is_in_doubt = outcome.as_ref().is_err_and(Failure::is_in_doubt);
                 let is_allowed = match counts[..] {
                     [0, DRAFTED_ROWS] => outcome.is_ok() || is_in_doubt,
                     [DRAFTED_ROWS, 0] => outcome.is_err(),
-                    [DRAFTED_ROWS, DRAFTED_ROWS] => *truncates && is_in_doubt,
+                    _ => false,
+                };
+                if !is_allowed {
+                    let detail = format!("{:?} at {} us", event.action, event.start_us);
+                    verdict.broken(Promise::Blocks, detail);
+                }
+            }
+            Action::Swapped(outcome, seen) => {
+                const OLD: [i64; 5] = [DRAFTED_ROWS, 0, DRAFTED_ROWS, 0, 0];
+                const NEW: [i64; 5] = [DRAFTED_ROWS, DRAFTED_ROWS, DRAFTED_ROWS, DRAFTED_ROWS, 1];
+                let is_allowed = match seen[..] {
+                    [OLD] => outcome.is_err(),
+                    [OLD, NEW] | [NEW] => outcome.as_ref().err().is_none_or(Failure::is_in_doubt),
                     _ => false,
                 };
                 if !is_allowed {
@@ -145,6 +158,23 @@ pub fn check_blocks(events: &[Event], verdict: &mut Verdict) {
                 }
             }
             _ => {}
+        }
+    }
+}
+
+pub fn check_overtakings(events: &[Event], verdict: &mut Verdict) {
+    for event in events {
+        let Action::Overtaken(way, outcome, cents) = &event.action else { continue };
+        let is_allowed = match (outcome, &cents[..]) {
+            _ if way.is_upsert() => cents == &[CENTS],
+            (Ok(()), [CENTS]) | (Err(_), []) => true,
+            (Err(failure), [CENTS]) => failure.is_in_doubt(),
+            _ => false,
+        };
+        if !is_allowed {
+            let Event { action, start_us, node, .. } = event;
+            let detail = format!("{action:?} at {start_us} us on node index {node}");
+            verdict.broken(Promise::CurrentDefinitions, detail);
         }
     }
 }

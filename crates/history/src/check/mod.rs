@@ -6,8 +6,11 @@
 mod backups;
 mod definitions;
 mod epochs;
+mod keeping;
 mod keyed;
 mod loads;
+mod names;
+mod promptness;
 mod reads;
 mod rights;
 #[cfg(test)]
@@ -16,7 +19,8 @@ mod writes;
 
 use std::collections::BTreeMap;
 
-use crate::record::{Action, Change, Event, Failure, Reading, Saved, Source, When, Write};
+pub(crate) use self::promptness::outages_us;
+use crate::record::{Action, Change, Event, Failure, Reading, Saved, Source, Way, When, Write};
 
 /// The SQLSTATEs that a fault or load may cause. `72000` is judged with the reads.
 const PASSING_CODES: [&str; 9] =
@@ -30,6 +34,8 @@ pub enum Promise {
     ProducerOrder,
     /// `SHOW last_write` gives the write's place.
     LastWrite,
+    /// A write whose name was saved before is told so, and no other is.
+    Repeats,
     ReadYourWrites,
     /// FLUSH, and a write to a keyed table, return only when an epoch covers them.
     Flush,
@@ -52,6 +58,10 @@ pub enum Promise {
     Lookups,
     /// A subscriber gets every epoch once, and its rows add up to the view.
     Subscriptions,
+    /// A view gives `53400` while it or one beneath it is suspended, and only then.
+    Suspension,
+    /// No write runs against a definition that was replaced before it began or committed.
+    CurrentDefinitions,
     Replacement,
     Truncation,
     /// A table that is dropped and created again has every row written since, and no other.
@@ -72,6 +82,8 @@ pub enum Promise {
     Handover,
     DocumentedErrors,
     Service,
+    /// Under partitions the majority serves within 3 s, and a subscriber hears within 10 s.
+    Promptness,
 }
 
 #[derive(Clone, Debug)]
@@ -194,6 +206,9 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     definitions::check_blocks(events, &mut verdict);
     definitions::check_recreations(events, &mut verdict);
     definitions::check_columns(events, &mut verdict);
+    definitions::check_overtakings(events, &mut verdict);
+    keeping::check(events, &mut verdict);
+    promptness::check(events, &mut verdict);
     rights::check(events, &mut verdict);
     loads::check(events, &mut verdict);
     let census = events.iter().rev().find_map(|event| match &event.action {
@@ -208,6 +223,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
         writes::check_order(&history, &places, &mut verdict);
         reads::check_visibility(&history, &places, &mut verdict);
         definitions::check_truncations(&history, &places, &mut verdict);
+        names::check(&history, &places, &mut verdict);
         backups::check(&history, &places, &mut verdict);
         reads::check_answers(&history, &places, &pins, &mut verdict);
     } else {
@@ -232,7 +248,9 @@ fn check_outcome(event: &Event, events: &[Event], verdict: &mut Verdict) {
         // The next extreme may be among rows that have left the disk.
         (Action::Write(write, _), Some(Failure::Error(code, _)))
             if code == "55000" && matches!(write.change, Some(Change::Unstamp { .. })) => {}
-        _ if rights::is_denied(event) => {}
+        // An upsert must set every column, and the table now has one more.
+        (Action::Overtaken(Way::Upsert, ..), Some(Failure::Error(code, _))) if code == "0A000" => {}
+        _ if rights::is_denied(event) || keeping::is_refusal(event) => {}
         (_, Some(Failure::Error(code, message))) if !PASSING_CODES.contains(&code.as_str()) => {
             verdict.broken(Promise::DocumentedErrors, format!("{code} {at}: {message}"));
         }

@@ -169,9 +169,8 @@ fn compare(read: &Read, model: &Model, verdict: &mut Verdict) {
             let promise = match (&source.view, source.shape) {
                 _ if matches!(read.when, When::After(_)) => Promise::Subscriptions,
                 _ if matches!(read.when, When::Restored(_)) => Promise::Backups,
-                (_, Shape::Stamps | Shape::StampTotals | Shape::StampExtremes | Shape::Fading) => {
-                    Promise::Retention
-                }
+                (_, Shape::Stamps | Shape::StampTotals | Shape::StampExtremes | Shape::Fading)
+                | (_, Shape::StampRows | Shape::StampGroups) => Promise::Retention,
                 (Some(_), _) => Promise::ViewsEqualQueries,
                 (None, Shape::SampleKey(_) | Shape::BulkKey(_)) => Promise::Lookups,
                 (None, Shape::SampleTotals | Shape::SampleRare) => Promise::Corrections,

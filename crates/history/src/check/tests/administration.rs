@@ -5,7 +5,7 @@ use crate::check::Promise::*;
 use crate::record::*;
 use crate::schema::DRAFTED_ROWS;
 
-fn error(code: &str) -> Result<(), Failure> {
+pub fn error(code: &str) -> Result<(), Failure> {
     Err(Failure::Error(code.into(), String::new()))
 }
 
@@ -71,12 +71,14 @@ fn a_block_that_leaves_a_trace_or_commits_in_part() {
     let rolled_back = || Err(Failure::Abandoned(String::new()));
     assert_eq!(found(Ok(()), Some(DRAFTED_ROWS)), []);
     assert_eq!(found(rolled_back(), None), []);
-    assert_eq!(found(error("40003"), Some(0)), []);
+    assert_eq!(found(error("40003"), None), []);
+    assert_eq!(found(error("40003"), Some(DRAFTED_ROWS)), []);
     for (outcome, rows) in [
         (Ok(()), None),
         (Ok(()), Some(0)),
         (rolled_back(), Some(0)),
         (error("40001"), Some(0)),
+        (error("40003"), Some(0)),
         (error("40003"), Some(1)),
     ] {
         assert_eq!(found(outcome, rows), [Blocks]);
@@ -125,7 +127,8 @@ fn a_block_that_loses_the_rows_that_it_moves() {
         broken(|it| it.push(4, Action::Archived { truncates, outcome, counts: counts.into() }))
     };
     assert_eq!(found(true, Ok(()), [0, ALL]), []);
-    assert_eq!(found(true, error("40003"), [ALL, ALL]), []);
+    assert_eq!(found(true, error("40003"), [ALL, 0]), []);
+    assert_eq!(found(true, error("40003"), [ALL, ALL]), [Blocks]);
     assert_eq!(found(false, error("40003"), [ALL, ALL]), [Blocks]);
     assert_eq!(found(true, error("40003"), [0, 0]), [Blocks]);
     assert_eq!(found(true, Ok(()), [ALL, 0]), [Blocks]);

@@ -2,6 +2,7 @@
 
 mod administration;
 mod changes;
+mod lives;
 
 use super::Promise::{self, *};
 use super::check;
@@ -56,7 +57,10 @@ impl Script {
             Some(Change::Jot) => self.jottings.push(id as i64),
             _ => {}
         }
-        self.push(1, Action::Write(write, Ok(Saved { count, place: Some((0, position)) })));
+        self.push(
+            1,
+            Action::Write(write, Ok(Saved { count, place: Some((0, position)), is_repeat: None })),
+        );
     }
 
     fn fail(&mut self, id: u64, code: &str) {
