@@ -217,10 +217,15 @@ impl Cache {
     }
 
     fn graph(&mut self, catalog: &Catalog, id: CohortId) -> Result<(Arc<Graph>, Bytes)> {
-        if let Some(known) = self.plans.iter().find_map(|planned| planned.cohorts.get(&id)) {
+        let cohort = &catalog.cohorts[&id];
+        // A graph that was read after a rewiring names views that earlier epochs do not have.
+        let is_alike = |planned: &&Planned| {
+            planned.catalog.cohorts.get(&id).is_some_and(|known| known.rewired == cohort.rewired)
+        };
+        if let Some(known) = self.plans.iter().filter(is_alike).find_map(|it| it.cohorts.get(&id)) {
             return Ok(known.clone());
         }
-        let (draft, stored) = self.draft(catalog, &catalog.cohorts[&id])?;
+        let (draft, stored) = self.draft(catalog, cohort)?;
         Ok((Arc::new(draft.finish(id)?), stored))
     }
 

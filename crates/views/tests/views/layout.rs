@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::stable_hash;
-use tidemark_catalog::{Change, Kind, Relation};
+use tidemark_catalog::{Change, Expired, Kind, Refill, Relation};
 use tidemark_sql::Zone;
 use tidemark_views::Planner;
 
@@ -65,4 +65,28 @@ fn views_go_on_by_their_stored_graphs_whatever_becomes_of_their_sql() {
     engine.planner.plan(&unreadable).unwrap();
     assert_eq!(engine.planner.report(&unreadable), Ok(None));
     (0..2).for_each(|_| shapes::epoch(&mut world));
+}
+
+#[test]
+fn an_epoch_before_a_rewiring_is_planned_after_a_later_one() {
+    let mut world = crate::life::world_with(&[("by_minute", Some(3), crate::life::BY_MINUTE)]);
+    world.engine.shares_cohort = false;
+    world.create_view("total", "SELECT sum(c)::int AS c FROM by_minute");
+    let engine = &world.engine;
+    let mut before = engine.catalog.successor();
+    before.record(&engine.planner.report(&engine.catalog).unwrap().unwrap());
+    let (old, reader) =
+        (before.find("by_minute").unwrap(), before.home(engine.id("total")).unwrap());
+    let expired = Expired { sources: [(reader, old.id)].into(), ..Expired::default() };
+    let replace =
+        Change::Redefine { view: Relation::clone(old), same_as: None, forgets_expired: false };
+    let mut after = before.altered_given(replace, &expired).unwrap();
+    let cohort = after.start_fill(engine.now, &[], |_| Refill::Dear, &expired).unwrap();
+    after.finish_fill(cohort, engine.now);
+    assert!(!after.cohorts[&reader].rewired.is_empty());
+    // A node that has just started meets them in this order.
+    let planner = Planner::default();
+    for catalog in [&after, &before] {
+        planner.plan(catalog).unwrap();
+    }
 }
