@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Column, ColumnType, Emptying};
 use tidemark_node::ViewOptions;
@@ -69,17 +69,36 @@ impl Connection {
             return Err(Error::unsupported(
                 "one TRUNCATE of tables with and without a primary key",
             ));
-        } else if forgets_expired
-            || node.flush().await.and(node.emptying(&streams).await)? == Emptying::Refill
-        {
+        } else if forgets_expired {
             self.define(&Definition::Truncate { streams, forgets_expired }, is_last).await?;
-        } else {
+        } else if self.refill_if_lossless(&streams, is_last).await? == Emptying::Delete {
             self.delete_all(names, false).await?;
             // It has missed any row that expired meanwhile.
             node.emptying(&streams).await?;
             self.draft(&Definition::CountTruncation(streams)).await?;
         }
         Ok(Reply::Done("TRUNCATE TABLE"))
+    }
+
+    /// Truncates streams unless their rows must be deleted instead, and says which it is.
+    async fn refill_if_lossless(
+        &mut self,
+        streams: &[RelationId],
+        is_last: bool,
+    ) -> Result<Emptying> {
+        let node = self.shared.node.clone();
+        if node.flush().await.and(node.emptying(streams).await)? == Emptying::Delete {
+            return Ok(Emptying::Delete);
+        }
+        let truncate = Definition::Truncate { streams: streams.into(), forgets_expired: false };
+        match self.define(&truncate, is_last).await {
+            // A view's first row may have expired since the choice was made.
+            Err(error) if error.code == Code::WRONG_STATE => {
+                let emptying = node.flush().await.and(node.emptying(streams).await)?;
+                (emptying == Emptying::Delete).then_some(emptying).ok_or(error)
+            }
+            outcome => outcome.map(|()| Emptying::Refill),
+        }
     }
 
     async fn delete_all(&mut self, names: &[String], is_last: bool) -> Result<()> {
