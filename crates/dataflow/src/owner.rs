@@ -182,7 +182,7 @@ impl Run {
         for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
             for &task in &plan.gates[stored::from_slice(gate)?].delays {
                 self.tally
-                    .suspend(task, SUSPENDED.error("a node has died twice while computing it"));
+                    .suspend(task, SUSPENDED.error("a node keeps dying while it computes it"));
             }
         }
         for (_, charges) in self.inbox.take(Port::Bills.into()).open()? {

@@ -190,6 +190,11 @@ impl Plan {
         self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
     }
 
+    /// Whether a view that is not suspended needs the work that a queue is for.
+    pub fn is_running(&self, queue: &ArrangementId) -> bool {
+        self.gates.find(queue).is_some_and(|gate| self.gates[gate].mode == Mode::Running)
+    }
+
     /// Every queue in which rows may wait.
     pub fn queues(&self) -> BTreeSet<ArrangementId> {
         self.gates.iter().map(|gate| gate.queue).collect()

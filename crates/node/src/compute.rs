@@ -78,13 +78,14 @@ impl Dataflow {
                 _ => (plans.of(&previous)?, job.previous.pinned_at),
             };
             let failed = job.attempt().0 - job.previous.attempt.0 - 1;
+            let (witness, fatal) = crashes.for_epoch(|queue| plan.is_running(queue));
             let duties = Duties {
                 slice: job.open.slice,
                 isolates_bugs: failed >= BUGS_ISOLATED_AFTER,
                 limits,
-                witness: (failed > 0).then(|| crashes.witness(job.open.epoch)),
-                fatal: crashes.fatal(job.open.epoch),
                 queues,
+                witness,
+                fatal,
             };
             let step = Step::new(
                 plan,
