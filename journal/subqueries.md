@@ -67,6 +67,20 @@ Reading found three more. A projection was moved below its filter, and failed on
 `=` and of `IS NOT DISTINCT FROM` could end up in one join, which has one rule for NULLs. Sort keys after
 a unique one were dropped, even where an outer join had repeated its NULL.
 
+With those mended, a run of 1,020 fresh seeds made 106,888 comparisons on three nodes. Of these 101,712
+were equal. PostgreSQL itself failed on 4,421, and 184 were refused here. In 545 an overflow or a second row
+was met only here. The other 26 differed:
+
+| how many | cause | now |
+|---|---|---|
+| 17 | A grouping-set key with a subquery. PostgreSQL 15 shows its value in sets that lack it. | We keep NULL there, and the generator leaves the form out. |
+| 4 | DataFusion took an `IN` list with a `CASE` for constant. | Such items are hidden from it, in views too. |
+| 3 | It dropped the sort below an `OFFSET` that a join read. | That sort is marked as keeping its first rows. Giving the `OFFSET` a limit was tried first, and did nothing. |
+| 1 | It took `1 = x AND x = 1` for a contradiction. | It is given one spelling. |
+| 1 | `upper(left(x, n))` in an `IN` list panicked as DataFusion probed a join's condition with a NULL of no type. | Not mended: the query fails with `XX000`. |
+
+So about one statement in 12,000 still found something, and a longer run may find more.
+
 ## Chained definitions
 
 Fourteen `WITH` queries, each with one `CASE` over the last one's column, took gigabytes to plan. There
@@ -93,4 +107,5 @@ steps. Nesting within one expression cannot be fenced, and is refused past a wei
 
 - An outer join whose condition has a subquery over both sides is planned as a `LATERAL`. A full join cannot be.
 - `> ALL` and the like copy their subquery up to five times, so three nested ones can pass the limit on operators.
+- Eight statements of that run were refused because DataFusion could not plan an order, a window or a name.
 - A condition inside a subquery can still fail on a row that no outer row asks for.

@@ -102,6 +102,9 @@ def with_tidemark(nodes: cluster.Cluster) -> Iterator[Engine]:
 
 def agree(ours: pa.Table, expected: pa.Table, tolerance: dict[str, float]) -> bool:
     def is_same(a: Any, b: Any) -> bool:
+        # A numeric without a scale comes over Flight as text.
+        if isinstance(a, str) and isinstance(b, float | Decimal):
+            a = Decimal(a)
         if isinstance(a, float | Decimal) and isinstance(b, int | float | Decimal):
             return math.isclose(a, b, **tolerance)
         return bool(a == b)

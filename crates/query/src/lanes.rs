@@ -327,7 +327,9 @@ impl Context {
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
         let task = &self.lane().task;
         let streams = async {
-            let plan = hiding::hide_window_keys(packing::pack_group_keys(plan.clone())?)?;
+            let plan = hiding::hide_window_keys(packing::pack_group_keys(
+                hiding::hide_list_items(plan.clone())?,
+            )?)?;
             let plan = stopping::guard_conditions(plan)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_windows(stopping::guard_operators(physical)?, task)?;

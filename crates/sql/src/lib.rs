@@ -30,7 +30,8 @@ pub use functions::{
     recomputed, running_text,
 };
 pub use lower::{
-    Arguments, compile, converted, evaluate_constant, fenced, only_row, physical_expr, weight,
+    Arguments, compile, converted, evaluate_constant, fenced, has_varying_list, only_row,
+    physical_expr, weight, with_varying_lists,
 };
 pub use memory::limit_expressions;
 pub use number::NumericSum;

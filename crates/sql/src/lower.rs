@@ -69,6 +69,11 @@ fn compile_with(
     schema: &DFSchema,
     properties: &ExecutionProps,
 ) -> Result<Arc<dyn PhysicalExpr>> {
+    if has_varying_list(expr) {
+        let hidden = with_varying_lists(expr.clone(), schema).map_err(error)?;
+        return create_physical_expr(&hidden, schema, properties, &Default::default())
+            .map_err(error);
+    }
     create_physical_expr(expr, schema, properties, &Default::default()).map_err(error)
 }
 
@@ -169,6 +174,32 @@ pub fn weight(expr: &Expr, of_column: &dyn Fn(&Column) -> usize) -> usize {
         Ok(TreeNodeRecursion::Continue)
     });
     total
+}
+
+/// Whether an IN has a `CASE` among its items. DataFusion tries a list on no rows to see whether it
+/// is constant, and a `CASE` then gives a constant.
+pub fn has_varying_list(expr: &Expr) -> bool {
+    let has_list =
+        |part: &Expr| Ok(matches!(part, Expr::InList(it) if it.list.iter().any(has_case)));
+    expr.exists(has_list).unwrap_or(true)
+}
+
+/// Hides such items from it.
+pub fn with_varying_lists(expr: Expr, schema: &DFSchema) -> datafusion::error::Result<Expr> {
+    let hidden = expr.transform_up(|mut part| {
+        let Expr::InList(test) = &mut part else { return Ok(Transformed::no(part)) };
+        for item in test.list.iter_mut().filter(|item| has_case(item)) {
+            if let Some(data_type) = ColumnType::holding(&item.get_type(schema)?) {
+                *item = crate::opaque(std::mem::take(item), data_type);
+            }
+        }
+        Ok(Transformed::yes(part))
+    });
+    Ok(hidden?.data)
+}
+
+fn has_case(expr: &Expr) -> bool {
+    expr.exists(|part| Ok(matches!(part, Expr::Case(_)))).unwrap_or(true)
 }
 
 fn timestamp(time: Timestamp) -> Expr {

@@ -7,16 +7,19 @@ use std::sync::Arc;
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::{DataFusionError, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Projection, SkipType, Window, lit,
+    Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Sort, Window,
 };
 use tidemark_catalog::ColumnType;
-use tidemark_sql::opaque;
+use tidemark_sql::{has_varying_list, opaque, with_varying_lists};
 
 /// More rows than any query has, with room to add an offset.
-const ALL_ROWS: i64 = 1 << 60;
+const ALL_ROWS: usize = 1 << 60;
 
-/// Gives each OFFSET within a plan a LIMIT. DataFusion knows only by that that the order below matters.
+/// Has the sort below each OFFSET within a plan keep its first rows, which are all of them. DataFusion
+/// drops any other sort whose order no operator above asks for.
 pub(crate) fn limit_offsets(plan: LogicalPlan) -> Result<LogicalPlan> {
     let limited = match plan {
         LogicalPlan::Projection(_) => {
@@ -26,14 +29,39 @@ pub(crate) fn limit_offsets(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => plan.map_children(|input| {
             input.transform_up(|node| match node {
                 LogicalPlan::Limit(limit) if limit.fetch.is_none() => {
-                    let fetch = Some(Box::new(lit(ALL_ROWS)));
-                    Ok(Transformed::yes(LogicalPlan::Limit(Limit { fetch, ..limit })))
+                    LogicalPlan::Limit(limit).map_children(keep_sort)
                 }
                 node => Ok(Transformed::no(node)),
             })
         }),
     };
     Ok(limited?.data)
+}
+
+fn keep_sort(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match plan {
+        LogicalPlan::Sort(sort) => Ok(Transformed::yes(LogicalPlan::Sort(Sort {
+            fetch: sort.fetch.or(Some(ALL_ROWS)),
+            ..sort
+        }))),
+        LogicalPlan::Projection(_) => plan.map_children(keep_sort),
+        _ => Ok(Transformed::no(plan)),
+    }
+}
+
+/// Has no list of IN taken for constant that is not.
+pub(crate) fn hide_list_items(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let hidden = plan.transform_up(|node| {
+        if !node.expressions().iter().any(has_varying_list) {
+            return Ok(Transformed::no(node));
+        }
+        let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(Transformed::yes(name.restore(with_varying_lists(expr, &schema)?)))
+        })
+    });
+    Ok(hidden?.data)
 }
 
 /// `is_sorted_later` says whether an operator above the plan may sort its rows.

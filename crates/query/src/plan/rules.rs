@@ -6,11 +6,12 @@ use datafusion::common::NullEquality;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, binary_expr};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
+use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{
     ApplyOrder, Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule,
 };
@@ -40,7 +41,8 @@ const UNUSED: [&str; 4] = [
 pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| !UNUSED.contains(&rule.name()));
-    let ours: [Arc<dyn OptimizerRule + Send + Sync>; 5] = [
+    let ours: [Arc<dyn OptimizerRule + Send + Sync>; 6] = [
+        Arc::new(Guarded(PushDownFilter::new(), with_constants_last)),
         Arc::new(Guarded(EliminateDuplicatedExpr::new(), unless_sort)),
         Arc::new(Guarded(CommonSubexprEliminate::new(), unless_windows_stack)),
         Arc::new(Fenced::default()),
@@ -84,6 +86,27 @@ impl<R: OptimizerRule> OptimizerRule for Guarded<R> {
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
         self.1(plan, &|plan| self.0.rewrite(plan, config))
     }
+}
+
+/// The rule takes `1 = x AND x = 1` for a contradiction, so it gets each comparison in one spelling.
+fn with_constants_last(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    fn respell(plan: LogicalPlan) -> Rewritten {
+        let LogicalPlan::Filter(_) = plan else { return Ok(Transformed::no(plan)) };
+        let turn = |part| match part {
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if left.as_literal().is_some()
+                    && right.try_as_col().is_some()
+                    && op.supports_propagation()
+                    && let Some(turned) = op.swap() =>
+            {
+                Ok(Transformed::yes(binary_expr(*right, turned, *left)))
+            }
+            part => Ok(Transformed::no(part)),
+        };
+        let turned = plan.map_expressions(|expr| expr.transform_up(turn))?;
+        turned.transform_data(|plan| plan.map_children(respell))
+    }
+    respell(plan)?.transform_data(rule)
 }
 
 /// The rule drops the keys that follow a unique one, even where an outer join has repeated its NULL.
