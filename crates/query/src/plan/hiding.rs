@@ -52,7 +52,8 @@ fn keep_sort(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 /// Has no list of IN taken for constant that is not.
 pub(crate) fn hide_list_items(plan: LogicalPlan) -> Result<LogicalPlan> {
     let hidden = plan.transform_up(|node| {
-        if !node.expressions().iter().any(has_varying_list) {
+        // A scan only prunes by its filters.
+        if node.inputs().is_empty() || !node.expressions().iter().any(has_varying_list) {
             return Ok(Transformed::no(node));
         }
         let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
