@@ -1,7 +1,7 @@
 # Backlogs: a view that cannot keep up delays only itself
 
 Every figure is from one run of the dev profile, with three nodes on a shared 32-core machine at a
-load of 50 to 170. `scripts/costly-views` runs the cases. Each was run once its part was built.
+load of 50 to 170. `scripts/memory-cap` runs the cases. Each was run once its part was built.
 
 ## The problem
 
@@ -102,6 +102,11 @@ and it was resumed.
 `--memory` is 1 GiB unless it is given. An idle cluster's stall is about 1.2 s. The release's figures are of its
 optimized build, with rows of its own, so only their order of size compares. Nothing was run at ten times
 these sizes.
+
+A later run of the optimized build, under a real limit of 1.25 times `--memory` and at a load of 110 to 160,
+killed no node and gave every answer right. But four cases stalled for over 3 s: the slow expression
+4.6 s, the slow aggregate 6.3 s, all 20M rows leaving 5.1 s at 379 MiB, and the `COPY` 3.4 s. The limits
+are in CPU time, so a starved machine should stretch them; that has not been checked on a quiet one.
 
 Two of these were not the engine's doing. A run's index kept each block's first and last key whole, and
 a view's row is its key, so 400 MB of wide rows were in memory twice over. The index now has 256 bytes of
