@@ -17,6 +17,7 @@ mod tests;
 mod transactions;
 mod types;
 mod upgrading;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub use transactions::{
 };
 pub use types::{ColumnType, UTC};
 pub use upgrading::{PlanReport, Standing};
+pub use versions::Versions;
 
 pub const MAX_COLUMNS: usize = 1600;
 

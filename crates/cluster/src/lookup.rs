@@ -313,7 +313,7 @@ impl Cluster {
             cluster.find_as_leader(find).await
         });
         self.answer(|cluster, _, FetchCatalog(version)| async move {
-            cluster.find_as_leader(|state| state.catalog_at(version).cloned()).await
+            cluster.find_as_leader(|state| state.catalog_at(version)).await
         });
         self.relay(|cluster, FetchRecord(epoch)| async move {
             cluster.held(epoch).await.map(|held| Some((held.record.clone(), held.rows.clone())))

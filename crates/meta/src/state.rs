@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, Change, TransactionStep};
+use tidemark_catalog::{Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
 use crate::transactions::Transactions;
@@ -71,8 +71,8 @@ pub struct MetaState {
     pub epochs: Epochs,
     pub stats: BTreeMap<RelationId, RelationStats>,
     pub(crate) views: Views,
-    /// From the version of the oldest listed epoch on. Never empty.
-    pub(crate) catalogs: BTreeMap<CatalogVersion, Arc<Catalog>>,
+    /// From the version of the oldest listed epoch on.
+    pub(crate) catalogs: Versions,
     changes: VecDeque<(u64, Result<Reply>)>,
     unfenced: BTreeMap<String, RelationId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
@@ -89,7 +89,7 @@ impl Default for MetaState {
             settings: Settings::default(),
             epochs: Epochs::new(0, 0, Timestamp(0)),
             stats: BTreeMap::new(),
-            catalogs: [(CatalogVersion(0), Arc::default())].into(),
+            catalogs: Versions::default(),
             changes: VecDeque::new(),
             unfenced: BTreeMap::new(),
             views: Views::default(),
@@ -106,11 +106,11 @@ impl MetaState {
 
     /// The newest catalog, which the next attempt will use.
     pub fn catalog(&self) -> &Arc<Catalog> {
-        self.catalogs.values().next_back().expect("there is always a catalog")
+        self.catalogs.newest()
     }
 
-    pub fn catalog_at(&self, version: CatalogVersion) -> Option<&Arc<Catalog>> {
-        self.catalogs.get(&version)
+    pub fn catalog_at(&self, version: CatalogVersion) -> Option<Arc<Catalog>> {
+        self.catalogs.get(version)
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply> {
@@ -220,9 +220,12 @@ impl MetaState {
     fn rebase(&mut self, rebase: &Rebase) {
         self.roll_back_trial();
         let rebuilding = Code::RETRY.error("the view is being rebuilt after a loss of data");
-        let views = self.catalogs.values().flat_map(|catalog| catalog.live());
-        let errors = views.filter(|r| r.is_view()).map(|view| (view.id, rebuilding.clone()));
-        self.epochs.rebase(rebase, errors.collect());
+        let mut errors = BTreeMap::new();
+        self.catalogs.for_each(|catalog| {
+            let views = catalog.live().filter(|relation| relation.is_view());
+            errors.extend(views.map(|view| (view.id, rebuilding.clone())));
+        });
+        self.epochs.rebase(rebase, errors);
         self.adopt(self.catalog().rebuilt(&rebuilding));
     }
 
@@ -240,7 +243,7 @@ impl MetaState {
         if !self.epochs.commit(commit)? {
             return Ok(());
         }
-        let catalog = self.catalog_at(self.epochs.current().catalog).cloned();
+        let catalog = self.catalog_at(self.epochs.current().catalog);
         let catalog = catalog.ok_or_else(|| Error::internal("a catalog is missing"))?;
         for (table, intake) in &commit.intake {
             let totals = Intake { strays: Default::default(), ..*intake };
@@ -254,7 +257,7 @@ impl MetaState {
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));
-        self.catalogs = self.catalogs.split_off(&self.epochs.listed()[0].catalog);
+        self.catalogs.forget_before(self.epochs.listed()[0].catalog);
         Ok(())
     }
 }

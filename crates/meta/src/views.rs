@@ -120,7 +120,7 @@ impl MetaState {
             truncated.for_each(|stream| Arc::make_mut(stream).truncations = 0);
         }
         self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
-        self.catalogs.insert(catalog.version, Arc::new(catalog));
+        self.catalogs.push(catalog);
     }
 
     /// Readies the catalog for an attempt, and chooses its slice. `setback` is why the last failed.

@@ -1,0 +1,244 @@
+//! The catalogs that epochs still name.
+//!
+//! Each definition makes a version, so whole copies would take the square of the number of tables.
+//! Only the newest few are whole. Each older one is kept as its difference from the next.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::mem::take;
+use std::sync::Arc;
+
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use tidemark_base::{CatalogVersion, CohortId, RelationId};
+
+use crate::access::{Access, Grants, Role, RoleId};
+use crate::{Catalog, Cohort, Origin, Relation};
+
+/// An attempt reads two, and a few statements may come between them.
+const WHOLE_VERSIONS: usize = 4;
+
+/// Never empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredVersions")]
+pub struct Versions {
+    whole: BTreeMap<CatalogVersion, Arc<Catalog>>,
+    /// All are older than the whole ones.
+    older: BTreeMap<CatalogVersion, Arc<Difference>>,
+}
+
+#[derive(Deserialize)]
+struct StoredVersions {
+    /// Format 1 has every version whole, so each is reduced as soon as the next have been read.
+    #[serde(deserialize_with = "push_each")]
+    whole: Versions,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    older: BTreeMap<CatalogVersion, Arc<Difference>>,
+}
+
+/// What turns a catalog into the one before it.
+#[derive(Debug, Serialize, Deserialize)]
+struct Difference {
+    relations: Patch<RelationId, Arc<Relation>>,
+    cohorts: Patch<CohortId, Cohort>,
+    access: Option<AccessDifference>,
+    origin: Option<Option<Arc<Origin>>>,
+    /// Every other field.
+    rest: Catalog,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct AccessDifference {
+    roles: Patch<RoleId, Role>,
+    grants: Patch<String, Grants>,
+    rest: Access,
+}
+
+/// The keys that differ, each with its value if it is to have one.
+#[derive(Debug, Serialize, Deserialize)]
+struct Patch<K, V>(Vec<(K, Option<V>)>);
+
+impl Default for Versions {
+    fn default() -> Self {
+        Self { whole: [(CatalogVersion(0), Arc::default())].into(), older: BTreeMap::new() }
+    }
+}
+
+impl Versions {
+    pub fn newest(&self) -> &Arc<Catalog> {
+        self.whole.values().next_back().expect("there is always a catalog")
+    }
+
+    pub fn get(&self, version: CatalogVersion) -> Option<Arc<Catalog>> {
+        if !self.older.contains_key(&version) {
+            return self.whole.get(&version).cloned();
+        }
+        let oldest_whole = Catalog::clone(self.whole.values().next()?);
+        let steps = self.older.range(version..).rev();
+        Some(Arc::new(steps.fold(oldest_whole, |newer, (_, step)| step.apply(newer))))
+    }
+
+    /// Visits every version.
+    pub fn for_each(&self, mut visit: impl FnMut(&Catalog)) {
+        self.whole.values().for_each(|catalog| visit(catalog));
+        let Some(mut catalog) = self.whole.values().next().map(|it| Catalog::clone(it)) else {
+            return;
+        };
+        for step in self.older.values().rev() {
+            catalog = step.apply(catalog);
+            visit(&catalog);
+        }
+    }
+
+    /// Adds a version that is no older than the newest.
+    pub fn push(&mut self, catalog: Catalog) {
+        self.whole.insert(catalog.version, Arc::new(catalog));
+        if self.whole.len() > WHOLE_VERSIONS
+            && let Some((version, oldest)) = self.whole.pop_first()
+            && let Some(next) = self.whole.values().next()
+        {
+            self.older.insert(version, Arc::new(Difference::between(next, oldest)));
+        }
+    }
+
+    /// Forgets the versions before one that is kept.
+    pub fn forget_before(&mut self, version: CatalogVersion) {
+        self.whole = self.whole.split_off(&version);
+        self.older = self.older.split_off(&version);
+    }
+}
+
+impl From<StoredVersions> for Versions {
+    fn from(StoredVersions { mut whole, mut older }: StoredVersions) -> Self {
+        whole.older.append(&mut older);
+        whole
+    }
+}
+
+fn push_each<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Versions, D::Error> {
+    struct Pusher;
+    impl<'de> Visitor<'de> for Pusher {
+        type Value = Versions;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("catalogs by their versions")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut catalogs: A) -> Result<Versions, A::Error> {
+            let mut versions = Versions { whole: BTreeMap::new(), older: BTreeMap::new() };
+            while let Some((_, catalog)) = catalogs.next_entry::<CatalogVersion, Catalog>()? {
+                versions.push(catalog);
+            }
+            Ok(versions)
+        }
+    }
+    deserializer.deserialize_map(Pusher)
+}
+
+fn is_same<T: PartialEq>(one: &Arc<T>, other: &Arc<T>) -> bool {
+    Arc::ptr_eq(one, other) || one == other
+}
+
+impl Difference {
+    fn between(newer: &Catalog, older: Arc<Catalog>) -> Self {
+        let mut rest = Arc::unwrap_or_clone(older);
+        let access = Some(take(&mut rest.access)).filter(|it| !is_same(it, &newer.access));
+        let access = access.map(Arc::unwrap_or_clone).map(|mut rest| AccessDifference {
+            roles: Patch::between(&newer.access.roles, take(&mut rest.roles), Role::eq),
+            grants: Patch::between(&newer.access.grants, take(&mut rest.grants), Grants::eq),
+            rest,
+        });
+        Self {
+            relations: Patch::between(&newer.relations, take(&mut rest.relations), is_same),
+            cohorts: Patch::between(&newer.cohorts, take(&mut rest.cohorts), Cohort::eq),
+            access,
+            origin: Some(rest.origin.take()).filter(|origin| *origin != newer.origin),
+            rest,
+        }
+    }
+
+    fn apply(&self, newer: Catalog) -> Catalog {
+        let mut access = newer.access;
+        if let Some(AccessDifference { roles, grants, rest }) = &self.access {
+            let (newer, mut older) = (Arc::unwrap_or_clone(access), rest.clone());
+            (older.roles, older.grants) = (roles.apply(newer.roles), grants.apply(newer.grants));
+            access = Arc::new(older);
+        }
+        Catalog {
+            relations: self.relations.apply(newer.relations),
+            cohorts: self.cohorts.apply(newer.cohorts),
+            access,
+            origin: self.origin.clone().unwrap_or(newer.origin),
+            ..self.rest.clone()
+        }
+    }
+}
+
+impl<K: Ord + Clone, V: Clone> Patch<K, V> {
+    fn between(from: &BTreeMap<K, V>, to: BTreeMap<K, V>, is_same: fn(&V, &V) -> bool) -> Self {
+        let (mut from, mut changes) = (from.iter().peekable(), Vec::new());
+        for (key, value) in to {
+            while let Some((gone, _)) = from.next_if(|(own, _)| **own < key) {
+                changes.push((gone.clone(), None));
+            }
+            if !from.next_if(|(own, _)| **own == key).is_some_and(|(_, own)| is_same(own, &value)) {
+                changes.push((key, Some(value)));
+            }
+        }
+        changes.extend(from.map(|(gone, _)| (gone.clone(), None)));
+        changes.shrink_to_fit();
+        Self(changes)
+    }
+
+    fn apply(&self, mut map: BTreeMap<K, V>) -> BTreeMap<K, V> {
+        for (key, value) in &self.0 {
+            match value {
+                Some(value) => map.insert(key.clone(), value.clone()),
+                None => map.remove(key),
+            };
+        }
+        map
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::codec;
+
+    use super::*;
+    use crate::{Change, Kind};
+
+    #[test]
+    fn every_version_comes_back_from_a_checkpoint_that_is_linear_in_size() {
+        let (mut versions, mut all) = (Versions::default(), vec![Catalog::default()]);
+        for number in 0..400 {
+            let last = versions.newest();
+            let change = match last.live().nth(number / 3).filter(|_| number % 5 == 4) {
+                Some(table) => Change::Drop { ids: vec![table.id], cascade: false },
+                None => {
+                    let kind = Kind::Stream { shard_by: None };
+                    Change::Create(Relation::new(format!("t{number}"), vec![], kind))
+                }
+            };
+            let mut next = last.altered(change).unwrap();
+            if number % 7 == 0 {
+                Arc::make_mut(&mut next.access)
+                    .roles
+                    .insert(RoleId(100 + number as u32), Role::default());
+            }
+            all.push(next.clone());
+            versions.push(next);
+        }
+        versions.forget_before(all[10].version);
+        let stored = codec::encode(&versions);
+        assert!(stored.len() < 20 * codec::encode(versions.newest()).len());
+        let versions: Versions = codec::decode(&stored).unwrap();
+        for (index, catalog) in all.iter().enumerate() {
+            assert_eq!(versions.get(catalog.version).as_deref(), (index >= 10).then_some(catalog));
+        }
+        let mut visited = Vec::new();
+        versions.for_each(|catalog| visited.push(catalog.clone()));
+        visited.sort_by_key(|catalog| catalog.version);
+        assert_eq!(visited, all[10..]);
+    }
+}
