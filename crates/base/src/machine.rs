@@ -16,7 +16,7 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies the committed entry at `position`, and returns the reply for its proposer.
     ///
     /// Every position after the last checkpoint is applied once, in order. Raft's own entries
-    /// arrive empty. This must be quick and must not touch the disk.
+    /// arrive empty. This must be quick: it may read a page of a file, and must write none.
     fn apply(&self, position: Position, entry: Bytes) -> Bytes;
 
     /// Whether it holds so much that a follower should take no more entries for now. It must make

@@ -1,6 +1,6 @@
 //! Saving a write: one region's log, and for keyed tables the epoch's verdict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,18 +42,44 @@ struct Terms<'a> {
 /// Numbers this process's writes, so that a region drops its retries.
 pub(crate) struct Tokens {
     source: u64,
-    /// Each region sees consecutive numbers, which it can keep as one range.
-    last: Mutex<BTreeMap<RegionId, u64>>,
+    /// By region: the last sequence, and those of the writes that may still be sent.
+    sequences: Mutex<BTreeMap<RegionId, (u64, BTreeSet<u64>)>>,
+}
+
+/// A write's token, which its region remembers at least until this is dropped.
+struct OpenToken<'a> {
+    tokens: &'a Tokens,
+    region: RegionId,
+    token: Token,
+    /// The lowest sequence that was open in the region when this one was given out.
+    oldest: u64,
 }
 
 impl Tokens {
     pub fn new() -> Self {
-        Self { source: env::random(), last: Mutex::default() }
+        Self { source: env::random(), sequences: Mutex::default() }
     }
 
-    fn next(&self, region: RegionId) -> Token {
-        let sequence = *self.last.lock().entry(region).and_modify(|n| *n += 1).or_insert(1);
-        Token { source: self.source, sequence }
+    fn open(&self, region: RegionId) -> OpenToken<'_> {
+        let mut sequences = self.sequences.lock();
+        let (last, open) = sequences.entry(region).or_default();
+        *last += 1;
+        let oldest = open.first().copied().unwrap_or(*last);
+        open.insert(*last);
+        OpenToken {
+            tokens: self,
+            region,
+            token: Token { source: self.source, sequence: *last },
+            oldest,
+        }
+    }
+}
+
+impl Drop for OpenToken<'_> {
+    fn drop(&mut self) {
+        if let Some((_, open)) = self.tokens.sequences.lock().get_mut(&self.region) {
+            open.remove(&self.token.sequence);
+        }
     }
 }
 
@@ -114,11 +140,13 @@ impl Node {
         let (cluster, bindings) = (self.cluster()?, std::mem::take(&mut write.bindings));
         let terms = Terms { bindings: &bindings, transaction: write.transaction() };
         let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
+        let open = self.tokens.open(region);
         let header = Header {
             name,
             catalog: self.check_terms(terms).await?,
             tables: bindings.keys().copied().collect(),
-            token: self.tokens.next(region),
+            token: open.token,
+            oldest_open: open.oldest,
             logged_at: self.log_time()?,
             name_retention,
         };
@@ -128,6 +156,7 @@ impl Node {
         drop(write);
         let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer) };
         let saved = self.append(region, entries, pace, terms).await?;
+        drop(open);
         let saved = saved.ok_or_else(|| Error::internal("a write got the answer to a question"))?;
         self.paces.end(&producer);
         if awaits_epoch {

@@ -97,6 +97,7 @@ fn round(catalog: &Catalog, batches: &[RecordBatch], times: &mut Times) -> Resul
             Some(format!("p{}:{}", sequence % PRODUCERS as u64, sequence / PRODUCERS as u64));
         let (token, name_retention) = (Token { source: 1, sequence }, Duration::from_secs(3600));
         Ok(builder.finish().entries(&Header {
+            oldest_open: 0,
             tables: Default::default(),
             catalog: Default::default(),
             name,

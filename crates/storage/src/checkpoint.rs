@@ -1,4 +1,4 @@
-//! A region on disk: a `manifest` that names one tail file and the segments.
+//! A region on disk: a `manifest` that names one tail file, the segments and the files of names.
 //!
 //! Files are synced before the manifest that names them replaces the last one, and are deleted only
 //! after a manifest without them has. A crash therefore leaves a whole checkpoint, and perhaps some
@@ -16,6 +16,7 @@ use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, codec, 
 
 use crate::expiry::Expired;
 use crate::file::OwnedFile;
+use crate::name_file::{self, NameFile, NameFileInfo};
 use crate::segment::{self, Info, Segment};
 use crate::tail::Tail;
 
@@ -58,6 +59,8 @@ struct Manifest {
     segments: Vec<(String, Info)>,
     purged: BTreeSet<RelationId>,
     expired: BTreeMap<RelationId, Expired>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    names: Vec<(String, NameFileInfo)>,
 }
 
 /// The files of one checkpoint, which stay on disk while it lives.
@@ -66,6 +69,7 @@ pub struct Saved {
     pub position: Position,
     tail: OwnedFile,
     pub segments: Arc<Segments>,
+    names: Vec<Arc<NameFile>>,
 }
 
 impl Saved {
@@ -77,7 +81,8 @@ impl Saved {
         segments: Arc<Segments>,
     ) -> Result<Self> {
         let file = OwnedFile::create(dir, TAIL_EXTENSION, &codec::encode(tail))?;
-        Ok(Self { region, position: tail.applied, tail: file, segments })
+        let names = tail.dedup.files.clone();
+        Ok(Self { region, position: tail.applied, tail: file, segments, names })
     }
 
     /// Reads the checkpoint in `dir`, if there is one, and removes the files that it does not name.
@@ -128,16 +133,22 @@ impl Saved {
         for (name, info) in manifest.segments {
             segments.push(Segment::new(info, file(&name, segment::EXTENSION)?));
         }
+        let mut names = Vec::new();
+        for (name, info) in manifest.names {
+            // Damage that a look-up meets stops the node, so it must be found here.
+            let opened = NameFile::open(file(&name, name_file::EXTENSION)?, info)?;
+            opened.verify()?;
+            names.push(Arc::new(opened));
+        }
         let file = file(&manifest.tail, TAIL_EXTENSION)?;
         let contents = std::fs::read(file.path()).map_err(|error| file.read_error(error))?;
-        let tail: Tail = codec::decode(&contents).map_err(|error| file.corrupted(error))?;
+        let mut tail: Tail = codec::decode(&contents).map_err(|error| file.corrupted(error))?;
         if tail.applied != manifest.position {
             return Err(file.corrupted("it belongs to another checkpoint"));
         }
-        Ok((
-            Self { region, position: tail.applied, tail: file, segments: Arc::new(segments) },
-            tail,
-        ))
+        tail.dedup.attach(names.clone());
+        let segments = Arc::new(segments);
+        Ok((Self { region, position: tail.applied, tail: file, segments, names }, tail))
     }
 
     /// Makes this the checkpoint that `dir` opens at, and releases the files of the one before.
@@ -172,7 +183,8 @@ impl Saved {
     }
 
     fn files(&self) -> impl Iterator<Item = &OwnedFile> {
-        self.segments.iter().map(|segment| &segment.file).chain([&self.tail])
+        let names = self.names.iter().map(|names| &names.file);
+        self.segments.iter().map(|segment| &segment.file).chain(names).chain([&self.tail])
     }
 
     fn manifest(&self) -> Bytes {
@@ -183,6 +195,7 @@ impl Saved {
             segments: self.segments.iter().map(|s| (s.file.name(), s.info.clone())).collect(),
             purged: self.segments.purged.clone(),
             expired: self.segments.expired.clone(),
+            names: self.names.iter().map(|names| (names.file.name(), names.info)).collect(),
         })
     }
 }
@@ -190,8 +203,8 @@ impl Saved {
 fn remove_strays(dir: &Path, listed: &BTreeSet<&Path>) -> Result<()> {
     for entry in dir.read_dir()? {
         let path = entry?.path();
-        let is_ours =
-            path.extension().is_some_and(|e| e == TAIL_EXTENSION || e == segment::EXTENSION);
+        let ours = [TAIL_EXTENSION, segment::EXTENSION, name_file::EXTENSION];
+        let is_ours = path.extension().is_some_and(|own| ours.iter().any(|it| own == *it));
         if is_ours && !listed.contains(path.as_path()) {
             std::fs::remove_file(path)?;
         }

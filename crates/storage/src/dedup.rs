@@ -1,21 +1,26 @@
 //! What a region remembers in order to drop repeats: clients' names and gateways' tokens.
 //!
-//! Both are kept in *generations*, each of which expires whole. A checkpoint shares the generations
-//! instead of copying them, and expiry costs nothing per name. Time comes only from the log, so
-//! every replica forgets the same things at the same entry.
+//! New names are kept in *generations*, each of which expires whole. A checkpoint shares the
+//! generations instead of copying them, and expiry costs nothing per name. Names that outgrow their
+//! memory are in files, each with the time at which its generation expires. Time comes only from the
+//! log, so every replica forgets the same things at the same entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Map, Position, RelationId, Timestamp};
+use tidemark_base::{Map, Position, Result, Timestamp, env};
 
-use crate::entry::Token;
-use crate::names::{Names, SavedNames, Tables};
+use crate::entry::{Header, Token};
+use crate::name_file::{NameFile, NameRecord};
+use crate::names::{Names, SavedNames, Tables, split};
+use crate::tokens::Tokens;
 
-/// How long a token is remembered. A gateway must stop retrying a write well before that.
-pub const TOKEN_RETENTION: Duration = Duration::from_secs(300);
+/// This much of a region's names is part of the region's own size, and never worth a file.
+const UNCHARGED_BYTES: usize = 32 << 10;
+/// About what a watched name takes beside its text.
+const WATCHED_BYTES: usize = 96;
 /// A retention is spread over this many generations, and outlived by at most two of them.
 const GENERATIONS: u64 = 8;
 /// The most that one entry moves the clock, and so the most that a jump of a clock can take.
@@ -29,9 +34,18 @@ const WATCH_FOR: Duration = Duration::from_secs(180);
 pub struct Dedup {
     clock: Clock,
     names: Generations<Names>,
-    tokens: Generations<Map<u64, Map<u64, Position>>>,
+    /// Format 1's. Nothing is added to them.
+    old_tokens: Generations<Map<u64, Map<u64, Position>>>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     watch: Option<Watch>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    tokens: Tokens,
+    /// The names that are on their way into a file.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    frozen: Generations<Names>,
+    /// The manifest lists them.
+    #[serde(skip)]
+    pub(crate) files: Vec<Arc<NameFile>>,
 }
 
 /// The positions of the newest names. A backup must have none whose write is after its epoch, as
@@ -40,14 +54,17 @@ pub struct Dedup {
 struct Watch {
     since: Position,
     until_us: u64,
-    names: Vec<(Position, String, Tables)>,
+    names: VecDeque<(Position, String, Tables)>,
+    memory_bytes: usize,
 }
 
-/// A region's names as of an epoch. It shares their memory with the region.
+/// A region's names as of an epoch. It shares their memory and files with the region.
 #[derive(Clone)]
 pub struct NamesThrough {
-    all: Generations<Names>,
-    later: Vec<(Position, String, Tables)>,
+    in_memory: [Generations<Names>; 2],
+    files: Vec<Arc<NameFile>>,
+    /// The names to leave out, by stem.
+    later: Map<String, Vec<(Option<u64>, Tables)>>,
     now_us: u64,
     /// Those of the writes that the epoch has accepted, and the region has not settled.
     pub(crate) unsettled: Vec<SavedNames>,
@@ -55,21 +72,65 @@ pub struct NamesThrough {
 
 impl NamesThrough {
     pub fn is_empty(&self) -> bool {
-        self.all.0.is_empty() && self.unsettled.is_empty()
+        self.in_memory.iter().all(|generations| generations.0.is_empty())
+            && self.files.is_empty()
+            && self.unsettled.is_empty()
     }
 
-    pub fn visit<E>(&self, mut visit: impl FnMut(SavedNames) -> Result<(), E>) -> Result<(), E> {
-        for (expires_us, names) in &self.all.0 {
-            let mut names = names.clone();
-            for (_, name, tables) in &self.later {
-                if names.find(name).any(|own| *own == **tables) {
-                    Arc::make_mut(&mut names).remove(name, tables);
-                }
-            }
+    /// Blocks.
+    pub fn visit(&self, mut visit: impl FnMut(SavedNames) -> Result<()>) -> Result<()> {
+        for (expires_us, names) in self.in_memory.iter().flat_map(|generations| &generations.0) {
             let left = Duration::from_micros(expires_us.saturating_sub(self.now_us));
-            names.list(left).try_for_each(&mut visit)?;
+            names.list(left).try_for_each(|names| self.visit_earlier(names, &mut visit))?;
+        }
+        for record in self.files.iter().flat_map(|file| file.records()) {
+            let record = record?;
+            if record.expires_us >= self.now_us {
+                self.visit_earlier(record.into_names(self.now_us), &mut visit)?;
+            }
         }
         self.unsettled.iter().cloned().try_for_each(visit)
+    }
+
+    /// Visits what is left of some names without the later ones.
+    fn visit_earlier(
+        &self,
+        names: SavedNames,
+        visit: &mut impl FnMut(SavedNames) -> Result<()>,
+    ) -> Result<()> {
+        let later = self.later.get(&names.stem).map_or(&[][..], Vec::as_slice);
+        let Some((mut first, last)) = names.numbers else {
+            let is_later = later.contains(&(None, names.tables.clone()));
+            return if is_later { Ok(()) } else { visit(names) };
+        };
+        let later = &later[later.partition_point(|(number, _)| *number < Some(first))..];
+        let later = later.iter().take_while(|(number, _)| *number <= Some(last));
+        for gap in later.filter(|(_, tables)| *tables == names.tables).filter_map(|it| it.0) {
+            if first < gap {
+                visit(SavedNames { numbers: Some((first, gap - 1)), ..names.clone() })?;
+            }
+            if gap == last {
+                return Ok(());
+            }
+            first = gap + 1;
+        }
+        visit(SavedNames { numbers: Some((first, last)), ..names })
+    }
+}
+
+/// Names that no longer change, and that the region has in memory until they are in a file.
+pub struct Frozen(Generations<Names>);
+
+impl Frozen {
+    /// In the order of their hashes.
+    pub fn records(&self) -> Vec<NameRecord> {
+        let mut records = Vec::new();
+        for (expires_us, names) in &self.0.0 {
+            let names = names.list(Duration::ZERO);
+            records.extend(names.flat_map(|names| NameRecord::cut(names, *expires_us)));
+        }
+        records.sort_by_cached_key(NameRecord::hash);
+        records
     }
 }
 
@@ -77,21 +138,40 @@ impl Dedup {
     /// Moves the clock by a write's time, and forgets what has expired.
     pub fn advance(&mut self, logged_at: Timestamp) {
         self.clock.advance(logged_at);
-        self.names.expire(self.clock.elapsed_us);
-        self.tokens.expire(self.clock.elapsed_us);
-        self.watch.take_if(|watch| watch.until_us < self.clock.elapsed_us);
+        let now_us = self.now_us();
+        self.names.expire(now_us);
+        self.frozen.expire(now_us);
+        self.files.retain(|file| file.info.expires_us >= now_us);
+        self.old_tokens.expire(now_us);
+        self.tokens.expire(now_us);
+        self.watch.take_if(|watch| watch.until_us < now_us);
     }
 
-    /// The tables of each write that has saved the name.
-    pub fn find_name<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a [RelationId]> {
-        self.names.iter().flat_map(move |names| names.find(name))
+    pub fn now_us(&self) -> u64 {
+        self.clock.elapsed_us
+    }
+
+    /// The tables of each write that has saved the name, in an order that replicas need not share.
+    pub fn find_name(&self, name: &str) -> Vec<Tables> {
+        let in_memory = self.names.iter().chain(self.frozen.iter());
+        let mut found: Vec<_> = in_memory.flat_map(|it| it.find(name)).map(Tables::from).collect();
+        if !self.files.is_empty() {
+            // A guess could part this replica from the others. The next start finds any damage.
+            let records = NameFile::find(&self.files, name).unwrap_or_else(|error| {
+                env::halt(format_args!("cannot read write names: {error}"))
+            });
+            let kept = records.into_iter().filter(|record| record.expires_us >= self.now_us());
+            found.extend(kept.map(|record| record.tables));
+        }
+        found
     }
 
     /// Saves the name of the write at a position.
     pub fn save_name(&mut self, at: Position, name: String, tables: Tables, retention: Duration) {
         self.insert(SavedNames::of(&name, tables.clone(), retention));
         if let Some(watch) = &mut self.watch {
-            watch.names.push((at, name, tables));
+            watch.memory_bytes += WATCHED_BYTES + name.len();
+            watch.names.push_back((at, name, tables));
         }
     }
 
@@ -108,27 +188,80 @@ impl Dedup {
     /// Lets [`Self::names_through`] answer for this position and later ones, for a while.
     pub fn watch(&mut self, since: Position) {
         let until_us = self.clock.elapsed_us + WATCH_FOR.as_micros() as u64;
-        self.watch.get_or_insert(Watch { since, until_us, names: Vec::new() }).until_us = until_us;
+        let new = Watch { since, until_us, names: VecDeque::new(), memory_bytes: 0 };
+        self.watch.get_or_insert(new).until_us = until_us;
     }
 
     /// The names that the writes up to `end` have saved, if the later ones can be told from them.
     pub fn names_through(&self, end: Position) -> Option<NamesThrough> {
         let watch = self.watch.as_ref().filter(|watch| watch.since <= end)?;
-        let later = watch.names.iter().filter(|(at, ..)| *at > end).cloned().collect();
-        let (all, now_us) = (self.names.clone(), self.clock.elapsed_us);
-        Some(NamesThrough { all, later, now_us, unsettled: Vec::new() })
+        let mut later = Map::<_, Vec<_>>::default();
+        for (_, name, tables) in watch.names.iter().filter(|(at, ..)| *at > end) {
+            let (stem, number) = split(name);
+            later.entry(stem.to_owned()).or_default().push((number, tables.clone()));
+        }
+        later.values_mut().for_each(|own| own.sort());
+        let (in_memory, files) = ([self.names.clone(), self.frozen.clone()], self.files.clone());
+        Some(NamesThrough { in_memory, files, later, now_us: self.now_us(), unsettled: Vec::new() })
+    }
+
+    /// Gives up the older half of a large watch. A backup finds its epoch among the newest names.
+    pub fn shorten_watch(&mut self) {
+        let Some(watch) = self.watch.as_mut().filter(|it| it.memory_bytes > UNCHARGED_BYTES) else {
+            return;
+        };
+        for (at, name, _) in watch.names.drain(..watch.names.len() / 2) {
+            watch.since = watch.since.max(at);
+            watch.memory_bytes -= WATCHED_BYTES + name.len();
+        }
+        watch.names.shrink_to_fit();
+    }
+
+    /// What a spill would take off the budget.
+    pub fn spillable_bytes(&self) -> usize {
+        let names = self.names.iter().chain(self.frozen.iter());
+        names.map(Names::memory_bytes).sum::<usize>().saturating_sub(UNCHARGED_BYTES)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let watched_bytes = self.watch.as_ref().map_or(0, |watch| watch.memory_bytes);
+        self.spillable_bytes() + watched_bytes.saturating_sub(UNCHARGED_BYTES)
+    }
+
+    /// Sets the names in memory aside for a spill, unless those of one that failed are still there.
+    pub fn freeze(&mut self) -> Frozen {
+        if self.frozen.0.is_empty() {
+            self.frozen = std::mem::take(&mut self.names);
+        }
+        Frozen(self.frozen.clone())
+    }
+
+    /// Lets go of the frozen names, which `files` have.
+    pub fn thaw(&mut self, files: Vec<Arc<NameFile>>) {
+        (self.frozen, self.files) = (Generations::default(), files);
+    }
+
+    /// Completes what has just been decoded.
+    pub fn attach(&mut self, files: Vec<Arc<NameFile>>) {
+        let names = self.names.0.values_mut().chain(self.frozen.0.values_mut());
+        names.for_each(|names| Arc::make_mut(names).measure());
+        self.files = files;
+    }
+
+    /// Whether a write's gateway still awaits its answer.
+    pub fn is_awaited(&mut self, header: &Header) -> bool {
+        self.tokens.hear(header.token, header.oldest_open, self.clock.elapsed_us)
     }
 
     pub fn position_of(&self, token: Token) -> Option<Position> {
+        let mut old = self.old_tokens.iter().filter_map(|tokens| tokens.get(&token.source));
         self.tokens
-            .iter()
-            .find_map(|tokens| tokens.get(&token.source)?.get(&token.sequence))
-            .copied()
+            .position_of(token)
+            .or_else(|| old.find_map(|it| it.get(&token.sequence)).copied())
     }
 
     pub fn save_token(&mut self, token: Token, position: Position) {
-        let tokens = self.tokens.lasting(self.clock.elapsed_us, TOKEN_RETENTION);
-        tokens.entry(token.source).or_default().insert(token.sequence, position);
+        self.tokens.save(token, position);
     }
 }
 
@@ -191,7 +324,7 @@ mod tests {
         let mut seconds = (0..100_000).step_by(10);
         let is_gone = |&second: &i64| {
             dedup.advance(at(from + second));
-            dedup.find_name(name).next().is_none()
+            dedup.find_name(name).is_empty()
         };
         seconds.find(is_gone).expect("the name expires")
     }

@@ -58,6 +58,9 @@ pub struct Header {
     /// The newest catalog in which its gateway has found them as it took them to be.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub catalog: CatalogVersion,
+    /// Its gateway will send the region no token again whose sequence is below this.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    pub oldest_open: u64,
 }
 
 /// Marks a gateway's own retries of one write. `source` is random for each process.

@@ -17,9 +17,17 @@ pub struct OwnedFile {
 impl OwnedFile {
     /// Writes and syncs a new file. Its name is durable once the folder is synced.
     pub fn create(dir: &Path, extension: &str, contents: &[u8]) -> Result<Self> {
+        Self::create_with(dir, extension, |file| Ok(file.write_all(contents)?))
+    }
+
+    pub fn create_with(
+        dir: &Path,
+        extension: &str,
+        write: impl FnOnce(&mut File) -> Result<()>,
+    ) -> Result<Self> {
         let owned = Self::unused(dir, extension);
         let mut file = File::create_new(&owned.path)?;
-        file.write_all(contents)?;
+        write(&mut file)?;
         file.sync_all()?;
         Ok(owned)
     }

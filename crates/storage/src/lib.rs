@@ -25,6 +25,8 @@ mod filter;
 mod guests;
 mod home;
 mod intents;
+mod name_file;
+mod name_spill;
 mod names;
 mod policy;
 mod purge;
@@ -35,10 +37,11 @@ mod segment;
 mod ship;
 mod slice;
 mod tail;
+mod tokens;
 mod upkeep;
 mod write;
 
-pub use dedup::{NamesThrough, TOKEN_RETENTION};
+pub use dedup::NamesThrough;
 pub use departure::Departure;
 pub use entry::{
     Header, MAX_NAME_BYTES, Outcome, Token, adopt_names_entry, decide_entry, drop_tables_entry,
@@ -57,4 +60,5 @@ pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, slice_start};
 pub use tail::{Range, SavedWrite};
+pub use tokens::TOKEN_RETENTION;
 pub use write::{Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};

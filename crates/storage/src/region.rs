@@ -1,7 +1,7 @@
 //! One replica of a region: its tail and its segments under one lock, and its last checkpoint.
 //!
-//! Every saved row of a stream is in exactly one of the two. The lock is never held across I/O, so
-//! applying an entry never waits for the disk.
+//! Every saved row of a stream is in exactly one of the two. The lock is held across no I/O but
+//! the look-up of a write name that may be in a file.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -48,9 +48,15 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
+    fn new(tail: Tail, segments: Arc<Segments>, budget: &Budget) -> Self {
+        let mut contents = Self { tail, segments, memory: budget.charge(0) };
+        contents.account();
+        contents
+    }
+
     /// Charges the tail to the budget. A committed entry cannot be refused, so this never fails.
     pub fn account(&mut self) {
-        self.memory.resize(self.tail.memory_bytes());
+        self.memory.resize(self.tail.memory_bytes() + self.tail.dedup.memory_bytes());
     }
 }
 
@@ -76,13 +82,13 @@ impl Region {
         let (saved, tail) = Saved::load(dir, id)?.unzip();
         let tail = tail.unwrap_or_default();
         let segments = saved.as_ref().map(|saved| saved.segments.clone()).unwrap_or_default();
-        let (durable, memory) = (tail.applied.0.into(), budget.charge(tail.memory_bytes()));
+        let durable = tail.applied.0.into();
         let disk = Mutex::new(Disk {
             saved: saved.map(Arc::new),
             schedule: Schedule::new(),
             nothing_due_at: None,
         });
-        let contents = Mutex::new(Contents { tail, segments, memory });
+        let contents = Mutex::new(Contents::new(tail, segments, &budget));
         Ok(Self { id, dir: dir.to_owned(), budget, disk, contents, durable })
     }
 
@@ -158,6 +164,11 @@ impl Region {
             segment.verify()?;
             pace(segment.info.file_bytes());
         }
+        let names: Vec<_> =
+            self.contents.lock().tail.dedup.files.iter().map(Arc::downgrade).collect();
+        for file in names.iter().filter_map(Weak::upgrade) {
+            pace(file.verify()?);
+        }
         Ok(())
     }
 
@@ -228,6 +239,7 @@ impl StateMachine for Region {
         self.budget.is_overrun() && {
             let tail = &self.contents.lock().tail;
             tail.has_writes() && tail.first_unsettled().is_none()
+                || tail.dedup.spillable_bytes() > 0
         }
     }
 
@@ -247,9 +259,8 @@ impl StateMachine for Region {
         let mut disk = self.disk.lock();
         let (saved, tail) = Saved::adopt(&self.dir, self.id, &checkpoint)?;
         let segments = self.commit(&mut disk, saved)?.segments.clone();
-        let memory = self.budget.charge(tail.memory_bytes());
-        let replaced =
-            std::mem::replace(&mut *self.contents.lock(), Contents { tail, segments, memory });
+        let contents = Contents::new(tail, segments, &self.budget);
+        let replaced = std::mem::replace(&mut *self.contents.lock(), contents);
         drop(replaced);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The tail: the writes that are not in segments yet, and everything that decides a reply.
 //!
-//! This is the replicated state machine proper. It does no I/O and reads no clock. Replicas differ
-//! only in how much of the front they have flushed, which no reply depends on.
+//! This is the replicated state machine proper. It reads no clock, and no file but those of write
+//! names. Replicas differ only in how much they have flushed or spilled, which no reply depends on.
 //!
 //! Invariants:
 //! - `writes` holds every saved write in `(flushed, applied]`, in order.
@@ -95,7 +95,7 @@ pub(crate) struct Tail {
     unsettled: BTreeMap<Position, Option<(String, Duration)>>,
     pub dropped: BTreeSet<RelationId>,
     pub intents: Intents,
-    dedup: Dedup,
+    pub dedup: Dedup,
     run: Option<Run>,
     /// The tables of the unsettled writes that hold a name.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
@@ -160,7 +160,7 @@ impl Tail {
             }
             Ok((Entry::Write { header, chunks }, payload)) => {
                 let parts = Run::extend(run, header.token, chunks, payload).and_then(Run::close);
-                return Outcome::encode(&parts.map(|parts| self.save(header, parts)));
+                return Outcome::encode(&parts.and_then(|parts| self.receive(header, parts)));
             }
             Ok((Entry::Settle { through, rejected }, _)) => self.settle(through, &rejected),
             Ok((Entry::DropTables(tables), _)) => {
@@ -184,8 +184,15 @@ impl Tail {
         Bytes::new()
     }
 
-    fn save(&mut self, header: Header, mut parts: Vec<Part>) -> Outcome {
+    fn receive(&mut self, header: Header, parts: Vec<Part>) -> Result<Outcome> {
         self.dedup.advance(header.logged_at);
+        match self.dedup.is_awaited(&header) {
+            true => Ok(self.save(header, parts)),
+            false => Err(Code::RETRY.error("the write arrived after its gateway had moved on")),
+        }
+    }
+
+    fn save(&mut self, header: Header, mut parts: Vec<Part>) -> Outcome {
         if let Some(refusal) = self.find_repeat(&header) {
             return refusal;
         }
@@ -227,15 +234,14 @@ impl Tail {
 
     /// A name is forgotten once all its write's tables are dropped, since no row of it is left.
     fn find_name(&self, name: &str, tables: &[RelationId]) -> Option<Outcome> {
-        let is_left = |own: &&[RelationId]| {
-            own.is_empty() || own.iter().any(|table| !self.dropped.contains(table))
-        };
-        if let Some(own) = self.dedup.find_name(name).find(is_left) {
+        let is_left =
+            |own: &Tables| own.is_empty() || own.iter().any(|table| !self.dropped.contains(table));
+        if let Some(own) = self.dedup.find_name(name).into_iter().filter(is_left).min() {
             let is_alike = own.is_empty() || tables.iter().all(|table| own.contains(table));
             return Some(if is_alike {
                 Outcome::Duplicate
             } else {
-                Outcome::DuplicateFor(own.into())
+                Outcome::DuplicateFor(own.to_vec())
             });
         }
         self.unsettled

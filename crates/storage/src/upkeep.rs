@@ -76,6 +76,7 @@ impl Region {
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
         let purged = self.purge_all(&mut disk, &tables, pinned, oldest);
+        let purged = purged.and(self.maintain_names(&mut disk));
 
         let is_dirty = self.is_dirty(&disk);
         let contents = self.contents.lock();

@@ -53,7 +53,8 @@ impl KeyFilter {
     }
 }
 
-fn place(hash: u64, words: usize) -> (usize, u64) {
+/// The word of a filter that a hash falls in, and its bits there.
+pub fn place(hash: u64, words: usize) -> (usize, u64) {
     let bits = (0..4).fold(0, |bits, n| bits | 1 << (hash >> (6 * n) & 63));
     ((((hash >> 32) * words as u64) >> 32) as usize, bits)
 }

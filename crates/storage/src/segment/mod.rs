@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Position, RelationId};
 use tidemark_catalog::Column;
 
+pub use keys::place as filter_place;
 pub use sort::ranks_in_part;
 pub use source::{Merged, Source, Unflushed};
 pub use workspace::Workspace;

@@ -7,6 +7,7 @@ mod encoding;
 mod expiry;
 mod guests;
 mod history;
+mod names;
 mod pruning;
 mod replies;
 mod shipping;
@@ -89,6 +90,7 @@ fn entries(write: &Write, name: Option<&str>, sequence: u64) -> Vec<Bytes> {
         name_retention: HOUR,
         tables: Default::default(),
         catalog: Default::default(),
+        oldest_open: 0,
     })
 }
 

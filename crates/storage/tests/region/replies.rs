@@ -144,7 +144,7 @@ fn the_names_at_a_cut_are_those_of_the_writes_that_it_has() {
         let mut names = Vec::new();
         let list = |it: tidemark_storage::SavedNames| {
             names.push((it.stem, it.numbers));
-            Ok::<_, ()>(())
+            Ok(())
         };
         replica.region.names(&cut).unwrap().visit(list).unwrap();
         names.sort();

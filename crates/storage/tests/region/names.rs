@@ -1,0 +1,126 @@
+//! Write names that outgrow their memory, and tokens that are done with.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::Code;
+use tidemark_storage::{SavedNames, watch_names_entry};
+
+use super::*;
+
+const BUDGET_BYTES: usize = 400_000;
+
+fn header(name: Option<&str>, sequence: u64, oldest_open: u64, seconds: i64) -> Header {
+    Header {
+        name: name.map(String::from),
+        token: Token { source: 1, sequence },
+        logged_at: Timestamp(seconds * 1_000_000),
+        name_retention: HOUR,
+        tables: Default::default(),
+        catalog: Default::default(),
+        oldest_open,
+    }
+}
+
+/// Random text, a producer for each write, random numbers, and consecutive ones.
+fn name(index: u64) -> String {
+    let random = tidemark_base::stable_hash(&index.to_le_bytes());
+    match index % 4 {
+        0 => format!("{random:032x}"),
+        1 => format!("{random:x}:1"),
+        2 => format!("p:{random}"),
+        _ => format!("q:{}", index / 4),
+    }
+}
+
+impl Replica {
+    fn small() -> Self {
+        let mut replica = Self { budget: Budget::new("tails", BUDGET_BYTES), ..Self::new() };
+        replica.restart();
+        replica
+    }
+
+    /// Whether a write of that name is saved, rather than dropped as a repeat.
+    fn takes(&mut self, name: &str, seconds: i64) -> bool {
+        let sequence = self.log.len() as u64;
+        let header = header(Some(name), sequence, sequence, seconds);
+        let outcome = self.propose(&WriteBuilder::new().finish().entries(&header)).unwrap();
+        if sequence.is_multiple_of(400) {
+            self.region.maintain(self.applied(), &self.catalog, Timestamp(0)).unwrap();
+            assert!(self.budget.used_bytes() < BUDGET_BYTES);
+        }
+        outcome != Outcome::Duplicate
+    }
+}
+
+#[test]
+fn names_that_spill_last_through_restarts_and_transfers_until_they_expire() {
+    let mut replica = Replica::small();
+    assert!((0..8000).all(|index| replica.takes(&name(index), 1)));
+    assert!((1..8).contains(&replica.files("names").len()));
+    assert!((0..8000).step_by(3).all(|index| !replica.takes(&name(index), 1)));
+
+    replica.restart();
+    let (mut other, scratch) = (Replica::small(), TempDir::new().unwrap());
+    other.region.restore(send(&replica.region, &scratch)).unwrap();
+    other.log = replica.log.clone();
+    for replica in [&mut replica, &mut other] {
+        assert!((1..8000).step_by(3).all(|index| !replica.takes(&name(index), 1)));
+        assert!((8000..8500).all(|index| replica.takes(&name(index), 1)));
+    }
+
+    assert!((1..=60).all(|minute| !replica.takes(&name(0), minute * 60)));
+    assert!((61..=80).all(|minute| replica.takes(&format!("clock:{minute}"), minute * 60)));
+    replica.flush();
+    assert!(replica.files("names").is_empty());
+    assert!((0..100).all(|index| replica.takes(&name(index), 4800)));
+}
+
+#[test]
+fn a_cut_has_the_spilled_names_of_its_own_writes_only() {
+    let mut replica = Replica::small();
+    assert!((0..2000).all(|index| replica.takes(&name(index), 1)));
+    replica.apply(watch_names_entry());
+    let cut = Cut::through(replica.applied());
+    assert!((2000..3000).all(|index| replica.takes(&name(index), 1)));
+    let mut listed = BTreeSet::new();
+    let list = |SavedNames { stem, numbers, .. }| {
+        match numbers {
+            Some((first, last)) => listed.extend((first..=last).map(|it| format!("{stem}:{it}"))),
+            None => listed.extend([stem]),
+        }
+        Ok(())
+    };
+    replica.region.names(&cut).unwrap().visit(list).unwrap();
+    assert_eq!(listed, (0..2000).map(name).collect());
+}
+
+#[test]
+fn a_damaged_file_of_names_is_found_by_a_scrub_and_by_a_restart() {
+    let mut replica = Replica::small();
+    assert!((0..500).all(|index| replica.takes(&name(index), 1)));
+    let path = replica.files("names").remove(0);
+    let sound = std::fs::read(&path).unwrap();
+    for at in [0, sound.len() / 2, sound.len() - 16, sound.len() - 1] {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+        assert_eq!(replica.region.scrub(&|_| ()).unwrap_err().code, Code::CORRUPTED);
+        let reopened = Region::open(replica.dir.path(), REGION, replica.budget.clone());
+        assert_eq!(reopened.err().unwrap().code, Code::CORRUPTED);
+    }
+}
+
+#[test]
+fn a_token_is_kept_while_it_is_open_and_refused_afterwards() {
+    let (mut replica, write) = (Replica::new(), numbered(0..1).finish());
+    let mut send = |sequence, oldest_open| {
+        let outcome = replica.propose(&write.entries(&header(None, sequence, oldest_open, 1)));
+        outcome.map_err(|error| error.code)
+    };
+    assert_eq!(send(2, 1), Ok(Outcome::Saved(Position(1))));
+    assert_eq!(send(1, 1), Ok(Outcome::Saved(Position(2))));
+    assert_eq!(send(3, 2), Ok(Outcome::Saved(Position(3))));
+    assert_eq!(send(2, 1), Ok(Outcome::Saved(Position(1))));
+    assert_eq!(send(1, 1), Err(Code::RETRY));
+    assert_eq!(replica.ids(), [0, 0, 0]);
+}
