@@ -22,8 +22,8 @@ use crate::slice::Amount;
 
 /// The usual size of the batches that a piece gives.
 pub(crate) const BATCH_ROWS: usize = 8192;
-/// Parts of the tail are decoded together up to this size.
-const BATCH_BYTES: usize = 4 << 20;
+/// Wide rows come in batches of about this size instead.
+pub(crate) const BATCH_BYTES: usize = 4 << 20;
 /// The usual size of a piece of the tail.
 const TAIL_PIECE_ROWS: usize = 1 << 18;
 

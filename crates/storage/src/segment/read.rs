@@ -21,7 +21,7 @@ use super::numbering::Numbering;
 use super::{ColumnInfo, Segment, WriteSpan, ZONE_ROWS, layout};
 use crate::filter::{Bounds, Condition, Filter, Test};
 use crate::rows::fixed::Fixed;
-use crate::scan::{BATCH_ROWS, Batches, Output};
+use crate::scan::{BATCH_BYTES, BATCH_ROWS, Batches, Output};
 
 impl Segment {
     /// Whether the segment's bounds let any row pass. The columns from `width` on are hidden ones.
@@ -185,13 +185,15 @@ impl Reader {
         let selection =
             RowSelection::from_consecutive_ranges(ranges.into_iter(), segment.info.rows);
         let pages = opened.into_pages()?;
+        let row_bytes = segment.info.plain_bytes / segment.info.rows;
+        let batch_rows = (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS);
         let parquet = ParquetRecordBatchReaderBuilder::try_new_with_options(pages.clone(), options)
             .and_then(|builder| {
                 let mask = ProjectionMask::roots(
                     builder.parquet_schema(),
                     columns.iter().filter_map(|&it| place(it)),
                 );
-                let builder = builder.with_projection(mask).with_batch_size(BATCH_ROWS);
+                let builder = builder.with_projection(mask).with_batch_size(batch_rows);
                 let builder = builder.with_row_selection_policy(RowSelectionPolicy::Selectors);
                 builder.with_row_selection(selection).build()
             })

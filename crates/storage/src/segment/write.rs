@@ -21,6 +21,7 @@ use super::{ColumnInfo, EXTENSION, Info, Section, Segment, Source, WriteSpan, ZO
 use crate::file::OwnedFile;
 use crate::filter::Bounds;
 use crate::rows::fixed::Fixed;
+use crate::scan::BATCH_BYTES;
 
 type FileWriter = SerializedFileWriter<Vec<u8>>;
 
@@ -193,8 +194,14 @@ impl<'a> Sorted<'a> {
         for start in (0..rows.len()).step_by(ZONE_ROWS) {
             let zone = take(values, &rows.slice(start, ZONE_ROWS.min(rows.len() - start)), None)?;
             zones.push(Bounds::of(&zone));
-            let leaves = compute_leaves(field, &layout::relabel(zone, field.data_type())?)?;
-            leaves.iter().try_for_each(|leaf| writer.write(leaf))?;
+            // The library ends a large page only between calls, and a reader decodes a page whole.
+            let step = zone.len().div_ceil(zone.get_buffer_memory_size() / BATCH_BYTES + 1);
+            let zone = layout::relabel(zone, field.data_type())?;
+            for start in (0..zone.len()).step_by(step) {
+                let leaves =
+                    compute_leaves(field, &zone.slice(start, step.min(zone.len() - start)))?;
+                leaves.iter().try_for_each(|leaf| writer.write(leaf))?;
+            }
         }
         writer.close()?.append_to_row_group(group).map(|()| zones)
     }

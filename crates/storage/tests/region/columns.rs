@@ -121,3 +121,24 @@ fn truncated_rows_are_hidden_at_once_and_deleted_once_no_epoch_has_them() {
         assert!(replica.ids().into_iter().eq(kept));
     }
 }
+
+#[test]
+fn wide_values_come_out_of_a_segment_in_small_batches() {
+    let mut replica = Replica::new();
+    let columns = vec![Column::new("x", ColumnType::Text, false)];
+    let notes = Relation::new("notes", columns, Kind::Stream { shard_by: None });
+    replica.catalog = create(&replica.catalog, notes);
+    let table = replica.catalog.find("notes").unwrap().clone();
+    let values: Vec<_> = (0..200).map(|n| format!("{n:05}").repeat(20_000)).collect();
+    let column = Arc::new(arrow::array::StringArray::from(values.clone()));
+    let (rows, mut write) =
+        (RecordBatch::try_new(table.schema(), vec![column]), WriteBuilder::new());
+    write.push(&table, Op::Insert, &rows.unwrap()).unwrap();
+    replica.save(write, None);
+    replica.flush();
+    assert_eq!(replica.region.stats().segments, 1);
+    let batches = replica.read(&table, &[0], &Filter::default()).unwrap();
+    assert!(batches.iter().all(|batch| batch.num_rows() <= 42));
+    let read = batches.iter().flat_map(|batch| batch.column(0).as_string::<i32>().iter().flatten());
+    assert!(read.eq(&values));
+}
