@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use bytes::Bytes;
 use tokio::sync::Notify;
 
 use crate::{Code, Result};
@@ -89,6 +90,20 @@ impl Reservation {
         })?;
         self.bytes += bytes;
         Ok(())
+    }
+
+    /// The same bytes, which keep this reservation for as long as any part of them lives.
+    pub fn attach(self, bytes: Bytes) -> Bytes {
+        struct Reserved {
+            bytes: Bytes,
+            _memory: Reservation,
+        }
+        impl AsRef<[u8]> for Reserved {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        Bytes::from_owner(Reserved { bytes, _memory: self })
     }
 
     /// Sets the size, even past the limit.

@@ -81,13 +81,14 @@ impl Gateway {
         let http = bind(&config.http, "HTTP").await?;
         let flight = bind(&config.flight, "Flight SQL").await?;
         let closed = CancellationToken::new();
+        let places = places::Ports::of_process(node.connection_budget());
         let shared = Arc::new(Shared {
             node,
             engine,
             tls: config.tls,
             logins: login::Logins::new(config.password.as_deref())?,
             lease: lease::Lease::new(),
-            places: places::Ports::of_process(),
+            places,
             parking: connection::Parking::new(),
             metrics: Default::default(),
             feeds: Default::default(),

@@ -2,7 +2,8 @@
 //!
 //! A client takes a place once it has logged in, or is refused with `53300`. Each port accepts more
 //! sockets than it has places, so that a full node still refuses at once, takes requests to cancel,
-//! and answers probes. Together they never take the descriptors that the node needs for its files.
+//! and answers probes. Together they never take the descriptors that the node needs for its files,
+//! nor more than their share of its memory.
 //!
 //! A port also has a *reserve* of places, so that no role can lock out the others. The first half is
 //! for roles that have few connections, and the rest for administrators.
@@ -12,11 +13,15 @@ use std::sync::Arc;
 
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
-use tidemark_base::{Code, Result};
+use tidemark_base::{Budget, Code, Result};
 use tidemark_catalog::access::RoleId;
 
 const MAX_CONNECTIONS: usize = 5000;
 const MAX_HTTP_REQUESTS: usize = 1000;
+/// A connection may always have buffers of this size, and a message of this length.
+pub const SMALL_BYTES: usize = 16 << 10;
+/// About what a connection takes while its buffers are small.
+const CONNECTION_BYTES: usize = 48 << 10;
 const MAX_SPARE_SOCKETS: usize = 1000;
 /// They use some of the spare sockets.
 const MAX_RESERVED: usize = 200;
@@ -47,7 +52,7 @@ struct Taken {
 pub struct Place(Arc<Mutex<Taken>>, RoleId);
 
 impl Ports {
-    pub fn of_process() -> Self {
+    pub fn of_process(memory: &Budget) -> Self {
         let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
         let sockets = (files / 4 * 3).min(MAX_SOCKETS as u64) as usize;
         let share = |most: usize| (most * sockets).div_ceil(MAX_SOCKETS);
@@ -60,7 +65,7 @@ impl Ports {
             );
         }
         let places = |most| {
-            let count = share(most);
+            let count = share(most).min(memory.limit_bytes() / CONNECTION_BYTES);
             let max_sockets = count + share(MAX_SPARE_SOCKETS);
             Places { taken: Arc::default(), count, reserve: share(MAX_RESERVED), max_sockets }
         };

@@ -274,6 +274,10 @@ impl Node {
         &self.budgets.writes
     }
 
+    pub fn connection_budget(&self) -> &Budget {
+        &self.budgets.connections
+    }
+
     pub fn scratch_dir(&self) -> &Path {
         &self.scratch_dir
     }

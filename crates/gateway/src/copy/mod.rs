@@ -153,6 +153,15 @@ impl Decoder {
         self.pending.len()
     }
 
+    /// About what it has in memory of the rows that have been fed.
+    pub fn held_bytes(&self) -> usize {
+        self.pending.capacity() + self.direct_bytes
+    }
+
+    pub fn shrink(&mut self) {
+        self.pending.shrink_to_fit();
+    }
+
     /// Whether [`Self::decode`] should be called before more is fed.
     pub fn is_full(&self) -> bool {
         self.pending.len() + self.direct_bytes >= self.left_over_bytes + CHUNK_BYTES

@@ -8,6 +8,7 @@ mod batches;
 mod guard;
 mod ingest;
 mod metadata;
+mod metering;
 mod receipt;
 mod session;
 mod socket;
@@ -55,13 +56,14 @@ struct Service;
 /// Serves calls until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let service = FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let memory = shared.node.connection_budget().clone();
     let closing = shared.closing.clone().cancelled_owned();
     let mut server = tonic::transport::Server::builder()
         .max_concurrent_streams(MAX_CALLS_PER_SOCKET)
         .max_frame_size(MAX_FRAME_BYTES);
     let sockets = socket::accept(listener, shared);
     if let Err(error) = server
-        .add_service(Guarded(WithReceipts(service)))
+        .add_service(Guarded(WithReceipts(service, memory)))
         .serve_with_incoming_shutdown(sockets, closing)
         .await
     {

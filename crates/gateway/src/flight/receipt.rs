@@ -12,12 +12,14 @@ use std::task::{Context, Poll};
 
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use tidemark_base::Budget;
 use tidemark_node::Saved;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
 use tonic::server::NamedService;
 
+use super::metering::metered;
 use crate::connection::Notice;
 
 /// Clients refuse a reply whose headers are large.
@@ -27,8 +29,9 @@ const MAX_NOTICES: usize = 8;
 #[derive(Clone, Default)]
 pub struct Receipt(pub Arc<OnceLock<Saved>>, pub Arc<Mutex<Vec<Notice>>>);
 
+/// The budget is for the calls' messages.
 #[derive(Clone)]
-pub struct WithReceipts<S>(pub S);
+pub struct WithReceipts<S>(pub S, pub Budget);
 
 impl<S: NamedService> NamedService for WithReceipts<S> {
     const NAME: &'static str = S::NAME;
@@ -50,7 +53,8 @@ where
         let receipt = Receipt::default();
         request.extensions_mut().insert(receipt.clone());
         let cut_short = |why: Status| Status::aborted(why.message());
-        let response = self.0.call(request.map(|body| Body::new(body.map_err(cut_short))));
+        let request = request.map(|body| metered(Body::new(body.map_err(cut_short)), &self.1));
+        let response = self.0.call(request);
         Box::pin(async move {
             let mut response = response.await?;
             let place = receipt.0.get().map(|it| format!("{}/{}", it.at.region, it.at.position));

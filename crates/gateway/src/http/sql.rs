@@ -6,14 +6,15 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::Json;
-use axum::body::to_bytes;
+use axum::body::{HttpBody, to_bytes};
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, Result, Timestamp};
+use tidemark_base::{Code, Error, Reservation, Result, Timestamp};
 use tidemark_query::{Client, Protocol, Session};
 use tokio::time::timeout;
 
@@ -21,6 +22,7 @@ use super::Peer;
 use super::guard::{self, Refusal};
 use crate::Shared;
 use crate::connection::{Block, Connection, Output, Reply};
+use crate::places::SMALL_BYTES;
 use crate::statement::Statement;
 use crate::value::{ColumnWriter, Format};
 
@@ -36,6 +38,8 @@ struct Question {
     sql: String,
     /// For each result.
     max_rows: Option<usize>,
+    #[serde(skip)]
+    memory: Option<Reservation>,
 }
 
 #[derive(Default, Serialize)]
@@ -46,6 +50,8 @@ pub struct Answer {
     error: Option<Failure>,
     /// The node's clock, which a browser's need not agree with.
     unix_s: f64,
+    #[serde(skip)]
+    memory: Option<Reservation>,
 }
 
 #[derive(Default, Serialize)]
@@ -79,7 +85,7 @@ pub(super) async fn post(
     State(shared): State<Arc<Shared>>,
     ConnectInfo(peer): ConnectInfo<Peer>,
     request: Request,
-) -> (StatusCode, Json<Answer>) {
+) -> impl IntoResponse {
     let asked = async {
         let (connection, question) = question(&shared, peer.address, request).await?;
         let _asker = Asker(connection.session().clone());
@@ -92,7 +98,12 @@ pub(super) async fn post(
         Err((status, error)) => (status, Answer { error: Some(error.into()), ..Answer::default() }),
     };
     answer.unix_s = Timestamp::now().0 as f64 / 1e6;
-    (status, Json(answer))
+    let mut json = bytes::Bytes::from(serde_json::to_vec(&answer).expect("an answer serializes"));
+    if let Some(mut memory) = answer.memory {
+        memory.resize(json.len());
+        json = memory.attach(json);
+    }
+    (status, [(CONTENT_TYPE, "application/json")], json)
 }
 
 /// Stops a session when its request is dropped.
@@ -116,6 +127,9 @@ async fn question(
     let admitted = shared.admit(Client { user, protocol: Protocol::Http, address }).await;
     let (admitted, settings) =
         admitted.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
+    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_REQUEST_BYTES as u64) as usize;
+    let memory = (bytes > SMALL_BYTES).then(|| shared.node.connection_budget().try_reserve(bytes));
+    let memory = memory.transpose().map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
     let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(body, MAX_REQUEST_BYTES)).await else {
         let message =
             format!("a request must come whole, and in at most {MAX_REQUEST_BYTES} bytes");
@@ -124,7 +138,7 @@ async fn question(
     let malformed = |error| Code::PROTOCOL_VIOLATION.error(format!("malformed request: {error}"));
     let question = serde_json::from_slice(&body);
     let question = question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?;
-    Ok((Connection::new(shared.clone(), admitted, settings), question))
+    Ok((Connection::new(shared.clone(), admitted, settings), Question { memory, ..question }))
 }
 
 async fn answer(shared: Arc<Shared>, connection: Connection, question: Question) -> Answer {
@@ -133,6 +147,7 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
         connection,
         max_rows: question.max_rows.unwrap_or(DEFAULT_MAX_ROWS),
         bytes_left: MAX_ANSWER_BYTES,
+        memory: shared.node.connection_budget().charge(0),
     };
     let mut answer = Answer::default();
     let ran = shared.closed.run_until_cancelled(run.text(&question.sql, &mut answer.results)).await;
@@ -142,13 +157,15 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
     }
     answer.notices = run.connection.take_notices().into_iter().map(|it| it.message).collect();
     shared.metrics.rows_returned.add(answer.results.iter().map(|it| it.rows.len() as u64).sum());
-    answer
+    drop(question.memory);
+    Answer { memory: Some(run.memory), ..answer }
 }
 
 struct Run {
     connection: Connection,
     max_rows: usize,
     bytes_left: usize,
+    memory: Reservation,
 }
 
 impl Run {
@@ -210,6 +227,10 @@ impl Run {
                 let text_bytes: usize = cells.iter().flatten().map(String::len).sum();
                 let bytes = text_bytes + size_of_val(&cells) + size_of_val(&cells[..]);
                 self.bytes_left = self.bytes_left.saturating_sub(bytes);
+                if MAX_ANSWER_BYTES - self.bytes_left > SMALL_BYTES {
+                    // The rows and their JSON are both in memory for a moment.
+                    self.memory.try_grow(2 * bytes)?;
+                }
                 outcome.rows.push(cells);
             }
         }

@@ -73,7 +73,8 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 }
 
 async fn serve(socket: Socket, shared: Arc<Shared>) {
-    let (deadline, mut wire) = (socket.deadline.clone(), Wire::new(socket));
+    let (deadline, mut wire) =
+        (socket.deadline.clone(), Wire::new(socket, shared.node.connection_budget()));
     let request = tokio::select! {
         request = login::greet(&mut wire, &shared) => request,
         () = deadline.passed() => return,
@@ -134,13 +135,14 @@ impl Client {
                 () = closing.cancelled(), if is_idle => return Err(crate::shutting_down()),
                 message = self.wire.next() => message?,
             };
+            let refusal = self.wire.refusal();
             match (tag, self.state) {
                 (b'X', _) => break,
                 (b'S', _) | (_, State::Ready | State::Pipeline) => {}
                 (_, State::Skipping) => continue,
             }
             let working = self.connection.session().work();
-            if let Err(error) = self.handle(tag, body).await {
+            if let Err(error) = self.handle(tag, refusal.map(|()| body)).await {
                 self.wire.is_broken |= self.interrupt.session.has_ended();
                 self.connection.withdraw(&error).await;
                 self.report(error)?;
@@ -150,12 +152,13 @@ impl Client {
             }
             self.connection.settle(self.state != State::Ready);
             drop(working);
+            self.wire.rest();
             self.pause().await?;
         }
         Ok(())
     }
 
-    async fn handle(&mut self, tag: u8, body: Body) -> Result<()> {
+    async fn handle(&mut self, tag: u8, body: Result<Body>) -> Result<()> {
         if self.state == State::Ready {
             self.interrupt.session.forget_cancel();
         }
@@ -163,6 +166,7 @@ impl Client {
             self.state = State::Pipeline;
         }
         self.interrupt.arm(self.connection.settings().statement_timeout);
+        let body = body?;
         match tag {
             b'Q' => self.query(body).await,
             b'P' => self.parse(body).await,

@@ -231,6 +231,7 @@ impl Client {
         let mut total = 0;
         loop {
             let (tag, mut body) = self.interrupt.guard(self.wire.next()).await?;
+            self.wire.refusal()?;
             match tag {
                 COPY_DATA => decoder.feed(&body.0),
                 b'c' | b'H' | b'S' => {}
@@ -241,11 +242,16 @@ impl Client {
                 _ => return Err(self.wire.close_with(violation("unexpected message during COPY"))),
             }
             let is_last = tag == b'c';
-            if is_last || decoder.is_full() {
+            let is_short = self.wire.hold(decoder.held_bytes());
+            if is_last || is_short || decoder.is_full() {
                 self.interrupt.check()?;
                 let ingest = self.connection.ingest(decoder, is_last);
                 let (emptied, rows) = wait(&mut self.wire, &self.interrupt, ingest).await?;
                 (decoder, total) = (emptied, total + rows);
+                if is_short {
+                    decoder.shrink();
+                    self.wire.hold_row(decoder.pending_bytes())?;
+                }
             }
             if is_last {
                 return Ok(total);

@@ -4,16 +4,20 @@
 //! so a pipeline of quick statements is answered with one system call. COPY's data is passed on as
 //! it arrives, whatever the size of its messages.
 //!
+//! Large buffers are charged to the node's budget for connections. When that is spent, a connection
+//! goes on with small ones, which only costs time. A long message needs its memory, or is refused.
+//!
 //! Messages are written with `pgwire`'s types. They are read here, because its decoders panic on a
 //! short body and replace invalid UTF-8 without a word.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pgwire::messages::Message;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Budget, Code, Error, Reservation, Result};
 use tidemark_tls::Protocol;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::accept::Socket;
+use crate::places::SMALL_BYTES;
 use crate::value::utf8;
 
 /// The longest message, other than COPY's data.
@@ -36,6 +40,15 @@ pub struct Wire {
     /// How much of a `CopyData` message is still to come.
     copy_bytes_left: usize,
     read_bytes: usize,
+    budget: Budget,
+    /// For the input, the output, and what the caller holds of a COPY, once each is large.
+    input_memory: Reservation,
+    output_memory: Reservation,
+    copy_memory: Reservation,
+    /// The long message that is arriving: its memory, or why it is being thrown away.
+    long: Option<Result<Reservation>>,
+    /// The tag of a message that is being thrown away, and how much of it is still to come.
+    skipping: Option<(u8, usize)>,
     /// Whether the output holds something that the client may be waiting for.
     pub is_awaited: bool,
     /// Whether the connection has to be closed.
@@ -61,9 +74,15 @@ pub fn put_message(
 pub struct Body(pub Bytes);
 
 impl Wire {
-    pub fn new(socket: Socket) -> Self {
+    pub fn new(socket: Socket, budget: &Budget) -> Self {
         Self {
             socket,
+            budget: budget.clone(),
+            input_memory: budget.charge(0),
+            output_memory: budget.charge(0),
+            copy_memory: budget.charge(0),
+            long: None,
+            skipping: None,
             input: BytesMut::new(),
             output: BytesMut::new(),
             max_message_bytes: MAX_LOGIN_MESSAGE_BYTES,
@@ -95,8 +114,20 @@ impl Wire {
     }
 
     /// The next message, or the next piece of COPY's data. Dropping the future loses nothing.
+    ///
+    /// A message for which there is no memory comes with no body, and with a [refusal](Self::refusal).
     pub async fn next(&mut self) -> Result<(u8, Body)> {
         while self.copy_bytes_left == 0 {
+            if let Some((tag, bytes_left)) = self.skipping {
+                self.fill(1).await?;
+                let skipped = bytes_left.min(self.input.len());
+                self.input.advance(skipped);
+                self.skipping = (skipped < bytes_left).then(|| (tag, bytes_left - skipped));
+                match self.skipping {
+                    Some(_) => continue,
+                    None => return Ok((tag, Body(Bytes::new()))),
+                }
+            }
             let tag = self.peek().await?;
             if !b"QPBDECHSXdcfpF".contains(&tag) {
                 return Err(
@@ -106,13 +137,22 @@ impl Wire {
             self.fill(HEADER_BYTES).await?;
             if tag != COPY_DATA {
                 let length = self.length_at(1, self.max_message_bytes)?;
+                if length > MAX_KEPT_BYTES || length > SMALL_BYTES && self.budget.is_exceeded() {
+                    if !matches!(self.long, Some(Ok(_))) {
+                        self.long = Some(self.budget.try_reserve(length));
+                    }
+                    if let Some(Err(_)) = self.long {
+                        self.skipping = Some((tag, HEADER_BYTES + length));
+                        continue;
+                    }
+                    self.input.reserve((HEADER_BYTES + length).saturating_sub(self.input.len()));
+                }
                 self.fill(HEADER_BYTES + length).await?;
                 self.input.advance(HEADER_BYTES);
-                let body = Body(self.input.split_to(length).freeze());
-                if length > MAX_KEPT_BYTES {
-                    self.input = BytesMut::from(&self.input[..]);
-                }
-                return Ok((tag, body));
+                let body = self.input.split_to(length).freeze();
+                let Some(Ok(memory)) = self.long.take() else { return Ok((tag, Body(body))) };
+                self.shrink_input();
+                return Ok((tag, Body(memory.attach(body))));
             }
             self.copy_bytes_left = self.length_at(1, usize::MAX)?;
             self.read_bytes = COPY_READ_BYTES;
@@ -122,6 +162,40 @@ impl Wire {
         let length = self.copy_bytes_left.min(self.input.len());
         self.copy_bytes_left -= length;
         Ok((COPY_DATA, Body(self.input.split_to(length).freeze())))
+    }
+
+    /// Fails if the last message was thrown away.
+    pub fn refusal(&mut self) -> Result<()> {
+        self.long.take_if(|long| long.is_err()).transpose().map(drop)
+    }
+
+    /// Charges what the caller holds of a COPY's data. Returns whether it should let go of it early.
+    pub fn hold(&mut self, bytes: usize) -> bool {
+        set_large(&mut self.copy_memory, bytes);
+        bytes > SMALL_BYTES && self.budget.is_exceeded()
+    }
+
+    /// As [`Self::hold`], for a row that is not whole yet. That may be refused with `53200`.
+    pub fn hold_row(&mut self, bytes: usize) -> Result<()> {
+        set_large(&mut self.copy_memory, 0);
+        if bytes > SMALL_BYTES { self.copy_memory.try_grow(bytes) } else { Ok(()) }
+    }
+
+    /// Gives back large buffers before a wait that may be long, unless memory is plentiful.
+    pub fn rest(&mut self) {
+        set_large(&mut self.copy_memory, 0);
+        if self.input_memory.bytes() > 0 && self.input.len() <= SMALL_BYTES && self.is_scarce() {
+            self.shrink_input();
+        }
+    }
+
+    fn is_scarce(&self) -> bool {
+        self.budget.used_bytes() > self.budget.limit_bytes() / 4
+    }
+
+    fn shrink_input(&mut self) {
+        self.input = BytesMut::from(&self.input[..]);
+        set_large(&mut self.input_memory, self.input.len());
     }
 
     /// The tag of the next message.
@@ -149,7 +223,14 @@ impl Wire {
     }
 
     async fn read(&mut self) -> Result<()> {
-        self.input.reserve(self.read_bytes);
+        if self.long.as_ref().is_none_or(Result::is_err)
+            || self.input.len() == self.input.capacity()
+        {
+            let may_be_large = self.input_memory.bytes() > 0 || !self.is_scarce();
+            self.input.reserve(if may_be_large { self.read_bytes } else { READ_BYTES });
+            let bytes = self.input.capacity().max(self.input_memory.bytes());
+            set_large(&mut self.input_memory, bytes);
+        }
         match self.socket.read_buf(&mut self.input).await {
             Ok(1..) => Ok(()),
             Ok(0) | Err(_) => Err(self.client_left()),
@@ -158,7 +239,7 @@ impl Wire {
 
     /// Resolves if the client goes away, unless it has sent much that is still to be handled.
     pub async fn closed(&mut self) -> Error {
-        while self.input.len() < MAX_KEPT_BYTES {
+        while self.input.len() < if self.is_scarce() { READ_BYTES } else { MAX_KEPT_BYTES } {
             if let Err(error) = self.read().await {
                 return error;
             }
@@ -187,26 +268,32 @@ impl Wire {
 
     /// Takes whole messages off the front of `messages`, until the output is full.
     pub fn send_some(&mut self, messages: &mut Bytes) {
-        let mut end = 0;
-        while end < messages.len().min(FLUSH_BYTES) {
+        let (mut end, flush_bytes) = (0, self.flush_bytes());
+        while end < messages.len().min(flush_bytes) {
             end += 1 + (&messages[end + 1..]).get_u32() as usize;
         }
         self.output.put(messages.split_to(end));
     }
 
     pub fn is_full(&self) -> bool {
-        self.output.len() >= FLUSH_BYTES
+        self.output.len() >= self.flush_bytes()
+    }
+
+    fn flush_bytes(&self) -> usize {
+        if self.budget.is_exceeded() { SMALL_BYTES / 2 } else { FLUSH_BYTES }
     }
 
     /// Sends the output. Dropping the future loses nothing.
     pub async fn flush(&mut self) -> Result<()> {
-        let is_large = self.output.len() > MAX_KEPT_BYTES;
+        let bytes = self.output.len().max(self.output_memory.bytes());
+        set_large(&mut self.output_memory, bytes);
         let written = self.socket.write_all_buf(&mut self.output).await;
         if written.is_err() || self.socket.flush().await.is_err() {
             return Err(self.client_left());
         }
-        if is_large {
+        if bytes > MAX_KEPT_BYTES || bytes > SMALL_BYTES && self.is_scarce() {
             self.output = BytesMut::new();
+            self.output_memory.resize(0);
         }
         self.is_awaited = false;
         Ok(())
@@ -230,6 +317,14 @@ impl Wire {
 
     fn client_left(&mut self) -> Error {
         self.close_with(Code::CANCELED.error("the client has closed the connection"))
+    }
+}
+
+/// Charges a buffer unless it is small, and leaves the shared counter alone if nothing changes.
+fn set_large(memory: &mut Reservation, bytes: usize) {
+    let bytes = if bytes > SMALL_BYTES { bytes } else { 0 };
+    if bytes != memory.bytes() {
+        memory.resize(bytes);
     }
 }
 
