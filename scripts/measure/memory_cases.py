@@ -1,0 +1,312 @@
+"""Statements and loads that need far more than a node's memory, unless they are held within it.
+
+A case returns its outcome, and raises `CaseError` if that is wrong.
+"""
+
+import hashlib
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass
+
+import psycopg
+
+from measure.limited import CaseError, Connection, Limited
+
+Run = Callable[[Limited, int], str]
+TABLES = """CREATE TABLE s (ts timestamptz, k int, n int, x text);
+CREATE TABLE d (k int PRIMARY KEY, price int, note text); CREATE TABLE t (n int, k int)"""
+SLOW_LENGTH = "length(replace(repeat(n::text, 20000), '1', '22'))"
+# Out of memory, and past a stated limit.
+REFUSALS = ("53200", "54000", "54001")
+
+
+@dataclass
+class Case:
+    run: Run
+    size: int
+    small_size: int
+    cap_mib: int
+    disk_gb: float
+
+
+CASES: dict[str, Case] = {}
+
+
+def case(size: int, small: int, cap_mib: int = 1024, disk_gb: float = 0.2) -> Callable[[Run], Run]:
+    def register(run: Run) -> Run:
+        CASES[run.__name__.replace("_", "-")] = Case(run, size, small, cap_mib, disk_gb)
+        return run
+
+    return register
+
+
+def expect(got: object, wanted: object) -> str:
+    if got != wanted:
+        raise CaseError(f"got {got}, not {wanted}")
+    return "right"
+
+
+def right_or_refused(nodes: Limited, query: str, wanted: object, *more_codes: str) -> str:
+    try:
+        return expect(nodes.sql(query), wanted)
+    except psycopg.Error as error:
+        if error.sqlstate not in REFUSALS + more_codes:
+            raise
+        return f"`{error.sqlstate}`"
+
+
+def create(nodes: Limited, view: str | None, *more: str) -> None:
+    for statement in TABLES.split(";") + [f"CREATE MATERIALIZED VIEW v AS {view}"] * bool(view):
+        nodes.sql(statement)
+    for statement in more:
+        nodes.sql(statement)
+
+
+def insert(nodes: Limited, table: str, columns: str, rows: int, each: int = 250_000) -> None:
+    for first in range(1, rows + 1, each):
+        series = f"generate_series({first}, {min(rows, first + each - 1)}) n"
+        nodes.sql(f"INSERT INTO {table} SELECT {columns} FROM {series}")
+    nodes.sql("FLUSH")
+
+
+def begin(nodes: Limited) -> None:
+    """Leaves what has been loaded so far out of the stall."""
+    nodes.sql("SELECT 1 FROM v LIMIT 1")
+    nodes.sql("FLUSH")
+    time.sleep(0.5)
+    nodes.stall_s = 0
+
+
+def slow_total(rows: int) -> int:
+    return sum(20_000 * (len(str(n)) + str(n).count("1")) for n in range(1, rows + 1))
+
+
+@case(1_000_000, 100_000, disk_gb=1)
+def wide_update(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n, note FROM s JOIN d USING (k)", "INSERT INTO d VALUES (1, 1, '')")
+    insert(nodes, "s", "now(), 1, n", rows)
+    begin(nodes)
+    nodes.sql("UPDATE d SET note = repeat('x', 1000)")
+    return expect(nodes.sql("SELECT sum(length(note)) FROM v"), rows * 1000)
+
+
+@case(50_000, 2_000, disk_gb=2)
+def many_to_many(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT s.n, t.n AS m FROM s JOIN t USING (k)")
+    insert(nodes, "s", "now(), n % 100, n", rows)
+    begin(nodes)
+    insert(nodes, "t", "n, n % 100", 50_000)
+    return expect(nodes.sql("SELECT count(*) FROM v"), rows * 500)
+
+
+@case(20_000, 2_000, cap_mib=512, disk_gb=1)
+def wide_value(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n, note FROM s JOIN d USING (k)")
+    nodes.sql("INSERT INTO d VALUES (1, 1, repeat('x', 120000))")
+    begin(nodes)
+    insert(nodes, "s", "now(), 1, n", rows)
+    return expect(nodes.sql("SELECT count(*) FROM v"), rows)
+
+
+@case(4_000, 1_000, disk_gb=1)
+def wide_restart(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n, x FROM s")
+    insert(nodes, "s", "now(), 1, n, repeat(md5(n::text), 3125)", rows, each=40)
+    nodes.restart()
+    return expect(nodes.sql("SELECT sum(length(x)) FROM v"), rows * 100_000)
+
+
+@case(20_000_000, 200_000, disk_gb=3)
+def leaving_now(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n FROM s WHERE ts > now()")
+    due = time.time() + 5 + rows / 100_000
+    insert(nodes, "s", f"to_timestamp({due}), 1, n", rows)
+    begin(nodes)
+    was_loaded = time.time() < due
+    time.sleep(max(0, due - time.time()))
+    nodes.sql("FLUSH")
+    outcome = expect(nodes.sql("SELECT count(*) FROM v"), 0)
+    return outcome if was_loaded else f"{outcome}, but loading ended after the rows had left"
+
+
+@case(20_000, 1_000)
+def slow_expression(nodes: Limited, rows: int) -> str:
+    create(nodes, f"SELECT n, {SLOW_LENGTH} AS size FROM s")
+    insert(nodes, "s", "now(), 1, n", rows)
+    return expect(nodes.sql("SELECT sum(size) FROM v"), slow_total(rows))
+
+
+@case(20_000, 1_000)
+def slow_aggregate(nodes: Limited, rows: int) -> str:
+    create(nodes, f"SELECT k, sum({SLOW_LENGTH}) AS size FROM s GROUP BY 1")
+    insert(nodes, "s", "now(), 1, n", rows)
+    return expect(nodes.sql("SELECT sum(size) FROM v"), slow_total(rows))
+
+
+@case(10_000_000, 1_000_000, disk_gb=1)
+def one_copy(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n, k FROM t WHERE k > 0")
+    try:
+        with nodes.connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as copy:
+            for first in range(0, rows, 10_000):
+                copy.write("".join(f"{n}\t1\n" for n in range(first, min(rows, first + 10_000))))
+    except psycopg.errors.OutOfMemory:
+        expect(nodes.sql("SELECT count(*) FROM t"), 0)
+        return "`53200`"
+    nodes.sql("FLUSH")
+    return expect(nodes.sql("SELECT count(*) FROM v"), rows)
+
+
+@case(20_000_000, 300_000, disk_gb=4)
+def new_price(nodes: Limited, rows: int) -> str:
+    view = "SELECT n, n::bigint * price AS cost FROM s JOIN d USING (k)"
+    create(nodes, view, "INSERT INTO d VALUES (1, 1, '')")
+    insert(nodes, "s", "now(), 1, n", rows)
+    begin(nodes)
+    nodes.sql("UPDATE d SET price = 2")
+    return expect(nodes.sql("SELECT sum(cost) FROM v"), rows * (rows + 1))
+
+
+@case(1_500_000, 1_500_000)
+def large_pattern(nodes: Limited, parts: int) -> str:
+    # PostgreSQL too calls a pattern that is too complex invalid.
+    return right_or_refused(nodes, f"SELECT 'q' ~ repeat('ab.c', {parts})", False, "2201B")
+
+
+@case(8_192, 200)
+def pattern_per_row(nodes: Limited, rows: int) -> str:
+    matches = "g::text ~ (repeat('[a-z]{1,20}.c', 100) || g)"
+    return right_or_refused(
+        nodes, f"SELECT count(*) FROM generate_series(1, {rows}) g WHERE {matches}", 0, "2201B"
+    )
+
+
+@case(8_192, 8_192, cap_mib=512)
+def wide_expression(nodes: Limited, rows: int) -> str:
+    query = f"SELECT max(length(repeat('x', 100000) || g)) FROM generate_series(1, {rows}) g"
+    return right_or_refused(nodes, query, 100_000 + len(str(rows)))
+
+
+@case(100_000, 100_000)
+def wide_replace(nodes: Limited, length: int) -> str:
+    query = f"SELECT length(replace(repeat('x', {length}), 'x', repeat('y', 50000)))"
+    return right_or_refused(nodes, query, length * 50_000)
+
+
+@case(12_000, 12_000)
+def running_string_agg(nodes: Limited, rows: int) -> str:
+    running = f"string_agg(md5(g::text), '') OVER (ORDER BY g) s FROM generate_series(1, {rows}) g"
+    return right_or_refused(nodes, f"SELECT max(length(s)) FROM (SELECT {running}) z", rows * 32)
+
+
+@case(14, 14)
+def chained_ctes(nodes: Limited, depth: int) -> str:
+    create(nodes, None, "INSERT INTO t VALUES (1, 1)")
+    step = "SELECT CASE WHEN n > 0 THEN n + 1 ELSE n - 1 END AS n FROM"
+    ctes = "".join(f", c{level + 1} AS ({step} c{level})" for level in range(depth))
+    query = f"WITH c0 AS (SELECT n FROM t){ctes} SELECT n FROM c{depth} WHERE n > 0"
+    return right_or_refused(nodes, query, depth + 1)
+
+
+@case(600, 100, cap_mib=512)
+def prepared_statements(nodes: Limited, count: int) -> str:
+    outcomes: Counter[str] = Counter()
+    with nodes.connect() as connection:
+        for number in range(count):
+            text = f"SELECT {number}, '{'x' * 500_000}'".encode()
+            result = connection.pgconn.prepare(f"s{number}".encode(), text)
+            code = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+            outcomes[code.decode() if code else "kept"] += 1
+        expect(set(outcomes) - {"kept", "53200"}, set())
+        expect(connection.pgconn.exec_prepared(b"s0", []).get_value(0, 0), b"0")
+    return f"{outcomes['kept']} are kept, then `53200`" if outcomes["53200"] else "all are kept"
+
+
+@case(1_600_000, 20_000, cap_mib=256, disk_gb=0.8)
+def write_names(nodes: Limited, count: int) -> str:
+    def write(number: int, numbers: range) -> None:
+        with nodes.connect(number) as connection:
+            for first in range(0, len(numbers), 50):
+                names = (hashlib.md5(b"%d" % n).hexdigest() for n in numbers[first : first + 50])
+                one = "SET write_id = '{}'; BEGIN; INSERT INTO t VALUES (1, 1); COMMIT;"
+                text = "".join(map(one.format, names)).encode()
+                while True:
+                    with suppress(psycopg.errors.SerializationFailure):
+                        connection.execute(text)
+                        break
+
+    def write_all(numbers: range, writers: int = 128) -> None:
+        with ThreadPoolExecutor(writers) as pool:
+            list(pool.map(lambda at: write(at, numbers[at::writers]), range(writers)))
+
+    create(nodes, None)
+    nodes.sql("ALTER SYSTEM SET write_id_retention = '1 day'")
+    write_all(range(count))
+    nodes.restart()
+    write_all(range(0, count, 17))
+    nodes.sql("FLUSH")
+    return expect(nodes.sql("SELECT count(*) FROM t"), count)
+
+
+@case(2_000, 300, disk_gb=0.3)
+def many_tables(nodes: Limited, count: int) -> str:
+    with nodes.connect() as connection:
+        for number in range(count):
+            connection.execute(f"CREATE TABLE t{number} (n int, x text)".encode())
+            connection.execute(f"INSERT INTO t{number} VALUES ({number}, 'x')".encode())
+    nodes.restart()
+    some = range(0, count, count // 20 + 1)
+    return expect([nodes.sql(f"SELECT n FROM t{number}") for number in some], list(some))
+
+
+@case(1_000, 300, cap_mib=256, disk_gb=0.3)
+def many_copies(nodes: Limited, count: int) -> str:
+    """Each connection stops in the middle of a COPY of 900 kB, until all have."""
+    create(nodes, None)
+    connections: list[Connection] = []
+    with ExitStack() as stack:
+        try:
+            while len(connections) < count:
+                connections.append(stack.enter_context(closing(nodes.connect())))
+        except psycopg.OperationalError as error:
+            expect("too many connections" in str(error), True)
+        for connection in connections:
+            connection.pgconn.nonblocking = 0
+            connection.pgconn.exec_(b"COPY t FROM STDIN")
+            connection.pgconn.put_copy_data(b"1000\t1000\n" * 90_000)
+            connection.pgconn.flush()
+        saved = 0
+        for connection in connections:
+            connection.pgconn.put_copy_end()
+            while result := connection.pgconn.get_result():
+                code = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+                saved += code is None
+                expect(code or b"53200", b"53200")
+    nodes.sql("FLUSH", 1)
+    expect(nodes.sql("SELECT count(*) FROM t", 1), saved * 90_000)
+    return f"{len(connections)} connect, and {saved} are saved"
+
+
+@case(40, 20, cap_mib=256)
+def large_messages(nodes: Limited, count: int) -> str:
+    query = f"SELECT 1 -- {'x' * 20_000_000}"
+    with ThreadPoolExecutor(min(count, 100)) as pool:
+        outcomes = set(pool.map(lambda _: right_or_refused(nodes, query, 1), range(count)))
+    return " or ".join(sorted(outcomes))
+
+
+@case(1_000, 400, cap_mib=256, disk_gb=0.5)
+def wide_scan(nodes: Limited, rows: int) -> str:
+    """Values of 1 MB go into segments, and are scanned, sorted and sent to the client."""
+    create(nodes, None)
+    insert(nodes, "s", "now(), 1, n, repeat(md5(n::text), 31250)", rows, each=4)
+    nodes.restart()
+    expect(nodes.sql("SELECT sum(length(x)) FROM s"), rows * 1_000_000)
+    with nodes.connect() as connection:
+        sent = sum(len(row[0]) for row in connection.cursor().stream("SELECT x FROM s"))
+    expect(sent, rows * 1_000_000)
+    last = max(range(1, rows + 1), key=lambda n: hashlib.md5(b"%d" % n).hexdigest())
+    return right_or_refused(nodes, f"SELECT n FROM s ORDER BY x OFFSET {rows - 1}", last)
