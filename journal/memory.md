@@ -90,9 +90,67 @@ The `dense` runs are not valid as benchmarks, because the backlog grows, but the
 The 70 s run had one stall of several seconds in its writes, whose cause was not found. Other tests were
 writing to the same disk.
 
-Still unbounded: one write's effect on views, state indexes, and connections' buffers (70 MiB at the
+That left unbounded one write's effect on views, state indexes, and connections' buffers (70 MiB at the
 largest node in `dense`). A new view's first fill was too, until it went [in slices](backfill.md). The cost of the new bounds with ample memory was not
 measured. From 48 GiB up they equal the old constants.
+
+## What had no budget at all
+
+Figures in this section are single runs of `scripts/memory-cap` on release builds, at a load of 60 to 290.
+
+### A restart with many tables
+
+Two thousand tables of one row peaked at 1,246 MiB after a restart. The first suspect was a cost for each table in
+the regions. But with 1,000 tables the regions' folders had under 4 MB, and the file `meta` had 16 MB. Each `CREATE`
+makes a catalog, and the meta group keeps those of eleven minutes of epochs. In memory they share their tables. A
+checkpoint wrote each one whole, and decoding made a copy of every table for every version.
+
+| option | why, or why not |
+|---|---|
+| Keep only the catalogs of `epoch_history` | A minute of definitions is still thousands of versions. Not built. |
+| Share equal tables while decoding | Each version's map, and the checkpoint, still grow with the square. Not built. |
+| **Four whole versions, and a difference for each older one** | 157 MiB. Reading an old epoch pays for one copy of the map. |
+
+A checkpoint of format 1 is reduced while it is decoded, so an upgrade does not pay the square either, apart from the file's own bytes.
+
+### Write names
+
+A name that is not numbered cost over 100 bytes for its whole retention, and was copied and written out by each checkpoint.
+Reading the code showed a second cause that no one had listed: every write, named or not, left a token for five minutes.
+
+| option for names | why, or why not |
+|---|---|
+| Refuse writes with `53200` once names fill a budget | UUIDs at 5,000 a second are 18 million names an hour, which is an ordinary load. Not built. |
+| Keep 128-bit digests | Still 16 bytes a name with no bound, and a backup needs the text to find a name's region. Not built. |
+| Put them in a `state` store | Its indexes stay in memory, and it has a log and checkpoints of its own. Not built. |
+| **Hash tables in files, with Bloom filters while there is room** | No memory at all is needed for a file. NAMES_RESULT |
+
+The price is that applying an entry may now read two small pieces of a file. That happens for a repeat, for a filter's false
+positive, and for each file that has no filter. A region whose producers number their writes makes no file and reads nothing.
+If such a read fails the node stops, since a guess could part it from the other replicas. A start checks every such file, so damage
+then leads to the usual rebuild. Reads from a cold disk were not measured.
+
+Tokens follow Raft's client sessions: each write carries its gateway's oldest unanswered token, and the region forgets
+and refuses those before it. What each of the two changes gains alone was not measured.
+
+### Connections
+
+A thousand connections, each 900 kB into a `COPY`, got a node of 256 MiB killed. The manual had said 150 KiB for each, but
+that was the socket's buffer: the decoder gathers 1 MiB more. Reserving all that at the start of a `COPY` would have refused or queued
+the usual small ones for memory that they never use. So buffers are charged as they grow, and once the budget is spent a
+connection decodes what it has and goes on in pieces of 16 KiB. The same case now peaks at 161 MiB, and all 682 connections
+that the node admits save their rows. A buffer under 16 KiB is not charged, and a buffer that keeps its size costs no write to the shared counter.
+
+### Wide values in segments
+
+By reading, a page was a zone of 4,096 rows and a batch 8,192 rows, however wide, so each scanning thread held a whole segment
+twice. Both now end at about 4 MiB. The guess that this passed the cap was wrong for a small node: 1 GB of 1 MB values peaked at
+173 MiB of 256 before the change, because segments and threads both follow the cap.
+
+### The indexes of view state
+
+They are still all in memory. Dropping a whole index and reading it back would not bound the largest run's, so the fix is an
+index in pages, which changes every cursor's seek. It was not built.
 
 ## Damage
 

@@ -61,7 +61,7 @@ def right_or_refused(nodes: Limited, query: str, wanted: object, *more_codes: st
 def create(nodes: Limited, view: str | None, *more: str) -> None:
     for statement in TABLES.split(";") + [f"CREATE MATERIALIZED VIEW v AS {view}"] * bool(view):
         nodes.sql(statement)
-    for statement in more:
+    for statement in *more, "FLUSH":
         nodes.sql(statement)
 
 
