@@ -123,7 +123,7 @@ Reading the code showed a second cause that no one had listed: every write, name
 | Refuse writes with `53200` once names fill a budget | UUIDs at 5,000 a second are 18 million names an hour, which is an ordinary load. Not built. |
 | Keep 128-bit digests | Still 16 bytes a name with no bound, and a backup needs the text to find a name's region. Not built. |
 | Put them in a `state` store | Its indexes stay in memory, and it has a log and checkpoints of its own. Not built. |
-| **Hash tables in files, with Bloom filters while there is room** | No memory at all is needed for a file. NAMES_RESULT |
+| **Hash tables in files, with Bloom filters while there is room** | No memory at all is needed for a file. 1.6M random names at 256 MiB, a restart, and every 17th sent again: 195 MiB, and none was saved twice. |
 
 The price is that applying an entry may now read two small pieces of a file. That happens for a repeat, for a filter's false
 positive, and for each file that has no filter. A region whose producers number their writes makes no file and reads nothing.
