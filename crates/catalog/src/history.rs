@@ -141,8 +141,16 @@ impl Catalog {
                 true => &self.truncating & &self.keeps_history,
                 false => [id].into(),
             };
-            for id in failed {
-                self.note_failure(id, refusal.clone());
+            // The streams of one statement fail together, and which those are is not known here.
+            let is_bystander = |id: RelationId| {
+                let views = self.with_dependents([id].into());
+                self.truncating.contains(&id)
+                    && self.losses(&views, &self.truncating, expired).is_empty()
+            };
+            let failed: Vec<_> = failed.into_iter().map(|id| (id, is_bystander(id))).collect();
+            for (id, is_bystander) in failed {
+                let retry = || Code::RETRY.error("a concurrent TRUNCATE was refused; try again");
+                self.note_failure(id, if is_bystander { retry() } else { refusal.clone() });
                 self.truncating.remove(&id);
                 self.withdraw(id);
             }

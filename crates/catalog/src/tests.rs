@@ -221,3 +221,20 @@ fn a_statement_fails_if_rows_expire_before_its_fill_starts() {
     script.create("b", &["t"], Refill::Dear);
     assert_eq!(script.0.start_merge(Timestamp(0), |_| Refill::Cheap, &expired), None);
 }
+
+#[test]
+fn a_truncation_that_waits_beside_a_refused_one_is_told_to_try_again() {
+    let mut script = Script::new();
+    script.create("a", &["t", "u"], Refill::Cheap);
+    let other = Relation { name: "other".into(), ..Relation::clone(script.0.find("u").unwrap()) };
+    script.alter(Change::Create(other)).unwrap();
+    let streams = [script.id("u"), script.id("other")];
+    for stream in streams {
+        script.alter(Change::truncation(vec![stream], false)).unwrap();
+    }
+    let sources = [(script.0.home(script.id("a")).unwrap(), script.id("t"))].into();
+    let expired = Expired { sources, ..Expired::default() };
+    script.0.start_fill(Timestamp(0), &[Position(7)], |_| Refill::Partial, &expired);
+    let codes = streams.map(|stream| script.0.failure(stream).unwrap().code);
+    assert_eq!(codes, [Code::WRONG_STATE, Code::RETRY]);
+}
