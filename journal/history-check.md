@@ -194,3 +194,35 @@ statements that no client sent. So the check is strong on faults, and only as wi
 Two things are left open. A `load` waited for over 90 s on a node that had lost power, probably because nothing probes
 a silent connection. And two pairs that were joined through a fifth node kept their epochs in the last run, but not in
 an earlier one. That may depend on where the replicas are, so it stays a stated limit.
+
+## Views' lives, changing definitions and names
+
+Release 0.1.0 passed every run above, and still lost data with no node failing. Each of those losses needed a statement that
+no client sent, or one that the check excused: a block in doubt was allowed to be half done, and the only view that was suspended
+had no expired rows. So the promises were listed a third time, from the manual, before the code behind them was read.
+
+| gap | choice |
+|---|---|
+| Suspension, replacement and truncation beside expired rows | Eight more views of the streams that the model already follows. One client suspends and replaces them, and anyone reads them. None of that may change an answer, so the exact model judges them unchanged. Most have a join or stored rows, since an aggregate goes on while it is suspended. |
+| Whether a replacement must be refused is the engine's to decide. | It is offered another query with the same answer. Refusing passes, and so does keeping the history. |
+| Whether a late row reaches the reader of a view with a retention depends on its epoch. | That case has tables of its own, and compares the reader's total before and after. |
+| A random client seldom writes just as a frozen node wakes. | Every pause does: it opens a connection, freezes the node, changes the table, sends the write, and wakes the node 0.1 s later. Five ways of writing each leave 1.75 under the new definition, and something else under the old. |
+| Faults seldom give `40003`. | Seven writes in a hundred run under a `statement_timeout` of 1 to 64 ms. That gives one or two a second, and also tests that `57014` saves nothing. |
+| Names in a backup | The named writes from around the backup's start are sent again after the restore. Their epochs are known, so each must be a repeat, or must not. |
+| A block as one epoch | A second connection reads the table, its view and the block's other table every 10 ms during the commit. |
+| "Within 3 s" | A probe starts on every node each 0.2 s: connect, write, `FLUSH`, read. The outage is the longest time until a majority of nodes has finished one. Clients' own gaps would not do, as those on the lost node wait out their timeouts. The figure includes up to 0.2 s and a whole probe. |
+
+The test program has a pause that moves in place of its two single pauses, which keeps its length.
+
+Against release 0.1.0, one run of 50 s broke 16 checks. Among the new ones were `CurrentDefinitions` (7 times, first by a copy that
+held 2.00), `Blocks` (4, by a table that was seen empty), `Recreation` (20), `Retention` (276) and `ExactlyOnce` (62). A second such run did not end within 150 s.
+
+It found three faults in the new code, none of which lost or changed a row:
+
+| found by | what happened | cause | outcome |
+|---|---|---|---|
+| 9 of the first 21 runs | A read or a resumed subscription at an earlier epoch failed with `XX000`, whatever view it asked for. | Graphs were cached by cohort. One that a node first read after its source had been replaced named the new view, which earlier catalogs lack. | The cache also compares what was rewired. |
+| 3 of those 21 | `TRUNCATE` failed with `55000` where it should have run as a `DELETE`. | It chose to fill the views again, and their first row expired before the fill began. | It chooses again after such a refusal. |
+| 1 of 65 short runs after that | A `TRUNCATE` of an unrelated table got that `55000`. | Waiting truncations fail together, since the catalog does not know which are of one statement. | The bystander gets `40001`. |
+
+The first idea for the second was to give the views history before the clients start. That would have hidden it, and the third too.
