@@ -77,9 +77,11 @@ was met only here. The other 26 differed:
 | 4 | DataFusion took an `IN` list with a `CASE` for constant. | Such items are hidden from it, in views too. |
 | 3 | It dropped the sort below an `OFFSET` that a join read. | That sort is marked as keeping its first rows. Giving the `OFFSET` a limit was tried first, and did nothing. |
 | 1 | It took `1 = x AND x = 1` for a contradiction. | It is given one spelling. |
-| 1 | `upper(left(x, n))` in an `IN` list panicked as DataFusion probed a join's condition with a NULL of no type. | Not mended: the query fails with `XX000`. |
+| 1 | `upper(left(x, n))` in an `IN` list panicked as DataFusion probed a join's condition with a NULL of no type. | Our functions take the kind of text that `left` then gives. |
 
-So about one statement in 12,000 still found something, and a longer run may find more.
+So about one statement in 12,000 still found something, and a longer run may find more. The first cure for
+the `IN` lists broke the filters of scans, which the next 80 seeds showed. With all mended, those and 40
+more made 12,548 comparisons, and none differed.
 
 ## Chained definitions
 

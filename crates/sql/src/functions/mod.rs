@@ -322,9 +322,12 @@ impl ScalarUDFImpl for Function {
 
     fn invoke_with_args(
         &self,
-        call: ScalarFunctionArgs,
+        mut call: ScalarFunctionArgs,
     ) -> datafusion::error::Result<ColumnarValue> {
-        // The optimizer probes predicates with NULLs of no type.
+        // The optimizer probes predicates with NULLs of no type, of which `left` makes views.
+        for arg in call.args.iter_mut().filter(|arg| arg.data_type() == DataType::Utf8View) {
+            *arg = arg.cast_to(&DataType::Utf8, None)?;
+        }
         let skips_nulls = matches!(self.kernel, Kernel::Concat(_));
         if !skips_nulls && call.args.iter().any(|arg| arg.data_type().is_null()) {
             return ScalarValue::try_new_null(&self.returns.arrow()).map(ColumnarValue::Scalar);
