@@ -278,6 +278,10 @@ impl Node {
         &self.budgets.connections
     }
 
+    pub fn unsynced_budget(&self) -> &Budget {
+        &self.budgets.unsynced
+    }
+
     pub fn scratch_dir(&self) -> &Path {
         &self.scratch_dir
     }

@@ -26,6 +26,8 @@ pub(crate) struct Budgets {
     pub changes: Budget,
     /// Clients' connections and their buffers.
     pub connections: Budget,
+    /// What queries have spilled, and the kernel may not have written yet.
+    pub unsynced: Budget,
     /// What is left once the program and the epoch have theirs.
     pub shared_bytes: usize,
     /// The cap on an epoch's width: this node reads about this many encoded bytes for it.
@@ -48,6 +50,7 @@ impl Budgets {
             uploads: share("forwarded writes", 6),
             changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 16)),
             connections: Budget::new("connections' buffers", memory_bytes / 8),
+            unsynced: Budget::new("unwritten spills", memory_bytes / 8),
             shared_bytes,
             read_bytes: MAX_READ_BYTES.min(memory_bytes / BYTES_PER_READ_BYTE),
             threads: (memory_bytes / BYTES_PER_THREAD).clamp(1, num_cores()),

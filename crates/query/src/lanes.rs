@@ -13,6 +13,7 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use datafusion::execution::disk_manager::DiskManager;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
@@ -35,6 +36,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::memory::Pool;
 use crate::plan::{hiding, percentile, rules};
 use crate::run::{Context, failure_of, task_failed};
+use crate::spill::Factory;
 use crate::tables::{Source, visit};
 use crate::turns::Turns;
 use crate::{Rows, metering, packing, prune, stopping};
@@ -160,9 +162,12 @@ impl Lanes {
     pub(crate) fn start(node: &Node) -> Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let environment = |is_cheap| {
+            let spills = Factory::new(&node.scratch_dir().join("spill"), node.unsynced_budget());
+            let disk =
+                DiskManager::builder().with_temp_file_factory(Arc::new(spills.map_err(error)?));
             RuntimeEnvBuilder::new()
                 .with_memory_pool(Arc::new(Pool::new(node.query_budget(), is_cheap)))
-                .with_temp_file_path(node.scratch_dir().join("spill"))
+                .with_disk_manager_builder(disk)
                 .build_arc()
                 .map_err(error)
         };

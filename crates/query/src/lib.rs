@@ -24,6 +24,7 @@ mod registry;
 mod run;
 mod scan;
 mod sessions;
+mod spill;
 mod stopping;
 mod system;
 mod tables;

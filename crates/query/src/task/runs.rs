@@ -4,7 +4,6 @@
 //! range of buckets is one stretch of each run. A run stays in memory while there is room, and else
 //! goes to a file without a name, as one sealed block for each bucket.
 
-use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -17,6 +16,7 @@ use tidemark_sql::batch::{batch_of, size_bytes};
 use super::hash::{BUCKETS, bucket, hash_rows};
 use super::{Stripe, blocks};
 use crate::Engine;
+use crate::spill::PacedFile;
 
 const RUN_BYTES: Range<usize> = 256 << 10..4 << 20;
 /// Rows of no columns take no bytes.
@@ -36,7 +36,7 @@ pub(crate) struct Run {
 enum Body {
     Memory(RecordBatch),
     /// With the offset of each bucket's block, and the end of the last.
-    Spilled(Arc<File>, Vec<u64>),
+    Spilled(Arc<PacedFile>, Vec<u64>),
 }
 
 impl Run {
@@ -54,7 +54,7 @@ impl Run {
             Body::Spilled(file, offsets) => {
                 let offsets = &offsets[buckets.start..=buckets.end];
                 let mut bytes = vec![0; (offsets[offsets.len() - 1] - offsets[0]) as usize];
-                file.read_exact_at(&mut bytes, offsets[0])?;
+                file.file.read_exact_at(&mut bytes, offsets[0])?;
                 let within = |offset: u64| (offset - offsets[0]) as usize;
                 let sealed =
                     offsets.windows(2).map(|ends| &bytes[within(ends[0])..within(ends[1])]);
@@ -93,7 +93,7 @@ pub(crate) struct Writer {
     pending_memory: Reservation,
     runs: Vec<Run>,
     /// With its length.
-    file: Option<(Arc<File>, u64)>,
+    file: Option<(Arc<PacedFile>, u64)>,
 }
 
 impl Writer {
@@ -176,7 +176,10 @@ impl Writer {
     fn spill(&mut self, rows: &RecordBatch, starts: &[u32]) -> Result<(Body, Reservation)> {
         let (file, length) = match &mut self.file {
             Some(open) => open,
-            none => none.insert((tempfile::tempfile_in(self.engine.node.scratch_dir())?.into(), 0)),
+            none => {
+                let file = tempfile::tempfile_in(self.engine.node.scratch_dir())?;
+                none.insert((PacedFile::new(file, self.engine.node.unsynced_budget()).into(), 0))
+            }
         };
         let (mut bytes, mut offsets) = (Vec::new(), vec![*length]);
         for bucket in 0..BUCKETS {
@@ -190,7 +193,8 @@ impl Writer {
             let gibibytes = self.engine.spill_budget.limit_bytes() >> 30;
             Code::LIMIT_EXCEEDED.error(format!("queries may spill {gibibytes} GiB on a node"))
         })?;
-        file.write_all_at(&bytes, *length)?;
+        file.file.write_all_at(&bytes, *length)?;
+        file.wrote(bytes.len(), false)?;
         *length += bytes.len() as u64;
         Ok((Body::Spilled(file.clone(), offsets), room))
     }

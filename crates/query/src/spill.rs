@@ -1,0 +1,121 @@
+//! Queries' spill files, whose unwritten pages are kept few.
+//!
+//! Those pages count against a container's memory, and the kernel cannot take them back. Under
+//! cgroup v1 it does not slow their writer either, so a large spill would get the node killed.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::error::Result;
+use datafusion::execution::disk_manager::{DiskManager, DiskManagerMode};
+use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
+use futures::Stream;
+use parking_lot::Mutex;
+use tidemark_base::{Budget, Reservation};
+
+/// A file that is still being written is not synced for less.
+const MIN_SYNCED_BYTES: usize = 1 << 20;
+
+/// A file whose bytes count against a budget until they are synced, or it is dropped.
+pub(crate) struct PacedFile {
+    pub file: File,
+    budget: Budget,
+    unsynced: Mutex<Reservation>,
+}
+
+impl PacedFile {
+    pub fn new(file: File, budget: &Budget) -> Self {
+        Self { file, budget: budget.clone(), unsynced: Mutex::new(budget.charge(0)) }
+    }
+
+    /// Counts bytes that have been written, and syncs the file if the budget is spent.
+    pub fn wrote(&self, bytes: usize, is_last: bool) -> io::Result<()> {
+        let mut unsynced = self.unsynced.lock();
+        let total = unsynced.bytes() + bytes;
+        unsynced.resize(total);
+        if self.budget.is_exceeded() && (is_last || total >= MIN_SYNCED_BYTES) {
+            self.file.sync_data()?;
+            unsynced.resize(0);
+        }
+        Ok(())
+    }
+}
+
+/// Makes DataFusion's own files, and paces their writers.
+pub(crate) struct Factory(Arc<DiskManager>, Budget);
+struct Spill(Arc<dyn SpillFile>, Arc<PacedFile>);
+struct Writer(Box<dyn SpillWriter>, Arc<PacedFile>);
+
+impl Factory {
+    pub fn new(dir: &Path, budget: &Budget) -> Result<Self> {
+        let mode = DiskManagerMode::Directories(vec![dir.to_owned()]);
+        Ok(Self(Arc::new(DiskManager::builder().with_mode(mode).build()?), budget.clone()))
+    }
+}
+
+impl TempFileFactory for Factory {
+    fn create_temp_file(&self, description: &str) -> Result<Arc<dyn SpillFile>> {
+        let spill = self.0.create_tmp_file(description)?;
+        let file = File::open(spill.path().ok_or(io::Error::from(io::ErrorKind::NotFound))?)?;
+        Ok(Arc::new(Spill(spill, Arc::new(PacedFile::new(file, &self.1)))))
+    }
+}
+
+impl SpillFile for Spill {
+    fn path(&self) -> Option<&Path> {
+        self.0.path()
+    }
+
+    fn size(&self) -> Option<u64> {
+        self.0.size()
+    }
+
+    fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
+        self.0.read_stream()
+    }
+
+    fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
+        Ok(Box::new(Writer(self.0.open_writer()?, self.1.clone())))
+    }
+}
+
+impl Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.0.write(bytes)?;
+        self.1.wrote(written, false).map(|()| written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl SpillWriter for Writer {
+    fn finish(&mut self) -> Result<()> {
+        self.0.finish()?;
+        Ok(self.1.wrote(0, true)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_spill_leaves_no_more_unsynced_than_its_budget() {
+        let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("tests", 2 << 20));
+        let spill = Factory::new(dir.path(), &budget).unwrap().create_temp_file("").unwrap();
+        let mut writer = spill.open_writer().unwrap();
+        for _ in 0..50 {
+            writer.write_all(&[7; 100_000]).unwrap();
+            assert!(!budget.is_exceeded());
+        }
+        assert_eq!((spill.size(), budget.used_bytes()), (Some(5_000_000), 800_000));
+        drop((writer, spill));
+        assert_eq!(budget.used_bytes(), 0);
+    }
+}
