@@ -147,6 +147,13 @@ By reading, a page was a zone of 4,096 rows and a batch 8,192 rows, however wide
 twice. Both now end at about 4 MiB. The guess that this passed the cap was wrong for a small node: 1 GB of 1 MB values peaked at
 173 MiB of 256 before the change, because segments and threads both follow the cap.
 
+### Pages that are not written yet
+
+Only the real limit found this. A sort of wide values got its node killed with 31 MB of its own memory in use: the other 300 MB were
+dirty pages of the sort's spill files, which cgroup v1 neither reclaims nor slows. It happened in one run of four. Syncing every spill
+would slow the small ones, which are deleted before they reach the disk. So spills share a budget of unsynced bytes, and a writer
+syncs its file once that is spent. Three runs then passed, which alone proves little. The cost to a large sort was not measured.
+
 ### The indexes of view state
 
 They are still all in memory. Dropping a whole index and reading it back would not bound the largest run's, so the fix is an

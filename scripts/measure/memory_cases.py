@@ -160,7 +160,7 @@ def one_copy(nodes: Limited, rows: int) -> str:
     return expect(nodes.sql("SELECT count(*) FROM v"), rows)
 
 
-@case(20_000_000, 300_000, disk_gb=4)
+@case(20_000_000, 300_000, disk_gb=12)
 def new_price(nodes: Limited, rows: int) -> str:
     view = "SELECT n, n::bigint * price AS cost FROM s JOIN d USING (k)"
     create(nodes, view, "INSERT INTO d VALUES (1, 1, '')")
