@@ -186,7 +186,7 @@ after another had restarted. The cluster waited and said why, as it must, and lo
 |---|---|---|---|
 | From `17fa134` to `34fd7ca` | One machine | 37, with 816 faults, 275,239 acknowledged writes and 515,032 reads | 30 passed. Five met the savepoint or the refused role, one the replaced source, and one the two forgetful disks. |
 | `17fa134` | Separate machines | 2, with 24,702 writes and 37,942 reads | Both met the savepoint and the refused role. One had the node that stayed down. |
-| `4ad9eeb`, after the last change to the engine | Both | 7, whose figures are in [the manual](../docs/testing.md#figures) | Every promise held. |
+| `4ad9eeb`, after the last change to the engine | Both | 7, with 136 faults, 67,571 acknowledged writes and 138,015 reads | Every promise held. |
 
 None of these showed a wrong answer, or a lost or doubled row. The two bugs above that lost rows needed no fault, only a sequence of
 statements that no client sent. So the check is strong on faults, and only as wide as its clients' SQL.
@@ -194,6 +194,23 @@ statements that no client sent. So the check is strong on faults, and only as wi
 Two things are left open. A `load` waited for over 90 s on a node that had lost power, probably because nothing probes
 a silent connection. And two pairs that were joined through a fifth node kept their epochs in the last run, but not in
 an earlier one. That may depend on where the replicas are, so it stays a stated limit.
+
+### Faults on separate machines at release 0.1.0
+
+One run of `4ad9eeb`, on five nodes of two cores, with the longest time in which no client saw a new epoch:
+
+| fault | lasted | no epoch for |
+|---|---|---|
+| One node loses power; gets SIGTERM | 4 s; 6 s | 1.2 s; 0.9 s |
+| All lose power, three times | 3 s | 4.1 to 4.9 s |
+| All lose power, and one disk is emptied | 3 s | 6.4 s |
+| One machine is destroyed, and an empty one takes its place | 51 s | 1.6 s |
+| Two clocks jump 2 h ahead, and two 2 h back | 12 s | 0.8 s |
+| One disk does 20 operations a second | 12 s | 1.7 s |
+| One node is frozen; is cut off (twice); can only send; can only receive | 9 or 10 s each | 1.6 to 1.8 s |
+| One link is cut; two pairs are joined only through the fifth node | 12 s each | 1.6 s; 1.7 s |
+| Five nodes split into two and three | 9 s | 10.2 s |
+| Every node loses 5% of its packets, repeats 5%, reorders 10%, and delays all by 20 to 50 ms | 12 s | 3.1 s |
 
 ## Views' lives, changing definitions and names
 
@@ -212,7 +229,7 @@ had no expired rows. So the promises were listed a third time, from the manual, 
 | A block as one epoch | A second connection reads the table, its view and the block's other table every 10 ms during the commit. |
 | "Within 3 s" | A probe starts on every node each 0.2 s: connect, write, `FLUSH`, read. The outage is the longest time until a majority of nodes has finished one. Clients' own gaps would not do, as those on the lost node wait out their timeouts. The figure includes up to 0.2 s and a whole probe. |
 
-The test program has a pause that moves in place of its two single pauses, which keeps its length.
+The test program has a pause that moves in place of its two single pauses.
 
 Against release 0.1.0, one run of 50 s broke 16 checks. Among the new ones were `CurrentDefinitions` (7 times, first by a copy that
 held 2.00), `Blocks` (4, by a table that was seen empty), `Recreation` (20), `Retention` (276) and `ExactlyOnce` (62). A second such run did not end within 150 s.
@@ -226,3 +243,5 @@ It found three faults in the new code, none of which lost or changed a row:
 | 1 of 65 short runs after that | A `TRUNCATE` of an unrelated table got that `55000`. | Waiting truncations fail together, since the catalog does not know which are of one statement. | The bystander gets `40001`. |
 
 The first idea for the second was to give the views history before the clients start. That would have hidden it, and the third too.
+
+At `e3f4d97`, which has these fixes, 20 more runs kept every promise. Their figures are in [the manual](../docs/testing.md#figures).
