@@ -20,8 +20,9 @@ use crate::merge::Merge;
 pub const SIEVE_LAYERS: usize = if cfg!(test) { 3 } else { 8 };
 /// A layer is merged when those above it have this many times its entries.
 const TIER_RATIO: u64 = 3;
-/// Layers that come to less than this together are always merged.
-const SMALL_BYTES: u64 = if cfg!(test) { 200 } else { 64 << 10 };
+/// Layers that come to less than this together are always merged, so every sieve may rewrite this
+/// much, however little has changed.
+const SMALL_BYTES: u64 = if cfg!(test) { 200 } else { 8 << 10 };
 /// A call's quota for tier merges: a base, and this much for each byte that came from the log.
 const BASE_QUOTA_BYTES: usize = if cfg!(test) { 500 } else { 16 << 20 };
 const QUOTA_PER_LOGGED_BYTE: usize = 12;

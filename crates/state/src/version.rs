@@ -1,6 +1,5 @@
 //! One version of a partition: a stack of layers for each arrangement.
 
-use std::cmp::Ordering::Greater;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,9 +8,12 @@ use tidemark_base::{ArrangementId, Code, Error, Result, Set};
 
 use crate::heads::Heads;
 use crate::layer::Layer;
-use crate::order::compare;
+use crate::order::{compare, same};
 use crate::run::{Cursor, Source, filter};
 use crate::{KeyRange, Next, StateRead, Visit};
+
+/// Stepping over this many entries costs less than a search.
+const NEAR_ENTRIES: usize = 8;
 
 /// Oldest first. The layers that come from merges lie below those that come from the log.
 pub type Stack = Arc<[Arc<Layer>]>;
@@ -105,7 +107,7 @@ impl StateRead for Version {
             if missing.is_empty() {
                 break;
             }
-            let (mut probe, mut kept) = (Probe::new(layer)?, 0);
+            let (mut probe, mut kept) = (Probe::new(layer, missing.len())?, 0);
             for at in 0..missing.len() {
                 let index = missing[at];
                 if !probe.finds(keys[index])? {
@@ -151,27 +153,26 @@ impl StateRead for Version {
 struct Probe {
     cursor: Cursor<Arc<Layer>>,
     filters: Option<Bytes>,
+    /// How far it walks towards a key before it searches.
+    steps: usize,
 }
 
 impl Probe {
-    fn new(layer: &Arc<Layer>) -> Result<Self> {
-        Ok(Self { cursor: Cursor::new(layer.clone())?, filters: layer.filters_in_memory() })
+    fn new(layer: &Arc<Layer>, keys: usize) -> Result<Self> {
+        let is_dense = layer.entries() <= (keys * NEAR_ENTRIES / 2) as u64;
+        let steps = if is_dense { NEAR_ENTRIES } else { 1 };
+        Ok(Self { cursor: Cursor::new(layer.clone())?, filters: layer.filters_in_memory(), steps })
     }
 
     /// Whether the layer has an entry for `key`. If so, the cursor is at it.
-    #[inline]
+    #[inline(always)]
     fn finds(&mut self, key: &[u8]) -> Result<bool> {
-        let order = |cursor: &Cursor<_>| cursor.key().map_or(Greater, |at| compare(at, key));
-        let mut place = order(&self.cursor);
-        if place.is_lt() {
-            self.cursor.nudge()?;
-            place = order(&self.cursor);
-        }
-        if place.is_lt() && self.may_have(key)? {
+        let order = self.cursor.approach(key, self.steps)?;
+        if order.is_lt() && self.may_have(key)? {
             self.cursor.leap(key)?;
-            place = order(&self.cursor);
+            return Ok(self.cursor.key().is_some_and(|at| same(at, key)));
         }
-        Ok(place.is_eq())
+        Ok(order.is_eq())
     }
 
     fn may_have(&mut self, key: &[u8]) -> Result<bool> {

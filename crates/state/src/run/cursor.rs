@@ -2,6 +2,7 @@
 //! key, the keys are read on moving into the block, and the values when one is asked for. A key that
 //! is too long for the index is read at once.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -99,21 +100,27 @@ impl<S: Source> Cursor<S> {
         !self.is_at_end && compare(self.key.get(), key).is_lt()
     }
 
-    /// Moves to the next entry, if that reads nothing new.
+    /// Takes at most `steps` entries towards `key`, and says how the current one then compares with
+    /// it. It does not start to read a block for that. The end is after every key.
     #[inline(always)]
-    pub fn nudge(&mut self) -> Result<()> {
-        if self.keys.is_some() { self.advance() } else { Ok(()) }
+    pub fn approach(&mut self, key: &[u8], mut steps: usize) -> Result<Ordering> {
+        while !self.is_at_end {
+            let order = compare(self.key.get(), key);
+            if order.is_ge() || steps == 0 || self.keys.is_none() {
+                return Ok(order);
+            }
+            self.advance()?;
+            steps -= 1;
+        }
+        Ok(Ordering::Greater)
     }
 
     /// Moves forwards, if need be, to the first entry at or after `key`, and returns its key. It
     /// is quickest when that is the current entry or the next.
     #[inline(always)]
     pub fn catch_up(&mut self, key: &[u8]) -> Result<Option<&[u8]>> {
-        if self.is_before(key) {
-            self.nudge()?;
-            if self.is_before(key) {
-                self.leap(key)?;
-            }
+        if self.approach(key, 1)?.is_lt() {
+            self.leap(key)?;
         }
         Ok(self.key())
     }

@@ -186,11 +186,20 @@ impl KeyReader {
     }
 
     /// A long entry's start, patch, key length and value tag.
-    #[inline]
+    #[inline(always)]
     fn long_entry(&self, at: &mut usize) -> Option<(usize, &[u8], usize, usize)> {
         *at += 1;
-        let mut number = || read_number(&self.bytes, at);
-        let (start, patch_bytes, len, tag) = (number()?, number()?, number()?, number()?);
+        let [start, patch_bytes, len] = match *self.bytes.get(*at..)?.first_chunk()? {
+            [start, patch_bytes, len] if start | patch_bytes | len < 0x80 => {
+                *at += 3;
+                [start.into(), patch_bytes.into(), len.into()]
+            }
+            _ => {
+                let mut number = || read_number(&self.bytes, at);
+                [number()?, number()?, number()?]
+            }
+        };
+        let tag = read_number(&self.bytes, at)?;
         *at += patch_bytes;
         Some((start, self.bytes.get(*at - patch_bytes..*at)?, len, tag))
     }
