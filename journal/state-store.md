@@ -11,6 +11,7 @@ All figures are from `examples/load.rs`: one partition, 83,300 keys an epoch, 60
 runs on a busy machine. Times for the same code differed by up to a half between runs, so small
 differences in them mean nothing. The load is synthetic. The tables are of the first form of a run;
 [owners.md](owners.md) says why it changed, and [replay.md](replay.md) why every epoch is logged.
+[archives.md](archives.md) says what has since replaced the two decisions on history.
 
 ## Decisions
 

@@ -1,9 +1,7 @@
 //! Keeps a store within its budget, which it may share with other stores.
 //!
 //! Memory is given up in the order of what that costs: copies of what is already on disk, then
-//! history, then the newest versions' layers, then their filters. History goes youngest first.
-//! Whatever is written expires at a fixed age, so the oldest would free its memory soonest anyway,
-//! and writing it first ends in writing everything.
+//! the history that is not archived yet, then the newest versions' layers, then their filters.
 //!
 //! Spill files are not synced unless a checkpoint comes to need them.
 
@@ -13,9 +11,6 @@ use tidemark_base::{Budget, Result, Set};
 
 use crate::files::{DataFile, Files};
 use crate::layer::{Layer, Origin};
-
-/// A spill file is deleted whole, so it takes only so much.
-const MAX_FILE_BYTES: u64 = if cfg!(test) { 2000 } else { 64 << 20 };
 
 /// How full the budget may be, in eighths, before each thing goes. The first leaves room for what
 /// arrives between calls, and the gaps let every store shed history before any sheds more.
@@ -53,12 +48,11 @@ impl Spill {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
             let (newest, history): (Vec<_>, Vec<_>) =
                 layers.iter().partition(|layer| is_newest.contains(&Arc::as_ptr(layer)));
-            let is_saved = |layer: &Layer| layer.extent().is_some();
-            for layer in history.iter().filter(|layer| is_saved(layer)) {
+            for layer in history.iter().filter(|layer| layer.is_on_disk()) {
                 layer.evict(false);
             }
             let cold =
-                newest.iter().filter(|layer| layer.origin == Origin::Merge && is_saved(layer));
+                newest.iter().filter(|layer| layer.origin == Origin::Merge && layer.is_on_disk());
             cold.take_while(|_| is_over(HISTORY_EIGHTHS)).for_each(|layer| layer.evict(true));
             for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {
                 self.evict(files, layer, false)?;
@@ -76,9 +70,9 @@ impl Spill {
         unfiltered.filter(|layer| fits(layer)).try_for_each(|layer| layer.load_filters())
     }
 
-    fn evict(&mut self, files: &mut Files, layer: &Layer, keep_filters: bool) -> Result<()> {
-        if layer.extent().is_none() {
-            self.file.take_if(|file| file.bytes() >= MAX_FILE_BYTES);
+    fn evict(&mut self, files: &mut Files, layer: &Arc<Layer>, keep_filters: bool) -> Result<()> {
+        if !layer.is_on_disk() {
+            self.file.take_if(|file| file.is_full());
             layer.write_to(files, &mut self.file)?;
         }
         layer.evict(keep_filters);

@@ -12,6 +12,8 @@ use tempfile::TempDir;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{ArrangementId, Attempt, Budget, Code, Position, codec};
 
+mod history;
+
 use crate::{Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Staged, StateRead, Store};
 
 const ARRANGEMENTS: u64 = 3;

@@ -1,0 +1,98 @@
+# History of view state under short epochs
+
+## The problem
+
+Every epoch stays readable for a minute. The store held that minute in memory, up to a fifth of the
+cap. With epochs of 300 ms in `dense`, a node logs 54 MB of view state an epoch, of which 36 are views that
+history keeps. So it grew by over 100 MB a second, and clearing fresh pages was the largest symbol of the profile, at
+15% of all samples. At 100 ms there was a second problem: each version has about 75 new layers a
+partition, each with an index in memory, and a checkpoint left out a history of over 100,000.
+
+All times here are from a 32-core machine at a load average of 80 to 220, whose disk others wrote to
+as well. Counts of bytes are exact. *Replay* means one partition's real log entries, taken from a
+benchmark's log and applied to a store on one thread: 41 epochs of `dense` at 300 ms, and 300 of `small` at 100 ms.
+
+## The options
+
+| where history is | price for a node in `dense` at 300 ms | |
+|---|---|---|
+| In memory | 7 GB of fresh pages, and what does not fit is written through the page cache | As it was |
+| In files of its own | 120 MB/s more, beside the log's 210 | **Built** |
+| Read back from the log | No writes, but 13 GB of log is kept, and its files cannot be reused for a minute | Not built |
+| As differences | Five epochs of entries shrink to 78% with LZ4, 67% with Zstandard, and 60% when that may refer to earlier epochs | Not built |
+| On two replicas of three | A third fewer writes, and two faults lose history where it took three | Not built |
+| A window in memory, the rest in files | A gigabyte saves a seventh of the writes | Not built |
+
+Reading from the log is the only one that writes nothing, and is the next to try. It needs the log
+to lend out places in its files, and a checkpoint cannot name those.
+
+## What was built
+
+**An old version is not an object.** Behind the newest eight, versions become an *archive*: a listing on
+disk of where their layers lie. Memory keeps the attempts' numbers and the names of the files. A read opens
+the listing, and the indexes of one arrangement. A layer that is still open is shared, not opened again.
+
+**A layer is written once,** by archiving or by a checkpoint, whichever comes first. So a checkpoint has
+little left to write, and names the archives without reading them. That removed the limit of 100,000 layers, and also
+the rule that a busy partition loses its history at a restart. It still sends none to a new replica, which would wait for
+twenty times its state.
+
+**Writes are direct, one buffer of 1 MiB at a time for each node,** and begin just after a commit, when the disk has no
+staging to do. Only the parts of a page at each end go through the cache, so files need no padding.
+
+**Files are written over.** The disk's counters showed why: in seconds when a gigabyte was being discarded after
+deletions, writes took 10 ms where they had taken 2, and their rate fell by up to a half. The model test found the first
+form's fault: a store that was opened again wrote over a file that a reader of the earlier one still held. A store
+now reuses only files that it made.
+
+## Results
+
+| replay | peak memory, before | after | written, before | after |
+|---|---|---|---|---|
+| `dense`, 186 MiB of log | 164 MiB, and growing | 81 MiB | 35 MiB | 135 to 150 MiB |
+| `small`, 52 MiB of log | 113 MiB, and growing | 19 MiB | 0, before its first checkpoint | 96 MiB |
+
+`dense` for 30 s at 300 ms, in the order run, with archives as the only change. All were valid.
+
+| history | p50, s | p99, s | median epoch, ms | CPU, s a million rows | largest node, GiB |
+|---|---|---|---|---|---|
+| archived | 0.79 | 3.24 | 354 | 3.33 | 3.1 |
+| in memory | 0.82 | 1.24 | 473 | 3.96 | 4.7 |
+| archived | 0.77 | 1.73 | 426 | 3.91 | 2.8 |
+| in memory | 0.62 | 1.01 | 346 | 3.52 | 5.2 |
+| archived | 0.59 | 1.09 | 361 | 3.79 | 2.7 |
+
+With archives a node stops growing after about 15 s, and without them it was still growing by 130 MB a second.
+**Freshness and CPU show no gain through the noise, and the p99 may be worse.** The first run had a write stall of
+2 s whose cause is not known. Runs without archives have had those too.
+
+The price is the disk. Three nodes shared one that takes 1.0 to 1.3 GB/s. It took about 0.7 without archives and
+1.0 with them, others' writes included. So on one machine the disk now limits how short an epoch can be, at about 300 ms. With
+a disk for each node it is a third as busy.
+
+## Merging and look-ups
+
+Each figure is the least of twelve replays, with the variants side by side. Even so, repeats differed by 15%.
+
+| ms for the whole replay | `dense`: look-ups | upkeep | `small`: look-ups | upkeep | MiB written |
+|---|---|---|---|---|---|
+| With archives | 383 | 301 | 653 | 478 | 105 |
+| Walking to near keys; keys as 32 fixed bytes; cursors kept in order | 322 | 293 | 607 | 476 | 105 |
+| And layers always merged under 8 KiB, not 64 | 331 | 296 | 579 | 415 | 96 |
+
+- **Small layers were rewritten whole at every sieve,** however little had changed. The lower limit stayed, for a
+  tenth more layers.
+- **A look-up now walks up to eight entries** before it searches, where the keys are dense in the layer. That stayed.
+- **The other two went.** The guess was that patching a few bytes of a key, and then comparing words, stalls the
+  processor at each entry. Fixed keys gave merges no smaller share of the profile, and look-ups were as quick without them.
+- Sieving at 5, 6 or 12 layers, and tiers of two, made no difference that showed.
+
+So upkeep is still about 45 ns an entry in `dense` and 200 in `small`, on each replica, against a floor of about 5
+for reading each key once. Only fewer entries will change that much.
+
+## Left alone
+
+- **The copy when an entry is applied** takes 0.7 ms for a partition's epoch, checksum included: about 1% of all CPU.
+  Layers could be slices of the entry, but one small run would then hold 2 MiB.
+- **Dashboards' reads.** A scan of one prefix takes 5 to 14 µs in the store, which is about a tenth of those threads' time. It
+  cannot explain a p99 of 24 ms.
