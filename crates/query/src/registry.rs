@@ -80,7 +80,9 @@ impl Registry {
     }
 
     pub(crate) fn enter(self: &Arc<Self>, prepared: &Prepared) -> Entry {
-        let (sql, session) = (prepared.sql.clone(), &prepared.session);
+        // The syntax tree prints otherwise than the client wrote, so it serves only without that text.
+        let session = &prepared.session;
+        let sql = Some(session.sql()).filter(|sql| !sql.is_empty()).unwrap_or(prepared.sql.clone());
         let (user, pid) = (session.client().user.clone(), session.pid());
         // Ids are shown as `bigint`.
         let id = env::random() >> 1;

@@ -375,8 +375,8 @@ async fn a_join_that_reads_few_keys_does_not_wait_for_scans() {
         eventually("it is queued", async || rows(&client, &listed).await.unwrap().pop()).await
     };
     let mut cancels = Vec::new();
-    // So little memory has room for two scans.
-    for _ in 0..3 {
+    // So little memory has room for two scans, and for four more once those have run long.
+    for _ in 0..7 {
         let scanner = cluster.connect(0).await;
         cancels.push(scanner.cancel_token());
         tokio::spawn(async move { rows(&scanner, ENDLESS).await });
