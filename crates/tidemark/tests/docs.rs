@@ -76,6 +76,8 @@ fn check_printed(expected: &str, printed: &str) {
 /// If a line runs `tidemark`, its command and its flags exist.
 fn check_flags(line: &str) {
     let words = words(line.trim_start_matches("$ "));
+    // Variables may be set before the program.
+    let words = &words[words.iter().take_while(|word| word.contains('=')).count()..];
     let Some((program, arguments)) = words.split_first() else { return };
     if program.rsplit('/').next() != Some("tidemark") {
         return;

@@ -94,7 +94,7 @@ async fn files_as_people_save_them_load_as_clean_ones_do() {
             Ok(format!("{name}: 2 rows loaded into sales"))
         );
         let sql = "SELECT sold_on, shop_name, coalesce(price, -1) FROM sales ORDER BY 1";
-        let expected = ["2027-01-31 Tromsø 1234.50", "2027-02-01 a,\"b -1.00"];
+        let expected = ["2027-01-31 Tromsø 1234.50", "2027-02-01 a,\"b -1"];
         assert_eq!(desk.rows(sql).await, expected, "{name}");
         // A table that is made again has not had the file before.
         desk.client.batch_execute(&format!("DROP TABLE sales; {CREATE}")).await.unwrap();
