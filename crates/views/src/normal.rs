@@ -57,7 +57,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
     let outputs = outputs.into_iter().map(isolate_time).collect();
     let mut types = converter.types;
     isolate_times(&mut tree);
-    let Query { tree, outputs } = compute_below_joins(Query { tree, outputs }, &mut types)?;
+    let Query { tree, outputs } = compute_below_joins(Query { tree, outputs }, &mut types, rules)?;
     let tree = aggregate_below_now(tree, &mut types, rules)?;
     let tree = push_filters(tree, Vec::new());
     check_depth(tree.depth())?;

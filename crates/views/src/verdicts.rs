@@ -4,9 +4,12 @@
 use datafusion::logical_expr::{Expr, Operator, lit};
 use tidemark_base::Result;
 
+use crate::Rules;
 use crate::convert::Query;
+use crate::deferred::{failure_of, raise};
 use crate::expr::{
-    any, can_fail, case, col, columns_of, comparison, is_time_bucket, replace, uses_now, uses_only,
+    Bindings, any, can_fail, case, col, columns_of, comparison, is_time_bucket, replace,
+    substitute, uses_now, uses_only,
 };
 use crate::now::{Comparisons, is_bound, ticks_each_epoch};
 use crate::tree::{JoinKind, Op, Tree, Types};
@@ -15,7 +18,7 @@ use crate::tree::{JoinKind, Op, Tree, Types};
 const MAX_SPLIT_OPERATORS: usize = 256;
 
 /// Computes a value such as `current_date - n` below the joins, on the side that it reads.
-pub fn compute_below_joins(query: Query, types: &mut Types) -> Result<Query> {
+pub fn compute_below_joins(query: Query, types: &mut Types, rules: Rules) -> Result<Query> {
     rewrite(query, &mut |part, inputs, is_condition| {
         if Comparisons::of(part).is_some() {
             return Some(part.clone());
@@ -31,9 +34,27 @@ pub fn compute_below_joins(query: Query, types: &mut Types) -> Result<Query> {
             return None;
         }
         let id = types.add_for(part).ok()?;
-        *side = std::mem::replace(side, Tree::unit()).map(vec![(id, part.clone())]);
-        Some(col(id))
+        if !rules.defers(part, types) || matches!(side.op, Op::Constant { .. }) {
+            *side = std::mem::replace(side, Tree::unit()).map(vec![(id, part.clone())]);
+            return Some(col(id));
+        }
+        let failure = failure_at_now(part, types)?;
+        let value = case(vec![(failure.clone().is_null(), part.clone())], types.null(part).ok()?);
+        let failure_id = types.add_for(&failure).ok()?;
+        *side = std::mem::replace(side, Tree::unit()).map(vec![(id, value), (failure_id, failure)]);
+        Some(raise(col(failure_id), col(id)))
     })
+}
+
+/// How an expression fails, with its readings of the clock among the arguments.
+fn failure_at_now(expr: &Expr, types: &mut Types) -> Option<Expr> {
+    let mut readings = Bindings::new();
+    let body = replace(expr.clone(), |part| {
+        let id = is_bound(part).then(|| types.add_for(part).ok()).flatten()?;
+        readings.insert(id, part.clone());
+        Some(col(id))
+    });
+    Some(substitute(failure_of(&body, types).ok()?, &readings))
 }
 
 /// Keeps a comparison with `now()` that is no filter, as in `FILTER (WHERE ts > now() - ...)`, as two

@@ -125,6 +125,21 @@ fn a_bad_stream_row_fails_a_join_only_while_it_has_a_match() {
 }
 
 #[test]
+fn a_date_that_overflows_fails_a_join_only_while_it_has_a_match() {
+    let query = "SELECT count(*) AS n FROM s JOIN t ON t.id = s.k
+                 WHERE s.ts::date > current_date - t.n";
+    let mut world = world_with(&[("v", query)]);
+    put(&mut world, 1, Some(5), 0.0);
+    put(&mut world, 2, Some(i32::MAX), 0.0);
+    append(&mut world, [(1, 0)]);
+    assert_eq!(after_epoch(&mut world, "v"), "1");
+    append(&mut world, [(2, 0)]);
+    assert_eq!(after_epoch(&mut world, "v"), "22008");
+    remove(&mut world, 2);
+    assert_eq!(after_epoch(&mut world, "v"), "1");
+}
+
+#[test]
 fn a_scalar_subquery_fails_while_a_used_key_has_two_rows() {
     let query = "SELECT (SELECT u.f FROM t u WHERE u.n = t.id) AS f FROM t WHERE id < 2";
     let mut world = world_with(&[("v", query)]);
