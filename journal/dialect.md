@@ -31,8 +31,8 @@ more digits than PostgreSQL 15 does. Two are cube roots, where its C library dif
 (it gives 3.0000000000000004 for 27). Two gave NULL for a type that we lack, which is now refused. The five
 `42883` are four queries of the catalog's `reg*` columns and `width_bucket` of an array. Most of the other errors are
 columns that our catalog lacks, storage options, and dates such as `1/8/1999`, which we refuse on purpose.
-Most of the answers where PostgreSQL fails cast a name that is not there to `regclass`, which gives NULL
-here. That is still to be fixed, as is `date_bin`, which can give a time before 4714 BC.
+Most of the answers where PostgreSQL fails cast a name that is not there to `regclass`, which gave NULL
+in that run and is now an error. So is a `date_bin` before 4714 BC.
 
 ## The parser
 
@@ -76,7 +76,21 @@ PostgreSQL promises no order, but people rely on `n = 0 OR 1 / n > 2` and on `ki
 Release 0.1.0 guarded only a division, and only by earlier tests of the same column. Now anything that
 can fail for ordinary values is guarded by the earlier operands. In an `AND` the guard must read only
 the operand's own tables, and an equality of two tables gets none, or filters would stop sinking and
-joins would lose their keys. Overflow is left out: guarding it would put a `CASE` around every sum.
+joins would lose their keys. Guarding every overflow would put a `CASE` around every sum. So it is guarded
+only for integers, whose range people do meet, and in an `AND` only for an operand of one table: a view keeps a comparison
+of two tables as an extreme, and could not see it inside a `CASE`.
+
+## A WITH query that is used twice
+
+Each use is bound and planned apart, so a `LIMIT` among ties could pick other rows for each. Computing it once
+needs a stage whose rows are kept for several readers, in queries, and would stop filters from sinking into it. That was not built. Instead the
+other columns break each tie, where the name is written more than once. It costs wider sorts, and only there. Ties are still open for
+`last_value` and `nth_value` over a `RANGE` frame, and for which of two equal values, such as 1.0 and 1.00, stands for a group.
+
+## A sum of negative zeros
+
+It is 0, where PostgreSQL has -0. The two are equal, and differ only as text. To tell them apart each sum would have to count
+its negative zeros, and the stored sums of views have no room for a count. Changing only queries would make a view differ from its query.
 
 ## Memory
 
@@ -104,5 +118,5 @@ of 30 MB was copied by the planner until it took 1,118 MiB. And `string_agg(..) 
 aggregate joined to every row (over 2,000 MiB). So a constant of over 2 KiB is repeated by us, a call
 that gives over 1 MiB is not folded, and that window stays a window.
 
-Operators that copy a wide value for many rows are not covered by this: `lag` with a default of 100 kB
-over 8,192 rows peaked at 992 MiB.
+`lag` with a default of 100 kB over 8,192 rows peaked at 992 MiB, so a wide default becomes a `CASE` too.
+Other operators that copy a wide value for many rows are not covered by this.

@@ -19,6 +19,10 @@ pub(crate) fn fits_in_plan(constant: &ScalarValue) -> bool {
     constant.size() <= MAX_FOLDED_BYTES
 }
 
+pub(crate) fn may_be_wide(constant: &Expr) -> bool {
+    constant.as_literal().is_none_or(|value| value.size() > MAX_NARROW_BYTES)
+}
+
 fn is_short(pattern: &Expr) -> bool {
     constant_text(pattern).is_some_and(|text| text.len() <= MAX_PATTERN_BYTES)
 }

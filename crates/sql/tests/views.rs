@@ -8,7 +8,7 @@ use tidemark_base::{Code, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, Kind, Relation};
 use tidemark_sql::lexer::Lexer;
 use tidemark_sql::sqlparser::ast::Statement;
-use tidemark_sql::{Zone, column_type, parse, physical_expr, plan_view};
+use tidemark_sql::{Zone, column_type, parse, physical_expr, plan_view, plan_view_of_format_1};
 
 const SCHEMA: &str = include_str!("../../bench/halvard/schema.sql");
 const VIEWS: &str = include_str!("../../bench/halvard/views.sql");
@@ -101,4 +101,20 @@ fn statements_past_the_limits_are_refused() {
             query
         );
     }
+}
+
+#[test]
+fn a_view_of_format_1_keeps_its_intervals() {
+    let catalog = catalog(SCHEMA);
+    let old = |value: &str| {
+        let query = format!("SELECT ts + {value} AS later FROM readings");
+        plan_view_of_format_1(&catalog, &query, None, Zone::UTC).unwrap().plan
+    };
+    for value in
+        ["interval '1 day 1 day'", "'1 day 1 day'", "'1.999999999999999999 days'::interval"]
+    {
+        assert_eq!(old(value), old("interval '2 days'"), "{value}");
+    }
+    let today = plan_view(&catalog, "SELECT interval '1 day 1 day'", None, Zone::UTC);
+    assert_eq!(today.unwrap_err().code, Code::INVALID_DATETIME);
 }

@@ -197,7 +197,7 @@ impl Connection {
             lists::write_out(&mut query, &lists, hints.len());
             let description = pg_catalog::expand(&mut query, &catalog, &settings)?;
             let zone = settings.zone;
-            let time_zone = (zone != Zone::UTC).then(|| zone.arrow_name());
+            let time_zone = (zone != Zone::UTC).then(|| zone.into());
             let meaning = tidemark_query::Settings { time_zone };
             let plan = engine.prepare(&catalog, query, &hints, &meaning, session)?;
             let description = description.map(|description| (settings, description));

@@ -142,7 +142,7 @@ impl Settings {
     fn set_own(&mut self, name: &str, value: &str) -> Option<String> {
         match name {
             "TimeZone" => {
-                self.zone = Zone::parse_setting(value)?;
+                self.zone = Zone::parse_setting_with_name(value)?;
                 return Some(zone_text(self.zone));
             }
             "read_epoch" if value.is_empty() => self.read_epoch = None,
@@ -233,7 +233,7 @@ pub fn on_or_off(value: bool) -> &'static str {
 
 /// A name that sets the same zone again.
 fn zone_text(zone: Zone) -> String {
-    match zone {
+    match zone.without_name() {
         Zone::UTC => "UTC".into(),
         Zone::Fixed { seconds_east } => {
             format!("UTC{}", Zone::Fixed { seconds_east: -seconds_east }.arrow_name())

@@ -4,7 +4,7 @@ use pgwire::api::Type;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::{Kind, Relation};
 use tidemark_sql::sqlparser::ast::*;
-use tidemark_sql::{column_type, keywords, parse_expr};
+use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
 use super::tables::{TYPES, keyed, oid};
 use super::{Expander, Template, bare, call_of, literal, text_of};
@@ -13,13 +13,25 @@ use crate::postgres::describe;
 use crate::statement::quote;
 
 /// The OIDs of the catalogs that descriptions refer to.
-const CATALOGS: [(&str, u64); 5] = [
+const CATALOGS: [(&str, u64); 14] = [
+    ("pg_attrdef", 2604),
+    ("pg_attribute", 1249),
+    ("pg_authid", 1260),
     ("pg_class", 1259),
     ("pg_constraint", 2606),
+    ("pg_database", 1262),
+    ("pg_extension", 3079),
+    ("pg_index", 2610),
     ("pg_namespace", 2615),
     ("pg_proc", 1255),
+    ("pg_rewrite", 2618),
+    ("pg_statistic_ext", 3381),
+    ("pg_trigger", 2620),
     ("pg_type", 1247),
 ];
+
+/// The OID that a parameter names or spells, or else an error.
+const RELATION_OID: &str = "coalesce(to_regclass($1), CAST(CAST($1 AS text) AS bigint))";
 
 /// Whether an expression makes its query one of the catalog, even if it names none of its tables.
 pub fn needs_catalog(expr: &Expr) -> bool {
@@ -41,6 +53,9 @@ impl Expander<'_> {
                 let sql = self.cast(expr, data_type);
                 if let (Some("to_regtype($1)"), Some(name)) = (sql.as_deref(), text_of(expr)) {
                     type_oid(name).ok_or_else(|| Error::unsupported(format!("type {name}")))?;
+                }
+                if let (Some(RELATION_OID), Some(name)) = (sql.as_deref(), text_of(expr)) {
+                    return Ok(Some(Template::new(self.relation_oid(name)?.to_string(), [])));
                 }
                 sql.map(|sql| Template::new(sql, [&**expr]))
             }
@@ -64,11 +79,12 @@ impl Expander<'_> {
                 Expr::Cast { expr, data_type, .. } => self.cast(expr, data_type),
                 other => call_of(other).map(|(name, _)| format!("{name}($1)")),
             };
-            if let Some(of @ ("regclass" | "regtype")) =
-                function.as_deref().and_then(|it| it.strip_prefix("to_")?.strip_suffix("($1)"))
-            {
-                *expr = self.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
-            }
+            let of = match function.as_deref() {
+                Some("to_regclass($1)" | RELATION_OID) => "regclass",
+                Some("to_regtype($1)") => "regtype",
+                _ => continue,
+            };
+            *expr = self.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
         }
         Ok(())
     }
@@ -79,12 +95,12 @@ impl Expander<'_> {
             matches!(bare(value), Expr::Value(it) if !matches!(it.value, Value::Number(..)));
         Some(match to.to_string().to_lowercase().rsplit('.').next()? {
             "oid" => "CAST($1 AS bigint)".into(),
-            "regclass" if is_name => "to_regclass($1)".into(),
+            "regclass" if is_name => RELATION_OID.into(),
             "regtype" if is_name => "to_regtype($1)".into(),
             "regtype" => "format_type($1, -1)".into(),
             "regclass" => {
-                let own = self.catalog.live().map(|it| (oid(it), shown(&it.name)));
-                texts("$1", own.chain(CATALOGS.map(|(name, oid)| (oid, name.into()))))
+                let names = texts("$1", self.classes().map(|(name, oid)| (oid, shown(&name))));
+                format!("coalesce({names}, CAST($1 AS text))")
             }
             "name" | "regproc" | "\"char\"" => "CAST($1 AS text)".into(),
             _ => return None,
@@ -163,12 +179,43 @@ impl Expander<'_> {
         texts("concat_ws(' ', $1, $2)", columns)
     }
 
+    /// The name and OID of each relation, primary key and catalog.
+    fn classes(&self) -> impl Iterator<Item = (String, u64)> {
+        let relations = self.catalog.live().map(|it| (it.name.clone(), oid(it)));
+        let keys = keyed(self.catalog).map(|(it, _)| (format!("{}_pkey", it.name), oid(it) + 1));
+        relations.chain(keys).chain(CATALOGS.map(|(name, oid)| (name.into(), oid)))
+    }
+
+    /// A constant that is cast to `regclass`.
+    fn relation_oid(&self, text: &str) -> Result<u64> {
+        if let Ok(oid) = text.parse::<u32>() {
+            return Ok(oid.into());
+        }
+        // After a dot, a reserved word is a name too.
+        let prefix =
+            if keywords().any(|it| it.eq_ignore_ascii_case(text)) { "public." } else { "" };
+        let Ok(TableFactor::Table { name, .. }) =
+            parse_table(&format!("{prefix}{text}")).map(|it| it.relation)
+        else {
+            return Err(undefined_table(text));
+        };
+        let parts: Vec<_> = name.0.iter().filter_map(|it| it.as_ident().map(identifier)).collect();
+        let (own, schema) = (parts.last(), parts.iter().rev().nth(1).map(String::as_str));
+        let is_in_path = matches!(schema, None | Some("public" | "pg_catalog"));
+        match self.classes().find(|(name, _)| is_in_path && Some(name) == own) {
+            Some((_, oid)) => Ok(oid),
+            None if schema == Some("system") || self.catalog_table(&name).is_some() => {
+                Err(Error::unsupported(format!("the OID of {text}")))
+            }
+            None => Err(undefined_table(&parts.join("."))),
+        }
+    }
+
     fn to_regclass(&self) -> String {
-        let own = self.catalog.live().flat_map(|relation| {
-            let plain = Some(relation.name.clone()).filter(|name| is_plain(name));
-            plain.into_iter().chain([quote(&relation.name)]).map(|name| (name, oid(relation)))
+        let all = self.classes().flat_map(|(name, oid)| {
+            let plain = Some(name.clone()).filter(|name| is_plain(name));
+            plain.into_iter().chain([quote(&name)]).map(move |name| (name, oid))
         });
-        let all = own.chain(CATALOGS.map(|(name, oid)| (name.into(), oid)));
         let key = "CASE WHEN strpos($1, '\"') = 0 THEN lower($1) ELSE $1 END";
         let key = format!("replace(replace({key}, 'public.', ''), 'pg_catalog.', '')");
         look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")

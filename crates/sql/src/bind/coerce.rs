@@ -121,6 +121,9 @@ impl Binder<'_> {
         context: Context,
     ) -> Result<Expr> {
         let (zone, explicit) = (self.zone, context == Context::Explicit);
+        if let Some(interval) = self.interval_of_format_1(&value, to) {
+            return Ok(interval);
+        }
         let from = match (value.data_type, &value.expr) {
             (None, Expr::Placeholder(parameter)) => {
                 let inferred = match to {

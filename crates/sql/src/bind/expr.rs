@@ -1,6 +1,8 @@
 //! Expressions, by their syntax.
 
 use datafusion::common::ScalarValue;
+use datafusion::common::metadata::FieldMetadata;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::{Case, Exists};
 use datafusion::logical_expr::{Expr, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr as Sql, UnaryOperator, Value};
@@ -25,7 +27,32 @@ impl Binder<'_> {
         if self.for_view && !self.format_1 {
             bound.expr = crate::view::mark_operands(bound.expr)?;
         }
+        if !self.format_1 {
+            bound.expr = self.tell_times_apart(bound.expr)?;
+        }
         Ok(bound)
+    }
+
+    /// To DataFusion a `timestamptz` constant equals the `timestamp` of the same number, so it would
+    /// take two aggregates, keys or CASEs for one. Of such a pair, the later is marked.
+    fn tell_times_apart(&mut self, expr: Expr) -> Result<Expr> {
+        let mut mark = |part| match part {
+            Expr::Literal(ScalarValue::TimestampMicrosecond(time, zone), None) => {
+                let first = *self.constant_times.entry(time).or_insert(zone.is_some());
+                let twin = || FieldMetadata::new([("twin".into(), String::new())].into());
+                let value = ScalarValue::TimestampMicrosecond(time, zone.clone());
+                Ok(Transformed::yes(match self.for_view {
+                    true => crate::marked(value),
+                    false => Expr::Literal(value, (first != zone.is_some()).then(twin)),
+                }))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        let marked = match expr {
+            Expr::Case(_) | Expr::ScalarFunction(_) => expr.map_children(&mut mark),
+            other => mark(other),
+        };
+        Ok(marked.map_err(crate::error)?.data)
     }
 
     pub(super) fn exprs<'s>(
@@ -245,7 +272,8 @@ impl Binder<'_> {
             Named::Second | Named::DayToSecond | Named::HourToSecond => (Day, Second),
             Named::MinuteToSecond => (Minute, Second),
         });
-        if let Some(text) = value.constant_text().filter(|_| value.data_type.is_none()) {
+        let is_read = value.data_type.is_none() && (fields.is_some() || !self.format_1);
+        if let Some(text) = value.constant_text().filter(|_| is_read) {
             let read = parse_interval(text.trim_ascii(), (first, last))?;
             value = Typed::new(lit(ScalarValue::IntervalMonthDayNano(Some(read))), Interval);
         }

@@ -1,15 +1,17 @@
-//! The numerics of format 1, in which every column had one scale.
+//! The numerics of format 1, in which every column had one scale, and its intervals.
 //!
 //! A view of that format has state, and no stored graph. To keep that state its query is bound once
 //! more to the plan that wrote it. Nothing else uses these rules.
 
-use datafusion::logical_expr::Operator;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator, lit};
 use tidemark_base::Result;
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::{Binder, Typed};
 use crate::functions::{Arithmetic, Kernel, Math};
 use crate::types::{MAX_DIGITS, digits, numeric};
+use crate::value::interval_format_1;
 
 const QUOTIENT_SCALE: u8 = 16;
 /// What stood for `numeric` without a scale.
@@ -45,6 +47,12 @@ impl Binder<'_> {
             }
             _ => common,
         }
+    }
+
+    pub(super) fn interval_of_format_1(&self, value: &Typed, to: ColumnType) -> Option<Expr> {
+        let text = value.constant_text().filter(|_| self.format_1 && to == Interval)?;
+        let interval = interval_format_1::parse(text.trim_ascii())?;
+        Some(lit(ScalarValue::IntervalMonthDayNano(Some(interval))))
     }
 
     pub(super) fn long_number_of_format_1(&mut self, text: String) -> Result<Typed> {

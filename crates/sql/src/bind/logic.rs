@@ -17,24 +17,38 @@ use crate::functions::{Arithmetic, Function, Kernel};
 
 /// Beyond so many operands that can fail, one CASE serves them all.
 const MAX_GUARDED: usize = 8;
+/// Each guard repeats the operands before it, so a longer AND has none against overflow.
+const MAX_GUARDED_OVERFLOWS: usize = 32;
 
 impl Binder<'_> {
     /// Joins operands with AND or OR, as a balanced tree.
     pub(super) fn connect(&mut self, op: Operator, operands: Vec<Expr>) -> Result<Typed> {
-        let risky = operands.iter().skip(1).filter(|it| self.can_fail(it)).count();
+        let minds_overflow = op == Operator::Or || operands.len() <= MAX_GUARDED_OVERFLOWS;
+        let overflows = |binder: &Self, operand: &Expr| {
+            minds_overflow
+                && (op == Operator::Or || is_of_one_table(operand))
+                && binder.can_overflow(operand)
+        };
+        // One CASE for a whole AND would hide the keys of joins, which an overflow is not worth.
+        let counts = |it: &&Expr| self.can_fail(it) || op == Operator::Or && overflows(self, it);
+        let risky = operands.iter().skip(1).filter(counts).count();
         if risky > MAX_GUARDED && !self.format_1 && operands.iter().all(is_plain) {
             return self.one_by_one(op, operands);
         }
         let mut guarded: Vec<Expr> = Vec::new();
         for (index, operand) in operands.iter().enumerate() {
             let mut guards = Vec::new();
-            let is_risky = if self.format_1 { divides(operand) } else { self.can_fail(operand) };
+            let is_risky = match self.format_1 {
+                true => divides(operand),
+                false => self.can_fail(operand) || overflows(self, operand),
+            };
             for earlier in operands[..index].iter().filter(|_| is_risky) {
                 if self.guards(earlier, op, operand) {
                     guards.push(self.copy(&Typed::new(earlier.clone(), Boolean))?.expr);
                 }
             }
-            let guards = match guards.iter().skip(1).any(|it| self.can_fail(it)) && !self.format_1 {
+            let fails = |guard: &Expr| self.can_fail(guard) || overflows(self, guard);
+            let guards = match guards.iter().skip(1).any(fails) && !self.format_1 {
                 true => vec![self.one_by_one(op, guards)?.expr],
                 false => guards,
             };
@@ -101,6 +115,30 @@ fn may_be_key(test: &Expr) -> bool {
     test.contains_outer() || left.any_column_refs() && right.any_column_refs() && !is_of_one
 }
 
+/// Whether a node adds, subtracts, multiplies or negates, and no operand of it does.
+pub(super) fn is_innermost_growth(node: &Expr) -> bool {
+    let grows = |node: &Expr| {
+        let op = match (node, Function::of(node).map(|function| function.kernel)) {
+            (Expr::Negative(_), _) | (_, Some(Kernel::Negate)) => return true,
+            (Expr::BinaryExpr(binary), _) => Arithmetic::of(binary.op),
+            (_, Some(Kernel::Arithmetic(op))) => Some(op),
+            _ => None,
+        };
+        op.is_some() && divisor(node).is_none()
+    };
+    grows(node)
+        && match node {
+            Expr::BinaryExpr(binary) => !grows(&binary.left) && !grows(&binary.right),
+            Expr::ScalarFunction(call) => !call.args.iter().any(grows),
+            _ => true,
+        }
+}
+
+fn is_of_one_table(expr: &Expr) -> bool {
+    let tables: HashSet<_> = expr.column_refs().into_iter().map(|it| &it.relation).collect();
+    tables.len() <= 1
+}
+
 fn divisor(node: &Expr) -> Option<&Expr> {
     let (op, divisor) = match (node, Function::of(node).map(|function| function.kernel)) {
         (Expr::BinaryExpr(binary), _) => (Arithmetic::of(binary.op)?, &*binary.right),
@@ -123,6 +161,15 @@ fn divides(expr: &Expr) -> bool {
 }
 
 impl Binder<'_> {
+    /// Whether an expression has arithmetic of integers.
+    fn can_overflow(&self, expr: &Expr) -> bool {
+        let mut can_overflow = false;
+        visit(expr, |node| {
+            can_overflow |= is_innermost_growth(node) && self.overflowing.contains(node)
+        });
+        can_overflow
+    }
+
     /// Whether an expression can fail by anything but an overflow.
     fn can_fail(&self, expr: &Expr) -> bool {
         let varies = |expr: &Expr| expr.any_column_refs() || expr.contains_outer();

@@ -30,6 +30,7 @@ mod series;
 mod sets;
 mod subquery;
 mod sums;
+mod ties;
 mod window;
 
 use std::collections::{BTreeMap, HashSet};
@@ -168,6 +169,7 @@ struct Binder<'a> {
     /// The types that explicit casts have named.
     cast_types: HashSet<ColumnType>,
     zone: Zone,
+    zone_with_name: Zone,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
     /// The enclosing queries, innermost last.
@@ -188,6 +190,10 @@ struct Binder<'a> {
     copied_nodes: usize,
     /// The texts that the statement casts to other types, which can fail.
     parsed_texts: HashSet<Expr>,
+    /// Its innermost sums, differences and products of integers, which can overflow.
+    overflowing: HashSet<Expr>,
+    /// For the number of each constant time, whether the first that had it had a time zone.
+    constant_times: BTreeMap<Option<i64>, bool>,
 }
 
 /// A query's plan and its columns, by position.
@@ -232,7 +238,8 @@ impl<'a> Binder<'a> {
             for_view,
             format_1: false,
             cast_types: HashSet::new(),
-            zone,
+            zone: zone.without_name(),
+            zone_with_name: zone,
             parameters: Vec::new(),
             uses_epoch: false,
             lifted: Vec::new(),
@@ -246,6 +253,8 @@ impl<'a> Binder<'a> {
             relations: 0,
             copied_nodes: 0,
             parsed_texts: HashSet::new(),
+            overflowing: HashSet::new(),
+            constant_times: BTreeMap::new(),
         }
     }
 

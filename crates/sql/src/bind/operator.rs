@@ -22,7 +22,7 @@ impl Binder<'_> {
             (UnaryOperator::Plus, Some(_)) => Ok(operand),
             (UnaryOperator::Plus, _) if operand.data_type.is_none() => self.adopt(operand, Double),
             (UnaryOperator::Minus, Some(data_type)) => {
-                Ok(self.plain_operator(Expr::Negative(Box::new(operand.expr)), data_type))
+                Ok(self.number_operator(Expr::Negative(Box::new(operand.expr)), data_type))
             }
             (UnaryOperator::BitwiseNot, Some(data_type)) if is_integer(data_type) => {
                 let ones = Typed::new(lit(-1i16), SmallInt);
@@ -85,6 +85,15 @@ impl Binder<'_> {
         if self.for_view { folded } else { Typed::new(checked(folded.expr, data_type), data_type) }
     }
 
+    /// The same for numbers, whose overflow AND and OR then guard against.
+    fn number_operator(&mut self, expr: Expr, data_type: ColumnType) -> Typed {
+        let value = self.plain_operator(expr, data_type);
+        if is_integer(data_type) && super::logic::is_innermost_growth(&value.expr) {
+            self.overflowing.insert(value.expr.clone());
+        }
+        value
+    }
+
     /// Gives each operand without a type that of the other.
     fn pair(&mut self, left: Typed, right: Typed) -> Result<(Typed, Typed)> {
         let left = self.adopt(left, right.type_or_text())?;
@@ -110,7 +119,7 @@ impl Binder<'_> {
                 if is_integer(common) || (is_float(common) && op != Operator::Modulo) =>
             {
                 let (left, right) = (self.convert(left, common)?, self.convert(right, common)?);
-                Ok(self.plain_operator(binary_expr(left, op, right), common))
+                Ok(self.number_operator(binary_expr(left, op, right), common))
             }
             _ => Err(missing),
         }

@@ -102,6 +102,6 @@ pub(super) fn inherit_order(
     Ok(())
 }
 
-fn is_ordered(aggregate: &str) -> bool {
+pub(super) fn is_ordered(aggregate: &str) -> bool {
     matches!(aggregate, "string_agg" | "first_value")
 }

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, NullEquality, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
@@ -18,6 +19,7 @@ use super::coerce::wrong_argument;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
 use super::scope::Scope;
+use super::ties::{break_ties, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, projection, refuse};
 use crate::types::{Context, is_number};
 use crate::{error, identifier, ranking};
@@ -29,6 +31,8 @@ pub(super) struct NamedQuery {
     /// How many enclosing queries it can see.
     outer_depth: usize,
     uses: std::cell::Cell<usize>,
+    /// Whether its name is written more than once.
+    is_shared: bool,
 }
 
 impl Binder<'_> {
@@ -40,6 +44,7 @@ impl Binder<'_> {
             (!query.pipe_operators.is_empty(), "a pipe operator"),
         ])?;
         let visible = self.named_queries.len();
+        let mentions = query.with.as_ref().map(|_| mentions(query)).unwrap_or_default();
         for syntax in query.with.iter().flat_map(|with| &with.cte_tables) {
             let name = identifier(&syntax.alias.name);
             if self.named_queries[visible..].iter().any(|other| other.name == name) {
@@ -50,6 +55,7 @@ impl Binder<'_> {
             self.count_relations(1)?;
             let (syntax, outer_depth) = (syntax.clone(), self.outer.len());
             self.named_queries.push(Rc::new(NamedQuery {
+                is_shared: mentions.get(&name).is_some_and(|&count| count > 1),
                 name,
                 syntax,
                 outer_depth,
@@ -77,6 +83,9 @@ impl Binder<'_> {
             named.uses.replace(1) > 0 && is_volatile(&rows.plan),
             "random() in a WITH query that is used twice",
         )])?;
+        if named.is_shared && !self.format_1 {
+            rows.plan = break_ties(rows.plan)?;
+        }
         rows.rename(&named.syntax.alias)?;
         Ok(Some(rows))
     }
@@ -361,5 +370,10 @@ fn changes_data(body: &SetExpr) -> bool {
 }
 
 fn is_volatile(plan: &LogicalPlan) -> bool {
-    plan.expressions().iter().any(Expr::is_volatile) || plan.inputs().into_iter().any(is_volatile)
+    let mut is_volatile = false;
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        is_volatile |= node.expressions().iter().any(Expr::is_volatile);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    is_volatile
 }

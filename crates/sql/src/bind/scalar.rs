@@ -246,7 +246,11 @@ impl Binder<'_> {
             return Ok(Some(Typed::new(null_of(Text), Text)));
         };
         check_template(text, is_time)?;
-        let zone = if value.data_type == Some(TimestampTz) { self.zone } else { Zone::UTC };
+        let zone = match value.data_type {
+            Some(TimestampTz) if text.to_ascii_uppercase().contains("TZ") => self.zone_with_name,
+            Some(TimestampTz) => self.zone,
+            _ => Zone::UTC,
+        };
         Ok(Some(Typed::call(Kernel::ToChar(zone), [vec![value.expr], template].concat(), Text)))
     }
 

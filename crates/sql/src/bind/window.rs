@@ -16,10 +16,13 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::aggregate::distinct_key;
 use super::call::{Call, no_function};
+use super::expr::choose;
 use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
 use super::{Binder, Typed, refuse};
+use crate::types::is_text;
 use crate::types::{Context, is_float, is_integer, is_number};
+use crate::wide::may_be_wide;
 use crate::{error, identifier, ranking};
 
 const WINDOWING_ERROR: Code = Code(*b"42P20");
@@ -123,11 +126,16 @@ impl Binder<'_> {
                 if let Some(offset) = rest.first() {
                     args.insert(1, self.window_count(offset)?);
                 }
-                call(
-                    if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() },
-                    args,
-                    returns,
-                )
+                let function =
+                    if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() };
+                if !self.for_view && is_text(returns) && args.get(2).is_some_and(may_be_wide) {
+                    // DataFusion would repeat the default for each row, and reserve nothing.
+                    let default = args.remove(2);
+                    let found = call(function.clone(), vec![lit(true), args[1].clone()], Boolean);
+                    let results = vec![default, call(function, args, returns).expr];
+                    return Ok(choose(vec![found.expr.is_null()], results, returns));
+                }
+                call(function, args, returns)
             }
             _ => return Err(no_function(name, &args)),
         })

@@ -158,10 +158,15 @@ fn bucket_starts(
     for (row, (start, &time)) in starts.iter_mut().zip(times.values()).enumerate() {
         if !last.1.contains(&time) && times.is_valid(row) {
             last = bucket(time)?;
+            in_range(last.0)?;
         }
         *start = last.0;
     }
     Ok(finish_as(PrimitiveArray::<Micros>::new(starts.into(), times.nulls().cloned()), returns))
+}
+
+fn in_range(time_us: i64) -> Result<i64> {
+    Some(time_us).filter(|time| MICROS.contains(time)).ok_or_else(timestamp_out_of_range)
 }
 
 fn with_start(bucket: Range<i64>) -> (i64, Range<i64>) {
@@ -199,7 +204,8 @@ pub(super) fn date_bin(args: &Args, returns: ColumnType) -> Result<ArrayRef> {
             bin(time, width_us, origin).map(with_start)
         });
     }
-    let starts = args.zip3(|stride, time, origin| Ok(bin(time, stride_us(stride)?, origin)?.start));
+    let starts =
+        args.zip3(|stride, time, origin| in_range(bin(time, stride_us(stride)?, origin)?.start));
     Ok(finish_as::<Micros>(starts?, returns))
 }
 

@@ -10,7 +10,7 @@ use super::time::{MICROS_PER_DAY, put_clock};
 use super::{excerpt, invalid_syntax};
 use crate::functions::Unit;
 
-const DAYS_PER_MONTH: i64 = 30;
+pub(super) const DAYS_PER_MONTH: i64 = 30;
 
 /// The first and last of the fields that a type names, as in `interval day to minute`.
 pub type Fields = (Unit, Unit);

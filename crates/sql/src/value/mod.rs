@@ -6,6 +6,7 @@
 mod abbreviation;
 mod array;
 mod interval;
+pub(crate) mod interval_format_1;
 mod numeric;
 mod read;
 mod time;

@@ -8,6 +8,7 @@ use tidemark_base::{Code, Error, Result};
 use super::{MICROS_PER_SECOND, excerpt, timestamp_out_of_range};
 
 const MAX_OFFSET_SECONDS: i32 = 16 * 3600;
+const MAX_NAME_BYTES: usize = 11;
 /// The start of 2100, where the tables of named zones end.
 const TABLE_END_SECONDS: i64 = 4_102_444_800;
 /// The calendar repeats, weekdays included, after 400 years.
@@ -18,8 +19,15 @@ const MODEL_YEARS: std::ops::RangeInclusive<i32> = 2088..=2098;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Zone {
-    Fixed { seconds_east: i32 },
+    Fixed {
+        seconds_east: i32,
+    },
     Named(Tz),
+    /// A fixed offset that a setting has given a name, as `GMT-02:00` does. Zeros pad the name.
+    Posix {
+        seconds_east: i32,
+        name: [u8; MAX_NAME_BYTES],
+    },
 }
 
 impl Zone {
@@ -75,11 +83,39 @@ impl Zone {
         })
     }
 
+    /// Like [`Self::parse_setting`], but it keeps what the text calls a fixed offset.
+    pub fn parse_setting_with_name(text: &str) -> Option<Self> {
+        let zone = Self::parse_setting(text)?;
+        let Self::Fixed { seconds_east } = zone else { return Some(zone) };
+        let letters = text.split(|c: char| !c.is_ascii_alphabetic()).next()?.to_uppercase();
+        let name = match letters.as_str() {
+            "" if zone == Self::UTC && !text.contains(':') => "+00",
+            "" if !text.contains(':') => return Some(zone),
+            "UTC" | "ETC" | "Z" if zone == Self::UTC => return Some(zone),
+            name => name,
+        };
+        Self::posix(name, seconds_east)
+    }
+
+    fn posix(text: &str, seconds_east: i32) -> Option<Self> {
+        let mut name = [0; MAX_NAME_BYTES];
+        name.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
+        Some(Self::Posix { seconds_east, name })
+    }
+
+    /// The zone less a name that a setting gave it. Only `to_char` shows that name.
+    pub fn without_name(self) -> Self {
+        match self {
+            Self::Posix { seconds_east, .. } => Self::Fixed { seconds_east },
+            other => other,
+        }
+    }
+
     /// The zone as Arrow spells it.
     pub fn arrow_name(self) -> String {
         match self {
             Self::Named(tz) => tz.name().into(),
-            Self::Fixed { seconds_east } => {
+            Self::Fixed { seconds_east } | Self::Posix { seconds_east, .. } => {
                 let (sign, minutes) =
                     (if seconds_east < 0 { '-' } else { '+' }, seconds_east.abs() / 60);
                 format!("{sign}{:02}:{:02}", minutes / 60, minutes % 60)
@@ -87,8 +123,12 @@ impl Zone {
         }
     }
 
-    /// Reads what [`Self::arrow_name`] gives.
+    /// Reads a zone's own `String`, or what [`Self::arrow_name`] gives.
     pub fn parse(name: &str) -> Result<Self> {
+        if let Some((own, offset)) = name.strip_prefix('<').and_then(|rest| rest.split_once('>')) {
+            let posix = Self::parse_offset(offset).and_then(|east| Self::posix(own, east));
+            return posix.ok_or_else(|| Self::unknown(name));
+        }
         let fixed = Self::parse_offset(name).map(|seconds_east| Self::Fixed { seconds_east });
         fixed.or_else(|| Self::named(name)).ok_or_else(|| Self::unknown(name))
     }
@@ -112,7 +152,7 @@ impl Zone {
     /// Seconds east of Greenwich at an instant.
     pub fn offset_at(self, unix_seconds: i64) -> i32 {
         match self {
-            Self::Fixed { seconds_east } => seconds_east,
+            Self::Fixed { seconds_east } | Self::Posix { seconds_east, .. } => seconds_east,
             Self::Named(tz) => within_tables(unix_seconds)
                 .map_or(0, |instant| tz.offset_from_utc_datetime(&instant).fix().local_minus_utc()),
         }
@@ -122,6 +162,7 @@ impl Zone {
     pub(crate) fn abbreviation_at(self, unix_seconds: i64) -> String {
         match (self, within_tables(unix_seconds)) {
             (Self::Named(tz), Some(instant)) => tz.offset_from_utc_datetime(&instant).to_string(),
+            (Self::Posix { name, .. }, _) => String::from_utf8_lossy(&name).replace('\0', ""),
             (Self::UTC, _) => "UTC".into(),
             _ => self.arrow_name().trim_end_matches(":00").into(),
         }
@@ -166,6 +207,9 @@ impl TryFrom<String> for Zone {
 
 impl From<Zone> for String {
     fn from(zone: Zone) -> Self {
-        zone.arrow_name()
+        match zone {
+            Zone::Posix { .. } => format!("<{}>{}", zone.abbreviation_at(0), zone.arrow_name()),
+            _ => zone.arrow_name(),
+        }
     }
 }
