@@ -25,29 +25,39 @@ TOLERANCE = 1e-9
 
 
 class Load:
-    """Each write is due at a fixed time, and is late by that clock however long the last took."""
+    """Each write is due at a fixed time, and is late by that clock however long the last took.
+
+    All rows are made before the clock starts. Making them takes most of the one core that Python's
+    threads share, so producers that made their own would fall behind whatever the server did.
+    """
 
     def __init__(
         self, nodes: cluster.Cluster, workload: Workload, options: argparse.Namespace
     ) -> None:
-        self.nodes, self.workload, self.generator = nodes, workload, workload.rows(options.seed)
+        self.nodes, self.workload, generator = nodes, workload, workload.rows(options.seed)
         self.rows_per_write = max(1, options.rate // (EDGES * WRITES_PER_S))
         self.writes_per_edge = options.seconds * WRITES_PER_S
+
+        def make(edge: int, number: int) -> pa.Table:
+            since, due = due_after_s(edge, number - 1), due_after_s(edge, number)
+            return generator.write(edge, number, self.rows_per_write, since, due)
+
+        numbers = range(self.writes_per_edge)
+        self.made = [[make(edge, number) for number in numbers] for edge in range(EDGES)]
         self.start = time.time() + 2
         self.end = self.start + options.seconds
         self.sent: list[pa.Table] = []
         self.changes: list[str] = []
 
     def due(self, edge: int, number: int) -> float:
-        return self.start + (number + edge / EDGES) / WRITES_PER_S
+        return self.start + due_after_s(edge, number)
 
     def write(self, edge: int) -> float:
         """Returns how late the latest write was saved."""
         worst_s = 0.0
         with self.nodes.cursor(edge) as cursor:
-            for number in range(self.writes_per_edge):
-                since, due = self.due(edge, number - 1), self.due(edge, number)
-                rows = self.generator.write(edge, number, self.rows_per_write, since, due)
+            for number, made in enumerate(self.made[edge]):
+                rows, due = later_by(made, self.start), self.due(edge, number)
                 sleep_until(due)
                 cursor.execute(f"SET write_id = '{edge_name(edge)}:{number}'")
                 cursor.adbc_ingest(self.workload.stream, rows, mode="append")
@@ -82,6 +92,18 @@ class Load:
                 # A read that hangs counts once for each tick that it took.
                 ages += [now - oldest] * max(1, int((now - tick) / READ_EVERY_S))
         return ages
+
+
+def due_after_s(edge: int, number: int) -> float:
+    return (number + edge / EDGES) / WRITES_PER_S
+
+
+def later_by(rows: pa.Table, seconds: float) -> pa.Table:
+    for index, field in enumerate(rows.schema):
+        if pa.types.is_timestamp(field.type):
+            micros = rows[index].cast(pa.int64()).to_numpy() + int(seconds * 1e6)
+            rows = rows.set_column(index, field, pa.array(micros, field.type))
+    return rows
 
 
 def sleep_until(unix_s: float) -> None:
