@@ -2,7 +2,8 @@
 //!
 //! Arguments are `name=value`: `rate`, `epochs`, `partitions`, `readers`, `producers`, `writes` (a
 //! second, of each producer), `mixed=1`, `views` (parts of their names, with commas between), and
-//! `rereads`, which times only the readers' work, that many times over one epoch's rows.
+//! `rereads`, which times only the readers' work, that many times over one epoch's rows. It ends with
+//! the last epoch's largest arrangements, and its costliest views.
 
 #![allow(dead_code, reason = "the tests' engine has more than a profile needs")]
 
@@ -20,6 +21,7 @@ use fastrand::Rng;
 use itertools::Itertools;
 use tidemark_base::Timestamp;
 use tidemark_catalog::{Op, UTC};
+use tidemark_dataflow::Context;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -74,14 +76,22 @@ fn main() {
         let costs = &engine.costs;
         let total = costs.readers + costs.stages.iter().sum::<Duration>() + costs.finish;
         println!(
-            "epoch {epoch}: {total:.2?} = readers {:.2?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} KiB; critical path {:.0?}",
+            "epoch {epoch}: {total:.2?} = readers {:.2?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} entries, {} KiB; critical path {:.0?}",
             costs.readers,
             costs.stages,
             costs.finish,
             costs.parcel_bytes.iter().sum::<usize>() >> 10,
+            costs.changes.values().map(|it| it.0).sum::<usize>(),
             costs.change_bytes >> 10,
             costs.critical_path,
         );
+    }
+    let graph = engine.planner.explain_cohorts(&engine.catalog).unwrap();
+    let changes = engine.costs.changes.iter().sorted_by_key(|(_, size)| size.0).rev();
+    for (id, (entries, bytes)) in changes.take(32) {
+        let vertex = (id.0 as u32 / u32::from(Context::ARRANGEMENTS)).checked_sub(1);
+        let line = vertex.and_then(|vertex| graph.lines().nth(vertex as usize));
+        println!("{entries:>8} entries {:>6} KiB {:.100}", bytes >> 10, line.unwrap_or_default());
     }
     let mut views: Vec<_> = engine.costs.views.iter().map(|(&id, &cpu)| (cpu, id)).collect();
     views.sort();

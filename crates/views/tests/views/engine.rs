@@ -69,6 +69,8 @@ pub struct Costs {
     /// What each stage was sent.
     pub parcel_bytes: Vec<usize>,
     pub change_bytes: usize,
+    /// The entries and bytes that were staged for each arrangement.
+    pub changes: BTreeMap<ArrangementId, (usize, usize)>,
     pub views: BTreeMap<RelationId, Duration>,
 }
 
@@ -316,6 +318,10 @@ impl Engine {
     fn apply(&mut self, partition: usize, outcome: Outcome) {
         self.rejected.extend(outcome.rejected);
         self.costs.change_bytes += outcome.changes.encoded_bytes();
+        for (&id, run) in &outcome.changes.runs {
+            let (entries, bytes) = self.costs.changes.entry(id).or_default();
+            (*entries, *bytes) = (*entries + run.len(), *bytes + run.encoded_bytes());
+        }
         Arc::make_mut(&mut self.partitions[partition].1).apply(&outcome.changes);
         for (view, error) in outcome.errors {
             if self.errors.get(&view).is_none_or(|known| known.code != SUSPENDED) {
