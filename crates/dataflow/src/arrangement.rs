@@ -2,13 +2,14 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
 
-use crate::byte_rows::ByteRows;
+use crate::byte_rows::{ByteRows, append};
 use crate::correct::Corrections;
 use crate::order::Order;
 
@@ -234,6 +235,20 @@ impl Arrangement<'_> {
         self.state.get_many(self.id, &keys, &mut |index, value| found(missing[index], value))
     }
 
+    /// Copies the values of ascending `keys`, so that they can be taken in order.
+    pub(crate) fn values_of(&self, keys: &[&[u8]]) -> Result<Values> {
+        let mut values = Values { bytes: Vec::new(), places: vec![None; keys.len()] };
+        self.get_many(keys, |index, value| {
+            let start = values.bytes.len();
+            if start == 0 {
+                values.bytes.reserve((keys.len() * (value.len() + 8)).min(CHUNK_BYTES));
+            }
+            append(&mut values.bytes, value);
+            values.places[index] = Some(start..values.bytes.len());
+        })?;
+        Ok(values)
+    }
+
     /// Scans what was there before this epoch.
     pub fn scan_committed(&self, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
         self.state.scan(self.id, ranges, visit)
@@ -260,6 +275,19 @@ impl Arrangement<'_> {
             scan.advance_to(ranges.len());
         }
         Ok(())
+    }
+}
+
+/// What is stored under each of some keys.
+pub(crate) struct Values {
+    bytes: Vec<u8>,
+    places: Vec<Option<Range<usize>>>,
+}
+
+impl Values {
+    #[inline]
+    pub fn get(&self, index: usize) -> Option<&[u8]> {
+        Some(&self.bytes[self.places[index].clone()?])
     }
 }
 

@@ -13,6 +13,9 @@ use crate::codec::{malformed, put_bytes, put_varint, take_bytes, take_varint};
 const FULL_PARCEL_BYTES: usize = 1 << 20;
 const LARGE_PARCEL_BYTES: usize = FULL_PARCEL_BYTES / 8;
 
+/// Few letters are smaller, so a list with room for letters of this size is seldom copied to grow.
+const SMALL_LETTER_BYTES: usize = 24;
+
 const NO_TASK: usize = usize::MAX;
 
 /// A sending task, and which of its kinds of letter this is.
@@ -240,8 +243,9 @@ impl Letters {
 
     /// Each letter's key and value.
     pub fn open(&self) -> Result<Vec<(&[u8], &[u8])>> {
-        let mut letters =
-            Vec::with_capacity(self.0.iter().map(|(_, s)| s.len()).sum::<usize>() / 64);
+        let mut letters = Vec::with_capacity(
+            self.0.iter().map(|(_, s)| s.len()).sum::<usize>() / SMALL_LETTER_BYTES,
+        );
         for (_, section) in &self.0 {
             let mut rest = &section[..];
             while !rest.is_empty() {

@@ -5,7 +5,7 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use tidemark_base::Result;
 
-use crate::aggregate::{Groups, groups};
+use crate::aggregate::{Groups, Interest, Schema, groups};
 use crate::frame::{ExprId, Frame, Program, keep_least, take_columns};
 use crate::meter::Meter;
 use crate::{Batch, Errors, position_of};
@@ -84,6 +84,18 @@ impl Mapper {
         self.project(&columns, weights, &wanted, errors, meter)
     }
 
+    /// Adds all that [`Self::map_groups`] looks at.
+    pub fn declare(&self, wanted: &[usize], schema: &Schema, interest: &mut Interest) {
+        let wanted: Vec<ExprId> = wanted.iter().map(|&column| self.columns[column]).collect();
+        interest.add(schema, &self.reads_whole(&wanted), &self.signs);
+        interest.add_errors(schema, &self.reads);
+    }
+
+    /// The input's columns of which more matters than the sign.
+    fn reads_whole(&self, wanted: &[ExprId]) -> Vec<usize> {
+        self.program.reads(&[&self.other_filter[..], wanted].concat())
+    }
+
     /// As [`Self::map_rows`] over groups, leaving out those whose wanted columns stay as they were.
     pub fn map_groups(
         &self,
@@ -95,8 +107,7 @@ impl Mapper {
         let wanted: Vec<ExprId> = wanted.iter().map(|&column| self.columns[column]).collect();
         let reads = self.program.reads(&wanted);
         input.raise(&self.reads, errors)?;
-        let whole = self.program.reads(&[&self.other_filter[..], &wanted].concat());
-        let mut versions = input.rows_that_differ(&whole, &self.signs);
+        let mut versions = input.rows_that_differ(&self.reads_whole(&wanted), &self.signs);
         if !self.filter.is_empty() {
             let columns = input.columns(&self.program.reads(&self.filter), &versions)?;
             let frame = Frame::new(&self.program, &columns, versions.len()).metered(meter);

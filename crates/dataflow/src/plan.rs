@@ -18,7 +18,7 @@ use crate::read::{Read, Store, Stored};
 use crate::retention::Sweep;
 use crate::schedule::Schedule;
 use crate::table::Table;
-use crate::task::{READERS, Task, TaskId, Work};
+use crate::task::{READERS, Task, TaskId, Work, narrow_merges};
 use crate::{Context, Expiry, Graph, Limits, RowLayout, VertexId, Witness};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
@@ -104,6 +104,7 @@ impl Plan {
         plan.cohorts.extend(cohorts.iter().map(|graph| graph.cohort));
         Lowering::run(&mut plan, catalog, cohorts)?;
         unplanned.iter().for_each(|(&cohort, error)| plan.add_unplanned(catalog, cohort, error));
+        narrow_merges(&mut plan.tasks);
         plan.index();
         plan.index_gates(catalog);
         Ok(plan)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use tidemark_base::{ArrangementId, CohortId, RelationId, Result};
 
-use crate::aggregate::{Combine, Gathered, Groups, Layout, Merge, Rollups};
+use crate::aggregate::{Combine, Gathered, Groups, Interest, Layout, Merge, Rollups};
 use crate::import::Import;
 use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
@@ -103,6 +103,38 @@ pub(crate) enum Work {
         rollups: Arc<Rollups>,
         member: usize,
     },
+}
+
+impl Work {
+    /// The map that this applies to its input, and the columns that it needs of the result.
+    pub fn mapping(&self) -> Option<(&Mapper, Vec<usize>)> {
+        match self {
+            Self::Map(mapper) => Some((mapper, mapper.all_columns())),
+            Self::View { stored, is_imported, .. } => {
+                let mapper = &stored.mapper;
+                let all = is_imported.then(|| mapper.all_columns());
+                Some((mapper, all.unwrap_or_else(|| mapper.computed_columns())))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Tells each merge who takes its flow, and what they see of it.
+pub(crate) fn narrow_merges(tasks: &mut [Task]) {
+    for id in 0..tasks.len() {
+        let (earlier, later) = tasks.split_at_mut(id + 1);
+        let Work::Merge(merge) = &mut earlier[id].work else { continue };
+        let (mut interest, mut sees_all) = (Interest::default(), false);
+        for (follower, task) in (id + 1..).zip(later).filter(|(_, it)| it.inputs.contains(&id)) {
+            merge.followers.push(follower);
+            match task.work.mapping() {
+                Some((mapper, wanted)) => mapper.declare(&wanted, &merge.schema, &mut interest),
+                None => sees_all |= !matches!(task.work, Work::Probe(_)),
+            }
+        }
+        merge.interest = (!sees_all).then_some(interest);
+    }
 }
 
 /// What a task hands to later ones in the same partition.

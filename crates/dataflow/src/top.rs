@@ -81,19 +81,15 @@ impl Ranking {
         let keys: Vec<&[u8]> = offers.groups().map(|equal| letters[equal[0] as usize].0).collect();
         let row_bytes = letters.first().map_or(0, |(key, entry)| key.len() + entry.len());
         let room = |rows: usize| ByteRows::with_capacity(rows, rows * row_bytes);
-        let (mut stored, mut places) = (room(keys.len()), vec![None; keys.len()]);
-        arrangement.get_many(&keys, |group, value| {
-            places[group] = Some(stored.len() as u32);
-            stored.push(value);
-        })?;
-        let mut edits = RunBuilder::with_capacity(keys.len() * row_bytes);
+        let stored = arrangement.values_of(&keys)?;
+        let mut edits = RunBuilder::with_capacity(keys.len() * (row_bytes + 4));
         let (mut changes, mut weights) =
             (Entries(room(2 * keys.len())), Vec::with_capacity(2 * keys.len()));
         // Each entry, with whether it is new. An old one goes first, so a tie changes nothing.
         let mut entries: Vec<(&[u8], bool)> = Vec::new();
         for (group, key) in keys.iter().enumerate() {
             entries.clear();
-            let mut old = places[group].map_or(&[][..], |place| stored.get(place as usize));
+            let mut old = stored.get(group).unwrap_or_default();
             while !old.is_empty() {
                 entries.push((codec::take_bytes(&mut old)?, false));
             }

@@ -229,6 +229,13 @@ impl Tasks<'_> {
         Some(Untaken { overlay, gate: &self.step.plan.gates[id], header })
     }
 
+    /// Whether any of some tasks, which have yet to have their turn, has a backlog.
+    fn is_any_behind(&self, tasks: &[TaskId]) -> bool {
+        let shared = self.shared.lock();
+        let mut gates = tasks.iter().filter_map(|&task| self.step.plan.gates.before(task));
+        gates.any(|gate| shared.ledger.headers.contains_key(&gate))
+    }
+
     fn letters(&self, task: TaskId, port: usize) -> Letters {
         self.shared.lock().inbox.take(Address::new(task, port))
     }
@@ -270,19 +277,8 @@ impl Turn<'_, '_> {
             }
             (Work::Import(_), Some(input)) => input.rows().clone().narrowed(types.len()),
             (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
-            (Work::Map(mapper), Some(input)) => input.map(
-                mapper,
-                &mapper.all_columns(),
-                &mut context.errors,
-                Some(context.meter),
-            )?,
-            (Work::View { stored, is_imported, .. }, Some(input)) => {
-                let wanted = if *is_imported {
-                    stored.mapper.all_columns()
-                } else {
-                    stored.mapper.computed_columns()
-                };
-                input.map(&stored.mapper, &wanted, &mut context.errors, Some(context.meter))?
+            (_, Some(input)) if let Some((mapper, wanted)) = work.mapping() => {
+                input.map(mapper, &wanted, &mut context.errors, Some(context.meter))?
             }
             (Work::Union, _) => Batch::concat(
                 types,
@@ -346,7 +342,9 @@ impl Turn<'_, '_> {
                 let gather = || Ok(Flow::Gathered(Box::new(Gathered::new(layout, &letters)?)));
                 return (is_new || !letters.is_empty()).then(gather).transpose();
             }
-            (Work::Merge(merge), Some(Flow::Gathered(family))) => merge.run(context, family)?,
+            (Work::Merge(merge), Some(Flow::Gathered(family))) => {
+                merge.run(context, family, self.tasks.is_any_behind(&merge.followers))?
+            }
             (Work::Reprobe(rollups), Some(changes)) => {
                 return rollups
                     .reprobe(context, changes.rows(), self.id, self.outbox)

@@ -103,10 +103,16 @@ impl Finisher {
 
     /// Whether some group's result could be out of its type's range.
     pub fn may_overflow(&self, states: &States) -> bool {
-        match self.function {
-            Function::Count | Function::Min | Function::Max => false,
-            _ => self.output != DataType::Float64 || states.has_rare(),
-        }
+        self.is_narrow() || self.adds_up() && states.has_rare()
+    }
+
+    /// The same for groups that have no rare parts.
+    pub fn is_narrow(&self) -> bool {
+        self.adds_up() && self.output != DataType::Float64
+    }
+
+    fn adds_up(&self) -> bool {
+        !matches!(self.function, Function::Count | Function::Min | Function::Max)
     }
 
     /// The results of these groups.

@@ -10,9 +10,13 @@ use tidemark_base::Result;
 use tidemark_state::RunBuilder;
 
 use super::call::Finisher;
+use super::interest::Interest;
 use super::layout::{Layout, Mapping, Slot};
 use super::states::States;
 use crate::{Arrangement, ByteRows, Context, Errors, codec, take_rows};
+
+/// The share of this many first groups that is kept says how much room the others need.
+const SAMPLE_GROUPS: usize = 128;
 
 /// The stored rows of an aggregate or a rollup: `keys -> accumulators`.
 #[derive(Debug)]
@@ -25,7 +29,10 @@ pub(crate) struct Schema {
 
 impl Schema {
     /// The calls among these columns.
-    fn calls_in<'a>(&'a self, columns: &'a [usize]) -> impl Iterator<Item = &'a Finisher> {
+    pub(super) fn calls_in<'a>(
+        &'a self,
+        columns: &'a [usize],
+    ) -> impl Iterator<Item = &'a Finisher> {
         columns
             .iter()
             .filter_map(|column| Some(&self.calls[column.checked_sub(self.key_types.len())?]))
@@ -41,22 +48,30 @@ impl Schema {
     }
 }
 
-/// The groups that an epoch touches in one partition. Group `g` has two *versions*: `2g` is what it
+/// Groups that an epoch touches in one partition. Group `g` has two *versions*: `2g` is what it
 /// was, and `2g + 1` what it becomes.
 pub(crate) struct Groups {
     pub schema: Arc<Schema>,
     /// Ascending.
     pub keys: ByteRows,
     pub versions: States,
-    /// What this epoch added to each group, if a rollup needs it.
-    pub added: Option<Added>,
-    /// What the groups that lost an extreme to a correction were.
-    pub mended: Option<Added>,
+    /// Present if a rollup needs them.
+    pub facts: Option<Facts>,
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
     key_columns: OnceLock<Vec<ArrayRef>>,
     /// Whether each group is past its retention, if any can be.
     frozen: Option<BooleanBuffer>,
+}
+
+/// What an epoch did to the groups below a rollup.
+pub(crate) struct Facts {
+    /// Those of all that it touched, ascending.
+    pub keys: ByteRows,
+    pub key_columns: Vec<ArrayRef>,
+    pub added: Added,
+    /// What the groups that lost an extreme to a correction were.
+    pub mended: Option<Added>,
 }
 
 /// The partial results that an epoch added to some groups.
@@ -89,8 +104,7 @@ impl Groups {
             schema,
             keys,
             versions,
-            added: None,
-            mended: None,
+            facts: None,
             exists,
             key_columns: OnceLock::new(),
             frozen: None,
@@ -107,19 +121,22 @@ impl Groups {
         Ok(Self { keys, ..groups })
     }
 
-    /// Reads the groups with these ascending keys. Both versions start as the stored one.
-    pub fn load(context: &mut Context, schema: &Arc<Schema>, mut keys: ByteRows) -> Result<Self> {
+    /// An aggregate without keys has its one group from the start.
+    fn add_only_key(context: &Context, schema: &Schema, keys: &mut ByteRows) {
         let is_filling = context.previous_now().is_none();
         if schema.key_types.is_empty() && keys.is_empty() && is_filling && context.owns(&[]) {
             keys.push(&[]);
         }
+    }
+
+    /// Reads the groups with these ascending keys. Both versions start as the stored one.
+    pub fn load(context: &mut Context, schema: &Arc<Schema>, mut keys: ByteRows) -> Result<Self> {
+        Self::add_only_key(context, schema, &mut keys);
         let (mut groups, mut outcome) = (Self::empty(schema, keys.len()), Ok(()));
-        context.arrangement(0).get_many(&keys.slices(), |group, mut value| {
-            if let Err(error) = groups.versions.add_encoded(old(group), &mut value) {
+        context.arrangement(0).get_many(&keys.slices(), |group, value| {
+            if let Err(error) = groups.start_as(group, value) {
                 outcome = Err(error);
             }
-            groups.versions.copy(old(group), new(group));
-            groups.exists[old(group)] = groups.is_row(old(group));
         })?;
         let mut groups = outcome.map(|()| Self { keys, ..groups })?;
         if let Some(expiry) = context.expiry {
@@ -133,27 +150,102 @@ impl Groups {
         self.schema.key_types.is_empty() || self.versions.has_rows(version)
     }
 
-    /// Writes the new versions that differ from the old.
-    pub fn save(&mut self, arrangement: &mut Arrangement) {
-        let mut edits =
-            RunBuilder::with_capacity(self.keys.len() * (self.versions.group_bytes() * 2 / 3 + 8));
-        for (group, key) in self.keys.iter().enumerate() {
-            let (old, new) = (old(group), new(group));
-            if self.frozen.as_ref().is_some_and(|frozen| frozen.value(group)) {
-                self.versions.copy(old, new);
-                (self.exists[old], self.exists[new]) = (false, false);
+    /// Adds partial results to the stored groups with these ascending keys. Each is read, changed and
+    /// written while it is in cache, and is returned only if `interest` may see its change.
+    pub fn update(
+        context: &mut Context,
+        (schema, interest): (&Arc<Schema>, Option<&Interest>),
+        keys: &mut ByteRows,
+        added: &Added,
+    ) -> Result<Self> {
+        Self::add_only_key(context, schema, keys);
+        let mut groups = Self::empty(schema, 0);
+        let frozen = context.expiry.map(|expiry| {
+            let types = &schema.key_types[..=expiry.column];
+            expiry.expired(&codec::decode_keys(types, &mut keys.slices())?[expiry.column])
+        });
+        let (frozen, mut arrangement) = (frozen.transpose()?, context.arrangement(0));
+        let stored = arrangement.values_of(&keys.slices())?;
+        let (mut edits, mut targets) =
+            (groups.run_for(keys.len()), added.targets.iter().peekable());
+        for (index, key) in keys.iter().enumerate() {
+            let own = std::iter::from_fn(|| targets.next_if(|target| target.1 as usize == index));
+            if frozen.as_ref().is_some_and(|frozen| frozen.value(index)) {
+                own.for_each(drop);
                 continue;
             }
-            self.exists[new] = self.is_row(new);
-            if self.exists[old] == self.exists[new] && self.versions.are_equal(old, new) {
-                continue;
+            let group = groups.keys.len();
+            groups.versions.resize(2 * group + 2);
+            groups.exists.extend([false; 2]);
+            if let Some(value) = stored.get(index) {
+                groups.start_as(group, value)?;
             }
-            if self.exists[new] || self.versions.has_errors(new) {
-                edits.put_with(key, |value| self.versions.encode(new, value));
+            for &(from, _) in own {
+                groups.versions.merge(new(group), &added.states, from as usize, &added.mapping, 1);
+            }
+            if groups.write(group, key, &mut edits) && groups.may_show(group, interest) {
+                groups.keys.push(key);
             } else {
-                edits.delete(key);
+                groups.versions.resize(2 * group);
+                groups.exists.truncate(2 * group);
+            }
+            if index + 1 == SAMPLE_GROUPS {
+                let kept = groups.keys.len() + groups.keys.len() / 8;
+                groups.versions.reserve(2 * keys.len() * kept.min(SAMPLE_GROUPS) / SAMPLE_GROUPS);
             }
         }
+        arrangement.write_run(edits);
+        Ok(groups)
+    }
+
+    /// Makes both versions of an empty group the stored one.
+    #[inline]
+    fn start_as(&mut self, group: usize, mut stored: &[u8]) -> Result<()> {
+        self.versions.add_encoded(old(group), &mut stored)?;
+        self.versions.copy(old(group), new(group));
+        self.exists[old(group)] = self.is_row(old(group));
+        Ok(())
+    }
+
+    #[inline]
+    fn may_show(&self, group: usize, interest: Option<&Interest>) -> bool {
+        let versions = [old(group), new(group)];
+        versions.iter().any(|&it| !self.exists[it] || self.versions.rare_of(it).is_some())
+            || interest.is_none_or(|interest| interest.sees_change(&self.versions, group))
+    }
+
+    fn run_for(&self, groups: usize) -> RunBuilder {
+        RunBuilder::with_capacity(groups * (self.versions.group_bytes() * 2 / 3 + 8))
+    }
+
+    /// Writes a group's new version if it differs from the old, and says whether it does.
+    #[inline]
+    fn write(&mut self, group: usize, key: &[u8], edits: &mut RunBuilder) -> bool {
+        let (old, new) = (old(group), new(group));
+        self.exists[new] = self.is_row(new);
+        if self.exists[old] == self.exists[new] && self.versions.are_equal(old, new) {
+            return false;
+        }
+        if self.exists[new] || self.versions.has_errors(new) {
+            edits.put_with(key, |value| self.versions.encode(new, value));
+        } else {
+            edits.delete(key);
+        }
+        true
+    }
+
+    /// Writes the new versions that differ from the old.
+    pub fn save(&mut self, arrangement: &mut Arrangement) {
+        let (mut edits, keys) = (self.run_for(self.keys.len()), std::mem::take(&mut self.keys));
+        for (group, key) in keys.iter().enumerate() {
+            if self.frozen.as_ref().is_some_and(|frozen| frozen.value(group)) {
+                self.versions.copy(old(group), new(group));
+                (self.exists[old(group)], self.exists[new(group)]) = (false, false);
+            } else {
+                self.write(group, key, &mut edits);
+            }
+        }
+        self.keys = keys;
         arrangement.write_run(edits);
     }
 
@@ -177,22 +269,11 @@ impl Groups {
     /// As [`Self::rows`], without the groups whose two rows agree on the columns `whole`, and on
     /// which of the columns `signs` are above zero.
     pub fn rows_that_differ(&self, whole: &[usize], signs: &[usize]) -> Vec<u32> {
-        let (mut slots, mut counts) = (self.schema.slots_of(whole), Vec::new());
-        for call in self.schema.calls_in(signs) {
-            match call.plain_count() {
-                Some(slot) => counts.push(slot),
-                None => slots.extend(&call.slots),
-            }
-        }
-        let (states, mut rows) = (&self.versions, Vec::new());
+        let (mut interest, mut rows) = (Interest::default(), Vec::new());
+        interest.add(&self.schema, whole, signs);
         for (group, exists) in self.exists.as_chunks::<2>().0.iter().enumerate() {
             let (old, new) = (old(group), new(group));
-            let is_same = *exists == [true; 2]
-                && counts
-                    .iter()
-                    .all(|&at| (states.count(old, at) > 0) == (states.count(new, at) > 0))
-                && states.are_equal_in(old, new, &slots);
-            if !is_same {
+            if *exists != [true; 2] || interest.sees_change(&self.versions, group) {
                 rows.extend(exists[0].then_some(old as u32));
                 rows.extend(exists[1].then_some(new as u32));
             }

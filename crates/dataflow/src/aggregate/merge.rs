@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tidemark_base::Result;
 
 use super::combine::{Combine, Keys};
-use super::groups::{self, Added, Groups, Schema};
+use super::groups::{self, Added, Facts, Groups, Schema};
+use super::interest::Interest;
 use super::layout::{Layout, Mapping};
 use super::ordered::{self, Change};
 use super::states::States;
@@ -14,6 +15,7 @@ use crate::byte_rows::{append, same};
 use crate::correct::mend_groups;
 use crate::mail::Letters;
 use crate::order::Order;
+use crate::task::TaskId;
 use crate::{ByteRows, Context, codec};
 
 /// The size of an encoded timestamp.
@@ -36,10 +38,11 @@ impl Gathered {
         let key_bytes = letters.first().map_or(0, |letter| letter.0.len());
         let mut keys =
             ByteRows::with_capacity(order.group_count(), order.group_count() * key_bytes);
-        let mut states = States::new(layout, order.group_count());
+        let mut states = States::with_capacity(layout, order.group_count());
         let (mut candidates, mut values) = (Vec::new(), ByteRows::default());
         for (group, equal) in order.groups().enumerate() {
             keys.push(letters[equal[0] as usize].0);
+            states.resize(group + 1);
             for &letter in equal {
                 let mut value = letters[letter as usize].1;
                 states.add_encoded(group, &mut value)?;
@@ -85,11 +88,14 @@ pub(crate) struct Merge {
     mapping: Arc<Mapping>,
     time: Time,
     is_ordered: bool,
-    keeps_added: bool,
+    is_facts: bool,
+    /// What the tasks that take its flow see of it, unless they may see everything.
+    pub interest: Option<Interest>,
+    pub followers: Vec<TaskId>,
 }
 
 impl Merge {
-    pub fn new(combine: &Combine, member: usize, keeps_added: bool) -> Self {
+    pub fn new(combine: &Combine, member: usize, is_facts: bool) -> Self {
         let member = &combine.members[member];
         let family = &combine.families[member.family];
         let time = match &member.keys {
@@ -103,30 +109,54 @@ impl Merge {
             mapping,
             time,
             is_ordered: family.is_ordered,
-            keeps_added,
+            is_facts,
+            interest: None,
+            followers: Vec::new(),
         }
     }
 
-    pub fn run(&self, context: &mut Context, family: &Gathered) -> Result<Groups> {
-        let is_mending = context.is_mending();
-        let (keys, targets) = self.coarsen(family, self.is_ordered || is_mending)?;
+    /// With `is_queued`, the flow joins a backlog. There each old version must cancel the last new
+    /// one, so no change is left out.
+    pub fn run(&self, context: &mut Context, family: &Gathered, is_queued: bool) -> Result<Groups> {
+        let needs_all = self.is_ordered || context.is_mending();
+        let (mut keys, targets) = self.coarsen(family, needs_all)?;
+        let (states, mapping) = (Arc::clone(&family.states), Arc::clone(&self.mapping));
+        let added = Added { states, mapping, targets };
+        let (mut groups, mended) = if needs_all {
+            let (groups, mended) = self.update_all(context, family, keys, &added)?;
+            keys = if self.is_facts { groups.keys.clone() } else { ByteRows::default() };
+            (groups, mended)
+        } else {
+            let interest = self.interest.as_ref().filter(|_| !is_queued);
+            (Groups::update(context, (&self.schema, interest), &mut keys, &added)?, None)
+        };
+        if self.is_facts {
+            let key_columns = codec::decode_keys(&self.schema.key_types, &mut keys.slices())?;
+            groups.facts = Some(Facts { keys, key_columns, added, mended });
+        }
+        Ok(groups)
+    }
+
+    /// Holds all the groups at once, so that their extremes can be replaced before they are written.
+    /// Also returns what the mended ones were.
+    fn update_all(
+        &self,
+        context: &mut Context,
+        family: &Gathered,
+        keys: ByteRows,
+        added: &Added,
+    ) -> Result<(Groups, Option<Added>)> {
         let mut groups = Groups::load(context, &self.schema, keys)?;
-        for &(from, group) in &targets {
+        for &(from, group) in &added.targets {
             let new = groups::new(group as usize);
             groups.versions.merge(new, &family.states, from as usize, &self.mapping, 1);
         }
-        let added = Added {
-            states: Arc::clone(&family.states),
-            mapping: Arc::clone(&self.mapping),
-            targets,
-        };
-        groups.mended = mend_groups(context, &mut groups, &added);
-        groups.added = self.keeps_added.then_some(added);
+        let mended = mend_groups(context, &mut groups, added);
         if self.is_ordered {
             ordered::update(context, &mut groups, family.changes()?)?;
         }
         groups.save(&mut context.arrangement(0));
-        Ok(groups)
+        Ok((groups, mended))
     }
 
     /// This aggregate's keys, and which of them each of the family's groups feeds. Coarsening the

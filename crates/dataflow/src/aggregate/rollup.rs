@@ -22,7 +22,7 @@ use tidemark_state::KeyRange;
 use super::accumulate::{Partial, route_groups};
 use super::blend::{Blend, Joined, Pair};
 use super::call::compile_filter;
-use super::groups::{self, Added, Groups, Schema};
+use super::groups::{self, Added, Facts, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
 use super::merge::Gathered;
 use super::reprobe::{as_met, within};
@@ -88,9 +88,9 @@ impl Rollups {
         task: usize,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let added = facts.added.as_ref().expect("a rollup's facts keep what was added");
-        for (port, states) in [(0, added)].into_iter().chain(facts.mended.iter().map(|it| (2, it)))
-        {
+        let facts = facts.facts.as_ref().expect("a rollup's facts keep what was added");
+        let mended = facts.mended.iter().map(|it| (2, it));
+        for (port, states) in [(0, &facts.added)].into_iter().chain(mended) {
             let mut partials = self.partials();
             for joined in self.join_added(context, facts, states, untaken)? {
                 self.add_to(&mut partials, &joined);
@@ -145,13 +145,13 @@ impl Rollups {
     fn join_added<'a>(
         &self,
         context: &mut Context,
-        facts: &Groups,
+        facts: &Facts,
         added: &'a Added,
         untaken: Option<&Untaken>,
     ) -> Result<Vec<Joined<'a>>> {
-        let key_columns = facts.key_columns()?;
+        let key_columns = &facts.key_columns;
         let join_keys =
-            codec::encode_keys(&key_columns[..facts.schema.partition_keys], facts.keys.len());
+            codec::encode_keys(&key_columns[..self.facts.1.partition_keys], facts.keys.len());
         let (join_keys, places) = join_keys.distinct();
         let arrangement = context.overlay.arrangement(self.dimension.0);
         let (dimension, owners) = self.dimension.1.lookup(&arrangement, &join_keys)?;

@@ -46,6 +46,32 @@ impl States {
         Self { layout, len, words_each, sums_each, words, sums, rare, scratch: Vec::new() }
     }
 
+    /// No groups, and room for this many. One that is [added](Self::resize) just before it is used
+    /// is cleared in the cache, which saves a pass over memory.
+    pub fn with_capacity(layout: &Arc<Layout>, groups: usize) -> Self {
+        let mut states = Self::new(layout, 0);
+        states.reserve(groups);
+        states
+    }
+
+    /// Makes room for this many groups in all.
+    pub fn reserve(&mut self, groups: usize) {
+        let more = groups.saturating_sub(self.len);
+        self.words.reserve_exact(more * self.words_each);
+        self.sums.reserve_exact(more * self.sums_each);
+    }
+
+    /// Adds empty groups, or drops the last ones.
+    #[inline]
+    pub fn resize(&mut self, len: usize) {
+        self.len = len;
+        self.words.resize(len * self.words_each, 0);
+        self.sums.resize(len * self.sums_each, 0);
+        while let Some(last) = self.rare.last_entry().filter(|last| *last.key() >= len) {
+            last.remove();
+        }
+    }
+
     pub(super) fn layout(&self) -> &Layout {
         &self.layout
     }
@@ -61,13 +87,9 @@ impl States {
     pub fn grow_to(&mut self, len: usize) {
         // Growing copies every group into fresh pages, so it is done in few, large steps.
         if len * self.words_each > self.words.capacity() {
-            let more = (4 * len).min(len + MAX_SPARE_GROUPS) - self.len;
-            self.words.reserve_exact(more * self.words_each);
-            self.sums.reserve_exact(more * self.sums_each);
+            self.reserve((4 * len).min(len + MAX_SPARE_GROUPS));
         }
-        self.len = len;
-        self.words.resize(len * self.words_each, 0);
-        self.sums.resize(len * self.sums_each, 0);
+        self.resize(len);
     }
 
     #[inline]
@@ -164,7 +186,6 @@ impl States {
     pub fn contributes(&self, group: usize, mapping: &Mapping) -> bool {
         let (words, sums) = (self.words_of(group), self.sums_of(group));
         mapping.counts.iter().any(|&(from, _)| words[from] != 0)
-            || mapping.words.iter().any(|&(from, _)| words[from] != 0)
             || mapping.sums.iter().any(|&(from, _)| sums[from] != 0)
             // A correction can leave the counts as they were, and yet bring a new extreme.
             || mapping.words.iter().any(|&(from, _)| words[from] != 0)

@@ -161,8 +161,10 @@ impl Tally {
 
     /// The states of `groups` groups, which are at least as many as have been pushed.
     pub fn finish(mut self, groups: usize) -> (States, Candidates) {
+        self.states.reserve(groups);
         for start in (0..self.rows.len()).step_by(DRAIN_GROUPS) {
             let groups = start..self.rows.len().min(start + DRAIN_GROUPS);
+            make_room(&mut self.states, groups.end);
             for (_, slot, cells) in &self.parts {
                 cells.drain(groups.clone(), &self.rows, &mut self.states, *slot);
             }
@@ -312,9 +314,6 @@ impl Cells {
     fn drain(&self, groups: Range<usize>, rows: &[i64], states: &mut States, slot: Slot) {
         fn within<T>(cells: &[T], groups: Range<usize>) -> impl Iterator<Item = (usize, &T)> {
             groups.clone().zip(cells.get(groups.start..).unwrap_or_default())
-        }
-        if states.len() < groups.end {
-            states.grow_to(rows.len());
         }
         let stride = states.words_each;
         match (self, slot) {

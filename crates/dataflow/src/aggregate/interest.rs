@@ -1,0 +1,51 @@
+//! Which changes to an aggregate's groups the tasks after it can see.
+//!
+//! Most stored groups are finished only when a view is read. All that an epoch asks of those is
+//! whether they came or went, so their owner need not keep them once they are written.
+
+use super::groups::{Schema, new, old};
+use super::layout::Slot;
+use super::states::States;
+
+#[derive(Debug, Default)]
+pub(crate) struct Interest {
+    /// The accumulators whose every change shows.
+    slots: Vec<Slot>,
+    /// The counts of which it shows only whether they are above zero.
+    signs: Vec<Slot>,
+}
+
+impl Interest {
+    /// Adds a task that reads the columns `whole`, and whether those of `signs` are above zero.
+    pub fn add(&mut self, schema: &Schema, whole: &[usize], signs: &[usize]) {
+        self.slots.extend(schema.slots_of(whole));
+        for call in schema.calls_in(signs) {
+            match call.plain_count() {
+                Some(slot) => self.signs.push(slot),
+                None => self.slots.extend(&call.slots),
+            }
+        }
+        for slots in [&mut self.slots, &mut self.signs] {
+            slots.sort_unstable();
+            slots.dedup();
+        }
+    }
+
+    /// Adds a task that raises the errors of these columns. Other errors than an overflow of a
+    /// result's type are among a group's rare parts.
+    pub fn add_errors(&mut self, schema: &Schema, columns: &[usize]) {
+        let keys = schema.key_types.len();
+        let may_overflow = |column: &usize| {
+            column.checked_sub(keys).is_some_and(|it| schema.calls[it].is_narrow())
+        };
+        self.add(schema, &Vec::from_iter(columns.iter().copied().filter(may_overflow)), &[]);
+    }
+
+    /// Whether a group that is a row in both of its versions has changed for these tasks.
+    #[inline]
+    pub fn sees_change(&self, versions: &States, group: usize) -> bool {
+        let (old, new) = (old(group), new(group));
+        self.signs.iter().any(|&at| (versions.count(old, at) > 0) != (versions.count(new, at) > 0))
+            || !versions.are_equal_in(old, new, &self.slots)
+    }
+}
