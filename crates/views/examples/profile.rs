@@ -19,9 +19,10 @@ use arrow::array::*;
 use engine::Engine;
 use fastrand::Rng;
 use itertools::Itertools;
-use tidemark_base::Timestamp;
+use tidemark_base::{Budget, Timestamp};
 use tidemark_catalog::{Op, UTC};
 use tidemark_dataflow::Context;
+use tidemark_state::Store;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -47,6 +48,10 @@ fn main() {
         Timestamp(1_772_409_010_000_000),
     );
     (engine.is_unruly, engine.history) = (false, None);
+    let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("state", 8 << 30));
+    let open =
+        |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();
+    engine.stores = (0..number("partitions", 12)).map(open).collect();
     schema::tables(schema::HALVARD_TABLES).into_iter().for_each(|table| engine.create(table));
     let started = Instant::now();
     for (name, query) in schema::views(schema::HALVARD_VIEWS) {
@@ -76,7 +81,7 @@ fn main() {
         let costs = &engine.costs;
         let total = costs.readers + costs.stages.iter().sum::<Duration>() + costs.finish;
         println!(
-            "epoch {epoch}: {total:.2?} = readers {:.2?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} entries, {} KiB; critical path {:.0?}",
+            "epoch {epoch}: {total:.2?} = readers {:.2?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} entries, {} KiB; critical path {:.0?}; upkeep {:.0?}",
             costs.readers,
             costs.stages,
             costs.finish,
@@ -84,6 +89,7 @@ fn main() {
             costs.changes.values().map(|it| it.0).sum::<usize>(),
             costs.change_bytes >> 10,
             costs.critical_path,
+            costs.upkeep,
         );
     }
     let graph = engine.planner.explain_cohorts(&engine.catalog).unwrap();

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
+use tidemark_base::machine::StateMachine;
 use tidemark_base::{
-    ArrangementId, CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId, RelationId,
-    Result, Timestamp, WriteAt,
+    ArrangementId, Attempt, CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId,
+    RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, SUSPENDED, Slice};
 use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Plan, Reader, Step, Threads, Witness};
 use tidemark_sql::Zone;
-use tidemark_state::{MemoryState, StateRead};
+use tidemark_state::{Changes, MemoryState, StateRead, Store};
 use tidemark_views::Planner;
 
 pub struct Engine {
@@ -51,6 +52,8 @@ pub struct Engine {
     is_importing: bool,
     plan: Arc<Plan>,
     partitions: Vec<(Owner, Arc<MemoryState>)>,
+    /// If there are any, each partition's state is kept here instead, and views cannot be read.
+    pub stores: Vec<Store>,
     writes: Vec<(RelationId, Op, RecordBatch)>,
     /// The streams' rows, for views that are created later. `None` keeps none.
     pub history: Option<Vec<(RelationId, RecordBatch)>>,
@@ -64,6 +67,8 @@ pub struct Costs {
     pub readers: Duration,
     pub stages: Vec<Duration>,
     pub finish: Duration,
+    /// One replica's sealing, applying and merging, if the engine has stores.
+    pub upkeep: Duration,
     /// With a core for each reader and owner: the readers' mean, then each step's slowest owner.
     pub critical_path: Duration,
     /// What each stage was sent.
@@ -107,6 +112,7 @@ impl Engine {
             partitions: (0..partitions as u32)
                 .map(|p| (Owner::new(PartitionId(p), threads(p)), Arc::default()))
                 .collect(),
+            stores: Vec::new(),
             writes: Vec::new(),
             history: Some(Vec::new()),
         }
@@ -219,9 +225,7 @@ impl Engine {
         }
         parcels.extend(self.corrections.take().into_iter().flat_map(|read| read(&step)));
         self.rejected.clear();
-        for (owner, state) in &mut self.partitions {
-            owner.begin(Arc::clone(&step), Arc::clone(state) as Arc<dyn StateRead>);
-        }
+        self.begin(&step);
         for stage in 0..step.stages() {
             parcels = self.run_stage(stage, parcels);
         }
@@ -238,6 +242,26 @@ impl Engine {
             self.apply(partition, outcome);
         }
         self.costs.critical_path += slowest;
+    }
+
+    fn begin(&mut self, step: &Arc<Step>) {
+        for (partition, (owner, state)) in self.partitions.iter_mut().enumerate() {
+            let stored = self.stores.get(partition).map(|it| it.at(it.tip().highest_seen).unwrap());
+            owner
+                .begin(Arc::clone(step), stored.unwrap_or(Arc::clone(state) as Arc<dyn StateRead>));
+        }
+    }
+
+    fn keep(&mut self, partition: usize, changes: &Changes) {
+        let Some(store) = self.stores.get(partition) else {
+            return Arc::make_mut(&mut self.partitions[partition].1).apply(changes);
+        };
+        let (started, base) = (Instant::now(), store.tip().highest_seen);
+        for (entry, index) in changes.entries(Attempt(base.0 + 1), base).into_iter().zip(1..) {
+            store.apply(Position(base.0 << 16 | index), entry);
+        }
+        store.maintain(base).unwrap();
+        self.costs.upkeep += started.elapsed();
     }
 
     fn read(&mut self, step: &Arc<Step>) -> Vec<Parcel> {
@@ -287,9 +311,7 @@ impl Engine {
         let writes = self.writes.clone();
         self.costs = Costs::default();
         let parcels = self.read(&step);
-        for (owner, state) in &mut self.partitions {
-            owner.begin(Arc::clone(&step), Arc::clone(state) as Arc<dyn StateRead>);
-        }
+        self.begin(&step);
         self.run_stage(0, parcels);
         self.writes = writes;
         (self.costs.readers + self.costs.stages[0], self.costs.parcel_bytes[0])
@@ -322,7 +344,7 @@ impl Engine {
             let (entries, bytes) = self.costs.changes.entry(id).or_default();
             (*entries, *bytes) = (*entries + run.len(), *bytes + run.encoded_bytes());
         }
-        Arc::make_mut(&mut self.partitions[partition].1).apply(&outcome.changes);
+        self.keep(partition, &outcome.changes);
         for (view, error) in outcome.errors {
             if self.errors.get(&view).is_none_or(|known| known.code != SUSPENDED) {
                 self.errors.insert(view, error);
