@@ -37,6 +37,23 @@ const DECIMAL_SUM: u8 = 0x80;
 /// For each form, its bytes and the bits of its miss.
 const DECIMAL_FORMS: [(usize, u32); 4] = [(3, 4), (5, 12), (6, 14), (7, 16)];
 const LEAST_PLACE: u32 = 16;
+/// A sum with this many low zeros is zero or nearly whole, and is short as it is.
+const ROUND_PLACE: u32 = 56;
+/// By a number's bits: the first form that holds it as the miss, and as the thousandths.
+static LEAST_FORMS: [[u8; 2]; 65] = {
+    let (mut table, mut bits) = ([[0; 2]; 65], 0);
+    while bits < table.len() {
+        let mut form = 0;
+        while form < DECIMAL_FORMS.len() {
+            let (bytes, miss_bits) = DECIMAL_FORMS[form];
+            table[bits][0] += (bits > miss_bits as usize) as u8;
+            table[bits][1] += (bits > 8 * bytes - miss_bits as usize) as u8;
+            form += 1;
+        }
+        bits += 1;
+    }
+    table
+};
 /// Numbers are read and written in windows of up to this size, whatever part of one they fill.
 const WINDOW_BYTES: usize = 16;
 
@@ -91,12 +108,14 @@ fn unpack_extreme(code: usize, raw: u64) -> u64 {
 #[inline(always)]
 fn put_sum(sum: i128, out: &mut [u8]) -> (u8, usize) {
     let zeros = sum.trailing_zeros();
-    let (first, last) = ((zeros / 8).min(7), (128 - (sum ^ (sum >> 127)).leading_zeros()) / 8);
-    let code = select(sum == 0, ZERO_SUM, (first << 4 | last) as u8);
-    if let Some((code, bytes, number)) = decimal(sum, zeros).filter(|it| it.1 < plain_bytes(code)) {
+    if (LEAST_PLACE..ROUND_PLACE).contains(&zeros)
+        && let Some((code, bytes, number)) = decimal(sum, zeros)
+    {
         out[..8].copy_from_slice(&number.to_le_bytes());
         return (code, bytes);
     }
+    let (first, last) = ((zeros / 8).min(7), (128 - (sum ^ (sum >> 127)).leading_zeros()) / 8);
+    let code = select(sum == 0, ZERO_SUM, (first << 4 | last) as u8);
     out[..16].copy_from_slice(&(sum >> (8 * first)).to_le_bytes());
     (code, plain_bytes(code))
 }
@@ -133,16 +152,13 @@ fn units_of(thousandths: i64) -> i128 {
 /// The code, size and number of a sum that is near enough to a count of thousandths.
 #[inline(always)]
 fn decimal(sum: i128, zeros: u32) -> Option<(u8, usize, i64)> {
-    let place = zeros.checked_sub(LEAST_PLACE)?.min(31) + LEAST_PLACE;
+    let place = zeros.min(LEAST_PLACE + 31);
     let coarse = i64::try_from(sum >> (FRACTION_BITS - 20)).ok()?.checked_mul(1000)?;
     let thousandths = ((coarse >> 19) + 1) >> 1;
     let distance = i64::try_from(sum - units_of(thousandths)).ok()?;
     let miss = ((distance >> (place - 1)) + 1) >> 1;
-    let bits = |number: i64| 65 - (number ^ (number >> 63)).leading_zeros();
-    let fits = |&(bytes, miss_bits): &(usize, u32)| {
-        (bits(miss) <= miss_bits) & (bits(thousandths) <= 8 * bytes as u32 - miss_bits)
-    };
-    let form = DECIMAL_FORMS.iter().filter(|form| !fits(form)).count();
+    let forms = |number: i64| LEAST_FORMS[65 - (number ^ (number >> 63)).leading_zeros() as usize];
+    let form = usize::from(forms(miss)[0].max(forms(thousandths)[1]));
     let &(bytes, miss_bits) = DECIMAL_FORMS.get(form)?;
     let code = DECIMAL_SUM | (form << 5) as u8 | (place - LEAST_PLACE) as u8;
     Some((code, bytes, thousandths << miss_bits | miss & ((1 << miss_bits) - 1)))
