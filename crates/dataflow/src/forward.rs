@@ -26,6 +26,7 @@ use tidemark_sql::batch::columns_bytes;
 use crate::aggregate::Combine;
 use crate::grouper::Grouper;
 use crate::mail::{Address, Letters, Outbox};
+use crate::order::sort_by_number;
 use crate::task::{Sender, TaskId, Work};
 use crate::{Batch, Plan, codec, schema_of, take_rows};
 
@@ -168,7 +169,8 @@ fn post(
     let partitions = outbox.partitions() as usize;
     let clusters =
         codec::partitions_of(&rows.select(key), rows.len(), (partitions * CLUSTERS) as u32);
-    let (order, starts) = sort_by_cluster(&clusters, partitions * CLUSTERS);
+    let (order, starts) =
+        sort_by_number(clusters.iter().map(|it| it.index()), partitions * CLUSTERS);
     let columns = rows.select(&needs.reads);
     let types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
     let (schema, mut kept) = (Arc::clone(schema_of(&types).inner()), Vec::new());
@@ -193,19 +195,6 @@ fn post(
         }
     }
     kept
-}
-
-/// The rows in order of their clusters, and where each cluster starts, and then the end.
-fn sort_by_cluster(clusters: &[PartitionId], count: usize) -> (Vec<u32>, Vec<usize>) {
-    let mut starts = vec![0; count + 1];
-    clusters.iter().for_each(|cluster| starts[cluster.index() + 1] += 1);
-    (0..count).for_each(|cluster| starts[cluster + 1] += starts[cluster]);
-    let (mut order, mut next) = (vec![0; clusters.len()], starts.clone());
-    for (cluster, row) in clusters.iter().zip(0..) {
-        order[next[cluster.index()]] = row;
-        next[cluster.index()] += 1;
-    }
-    (order, starts)
 }
 
 /// Gives `combine` the rows that were forwarded. The columns that the plan does not read are NULL.

@@ -107,6 +107,23 @@ impl Order {
     }
 }
 
+/// The rows in order of their numbers, which are below `count`. Also where each number starts, and
+/// then the end.
+pub(crate) fn sort_by_number(
+    numbers: impl ExactSizeIterator<Item = usize> + Clone,
+    count: usize,
+) -> (Vec<u32>, Vec<usize>) {
+    let mut starts = vec![0; count + 1];
+    numbers.clone().for_each(|number| starts[number + 1] += 1);
+    (0..count).for_each(|number| starts[number + 1] += starts[number]);
+    let (mut order, mut next) = (vec![0; numbers.len()], starts.clone());
+    for (number, row) in numbers.zip(0..) {
+        order[next[number]] = row;
+        next[number] += 1;
+    }
+    (order, starts)
+}
+
 /// One word of a key, padded with zeros.
 #[inline(always)]
 fn word(key: &[u8], number: usize) -> u64 {

@@ -8,7 +8,7 @@ use super::combine::{Combine, Keys};
 use super::groups::{self, Added, Facts, Groups, Schema};
 use super::interest::Interest;
 use super::layout::{Layout, Mapping};
-use super::ordered::{self, Change};
+use super::ordered;
 use super::states::States;
 use crate::bucket::Bucket;
 use crate::byte_rows::{append, same};
@@ -53,23 +53,6 @@ impl Gathered {
             }
         }
         Ok(Self { keys, states: Arc::new(states), candidates, values })
-    }
-
-    fn changes(&self) -> Result<Vec<Change<'_>>> {
-        let mut changes = Vec::new();
-        for (&group, mut rest) in self.candidates.iter().zip(self.values.iter()) {
-            while !rest.is_empty() {
-                let extreme = codec::take_varint(&mut rest)? as u32;
-                let weight = codec::take_varint(&mut rest)?;
-                changes.push(Change {
-                    group,
-                    extreme,
-                    value: codec::take_bytes(&mut rest)?,
-                    weight,
-                });
-            }
-        }
-        Ok(changes)
     }
 }
 
@@ -153,7 +136,8 @@ impl Merge {
         }
         let mended = mend_groups(context, &mut groups, added);
         if self.is_ordered {
-            ordered::update(context, &mut groups, family.changes()?)?;
+            let candidates = family.candidates.iter().copied().zip(family.values.iter());
+            ordered::update(context, &mut groups, candidates)?;
         }
         groups.save(&mut context.arrangement(0));
         Ok((groups, mended))

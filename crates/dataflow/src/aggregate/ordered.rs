@@ -6,33 +6,29 @@
 //!
 //! A bag is empty only if nothing has overflowed.
 
-use smallvec::SmallVec;
+use itertools::Itertools;
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next, RunBuilder};
 
 use super::groups::{self, Groups};
 use super::layout::Slot;
-use crate::codec::{compare, put_bytes, put_varint, take_bytes, take_varint};
+use crate::codec::{compare, malformed, put_bytes, put_varint, take_bytes, take_varint};
 use crate::{ByteRows, Context, add_weights};
 
 const BAGS: u8 = 1;
 const OVERFLOW: u8 = 2;
 /// A bag is refilled to this many values, and cut back to it when it holds twice as many.
 const BAG_VALUES: usize = 8;
+/// About what a bag of a few numbers takes.
+const BAG_BYTES: usize = 40;
 
-/// Copies of a value that come to or leave one extreme of one group.
-#[derive(Clone, Copy)]
-pub(crate) struct Change<'a> {
-    pub group: u32,
-    pub extreme: u32,
-    pub value: &'a [u8],
-    pub weight: i64,
-}
+/// A value, and how many copies of it come or go.
+type Change<'a> = (&'a [u8], i64);
 
 #[derive(Clone, Default)]
 struct Bag<'a> {
     /// Ascending, with their weights.
-    values: SmallVec<[(&'a [u8], i64); 6]>,
+    values: Vec<(&'a [u8], i64)>,
     overflowed_weight: i64,
 }
 
@@ -77,12 +73,21 @@ impl Overflow {
 }
 
 impl<'a> Bag<'a> {
-    fn decode(bytes: &mut &'a [u8]) -> Result<Self> {
-        let mut bag = Self { overflowed_weight: take_varint(bytes)?, ..Self::default() };
-        for _ in 0..take_varint(bytes)? {
-            bag.values.push((take_bytes(bytes)?, take_varint(bytes)?));
+    /// Replaces its contents with those at the front of `bytes`, if there are any.
+    fn decode(&mut self, bytes: &mut &'a [u8]) -> Result<()> {
+        self.values.clear();
+        self.overflowed_weight = 0;
+        if !bytes.is_empty() {
+            self.overflowed_weight = take_varint(bytes)?;
+            for _ in 0..take_varint(bytes)? {
+                self.values.push((take_bytes(bytes)?, take_varint(bytes)?));
+            }
         }
-        Ok(bag)
+        Ok(())
+    }
+
+    fn is_drained(&self) -> bool {
+        self.values.is_empty() && self.overflowed_weight != 0
     }
 
     fn encode(&self, bytes: &mut Vec<u8>) {
@@ -94,18 +99,13 @@ impl<'a> Bag<'a> {
         }
     }
 
-    fn apply<'c: 'a>(
-        &mut self,
-        changes: &mut [Change<'c>],
-        prefix: Prefix,
-        overflow: &mut Overflow,
-    ) {
+    fn apply(&mut self, changes: &mut Vec<Change<'a>>, prefix: Prefix, overflow: &mut Overflow) {
         if changes.len() > BAG_VALUES {
             // In this order each is inserted near the end.
-            changes.sort_unstable_by(|a, b| compare(a.value, b.value));
+            changes.sort_unstable_by(|a, b| compare(a.0, b.0));
         }
         let worst = self.values.last().filter(|_| self.overflowed_weight != 0).map(|last| last.0);
-        for &Change { value, weight, .. } in &*changes {
+        for (value, weight) in changes.drain(..) {
             if worst.is_some_and(|worst| value > worst) {
                 overflow.add(prefix, &mut self.overflowed_weight, value, weight);
                 continue;
@@ -124,75 +124,84 @@ impl<'a> Bag<'a> {
     }
 }
 
-/// Applies `changes`, and sets the extremes of the groups' new versions.
-pub(crate) fn update(
+/// Applies each group's candidates, and sets the extremes of the groups' new versions. Candidates
+/// ascend by group, and each lists some `extreme's number | weight | value`.
+pub(crate) fn update<'a>(
     context: &mut Context,
     groups: &mut Groups,
-    mut changes: Vec<Change>,
+    candidates: impl Iterator<Item = (u32, &'a [u8])>,
 ) -> Result<()> {
     let slots: Vec<Slot> = groups.schema.layout.extremes().map(|(_, slot, _)| slot).collect();
-    let keys = groups.keys.slices();
-    let prefix = |bag: usize| Prefix(keys[bag / slots.len()], (bag % slots.len()) as u32);
-
-    let (mut stored, mut owners) = (ByteRows::default(), Vec::new());
-    context.arrangement(BAGS).get_many(&keys, |group, value| {
-        stored.push(value);
-        owners.push(group);
-    })?;
-    let mut refills = ByteRows::default();
-    let mut bags = vec![Bag::default(); keys.len() * slots.len()];
-    for (group, mut value) in owners.into_iter().zip(stored.iter()) {
-        for bag in &mut bags[group * slots.len()..][..slots.len()] {
-            *bag = Bag::decode(&mut value)?;
-        }
-    }
-
-    changes.sort_by_key(|change| (change.group, change.extreme));
-    let (mut overflow, mut is_changed) = (Overflow::default(), vec![false; keys.len()]);
-    for changes in changes.chunk_by_mut(|a, b| (a.group, a.extreme) == (b.group, b.extreme)) {
-        let bag = changes[0].group as usize * slots.len() + changes[0].extreme as usize;
-        bags.get_mut(bag).ok_or_else(crate::codec::malformed)?.apply(
-            changes,
-            prefix(bag),
-            &mut overflow,
-        );
-        is_changed[changes[0].group as usize] = true;
-    }
-    overflow.write(context)?;
-
-    let is_drained =
-        |bag: &usize| bags[*bag].values.is_empty() && bags[*bag].overflowed_weight != 0;
-    let drained: Vec<usize> = (0..bags.len()).filter(is_drained).collect();
-    let ranges: Vec<KeyRange> = drained.iter().map(|&bag| prefix(bag).range()).collect();
-    let takers = best_overflowed(context, &ranges, &mut refills)?;
-    for (range, mut entry) in takers.into_iter().zip(refills.iter()) {
-        let (bag, value, weight) =
-            (drained[range], take_bytes(&mut entry)?, take_varint(&mut entry)?);
-        bags[bag].values.push((value, weight));
-        overflow.add(prefix(bag), &mut bags[bag].overflowed_weight, value, -weight);
-    }
-    overflow.write(context)?;
-
-    let mut edits = RunBuilder::with_capacity(stored.size_bytes() + 8 * keys.len());
-    for (group, bags) in
-        bags.chunks(slots.len()).enumerate().filter(|(group, _)| is_changed[*group])
-    {
-        for (bag, &slot) in bags.iter().zip(&slots) {
-            groups.versions.set_extreme(
-                groups::new(group),
-                slot,
-                bag.values.first().map(|best| best.0),
-            );
-        }
-        match bags.iter().all(|bag| bag.values.is_empty()) {
-            true => edits.delete(keys[group]),
-            false => {
-                edits.put_with(keys[group], |value| bags.iter().for_each(|bag| bag.encode(value)))
+    let stored = context.arrangement(BAGS).values_of(&groups.keys.slices())?;
+    let (mut bags, mut changes) = (vec![Bag::default(); slots.len()], vec![vec![]; slots.len()]);
+    let (mut overflow, mut drained) = (Overflow::default(), Vec::new());
+    let mut edits = RunBuilder::with_capacity(groups.keys.len() * slots.len() * BAG_BYTES);
+    for (group, own) in &candidates.chunk_by(|candidate| candidate.0 as usize) {
+        for (_, mut rest) in own {
+            while !rest.is_empty() {
+                let (extreme, weight) = (take_varint(&mut rest)?, take_varint(&mut rest)?);
+                let changes = changes.get_mut(extreme as usize).ok_or_else(malformed)?;
+                changes.push((take_bytes(&mut rest)?, weight));
             }
+        }
+        let (key, mut value) = (groups.keys.get(group), stored.get(group).unwrap_or_default());
+        for ((bag, changes), extreme) in bags.iter_mut().zip(&mut changes).zip(0..) {
+            bag.decode(&mut value)?;
+            bag.apply(changes, Prefix(key, extreme), &mut overflow);
+        }
+        match bags.iter().any(Bag::is_drained) {
+            true => drained.push((group, bags.clone())),
+            false => store(groups, group, (&bags, &slots), &mut edits),
         }
     }
     context.arrangement(BAGS).write_run(edits);
+    overflow.write(context)?;
+    refill(context, groups, drained, &slots)
+}
+
+/// Fills these groups' drained bags from the overflow, and stores them.
+fn refill(
+    context: &mut Context,
+    groups: &mut Groups,
+    drained: Vec<(usize, Vec<Bag>)>,
+    slots: &[Slot],
+) -> Result<()> {
+    if drained.is_empty() {
+        return Ok(());
+    }
+    let mut entries = ByteRows::default();
+    let (mut drained, mut overflow): (Vec<(_, Vec<Bag>)>, _) = (drained, Overflow::default());
+    let mut empty = Vec::new();
+    for (group, bags) in &mut drained {
+        let bags = bags.iter_mut().zip(0..).filter(|(bag, _)| bag.is_drained());
+        empty.extend(bags.map(|(bag, extreme)| (bag, Prefix(groups.keys.get(*group), extreme))));
+    }
+    let ranges: Vec<KeyRange> = empty.iter().map(|(_, prefix)| prefix.range()).collect();
+    let takers = best_overflowed(context, &ranges, &mut entries)?;
+    for (range, mut entry) in takers.into_iter().zip(entries.iter()) {
+        let (bag, prefix) = &mut empty[range];
+        let (value, weight) = (take_bytes(&mut entry)?, take_varint(&mut entry)?);
+        bag.values.push((value, weight));
+        overflow.add(*prefix, &mut bag.overflowed_weight, value, -weight);
+    }
+    overflow.write(context)?;
+    let mut edits = RunBuilder::new();
+    drained.iter().for_each(|(group, bags)| store(groups, *group, (bags, slots), &mut edits));
+    context.arrangement(BAGS).write_run(edits);
     Ok(())
+}
+
+/// Writes a group's bags, and makes their best values its new extremes.
+fn store(groups: &mut Groups, group: usize, bags: (&[Bag], &[Slot]), edits: &mut RunBuilder) {
+    let ((bags, slots), key) = (bags, groups.keys.get(group));
+    for (bag, &slot) in bags.iter().zip(slots) {
+        let best = bag.values.first().map(|best| best.0);
+        groups.versions.set_extreme(groups::new(group), slot, best);
+    }
+    match bags.iter().all(|bag| bag.values.is_empty()) {
+        true => edits.delete(key),
+        false => edits.put_with(key, |value| bags.iter().for_each(|bag| bag.encode(value))),
+    }
 }
 
 /// Reads a bagful from the front of each range, as `value | weight`. Returns each entry's range.

@@ -22,6 +22,7 @@ use super::layout::{Kind, Layout, Part, Slot};
 use super::states::{Rare, States};
 use crate::frame::Selection;
 use crate::grouper::KeyId;
+use crate::order::sort_by_number;
 use crate::{ByteRows, codec};
 
 /// Columns are drained this many groups at a time, so that those groups' states stay in cache.
@@ -39,9 +40,10 @@ pub(super) struct Candidates {
 impl Candidates {
     /// The entries with their groups, ascending by group.
     pub fn by_group(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        let mut order: Vec<usize> = (0..self.groups.len()).collect();
-        order.sort_by_key(|&entry| self.groups[entry]);
-        order.into_iter().map(|entry| (self.groups[entry] as usize, self.entries.get(entry)))
+        let groups = self.groups.iter().max().map_or(0, |&last| last as usize + 1);
+        let (order, _) = sort_by_number(self.groups.iter().map(|&group| group as usize), groups);
+        let listed = |entry: usize| (self.groups[entry] as usize, self.entries.get(entry));
+        order.into_iter().map(move |entry| listed(entry as usize))
     }
 
     fn list(&mut self, feeds: &Feeds, target: &Target, number: i64, values: &ByteRows) {
