@@ -58,6 +58,24 @@ fn views_of_many_shapes_are_right_whenever_they_have_caught_up() {
 }
 
 #[test]
+fn a_group_that_comes_grows_and_goes_leaves_nothing_in_a_backlog() {
+    let query = "SELECT f, count(*) AS c FROM t GROUP BY f";
+    let mut world = world_with(&[("paused", query), ("v", query)]);
+    let paused = world.engine.id("paused");
+    world.engine.commit(SECOND);
+    world.engine.alter(Change::Pause(paused));
+    for id in 1..=2 {
+        put(&mut world, id, None, 1.0);
+        assert_eq!(after_epoch(&mut world, "v"), format!("1 {id}"));
+        assert_eq!(world.engine.backlogs[&paused], 1);
+    }
+    world.delete("t", |_| true);
+    world.engine.commit(SECOND);
+    assert_eq!(world.engine.backlogs.get(&paused).copied().unwrap_or(0), 0);
+    world.catch_up_and_check();
+}
+
+#[test]
 fn one_changed_row_that_joins_many_is_worked_off_in_slices() {
     let wide = "(SELECT id, repeat(n::text, 1000) AS note FROM t) t";
     let mut world = with_little_room(&[

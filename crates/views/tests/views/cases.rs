@@ -82,6 +82,20 @@ fn an_overflow_stops_only_its_view_and_heals() {
 }
 
 #[test]
+fn a_result_that_outgrows_its_type_in_an_old_group_fails_its_view_and_heals() {
+    let span = "n * interval '1 day'";
+    let mut world = world_with(&[("v", &format!("SELECT f, sum({span}) AS s FROM t GROUP BY f"))]);
+    put(&mut world, 1, Some(i32::MAX), 1.0);
+    world.engine.commit(SECOND);
+    assert!(world.engine.errors.is_empty());
+    put(&mut world, 2, Some(1), 1.0);
+    world.engine.commit(SECOND);
+    assert_eq!(world.engine.errors[&world.engine.id("v")].message, "interval out of range");
+    remove(&mut world, 1);
+    world.commit_and_check(SECOND);
+}
+
+#[test]
 fn constants_with_and_without_a_time_zone_are_not_shared() {
     let times = ["timestamp '2026-01-03'", "timestamptz '2026-01-03 00:00Z'"];
     let [plain, zoned] = times.map(|time| format!("({time} + n * interval '1 hour')::text"));
