@@ -13,6 +13,7 @@ use itertools::Itertools;
 use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::{Change, ColumnType, Kind, Op, Relation};
 use tidemark_dataflow::Expiry;
+use tidemark_sql::value::ColumnReader;
 use tidemark_sql::{Arguments, Table, Tables, Zone};
 
 use crate::engine::Engine;
@@ -260,7 +261,15 @@ impl World {
 pub fn batch_of(relation: &Relation, rows: &[Row]) -> RecordBatch {
     let column = |(at, column): (usize, &tidemark_catalog::Column)| {
         let data_type = column.data_type.arrow();
-        let cells = rows.iter().map(|row| row[at].cast_to(&data_type).unwrap());
+        let cells = rows.iter().map(|row| match (&row[at], column.data_type) {
+            // Arrow would take the text's own bytes for the number's.
+            (ScalarValue::Utf8(Some(text)), ColumnType::AnyNumeric) => {
+                let mut reader = ColumnReader::new(column.data_type, Zone::UTC);
+                reader.push_text(text.as_bytes()).unwrap();
+                ScalarValue::try_from_array(&reader.finish(), 0).unwrap()
+            }
+            (cell, _) => cell.cast_to(&data_type).unwrap(),
+        });
         if rows.is_empty() {
             new_empty_array(&data_type)
         } else {
