@@ -101,6 +101,53 @@ busy machine together with the later stages. Its tasks [now run side by side](fr
 The table above leaves out such costs of a running node. On a quiet machine a second epoch each second
 added 2.0 CPU-seconds in all, the readers' work for each group included ([replay.md](replay.md)).
 
+## Short epochs
+
+An epoch of 1,000,000 rows stages 1.84 million entries and 51 MiB, and one of 300,000 rows stages 1.42 million and
+36 MiB. The `profile` example now runs over the real store, and lists the largest arrangements. At a million rows:
+
+| what | entries | MiB |
+|---|---|---|
+| Views' own groups, by substation or feeder | 600,000 | 20 |
+| The facts by substation and phase, below the joins | 140,000 | 12 |
+| Latest rows | 355,000 | 8 |
+| Two top-N and a slide, each a delete and an insert for every substation | 287,000 | 3 |
+| Joins' sides, ordered extremes, and the views that rest on latest rows | 300,000 | 4 |
+| Two views that late rows amplify, after 20 s | 90,000 | 1.4 |
+
+Three changes went into the owners. None changes the layout of state, or the number of entries.
+
+- **A group is read, changed and written in one pass,** and is kept only if a later task could tell its versions apart.
+  Most are only counted. A backlog needs every version, since each must cancel the last.
+- **A sum is packed in one form.** Both were worked out, to choose the shorter. It adds 8 KiB to 49 MiB.
+- **Ordered extremes are updated a group at a time,** and their candidates are sorted by counting.
+
+The machine was shared, at a load average of 60 to 220, and one binary's epochs differed by 70% between runs. So the
+binaries took turns on one core, and these are means of three such runs, in CPU-seconds. They include making the rows
+and one replica's upkeep, and not creating the views. The last column is from six copies of each, all at once.
+
+| | 7 epochs of 1,000,000 rows | 9 of 300,000 | owners' stages, ms an epoch of 1,000,000 |
+|---|---|---|---|
+| 0.1.0 | 10.4 | 11.3 | 1,089 |
+| With backlogs, CPU clocks and stored graphs | 11.1 | 11.5 | 984 |
+| One pass for each group | 11.2 | 11.2 | 971 |
+| Sums and ordered extremes, measured together | 10.8 | 11.1 | 948 |
+
+So the three gain 3 to 4%, which is near the noise, and the floors above are as far off as they were. Whether backlogs
+cost anything is not settled: the columns disagree, the bytes are the same, and no new symbol stands out in a profile.
+Creating 150 views one by one takes a quarter longer than it did. Freshness was not measured.
+
+We expected the one pass to save an eighth, since both versions of all groups take over 100 MB an epoch. But one
+partition's part of one aggregate is a few MB, and probably stayed in the last-level cache. The first profile also misled us:
+it kept state in a tree of vectors, whose cache misses were charged to the operators.
+
+| weighed, and not built | why |
+|---|---|
+| A top-N that orders only the rows above a threshold, and keeps the rest by their unique key | It saves 5% of the entries and next to no bytes, and must scan all rows whenever the ordered ones run out. |
+| The same without a copy, refilled from the vertex before it; joins that read that vertex | It saves about a fifth of the entries. But that vertex is ahead of an operator that has a backlog, and its rows may expire. |
+| One entry for all groups of a partition key | It saves 30% of the entries. Reads, subscriptions, corrections and expiry all find a group by its whole key. |
+| A pool for the stages' threads | Starting them is not among the larger symbols of a real run's profile. |
+
 ## State far larger than memory
 
 `tidemark bench --profile small --rate 20000 --memory 512MiB`, a release build from before the sums were
