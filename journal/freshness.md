@@ -72,6 +72,7 @@ The stall did not show on the busy machine, so
 On the quiet machine afterwards, three runs of 60 s had epochs of 330 to 360 ms, and a p99 of 1.36 to 1.55 s. That is
 less gain in the median than the busy machine had promised. Two of them still had their worst seconds from the 42nd
 to the 46th, at 1.6 and 1.8 s where it had been 2.0 and 2.8. So copying was at most a part of that stall.
+[Deletions were looked at again](log-files.md#stalls).
 
 ## Weighed, and not built
 

@@ -166,7 +166,7 @@ seconds. We did not reproduce that, but the first runs here showed a likely caus
 the log threads spent 247 ns a row copying into the page cache, against 11 and 12 in the next two, and write p99
 was 121 ms against 88 and 84. In the very first run, clearing new pages took 48 ns a row against 3. A
 virtual machine's memory is slow the first time that it is touched, and a growing page cache touches all
-of it. The log's older files now leave the page cache. `O_DIRECT` would avoid it wholly, and was not built. A sync of over a second is now
+of it. The log's older files now leave the page cache. Large syncs now [go around it](log-files.md). A sync of over a second is now
 logged, so that the next stall says where it was.
 
 A replica's move could also delay the log, by taking the whole network and by syncing a large file at
