@@ -62,13 +62,22 @@ now reuses only files that it made.
 | in memory | 0.62 | 1.01 | 346 | 3.52 | 5.2 |
 | archived | 0.59 | 1.09 | 361 | 3.79 | 2.7 |
 
-With archives a node stops growing after about 15 s, and without them it was still growing by 130 MB a second.
+In the second half of a run a node grew by 10 to 15 MB a second with archives, and by 130 without.
 **Freshness and CPU show no gain through the noise, and the p99 may be worse.** The first run had a write stall of
 2 s whose cause is not known. Runs without archives have had those too.
 
 The price is the disk. Three nodes shared one that takes 1.0 to 1.3 GB/s. It took about 0.7 without archives and
 1.0 with them, others' writes included. So on one machine the disk now limits how short an epoch can be, at about 300 ms. With
 a disk for each node it is a third as busy.
+
+With reuse of files and the changes below, at the default interval and a shortened `epoch_history`, two runs of 45
+and 36 s had a p99 of 1.08 and 1.25 s, 3.4 CPU-seconds a million rows, and 2.9 and 2.7 GiB. With 3 s of history a node's files of view state
+levelled off at 1.1 GB. What reuse gains by itself was not measured, and no run outlasted the default minute of history.
+
+| `small` for 25 s at 100 ms, one run each | p99, s | CPU, s a million rows | largest node, GiB | small reads' p99, ms |
+|---|---|---|---|---|
+| Before | 0.183 | 124 | 1.8 | 7 |
+| With all of this page | 0.180 | 106 | 0.84 | 9 |
 
 ## Merging and look-ups
 
