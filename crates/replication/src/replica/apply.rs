@@ -9,6 +9,7 @@ use tidemark_base::{Code, Error, GroupId, Position, env};
 use tidemark_net::Pace;
 
 use super::Replica;
+use super::messages::ESSENTIAL_APPEND_BYTES;
 use crate::context::{Answer, Context};
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
@@ -89,6 +90,11 @@ impl Replica {
     fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {
         let tolerated = match self.group {
             GroupId::Region(_) if payload_bytes > BOOKKEEPING_BYTES => Space::Plenty,
+            // Flushes can exhaust a disk after writes are refused. Only a DROP and the epoch that
+            // commits it can then make room, and the log's reserve is kept for them.
+            GroupId::Meta | GroupId::State(_) if payload_bytes <= ESSENTIAL_APPEND_BYTES => {
+                Space::Exhausted
+            }
             _ => Space::Low,
         };
         let has_room = |id: ReplicaId| match id == self.id {

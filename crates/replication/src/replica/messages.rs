@@ -13,7 +13,7 @@ use crate::membership::ReplicaId;
 use crate::wire::{Body, Envelope, Mark, WireEntry};
 
 /// A node whose space is exhausted still takes appends of this size.
-const ESSENTIAL_APPEND_BYTES: usize = 4096;
+pub(super) const ESSENTIAL_APPEND_BYTES: usize = 4096;
 
 impl Replica {
     pub fn receive(&mut self, envelope: Envelope, context: &mut Context) {

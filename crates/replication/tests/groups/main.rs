@@ -203,6 +203,20 @@ async fn full_disks_refuse_writes_and_recover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn exhausted_disks_still_take_the_small_entries_that_make_room() {
+    let (rig, meta) = (Rig::found(3).await, tidemark_base::GroupId::Meta);
+    for host in rig.hosts.values() {
+        host.found(vec![(meta, (1..=3).map(tidemark_base::NodeId).collect())]).await.unwrap();
+    }
+    pass(2.0).await;
+    rig.disks.values().for_each(|disk| disk.log.set_space(Space::Exhausted));
+    pass(1.0).await;
+    let leader = rig.hosts.values().find(|host| host.status(meta).unwrap().leads).unwrap();
+    leader.propose(meta, vec![vec![1; 4096].into()]).await.unwrap();
+    assert_eq!(busy_code(leader.propose(meta, vec![vec![1; 4097].into()]).await), Code::DISK_FULL);
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_disks_are_named_when_they_leave_no_leader() {
     let mut rig = Rig::found(3).await;
     rig.disks.values().for_each(|disk| disk.log.set_space(Space::Exhausted));
