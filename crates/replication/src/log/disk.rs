@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -25,13 +25,11 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, R
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 
 use super::cache::PageCache;
-use super::files::Files;
 use super::reserve::Reserve;
-use super::spares::Spares;
 use super::tail::Keys;
 use super::{Limits, Log, Space, Stored, Write, tail};
 
-pub(super) const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
+const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 /// Appends are cut into batches of about this size. Each thread keeps the last batch that it read.
 const APPEND_BATCH_BYTES: usize = 1 << 20;
 /// Files are given up once no more than one part in this many is alive.
@@ -57,8 +55,7 @@ pub struct DiskLog {
 }
 
 struct Inner {
-    engine: Engine<Files>,
-    files: Arc<Files>,
+    engine: Engine,
     dir: PathBuf,
     /// Kept for their buffers.
     batches: Mutex<(LogBatch, LogBatch)>,
@@ -92,7 +89,7 @@ impl DiskLog {
     /// A log that is damaged, and not just torn, is moved to a folder beside it, with the
     /// extension `damaged`, and the node starts with an empty one.
     pub fn open(dir: &Path) -> Result<Self> {
-        let (engine, files) = match open_engine(dir) {
+        let engine = match open_engine(dir) {
             Err(error) if error.code == Code::CORRUPTED => {
                 let aside = dir.with_added_extension("damaged");
                 tracing::error!(%error, ?aside, "the log is damaged, and is set aside");
@@ -104,15 +101,8 @@ impl DiskLog {
         };
         let (dir, batches, extents, purging) =
             (dir.into(), <_>::default(), <_>::default(), 0.into());
-        let inner = Arc::new(Inner {
-            engine,
-            files,
-            dir,
-            batches,
-            extents,
-            purging,
-            cache: <_>::default(),
-        });
+        let inner =
+            Arc::new(Inner { engine, dir, batches, extents, purging, cache: <_>::default() });
         let log = Self { inner, limits: Limits::default(), working: Arc::default() };
         // Where the entries found here lie is not known, so all count as in the oldest file.
         let (stored, engine) = (log.stored(), &log.inner.engine);
@@ -154,7 +144,7 @@ pub(super) fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:016}.raftlog"))
 }
 
-fn open_engine(dir: &Path) -> Result<(Engine<Files>, Arc<Files>)> {
+fn open_engine(dir: &Path) -> Result<Engine> {
     fs::create_dir(dir)?;
     tail::settle(dir, Keys { closing: RECORD_KEY, synced: SYNCED_KEY })?;
     let name = dir.to_str().ok_or_else(|| Code::IO_ERROR.error("the log's path is not UTF-8"))?;
@@ -163,14 +153,12 @@ fn open_engine(dir: &Path) -> Result<(Engine<Files>, Arc<Files>)> {
         target_file_size: ReadableSize(FILE_BYTES),
         // Entries arrive compressed.
         batch_compression_threshold: ReadableSize(0),
-        // The engine's own recycling leaves stale bytes, and keeps room that a full disk needs back.
+        // Recycled files would keep the room that a full disk needs back.
         enable_log_recycle: false,
         recovery_mode: RecoveryMode::AbsoluteConsistency,
         ..Config::default()
     };
-    let files = Arc::new(Files { buffers: Arc::default(), spares: Spares::find(dir)? });
-    let open = || Engine::open_with_file_system(config, files.clone()).map_err(error);
-    let engine = env::contain(open).map_err(|error| {
+    let engine = env::contain(|| Engine::open(config).map_err(error)).map_err(|error| {
         // The engine panics at a hole in a group's entries. Its other panics are not about damage.
         match error.code == Code::INTERNAL && error.message.contains("has a hole") {
             true => Code::CORRUPTED.error(format!("the log's files do not fit: {error}")),
@@ -179,7 +167,7 @@ fn open_engine(dir: &Path) -> Result<(Engine<Files>, Arc<Files>)> {
     })?;
     // The engine syncs the folder for every file but the first of a queue.
     fs::sync_parent(&dir.join("LOCK"))?;
-    Ok((engine, files))
+    Ok(engine)
 }
 
 fn error(error: raft_engine::Error) -> Error {
@@ -213,22 +201,6 @@ impl Inner {
     fn write(&self, writes: &[Write]) -> raft_engine::Result<()> {
         // A batch that fails is spoilt, so it goes back only after a success.
         let (mut appends, mut closing) = std::mem::take(&mut *self.batches.lock());
-        self.files.buffers.gather(|| self.write_and_sync(writes, &mut appends, &mut closing))?;
-        // The writes are safe without their marker, for which a full disk may have no room.
-        let marked = closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new());
-        if marked.and_then(|()| self.engine.write(&mut closing, false)).is_ok() {
-            *self.batches.lock() = (appends, closing);
-        }
-        self.count(writes);
-        Ok(())
-    }
-
-    fn write_and_sync(
-        &self,
-        writes: &[Write],
-        appends: &mut LogBatch,
-        closing: &mut LogBatch,
-    ) -> raft_engine::Result<()> {
         if writes.is_empty() {
             // The engine returns from an empty write, and so from its `sync`, without syncing.
             closing.put(PROBE_ID, RECORD_KEY.into(), Vec::new())?;
@@ -245,7 +217,7 @@ impl Inner {
                 };
                 for entries in write.entries.split_inclusive(is_last) {
                     appends.add_entries::<Entries>(id, entries)?;
-                    self.engine.write(appends, false)?;
+                    self.engine.write(&mut appends, false)?;
                 }
             } else {
                 replaced.push(id);
@@ -259,7 +231,14 @@ impl Inner {
             }
             closing.put(id, RECORD_KEY.into(), write.record.to_vec())?;
         }
-        self.engine.write(closing, true).map(drop)
+        self.engine.write(&mut closing, true)?;
+        // The writes are safe without their marker, for which a full disk may have no room.
+        let marked = closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new());
+        if marked.and_then(|()| self.engine.write(&mut closing, false)).is_ok() {
+            *self.batches.lock() = (appends, closing);
+        }
+        self.count(writes);
+        Ok(())
     }
 
     /// Whether a write replaces no entry. The engine would save one that does not meet its
@@ -370,19 +349,6 @@ impl Inner {
         Reserve(self.dir.with_extension("reserve"))
     }
 
-    /// Spare files take at most half of the room that the disk has beyond its slack and reserve.
-    fn tend_spares(&self) {
-        let spares = &self.files.spares;
-        let room = self.room().0.saturating_add(spares.bytes());
-        spares.shrink_to(room.saturating_sub(4 * SLACK_BYTES) / 2);
-        spares.tend(Instant::now());
-    }
-
-    /// Gives up all room that is only held in case of need. Returns whether there was any.
-    fn make_room(&self) -> bool {
-        self.files.spares.shrink_to(0) || self.reserve().release()
-    }
-
     fn reclaim(&self) -> Space {
         // The engine panics on a failed read or write here. It has then deleted nothing.
         let purge = || {
@@ -398,7 +364,6 @@ impl Inner {
             Ok(()) => {}
         }
         self.cache.trim(&self.dir, self.engine.file_span(LogQueue::Append));
-        self.tend_spares();
         let (free_bytes, disk_bytes) = self.room();
         let slack = SLACK_BYTES.min(disk_bytes / 10);
         if (slack * 2..slack * 4).contains(&free_bytes) {
@@ -432,7 +397,7 @@ impl Log for DiskLog {
 
     fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>> {
         self.run(move |inner| match inner.write(&writes).map_err(error) {
-            Err(full) if full.code == Code::DISK_FULL && inner.make_room() => {
+            Err(full) if full.code == Code::DISK_FULL && inner.reserve().release() => {
                 inner.write(&writes).map_err(error)
             }
             outcome => outcome,

@@ -5,12 +5,8 @@
 
 mod cache;
 mod disk;
-mod file;
-mod files;
 mod memory;
-mod os;
 mod reserve;
-mod spares;
 mod tail;
 
 use std::ops::Range;

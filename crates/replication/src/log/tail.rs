@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use tidemark_base::{Code, Result};
 
-pub const FILE_HEADER_BYTES: usize = 69;
+const FILE_HEADER_BYTES: usize = 69;
 const BATCH_HEADER_BYTES: usize = 16;
 
 /// The last file of one of the engine's two queues.

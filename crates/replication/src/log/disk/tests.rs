@@ -92,10 +92,7 @@ fn run_until_restart(dir: &Path, models: &mut [Model]) {
     for _ in 0..below(6) {
         let (inner, choice) = (&*log.inner, env::random());
         std::thread::scope(|scope| {
-            scope.spawn(move || {
-                purge(inner, choice, None);
-                inner.tend_spares();
-            });
+            scope.spawn(move || purge(inner, choice, None));
             for _ in 0..below(8) {
                 let write = |_| {
                     // Later groups are ever more idle.
@@ -154,74 +151,4 @@ fn young_entries_are_copied_only_when_room_is_short() {
     assert!(log.last_dead_file(short).is_some());
     write(0, 21, 1, Some(20));
     assert_eq!(log.last_dead_file(ample), log.last_dead_file(short));
-}
-
-/// Every entry has one size, so a file's old batches lie exactly where its new ones will.
-fn write_uniform(log: &Inner, index: u64, truncates_through: Option<u64>) {
-    let data = vec![index as u8; 40_000].into();
-    let entries = vec![Entry { index, term: 1, data, ..<_>::default() }];
-    let record = index.to_string().into();
-    log.write(&[Write { group: group(0), wipes: false, entries, truncates_through, record }])
-        .unwrap();
-}
-
-/// Opens a copy of a running log whose newest file holds `newest`, and returns its last position.
-fn last_after_crash(log: &Inner, newest: &[u8]) -> u64 {
-    let (root, (first, active)) =
-        (tempfile::tempdir().unwrap(), log.engine.file_span(LogQueue::Append));
-    let dir = root.path().join("log");
-    std::fs::create_dir(&dir).unwrap();
-    for file in first..active {
-        std::fs::copy(file_path(&log.dir, file), file_path(&dir, file)).unwrap();
-    }
-    std::fs::write(file_path(&dir, active), newest).unwrap();
-    let check = || {
-        let log = DiskLog::open(&dir).unwrap();
-        let Stored { group, record, positions } = log.stored().pop().expect("it is not damaged");
-        let last = std::str::from_utf8(&record).unwrap().parse().unwrap();
-        for entry in log.inner.read(group, positions, usize::MAX).unwrap() {
-            assert!(entry.data == vec![entry.index as u8; 40_000]);
-        }
-        last
-    };
-    // Each thread keeps the last batch that it read, whichever engine it was from.
-    std::thread::scope(|scope| scope.spawn(check).join().unwrap())
-}
-
-#[test]
-fn a_recycled_file_has_no_stale_tail_and_its_torn_sync_counts_for_nothing() {
-    let dir = tempfile::tempdir().unwrap();
-    let log = DiskLog::open(dir.path()).unwrap().inner;
-    (10..18).for_each(|index| write_uniform(&log, index, Some(index - 1)));
-    log.purge(u64::MAX);
-    let spare_bytes = log.files.spares.bytes();
-    assert!(spare_bytes >= 2 * FILE_BYTES);
-    log.files.spares.tend(Instant::now());
-    let can_blank = log.files.spares.bytes() > 0;
-    (18..20).for_each(|index| write_uniform(&log, index, None));
-    assert_eq!(log.files.spares.bytes(), if can_blank { spare_bytes - FILE_BYTES } else { 0 });
-
-    let newest = || std::fs::read(file_path(&log.dir, log.engine.file_span(LogQueue::Append).1));
-    let mut before = newest().unwrap();
-    assert!(before[1000..].iter().all(|byte| *byte == 0));
-    assert_eq!(last_after_crash(&log, &before), 19);
-    let mut just_renamed = before.clone();
-    just_renamed[tail::FILE_HEADER_BYTES..].fill(0);
-    assert_eq!(last_after_crash(&log, &just_renamed), 18);
-
-    write_uniform(&log, 20, None);
-    let mut after = newest().unwrap();
-    before.resize(after.len(), 0);
-    assert_eq!(last_after_crash(&log, &after), 20);
-    // The marker is with the kernel by now, but one that follows a torn sync is never written.
-    let marker = after.windows(6).rposition(|it| it == SYNCED_KEY).unwrap();
-    assert!(marker > 40_000);
-    after[marker..].fill(0);
-    assert_eq!(last_after_crash(&log, &after), 20);
-    for block in (0..40_000).step_by(4096) {
-        let (mut holed, mut cut) = (after.clone(), after.clone());
-        holed[block..block + 4096].copy_from_slice(&before[block..block + 4096]);
-        cut[block..].copy_from_slice(&before[block..]);
-        assert_eq!([holed, cut].map(|torn| last_after_crash(&log, &torn)), [19, 19], "{block}");
-    }
 }
