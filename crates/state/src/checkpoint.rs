@@ -1,135 +1,196 @@
-//! Checkpoints: a manifest that lists the versions in memory, and names the archives of the rest.
+//! Checkpoints: a manifest that names where each layer of some versions lies.
 //!
-//! A checkpoint writes only the layers that are not yet on disk, and moves those that are to last
-//! out of files that are mostly dead.
+//! A checkpoint writes only the layers that are not yet on disk. Layers from the log die young, so
+//! they get a file apart from merged ones, and a layer that is to last moves out of a file that is
+//! mostly dead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Budget, Result, codec};
+use tidemark_base::{ArrangementId, Attempt, Budget, Map, Result, Set, codec};
 
-use crate::archive::{Archive, Label};
-use crate::files::{Extent, FileName, Files};
+use crate::files::{DataFile, Extent, FileName, Files};
 use crate::layer::{Layer, Origin};
 use crate::ledger::{Image, Progress};
-use crate::listing::{Filling, Listing, Location, Named};
 use crate::run::malformed;
-use crate::version::{addresses, distinct_layers};
+use crate::version::{Stack, Version, distinct_layers};
 
 /// A file with less than this in use is not worth keeping open.
 const MIN_LIVE_BYTES: u64 = if cfg!(test) { 300 } else { 256 << 10 };
+/// A manifest travels as one message, and each of its layers is opened at a restart.
+const MAX_HISTORY_LAYERS: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     progress: Progress,
-    listing: Listing,
+    layers: Vec<(Location, Origin)>,
+    versions: BTreeMap<Attempt, Outline>,
     /// Each is sealed.
     chunks: Vec<Location>,
-    #[serde(default, deserialize_with = "codec::since_2")]
-    archives: Vec<Label>,
 }
 
-impl Manifest {
-    /// Each once.
-    fn file_names(&self) -> Vec<FileName> {
-        let locations = self.listing.layers.iter().map(|(at, _)| at).chain(&self.chunks);
-        let archived = self.archives.iter().flat_map(|label| label.files.iter().copied());
-        let mut names: Vec<_> = locations.map(|location| location.file).chain(archived).collect();
-        names.sort_unstable();
-        names.dedup();
-        names
-    }
+/// A version, by how it differs from the one before it in the manifest.
+#[derive(Serialize, Deserialize)]
+struct Outline {
+    /// Each is a list of places among the manifest's layers, which is empty if the stack is gone.
+    stacks: Vec<(ArrangementId, Vec<usize>)>,
+    internal: Vec<ArrangementId>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Location {
+    file: FileName,
+    offset: u64,
+    bytes: u64,
 }
 
 /// A sealed manifest, and the files that it names.
 #[derive(Clone)]
 pub struct Saved {
     pub manifest: Bytes,
-    pub files: Named,
+    pub files: BTreeMap<FileName, Arc<DataFile>>,
 }
 
 impl Saved {
-    /// Where its layers lie, those of its archives too.
-    pub fn runs(&self, budget: &Budget) -> Result<Vec<Extent>> {
+    /// Where its layers lie.
+    pub fn runs(&self) -> Result<Vec<Extent>> {
         let manifest: Manifest = codec::decode(&self.manifest)?;
-        let mut runs = manifest.listing.runs(&self.files)?;
-        for label in manifest.archives {
-            runs.extend(Archive::of(label, &self.files, budget)?.runs()?);
-        }
-        Ok(runs)
-    }
-
-    pub fn without_archives(mut self) -> Result<Self> {
-        let manifest = Manifest { archives: Vec::new(), ..codec::decode(&self.manifest)? };
-        let names = manifest.file_names();
-        self.files.retain(|name, _| names.binary_search(name).is_ok());
-        Ok(Self { manifest: codec::encode(&manifest), ..self })
+        let extent = |(at, _): (Location, _)| {
+            let file = self.files.get(&at.file).ok_or_else(|| malformed("a file is missing"))?;
+            Extent::new(file.clone(), at.offset, at.bytes)
+        };
+        manifest.layers.into_iter().map(extent).collect()
     }
 }
 
+impl Image {
+    /// Adds older versions, unless saving them would write more than `room_bytes`.
+    pub fn add_history(&mut self, mut history: BTreeMap<Attempt, Arc<Version>>, room_bytes: u64) {
+        history.values_mut().for_each(|version| *version = version.as_history());
+        let (own, mut layers) =
+            (addresses(self.versions.values()), distinct_layers(history.values()));
+        let is_listable = layers.len() <= MAX_HISTORY_LAYERS;
+        layers.retain(|layer| layer.extent().is_none() && !own.contains(&Arc::as_ptr(layer)));
+        if is_listable && layers.iter().map(|layer| layer.bytes).sum::<u64>() <= room_bytes {
+            self.versions.append(&mut history);
+        }
+    }
+}
+
+fn addresses<'a>(versions: impl Iterator<Item = &'a Arc<Version>>) -> Set<*const Layer> {
+    versions.flat_map(|version| version.layers()).map(Arc::as_ptr).collect()
+}
+
 /// Puts an image's data on disk and syncs it. No file that it lies in may be written to again.
-pub fn save(mut image: Image, files: &mut Files) -> Result<Saved> {
-    let committed = image.progress.committed;
-    image.versions.range_mut(..committed).for_each(|(_, old)| *old = old.as_history());
+pub fn save(image: &Image, files: &mut Files) -> Result<Saved> {
     let layers = distinct_layers(image.versions.values());
-    let in_use = addresses(image.versions.range(committed..).map(|(_, version)| version));
-    let is_in_use = |layer: &Arc<Layer>| in_use.contains(&Arc::as_ptr(layer));
     let mut live_bytes = BTreeMap::<FileName, u64>::new();
-    for extent in layers.iter().filter(|layer| is_in_use(layer)).filter_map(|layer| layer.extent())
-    {
+    for extent in layers.iter().filter_map(|layer| layer.extent()) {
         *live_bytes.entry(extent.file.name).or_default() += extent.bytes;
     }
-    let stays = |extent: Extent| {
+    let stays = |extent: &Extent| {
         live_bytes[&extent.file.name] >= MIN_LIVE_BYTES.max(extent.file.bytes() / 2)
     };
-    let is_due = |layer: &&Arc<Layer>| match layer.extent() {
-        Some(extent) => is_in_use(layer) && !stays(extent),
-        None => true,
+    let mut named = BTreeMap::new();
+    let mut locate = |Extent { file, offset, bytes }| {
+        let location = Location { file: file.name, offset, bytes };
+        named.insert(file.name, file);
+        location
     };
-    let may_last = |layer: &Arc<Layer>| {
-        is_in_use(layer) && (layer.origin == Origin::Merge || layer.is_on_disk())
-    };
-    let mut filling = Filling::default();
-    filling.write(files, layers.iter().filter(is_due), may_last)?;
-
-    let mut named = Named::new();
+    let (mut short_lived, mut long_lived, mut located) = (None, None, Vec::new());
+    let lasting = addresses(image.versions.range(image.progress.committed..).map(|(_, it)| it));
+    for layer in &layers {
+        let is_history = !lasting.contains(&Arc::as_ptr(layer));
+        let extent = match layer.extent().filter(|extent| is_history || stays(extent)) {
+            Some(extent) => extent,
+            None if is_history || layer.origin == Origin::Log => {
+                layer.write_to(files, &mut short_lived)?
+            }
+            None => layer.write_to(files, &mut long_lived)?,
+        };
+        located.push((locate(extent), layer.origin));
+    }
     let write_chunk = |chunk: &Bytes| {
-        let extent = files.append(&mut filling.short_lived, &codec::seal(chunk.to_vec()))?;
-        Ok(Location::of(extent, &mut named))
+        files.append(&mut short_lived, &codec::seal(chunk.to_vec())).map(&mut locate)
     };
     let chunks = image.chunks.iter().map(write_chunk).collect::<Result<_>>()?;
-    let listing = Listing::new(&image.versions, &layers, &mut named);
-    let archives = image.archives.iter().map(|archive| archive.label(&mut named)).collect();
     named.values().for_each(|file| file.sync());
-    let manifest = codec::encode(&Manifest { progress: image.progress, listing, chunks, archives });
+
+    let versions = outlines(&image.versions, &layers);
+    let manifest =
+        codec::encode(&Manifest { progress: image.progress, layers: located, versions, chunks });
     Ok(Saved { manifest, files: named })
 }
 
 /// The files that a sealed manifest names, each once.
 pub fn file_names(manifest: &[u8]) -> Result<Vec<FileName>> {
-    codec::decode(manifest).map(|manifest: Manifest| manifest.file_names())
+    let manifest: Manifest = codec::decode(manifest)?;
+    let locations = manifest.layers.iter().map(|(location, _)| location).chain(&manifest.chunks);
+    let mut names: Vec<_> = locations.map(|location| location.file).collect();
+    names.sort_unstable();
+    names.dedup();
+    Ok(names)
 }
 
-/// Opens a checkpoint whose files are in the store's folder. Only the indexes are read, and none of
-/// the archives'.
+/// Opens a checkpoint whose files are in the store's folder. Only the indexes are read.
 pub fn load(sealed: Bytes, files: &mut Files, budget: &Budget) -> Result<(Image, Saved)> {
-    let manifest: Manifest = codec::decode(&sealed)?;
     let adopt = |name| Ok((name, files.adopt(name)?));
-    let named: Named = manifest.file_names().into_iter().map(adopt).collect::<Result<_>>()?;
-    let Manifest { progress, listing, chunks, archives } = manifest;
-    let open = |&(at, origin): &(Location, _)| Layer::on_disk(at.among(&named)?, origin, budget);
-    let layers: Vec<_> = listing.layers.iter().map(open).collect::<Result<_>>()?;
+    let named: BTreeMap<_, _> =
+        file_names(&sealed)?.into_iter().map(adopt).collect::<Result<_>>()?;
+    let manifest: Manifest = codec::decode(&sealed)?;
+    let extent = |at: Location| Extent::new(named[&at.file].clone(), at.offset, at.bytes);
+    let open = |(at, origin)| Layer::on_disk(extent(at)?, origin, budget);
+    let layers: Vec<_> = manifest.layers.into_iter().map(open).collect::<Result<_>>()?;
     let read_chunk = |at: Location| {
-        let sealed = at.among(&named)?.read(0, at.bytes as usize)?;
+        let sealed = extent(at)?.read(0, at.bytes as usize)?;
         Ok(sealed.slice_ref(codec::unseal(&sealed)?))
     };
-    let chunks = chunks.into_iter().map(read_chunk).collect::<Result<_>>()?;
-    let archives = archives.into_iter().map(|label| Archive::of(label, &named, budget));
-    let archives = archives.collect::<Result<_>>()?;
+    let chunks = manifest.chunks.into_iter().map(read_chunk).collect::<Result<_>>()?;
 
-    let versions = listing.rebuild(&layers).filter(|it| it.contains_key(&progress.committed));
+    let versions = rebuild(manifest.versions, &layers);
+    let versions = versions.filter(|versions| versions.contains_key(&manifest.progress.committed));
     let versions = versions.ok_or_else(|| malformed("a manifest is inconsistent"))?;
-    Ok((Image { progress, versions, archives, chunks }, Saved { manifest: sealed, files: named }))
+    Ok((
+        Image { progress: manifest.progress, versions, chunks },
+        Saved { manifest: sealed, files: named },
+    ))
+}
+
+fn outlines(
+    versions: &BTreeMap<Attempt, Arc<Version>>,
+    layers: &[Arc<Layer>],
+) -> BTreeMap<Attempt, Outline> {
+    let places: Map<_, _> = layers.iter().map(Arc::as_ptr).zip(0..).collect();
+    let mut last = Arc::<Version>::default();
+    let outline = |(&attempt, version): (&Attempt, &Arc<Version>)| {
+        let gone = last.stacks.keys().filter(|id| !version.stacks.contains_key(id));
+        let changed =
+            version.stacks.keys().filter(|id| !std::ptr::eq(last.stack(**id), version.stack(**id)));
+        let stack =
+            |id| version.stack(id).iter().map(|layer| places[&Arc::as_ptr(layer)]).collect();
+        let stacks = gone.chain(changed).map(|&id| (id, stack(id))).collect();
+        last = version.clone();
+        (attempt, Outline { stacks, internal: version.internal.clone() })
+    };
+    versions.iter().map(outline).collect()
+}
+
+fn rebuild(
+    outlines: BTreeMap<Attempt, Outline>,
+    layers: &[Arc<Layer>],
+) -> Option<BTreeMap<Attempt, Arc<Version>>> {
+    let mut stacks = BTreeMap::new();
+    let version = |(attempt, outline): (Attempt, Outline)| {
+        for (id, places) in outline.stacks {
+            let stack: Option<Stack> = places.iter().map(|&at| layers.get(at).cloned()).collect();
+            match places.is_empty() {
+                true => stacks.remove(&id),
+                false => stacks.insert(id, stack?),
+            };
+        }
+        Some((attempt, Arc::new(Version { stacks: stacks.clone(), internal: outline.internal })))
+    };
+    outlines.into_iter().map(version).collect()
 }

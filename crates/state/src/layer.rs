@@ -1,7 +1,7 @@
 //! A run that a store holds: in memory, on disk or both. Its contents never change, but its place
 //! does, under its readers' feet. Its index is always in memory.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -49,17 +49,13 @@ impl Layer {
         Self::new(origin, bytes, index, place)
     }
 
-    /// Reads the index of a run on disk, but not yet its filters, unless the layer is open already.
+    /// Reads the index of a run on disk, but not yet its filters.
     pub fn on_disk(extent: Extent, origin: Origin, budget: &Budget) -> Result<Arc<Self>> {
-        let open = extent.file.layers.lock().get(&extent.offset).and_then(Weak::upgrade);
-        if let Some(layer) = open {
-            return Ok(layer);
-        }
         let index = Index::read(extent.bytes, |offset, bytes| extent.read(offset, bytes))?;
-        let place = Place { memory: None, disk: None, filters: None, charge: budget.charge(0) };
-        let layer = Self::new(origin, extent.bytes, Arc::new(index), place);
-        layer.move_to(extent);
-        Ok(layer)
+        let bytes = extent.bytes;
+        let place =
+            Place { memory: None, disk: Some(extent), filters: None, charge: budget.charge(0) };
+        Ok(Self::new(origin, bytes, Arc::new(index), place))
     }
 
     fn new(origin: Origin, bytes: u64, index: Arc<Index>, place: Place) -> Arc<Self> {
@@ -78,10 +74,6 @@ impl Layer {
 
     pub fn extent(&self) -> Option<Extent> {
         self.place.read().disk.clone()
-    }
-
-    pub fn is_on_disk(&self) -> bool {
-        self.place.read().disk.is_some()
     }
 
     pub fn filters_in_memory(&self) -> Option<Bytes> {
@@ -108,44 +100,15 @@ impl Layer {
     }
 
     /// Appends the run to a file, which becomes its place on disk.
-    pub fn write_to(
-        self: &Arc<Self>,
-        files: &mut Files,
-        slot: &mut Option<Arc<DataFile>>,
-    ) -> Result<()> {
+    pub fn write_to(&self, files: &mut Files, slot: &mut Option<Arc<DataFile>>) -> Result<Extent> {
         let mut whole = None;
-        for piece in self.pieces() {
-            let piece = files.append(slot, &piece?)?;
+        for offset in (0..self.bytes).step_by(COPY_BYTES as usize) {
+            let piece = self.read_bytes(offset, COPY_BYTES.min(self.bytes - offset) as usize)?;
+            let piece = files.append(slot, &piece)?;
             whole.get_or_insert(Extent { bytes: self.bytes, ..piece });
         }
-        self.move_to(whole.expect("a run has at least an index"));
-        Ok(())
-    }
-
-    /// As [`Self::write_to`], for runs that are unlikely to be read from there soon.
-    pub fn write_uncached(
-        layers: &[&Arc<Self>],
-        files: &mut Files,
-        slot: &mut Option<Arc<DataFile>>,
-    ) -> Result<()> {
-        let mut pieces = layers.iter().flat_map(|layer| layer.pieces());
-        let Extent { file, mut offset, .. } = files
-            .append_uncached(slot, |out| pieces.try_for_each(|piece| Ok(out.push(&piece?)?)))?;
-        for layer in layers {
-            layer.move_to(Extent { file: file.clone(), offset, bytes: layer.bytes });
-            offset += layer.bytes;
-        }
-        Ok(())
-    }
-
-    fn pieces(&self) -> impl Iterator<Item = Result<Bytes>> {
-        let piece = |offset| self.read_bytes(offset, COPY_BYTES.min(self.bytes - offset) as usize);
-        (0..self.bytes).step_by(COPY_BYTES as usize).map(piece)
-    }
-
-    fn move_to(self: &Arc<Self>, extent: Extent) {
-        self.change_place(|place| place.disk = Some(extent.clone()));
-        extent.file.layers.lock().insert(extent.offset, Arc::downgrade(self));
+        self.change_place(|place| place.disk.clone_from(&whole));
+        Ok(whole.expect("a run has at least an index"))
     }
 
     /// Lets go of the memory of a run that is on disk.
@@ -191,19 +154,6 @@ impl Layer {
         };
         let stored = extent.read(offset, bytes)?;
         check(&stored).map(|()| stored)
-    }
-}
-
-impl Drop for Layer {
-    fn drop(&mut self) {
-        let Some(Extent { file, offset, .. }) = &self.place.get_mut().disk else { return };
-        let mut layers = file.layers.lock();
-        if layers.get(offset).is_some_and(|layer| layer.strong_count() == 0) {
-            layers.remove(offset);
-        }
-        if layers.len() < layers.capacity() / 8 {
-            layers.shrink_to_fit();
-        }
     }
 }
 

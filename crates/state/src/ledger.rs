@@ -5,7 +5,7 @@
 //! A reply depends only on `Progress`, the newest two versions and the open chunks, which are all
 //! in a checkpoint, so every replica gives the same one.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::slice;
 use std::sync::{Arc, Weak};
 
@@ -13,15 +13,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Attempt, Budget, Code, Position, Reservation, Result};
 
-use crate::archive::Archive;
 use crate::changes::Header;
 use crate::layer::{Layer, Origin};
 use crate::merge::Merge;
-use crate::version::{Narrow, Version, Versions, too_old};
+use crate::version::{Version, too_old};
 use crate::{Changes, Staged};
 
-/// A version stays in memory, with its internal arrangements, while it is among this many newest,
-/// so that work that began at the current epoch can finish.
+/// A version keeps its internal arrangements while it is among this many newest, so that work that
+/// began at the current epoch can finish.
 const WHOLE_VERSIONS: usize = if cfg!(test) { 2 } else { 8 };
 /// A smaller run is kept in any case. Epochs that small may follow each other in milliseconds.
 const MIN_SHED_BYTES: usize = if cfg!(test) { 1 } else { 32 << 10 };
@@ -49,10 +48,8 @@ pub struct Tip {
 #[derive(Clone)]
 pub struct Image {
     pub progress: Progress,
-    /// The last committed version, the pending one if there is one, and the history in memory.
-    pub versions: Versions,
-    /// The history before that, oldest first.
-    pub archives: VecDeque<Arc<Archive>>,
+    /// The last committed version, the pending one if there is one, and perhaps history.
+    pub versions: BTreeMap<Attempt, Arc<Version>>,
     /// The first chunks of the latest attempt, while the rest are to come.
     pub chunks: Vec<Bytes>,
 }
@@ -60,19 +57,13 @@ pub struct Image {
 impl Default for Image {
     fn default() -> Self {
         let versions = [(Attempt(0), Arc::default())].into();
-        Self {
-            progress: Progress::default(),
-            versions,
-            archives: VecDeque::new(),
-            chunks: Vec::new(),
-        }
+        Self { progress: Progress::default(), versions, chunks: Vec::new() }
     }
 }
 
 pub struct Ledger {
     progress: Progress,
-    versions: Versions,
-    archives: VecDeque<Arc<Archive>>,
+    versions: BTreeMap<Attempt, Arc<Version>>,
     chunks: Vec<Bytes>,
     chunks_charge: Reservation,
     /// Every layer, oldest first, including those that only a reader still holds.
@@ -87,7 +78,7 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(image: Image, budget: &Budget) -> Self {
-        let Image { progress, versions, archives, chunks } = image;
+        let Image { progress, versions, chunks } = image;
         let layers =
             crate::version::distinct_layers(versions.values()).iter().map(Arc::downgrade).collect();
         let chunks_charge = budget.charge(chunks.iter().map(Bytes::len).sum());
@@ -95,7 +86,6 @@ impl Ledger {
         Self {
             progress,
             versions,
-            archives,
             chunks,
             chunks_charge,
             layers,
@@ -115,32 +105,15 @@ impl Ledger {
     }
 
     pub fn image(&self) -> Image {
-        let (versions, archives) = (self.versions.clone(), self.archives.clone());
-        Image { progress: self.progress, versions, archives, chunks: self.chunks.clone() }
+        let newest = self.versions.range(self.progress.committed..);
+        let versions = newest.map(|(attempt, version)| (*attempt, version.clone())).collect();
+        Image { progress: self.progress, versions, chunks: self.chunks.clone() }
     }
 
-    /// The versions in memory that are before the last committed one, and the rest.
-    pub fn history_and_newest(&self) -> (Versions, Versions) {
-        let mut history = self.versions.clone();
-        let newest = history.split_off(&self.progress.committed);
-        (history, newest)
-    }
-
-    pub fn archives(&self) -> VecDeque<Arc<Archive>> {
-        self.archives.clone()
-    }
-
-    /// How many of the oldest versions in memory may leave it.
-    pub fn archivable(&self) -> usize {
-        self.versions.len().saturating_sub(WHOLE_VERSIONS)
-    }
-
-    /// Puts an archive in place of the oldest versions in memory, which the caller still holds.
-    pub fn add_archive(&mut self, archive: Arc<Archive>) {
-        for _ in 0..archive.version_count() {
-            self.versions.pop_first();
-        }
-        self.archives.push_back(archive);
+    /// The versions before the last committed one.
+    pub fn history(&self) -> BTreeMap<Attempt, Arc<Version>> {
+        let older = self.versions.range(..self.progress.committed);
+        older.map(|(attempt, version)| (*attempt, version.clone())).collect()
     }
 
     /// Takes history's internal arrangements out, and returns what held them for the caller to drop.
@@ -166,17 +139,13 @@ impl Ledger {
     }
 
     pub fn version_count(&self) -> usize {
-        self.versions.len() + self.archives.iter().map(|it| it.version_count()).sum::<usize>()
+        self.versions.len()
     }
 
-    pub fn at(&self, attempt: Attempt) -> Result<Arc<dyn Narrow>> {
-        if let Some(version) = self.versions.get(&attempt) {
-            return Ok(version.clone());
-        }
-        let begun = self.archives.partition_point(|archive| archive.first() <= attempt);
-        match self.archives.range(..begun).next_back().and_then(|archive| archive.at(attempt)) {
-            Some(version) => Ok(Arc::new(version)),
-            None if attempt == Attempt(0) => Ok(Arc::<Version>::default()),
+    pub fn at(&self, attempt: Attempt) -> Result<Arc<Version>> {
+        match self.versions.get(&attempt) {
+            Some(version) => Ok(version.clone()),
+            None if attempt == Attempt(0) => Ok(Arc::default()),
             None if attempt < self.progress.latest => Err(too_old()),
             None => {
                 Err(Code::NOT_READY.error("this replica does not yet have the views at that epoch"))
@@ -259,7 +228,7 @@ impl Ledger {
     }
 
     /// Takes out the versions that had been replaced by `oldest`, for the caller to drop.
-    pub fn expire(&mut self, oldest: Attempt) -> (Versions, Vec<Arc<Archive>>) {
+    pub fn expire(&mut self, oldest: Attempt) -> BTreeMap<Attempt, Arc<Version>> {
         // Looking at every layer is dear, so the dead go only when they would make the list grow.
         if self.layers.len() > self.layers.capacity() / 4 * 3 {
             self.layers.retain(|layer| layer.strong_count() > 0);
@@ -267,11 +236,10 @@ impl Ledger {
         }
         let reachable = self.versions.range(..=oldest.min(self.progress.committed));
         let Some(first_kept) = reachable.map(|(attempt, _)| *attempt).next_back() else {
-            let begun = self.archives.partition_point(|archive| archive.first() <= oldest);
-            return (Versions::new(), self.archives.drain(..begun.saturating_sub(1)).collect());
+            return BTreeMap::new();
         };
         let kept = self.versions.split_off(&first_kept);
-        (std::mem::replace(&mut self.versions, kept), self.archives.drain(..).collect())
+        std::mem::replace(&mut self.versions, kept)
     }
 
     /// Every layer that is alive, oldest first.

@@ -4,9 +4,8 @@
 //! An owner encodes an epoch's [`Changes`] once, as one [`Run`] for each arrangement. Every replica
 //! keeps those runs as they are, each as a layer on top of its arrangement's stack, so applying
 //! costs nothing for each key. A version is a set of stacks and never changes; versions share
-//! their layers. [`Store::maintain`] merges layers, archives old versions and saves checkpoints.
+//! their layers. [`Store::maintain`] merges layers, moves them to disk and saves checkpoints.
 
-mod archive;
 mod changes;
 mod checkpoint;
 mod compaction;
@@ -15,7 +14,6 @@ mod files;
 mod heads;
 mod layer;
 mod ledger;
-mod listing;
 mod memory;
 mod merge;
 mod order;
@@ -26,7 +24,6 @@ mod spill;
 mod store;
 #[cfg(test)]
 mod tests;
-mod uncached;
 mod version;
 
 pub use changes::{Changes, Staged};

@@ -1,7 +1,9 @@
 //! Keeps a store within its budget, which it may share with other stores.
 //!
 //! Memory is given up in the order of what that costs: copies of what is already on disk, then
-//! the history that is not archived yet, then the newest versions' layers, then their filters.
+//! history, then the newest versions' layers, then their filters. History goes youngest first.
+//! Whatever is written expires at a fixed age, so the oldest would free its memory soonest anyway,
+//! and writing it first ends in writing everything.
 //!
 //! Spill files are not synced unless a checkpoint comes to need them.
 
@@ -11,6 +13,9 @@ use tidemark_base::{Budget, Result, Set};
 
 use crate::files::{DataFile, Files};
 use crate::layer::{Layer, Origin};
+
+/// A spill file is deleted whole, so it takes only so much.
+const MAX_FILE_BYTES: u64 = if cfg!(test) { 2000 } else { 64 << 20 };
 
 /// How full the budget may be, in eighths, before each thing goes. The first leaves room for what
 /// arrives between calls, and the gaps let every store shed history before any sheds more.
@@ -48,11 +53,12 @@ impl Spill {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
             let (newest, history): (Vec<_>, Vec<_>) =
                 layers.iter().partition(|layer| is_newest.contains(&Arc::as_ptr(layer)));
-            for layer in history.iter().filter(|layer| layer.is_on_disk()) {
+            let is_saved = |layer: &Layer| layer.extent().is_some();
+            for layer in history.iter().filter(|layer| is_saved(layer)) {
                 layer.evict(false);
             }
             let cold =
-                newest.iter().filter(|layer| layer.origin == Origin::Merge && layer.is_on_disk());
+                newest.iter().filter(|layer| layer.origin == Origin::Merge && is_saved(layer));
             cold.take_while(|_| is_over(HISTORY_EIGHTHS)).for_each(|layer| layer.evict(true));
             for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {
                 self.evict(files, layer, false)?;
@@ -70,9 +76,9 @@ impl Spill {
         unfiltered.filter(|layer| fits(layer)).try_for_each(|layer| layer.load_filters())
     }
 
-    fn evict(&mut self, files: &mut Files, layer: &Arc<Layer>, keep_filters: bool) -> Result<()> {
-        if !layer.is_on_disk() {
-            self.file.take_if(|file| file.is_full());
+    fn evict(&mut self, files: &mut Files, layer: &Layer, keep_filters: bool) -> Result<()> {
+        if layer.extent().is_none() {
+            self.file.take_if(|file| file.bytes() >= MAX_FILE_BYTES);
             layer.write_to(files, &mut self.file)?;
         }
         layer.evict(keep_filters);

@@ -13,16 +13,14 @@ use parking_lot::Mutex;
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
 
-use crate::archive::{self, ARCHIVE_VERSIONS, Archive, KEEP_OPEN};
 use crate::checkpoint::{self, Saved};
 use crate::compaction::{Compaction, SIEVE_LAYERS, Site};
-use crate::files::{DataFile, Files};
+use crate::files::{DataFile, Extent, Files};
 use crate::ledger::{Image, Ledger, Tip};
-use crate::listing::Filling;
 use crate::run::malformed;
 use crate::scrub::Scrub;
 use crate::spill::Spill;
-use crate::version::{Versions, distinct_layers};
+use crate::version::distinct_layers;
 use crate::{Changes, Staged, StateRead, changes};
 
 const MANIFEST: &str = "manifest";
@@ -35,11 +33,10 @@ const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 64 << 20 };
 const MAX_LOG_BYTES: usize = 512 << 20;
 const MAX_LOG_ENTRIES: u64 = 4096;
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(60);
-/// History is archived once this much has been logged, or else when it fills an archive.
-const ARCHIVE_LOG_BYTES: usize = if cfg!(test) { 4000 } else { 2 << 20 };
-/// If the log grows faster than this, the archives are many times the state and soon expire. They
-/// are then neither scrubbed nor sent to another replica.
-const BUSY_LOG_BYTES_PER_S: f64 = if cfg!(test) { 1e5 } else { 3e6 };
+/// A checkpoint holds the history, which writes every run a second time, unless the log grows faster
+/// than this. Then it would slow the disk that epochs wait for, so only this much is written.
+const MAX_HISTORY_LOG_BYTES_PER_S: f64 = 3e6;
+const BUSY_HISTORY_BYTES: u64 = 16 << 20;
 /// A burst counts as spread over at least this long.
 const MIN_RATE_PERIOD: Duration = Duration::from_secs(15);
 
@@ -66,44 +63,21 @@ struct Upkeep {
     files: Files,
     compaction: Compaction,
     spill: Spill,
-    /// Where history goes.
-    filling: Filling,
     /// The files that the manifest on disk may name.
     durable_files: Vec<Arc<DataFile>>,
     last_checkpoint: Mark,
     /// The ledger's total at the last call to `maintain`.
     logged_bytes: usize,
-    /// The ledger's total when history was last archived.
-    archived_bytes: usize,
 }
 
 impl Upkeep {
-    fn new(files: Files, durable_files: Vec<Arc<DataFile>>, last_checkpoint: Mark) -> Self {
-        let (compaction, spill, filling, logged_bytes, archived_bytes) = Default::default();
-        Self {
-            files,
-            compaction,
-            spill,
-            filling,
-            durable_files,
-            last_checkpoint,
-            logged_bytes,
-            archived_bytes,
-        }
-    }
-
-    /// What is worth checking of the checkpoint that a restart would open.
-    fn saved(&self) -> Result<Option<Saved>> {
+    /// The runs that a restart would open.
+    fn saved_runs(&self) -> Result<Vec<Extent>> {
         let dir = &self.files.dir;
-        let Some(manifest) = fs::read_if_present(&dir.join(MANIFEST))? else { return Ok(None) };
+        let Some(manifest) = fs::read_if_present(&dir.join(MANIFEST))? else { return Ok(vec![]) };
         let present = self.durable_files.iter().filter(|file| file.name.in_dir(dir).exists());
         let files = present.map(|file| (file.name, file.clone())).collect();
-        self.lightened(Saved { manifest: manifest.into(), files }).map(Some)
-    }
-
-    fn lightened(&self, saved: Saved) -> Result<Saved> {
-        let is_busy = self.last_checkpoint.bytes_per_s > BUSY_LOG_BYTES_PER_S;
-        if is_busy { saved.without_archives() } else { Ok(saved) }
+        Saved { manifest: manifest.into(), files }.runs()
     }
 }
 
@@ -115,24 +89,20 @@ struct Mark {
     attempts: usize,
     /// From 0.75 to 1.25. It keeps a cluster's replicas from all saving in the same second.
     patience: f64,
-    /// How fast the log had been growing.
-    bytes_per_s: f64,
 }
 
 impl Mark {
     fn of(ledger: &Ledger) -> Self {
         let patience = 0.75 + (env::random() % 500) as f64 / 1000.0;
         let (logged_bytes, attempts) = (ledger.logged_bytes, ledger.attempts);
-        let (at, applied) = (Instant::now(), ledger.applied());
-        Self { at, applied, logged_bytes, attempts, patience, bytes_per_s: 0.0 }
+        Self { at: Instant::now(), applied: ledger.applied(), logged_bytes, attempts, patience }
     }
 
-    fn next(&self, ledger: &Ledger) -> Self {
-        let next = Self::of(ledger);
-        let (passed, least) = ((next.at - self.at).as_secs_f64(), MIN_RATE_PERIOD.as_secs_f64());
-        let earlier_bytes = self.bytes_per_s * (least - passed).max(0.0);
-        let bytes = earlier_bytes + (next.logged_bytes - self.logged_bytes) as f64;
-        Self { bytes_per_s: bytes / passed.max(least), ..next }
+    /// How much a checkpoint at `next` may write to save the history.
+    fn history_room_bytes(&self, next: &Mark) -> u64 {
+        let seconds = (next.at - self.at).max(MIN_RATE_PERIOD).as_secs_f64();
+        let bytes_per_s = (next.logged_bytes - self.logged_bytes) as f64 / seconds;
+        if bytes_per_s > MAX_HISTORY_LOG_BYTES_PER_S { BUSY_HISTORY_BYTES } else { u64::MAX }
     }
 
     fn is_checkpoint_due(&self, ledger: &Ledger) -> bool {
@@ -161,7 +131,10 @@ impl Store {
         }
         files.remove_strays()?;
         let ledger = Ledger::new(image, &budget);
-        let upkeep = Upkeep::new(files, durable_files, Mark::of(&ledger));
+        let (compaction, spill, last_checkpoint) =
+            (Compaction::default(), Spill::default(), Mark::of(&ledger));
+        let upkeep =
+            Upkeep { files, compaction, spill, durable_files, last_checkpoint, logged_bytes: 0 };
         Ok(Self {
             durable_position: ledger.applied().0.into(),
             ledger: Mutex::new(ledger),
@@ -189,12 +162,11 @@ impl Store {
         visit: &mut dyn FnMut(&[u8]) -> bool,
     ) -> Result<()> {
         let [base, version] = versions.map(|version| self.ledger.lock().at(version));
-        let [base, version] = [base?.narrow(arrangement)?, version?.narrow(arrangement)?];
-        crate::diff::changed_keys([&base, &version], arrangement, start, visit)
+        crate::diff::changed_keys([&*base?, &*version?], arrangement, start, visit)
     }
 
-    /// Expires, merges, archives, checkpoints and spills, as each is due. Blocks; call it every
-    /// second or so. The version that was current at `oldest`, and all later ones, stay readable.
+    /// Expires, merges, checkpoints and spills, as each is due. Blocks; call it every second or
+    /// so. The version that was current at `oldest`, and all later ones, stay readable.
     pub fn maintain(&self, oldest: Attempt) -> Result<()> {
         let upkeep = &mut *self.upkeep.lock();
         let expired = self.ledger.lock().expire(oldest);
@@ -204,7 +176,6 @@ impl Store {
         // A step that fails, as on a full disk, must not hold up those that free something.
         let relieved_early = if self.budget.is_exceeded() { self.relieve(upkeep) } else { Ok(()) };
         let merged = self.merge(upkeep);
-        let archived = self.archive(upkeep, Spill::is_due(&self.budget));
         let is_due = upkeep.last_checkpoint.is_checkpoint_due(&self.ledger.lock());
         let saved = if is_due { self.save(upkeep).map(drop) } else { Ok(()) };
         let relieved = self.relieve(upkeep);
@@ -213,16 +184,15 @@ impl Store {
         let mut stats = self.stats.lock();
         (stats.disk_bytes, stats.written_bytes) =
             (upkeep.files.disk_bytes(), upkeep.files.written_bytes);
-        relieved_early.and(merged).and(archived).and(saved).and(relieved).and(collected)
+        relieved_early.and(merged).and(saved).and(relieved).and(collected)
     }
 
-    /// Checks the last checkpoint and every open layer on disk, and tells `pace` of the bytes that it
+    /// Checks the last checkpoint and every layer on disk, and tells `pace` of the bytes that it
     /// reads. Blocks. Fails with `XX001` at the first damage.
     pub fn scrub(&self, pace: &dyn Fn(u64)) -> Result<()> {
-        let saved = self.upkeep.lock().saved()?;
-        let runs = saved.map_or(Ok(Vec::new()), |saved| saved.runs(&self.budget))?;
+        let saved = self.upkeep.lock().saved_runs()?;
         let layers = self.ledger.lock().layers();
-        let scrub = Scrub::new(layers.into_iter().filter_map(|layer| layer.extent()).chain(runs));
+        let scrub = Scrub::new(layers.into_iter().filter_map(|layer| layer.extent()).chain(saved));
         scrub.run(pace)
     }
 
@@ -246,40 +216,12 @@ impl Store {
         upkeep.compaction.merge_tiers(&mut site, new_bytes)
     }
 
-    /// Takes old versions out of memory. Unless that is urgent, it waits until they are worth a write.
-    fn archive(&self, upkeep: &mut Upkeep, is_urgent: bool) -> Result<()> {
-        let ledger = self.ledger.lock();
-        let (count, logged_bytes) = (ledger.archivable(), ledger.logged_bytes);
-        let is_large = logged_bytes - upkeep.archived_bytes >= ARCHIVE_LOG_BYTES;
-        if count == 0 || !(is_urgent || is_large || count >= ARCHIVE_VERSIONS) {
-            return Ok(());
-        }
-        let (mut history, newest) = ledger.history_and_newest();
-        drop(ledger);
-        history.values_mut().for_each(|version| *version = version.as_history());
-        // The younger history is written too, so that a checkpoint does not have it all to write.
-        archive::write_layers(&history, &newest, &mut upkeep.filling, &mut upkeep.files)?;
-        let oldest: Vec<_> = history.into_iter().take(count).collect();
-        for versions in oldest.chunks(ARCHIVE_VERSIONS) {
-            let versions: Versions = versions.iter().cloned().collect();
-            let archive =
-                Archive::write(&versions, &mut upkeep.filling, &mut upkeep.files, &self.budget)?;
-            self.ledger.lock().add_archive(archive);
-        }
-        upkeep.archived_bytes = logged_bytes;
-        Ok(())
-    }
-
     fn relieve(&self, upkeep: &mut Upkeep) -> Result<()> {
         let ledger = self.ledger.lock();
-        let is_due = Spill::is_due(&self.budget);
-        let layers = if is_due { ledger.layers() } else { Vec::new() };
-        let (_, newest) = ledger.history_and_newest();
-        let (archives, versions) = (ledger.archives(), ledger.version_count());
+        let layers = if Spill::is_due(&self.budget) { ledger.layers() } else { Vec::new() };
+        let (image, versions) = (ledger.image(), ledger.version_count());
         drop(ledger);
-        let keep_open = if is_due { Duration::ZERO } else { KEEP_OPEN };
-        archives.iter().for_each(|archive| archive.close_if_unread_for(keep_open));
-        let newest = distinct_layers(newest.values());
+        let newest = distinct_layers(image.versions.values());
         let relieved = upkeep.spill.relieve(&mut upkeep.files, &self.budget, &layers, &newest);
         let mut stats = self.stats.lock();
         (stats.versions, stats.layers) = (versions, newest.len());
@@ -289,16 +231,14 @@ impl Store {
     fn save(&self, upkeep: &mut Upkeep) -> Result<(Position, Saved)> {
         // What is shadowed need not be written.
         self.site(&mut upkeep.files).sieve(2)?;
-        self.archive(upkeep, true)?;
         upkeep.spill.close_file();
-        upkeep.filling = Filling::default();
         let ledger = self.ledger.lock();
-        let (image, mark) = (ledger.image(), upkeep.last_checkpoint.next(&ledger));
+        let (mut image, history, mark) = (ledger.image(), ledger.history(), Mark::of(&ledger));
         drop(ledger);
-        let position = image.progress.applied;
-        let saved = checkpoint::save(image, &mut upkeep.files)?;
+        image.add_history(history, upkeep.last_checkpoint.history_room_bytes(&mark));
+        let saved = checkpoint::save(&image, &mut upkeep.files)?;
         self.commit(upkeep, &saved, mark)?;
-        Ok((position, saved))
+        Ok((image.progress.applied, saved))
     }
 
     /// Makes a checkpoint, whose files are synced, the one that the store reopens at.
@@ -345,8 +285,7 @@ impl StateMachine for Store {
 
     fn checkpoint(&self) -> Result<Checkpoint> {
         let upkeep = &mut *self.upkeep.lock();
-        let (position, saved) = self.save(upkeep)?;
-        let Saved { manifest, files } = upkeep.lightened(saved)?;
+        let (position, Saved { manifest, files }) = self.save(upkeep)?;
         let paths = files.keys().map(|name| name.in_dir(&upkeep.files.dir)).collect();
         Ok(Checkpoint { position, manifest, files: paths, hold: Some(Arc::new(files)) })
     }
@@ -357,17 +296,15 @@ impl StateMachine for Store {
             let target = name.in_dir(&upkeep.files.dir);
             let source =
                 checkpoint.files.iter().find(|path| path.file_name() == target.file_name());
-            upkeep.files.forget_spare(name);
             std::fs::rename(source.ok_or_else(|| malformed("a checkpoint lacks a file"))?, target)?;
         }
         let (image, saved) =
             checkpoint::load(checkpoint.manifest, &mut upkeep.files, &self.budget)?;
         // Damage must not spread by repair.
-        Scrub::new(saved.runs(&self.budget)?).run(&|_| ())?;
+        Scrub::new(saved.runs()?).run(&|_| ())?;
         let ledger = Ledger::new(image, &self.budget);
         self.commit(upkeep, &saved, Mark::of(&ledger))?;
-        (upkeep.compaction, upkeep.spill, upkeep.filling) = Default::default();
-        (upkeep.logged_bytes, upkeep.archived_bytes) = (0, 0);
+        (upkeep.compaction, upkeep.spill, upkeep.logged_bytes) = Default::default();
         let _replaced = std::mem::replace(&mut *self.ledger.lock(), ledger);
         Ok(())
     }

@@ -12,8 +12,6 @@ use tempfile::TempDir;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{ArrangementId, Attempt, Budget, Code, Position, codec};
 
-mod history;
-
 use crate::{Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Staged, StateRead, Store};
 
 const ARRANGEMENTS: u64 = 3;

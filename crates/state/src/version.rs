@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{ArrangementId, Attempt, Code, Error, Result, Set};
+use tidemark_base::{ArrangementId, Code, Error, Result, Set};
 
 use crate::heads::Heads;
 use crate::layer::Layer;
@@ -17,14 +17,6 @@ const NEAR_ENTRIES: usize = 8;
 
 /// Oldest first. The layers that come from merges lie below those that come from the log.
 pub type Stack = Arc<[Arc<Layer>]>;
-
-pub type Versions = BTreeMap<Attempt, Arc<Version>>;
-
-/// A version, in memory or in an archive.
-pub trait Narrow: StateRead {
-    /// A version that reads as this one does in that arrangement, and has no other.
-    fn narrow(&self, arrangement: ArrangementId) -> Result<Version>;
-}
 
 #[derive(Clone, Default)]
 pub struct Version {
@@ -91,14 +83,6 @@ impl Version {
             }
             false => self.stacks.insert(arrangement, stack.into()),
         };
-    }
-}
-
-impl Narrow for Version {
-    fn narrow(&self, arrangement: ArrangementId) -> Result<Version> {
-        let stacks = self.stacks.range(arrangement..=arrangement);
-        let stacks = stacks.map(|(id, stack)| (*id, stack.clone())).collect();
-        Ok(Self { stacks, internal: self.internal.clone() })
     }
 }
 
@@ -203,14 +187,9 @@ pub fn too_old() -> Error {
     Code::EPOCH_TOO_OLD.error("this replica no longer has the views at that epoch")
 }
 
-/// The layers of some versions, each once. Versions that follow each other share most stacks.
+/// The layers of some versions, each once.
 pub fn distinct_layers<'a>(versions: impl Iterator<Item = &'a Arc<Version>>) -> Vec<Arc<Layer>> {
-    let (mut seen_stacks, mut seen) = (Set::default(), Set::default());
-    let stacks = versions.flat_map(|version| version.stacks.values());
-    let layers = stacks.filter(|stack| seen_stacks.insert(stack.as_ptr())).flat_map(|it| it.iter());
+    let mut seen = Set::default();
+    let layers = versions.flat_map(|version| version.layers());
     layers.filter(|layer| seen.insert(Arc::as_ptr(layer))).cloned().collect()
-}
-
-pub fn addresses<'a>(versions: impl Iterator<Item = &'a Arc<Version>>) -> Set<*const Layer> {
-    versions.flat_map(|version| version.layers()).map(Arc::as_ptr).collect()
 }
