@@ -7,7 +7,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 |---|---|
 | [write-path](write-path.md) | How rows are encoded, and how a retry is told from a new write |
 | [ingest-cost](ingest-cost.md) | Sharing packets and syncs, and encoding a segment once for three replicas |
-| [log-files](log-files.md) | Direct I/O into recycled files, and what the stalls were |
+| [log-files](log-files.md) | Direct I/O into recycled files, built and taken out; what the stalls were |
 | [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |
 | [corrections](corrections.md) | Deleting rows from many regions and every view in one epoch |
 | [moves](moves.md) | Sending rows to their home regions, unseen |
@@ -43,7 +43,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [owners](owners.md) | What an epoch costs after it |
 | [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
-| [archives](archives.md) | History of view state under short epochs |
+| [archives](archives.md) | History of view state on disk, built and taken out |
 | [view-sql](view-sql.md) | Finding the SQL that views lacked, and judging their answers |
 | [subscribe](subscribe.md) | Subscribers pull, so epochs pay nothing |
 

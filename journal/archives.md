@@ -1,5 +1,7 @@
 # History of view state under short epochs
 
+Archives were built in `ded91e6`, and [taken out again](log-files.md#taken-out-again) when a quiet machine showed writes stalling.
+
 ## The problem
 
 Every epoch stays readable for a minute. The store held that minute in memory, up to a fifth of the

@@ -89,3 +89,24 @@ can keep those off a core for 0.95 s. That fits the figures, but we did not trac
 three or four seconds. No single sync waits long for that, which is why the earlier test cleared it. But the table shows
 that the disk loses 30 to 60% of its speed meanwhile, and staging is bound by that speed. Purges no longer delete.
 We made no run long enough to reach that second.
+
+## Taken out again
+
+Everything above was measured on a busy machine. `d9a3baa` has this log (`0d611d2`) and [archives](archives.md) (`ded91e6`), and was
+then run on a quiet one: `dense` for 60 s at default settings, alternating with 0.1.0.
+
+| | freshness p50, s | p99, s | write p99, ms | CPU-seconds for a million rows | largest node, GiB |
+|---|---|---|---|---|---|
+| 0.1.0 | 1.02, 0.88, 0.87 | 1.72, 1.69, 1.59 | 148, 143, 143 | 2.69, 2.23, 2.12 | 5.2 |
+| `d9a3baa` | 0.62, 0.71, 0.61 | **2.83, 3.37, 2.35** | **737, 967, 836** | 2.85, 2.67, 2.74 | 3.1 |
+
+Writes stalled. With 1 s epochs one run was not even valid, as the views fell behind. Over 30 s the p99 was 1.99 s and the CPU 2.73, where
+`c6d9180`, which has neither change, had 0.83 to 1.13 s and 3.2. So the two do save a seventh of the CPU and a third of the
+memory, and cost the number that matters most. Both were reverted.
+
+**We do not know which of them stalls, or why.** `c6d9180` ran on another machine of the same kind, where 0.1.0's writes were quicker
+too. On a third, `d9a3baa` had a p99 of 1.15 and 1.14 s and no stalls. A later comparison there, with and without archives, was
+swamped by noise: 1.88 s with, and 2.37 and 2.18 without. A guess is that the page cache hides a virtual disk's slow first write to
+each block, and direct I/O does not. The next step is each commit by itself on a quiet machine, for 300 s.
+
+**The lesson** is that a change to how the disk is used cannot be judged on a machine whose disk and cores are shared.

@@ -43,6 +43,9 @@ With the first and last of these, at half the rate on a busy machine, the worst 
 freeze. Epochs were back 1.7 s after that freeze. We think that the rest is writes that the benchmark's clients
 had sent to the frozen node, and waited for, but did not trace them.
 
+On a quiet machine at the full rate, the only runs are of a build whose [writes stalled](log-files.md#taken-out-again) by themselves. Its worst
+freshness was 4.3 s after a kill and 5.2 s after a freeze, so the gain is not shown there.
+
 ## Weighed, and not built
 
 | idea | why not |
