@@ -127,7 +127,9 @@ def leaving_now(nodes: Limited, rows: int) -> str:
     begin(nodes)
     was_loaded = time.time() < due
     time.sleep(max(0, due - time.time()))
-    nodes.sql("FLUSH")
+    # FLUSH may be met by an epoch that was pinned before then, in which the rows rightly remain.
+    while not nodes.sql(f"SELECT now() >= to_timestamp({due})"):
+        time.sleep(0.05)
     outcome = expect(nodes.sql("SELECT count(*) FROM v"), 0)
     return outcome if was_loaded else f"{outcome}, but loading ended after the rows had left"
 
