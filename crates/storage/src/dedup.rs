@@ -311,6 +311,11 @@ impl<T: Clone + Default> Generations<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+    use tidemark_base::RelationId;
+
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
@@ -327,6 +332,41 @@ mod tests {
             dedup.find_name(name).is_empty()
         };
         seconds.find(is_gone).expect("the name expires")
+    }
+
+    proptest! {
+        /// Later names cut gaps into the ranges of earlier ones: side by side, at either end, or whole.
+        #[test]
+        fn the_names_through_a_position_are_exactly_those_saved_by_then(
+            names in prop::collection::vec((0..2, prop::option::weighted(0.9, 0..12u64), 1..3u32), 0..60),
+            first in prop_oneof![Just(0), Just(u64::MAX - 11)],
+            (end, frozen_at) in (0..60u64, 0..60u64),
+        ) {
+            let (mut dedup, mut saved, mut expected) = (Dedup::default(), BTreeSet::new(), Vec::new());
+            dedup.watch(Position(0));
+            for ((stem, number, table), at) in names.into_iter().zip(1..) {
+                let name = (format!("p{stem}"), number.map(|it| first + it), RelationId(table));
+                if saved.insert(name.clone()) {
+                    let text = name.1.map_or(name.0.clone(), |it| format!("{}:{it}", name.0));
+                    dedup.save_name(Position(at), text, [name.2].into(), HOUR);
+                    expected.extend((at <= end).then_some(name));
+                }
+                if at == frozen_at {
+                    dedup.freeze();
+                }
+            }
+            let mut found = Vec::new();
+            let mut list = |SavedNames { stem, numbers, tables, .. }| {
+                let each = numbers.map_or(vec![None], |(from, to)| (from..=to).map(Some).collect());
+                assert!(!each.is_empty(), "a range is empty");
+                found.extend(each.into_iter().map(|number| (stem.clone(), number, tables[0])));
+                Ok(())
+            };
+            dedup.names_through(Position(end)).unwrap().visit(&mut list).unwrap();
+            found.sort();
+            expected.sort();
+            prop_assert_eq!(found, expected);
+        }
     }
 
     #[test]

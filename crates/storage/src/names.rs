@@ -39,6 +39,9 @@ pub(crate) struct Names {
     numbered: Map<String, BTreeMap<Tables, Ranges>>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     others: Map<String, Tables>,
+    /// The further tables of those that were used again after a `DROP`.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    reused: Map<String, Vec<Tables>>,
     /// An estimate, which [`Self::measure`] brings back after decoding.
     #[serde(skip)]
     memory_bytes: usize,
@@ -98,13 +101,23 @@ impl Names {
         };
         let numbered = self.numbered.get(stem).into_iter().flatten();
         let numbered = numbered.filter(move |(_, ranges)| has(ranges)).map(|(tables, _)| tables);
-        numbered.chain(other).map(|tables| &**tables).chain(is_bare.then_some(&[][..]))
+        let reused = other.and_then(|_| self.reused.get(name)).into_iter().flatten();
+        numbered
+            .chain(other)
+            .chain(reused)
+            .map(|tables| &**tables)
+            .chain(is_bare.then_some(&[][..]))
     }
 
     pub fn insert(&mut self, SavedNames { stem, numbers, tables, .. }: SavedNames) {
         let Some(numbers) = numbers else {
             self.memory_bytes += NAME_BYTES + stem.len();
-            self.others.insert(stem, tables);
+            match self.others.get(&stem) {
+                Some(known) if *known != tables => {
+                    self.reused.entry(stem).or_default().push(tables)
+                }
+                _ => drop(self.others.insert(stem, tables)),
+            }
             return;
         };
         let producer_bytes = PRODUCER_BYTES + stem.len();
@@ -130,8 +143,14 @@ impl Names {
         let numbered = numbered.chain(&self.bare_numbered);
         let numbered =
             numbered.map(|(stem, it)| PRODUCER_BYTES + stem.len() + it.len() * RANGE_BYTES);
-        let others = self.others.keys().chain(&self.bare_others);
+        let others = self.unnumbered().map(|(name, _)| name).chain(&self.bare_others);
         self.memory_bytes = numbered.chain(others.map(|name| NAME_BYTES + name.len())).sum();
+    }
+
+    fn unnumbered(&self) -> impl Iterator<Item = (&String, &Tables)> {
+        let reused =
+            self.reused.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
+        self.others.iter().chain(reused)
     }
 
     pub fn list(&self, retention: Duration) -> impl Iterator<Item = SavedNames> {
@@ -146,7 +165,7 @@ impl Names {
         let ranges = bare.chain(numbered).flat_map(move |(stem, tables, ranges)| {
             ranges.iter().map(move |(first, last)| saved(stem, Some((*first, *last)), tables))
         });
-        let others = self.others.iter().map(move |(name, tables)| saved(name, None, Some(tables)));
+        let others = self.unnumbered().map(move |(name, tables)| saved(name, None, Some(tables)));
         ranges.chain(others).chain(self.bare_others.iter().map(move |name| saved(name, None, None)))
     }
 }
