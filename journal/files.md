@@ -38,6 +38,20 @@ Rows with the same key are counted in the client, from 16 bytes a row. Refusing 
 logs of changes. A table with a key no longer resumes from the ledger: its rows may have been deleted since, and
 sending them again doubles nothing.
 
+## Knowing an edited file
+
+A sample of 32 rows missed a file that kept under a fifth of them, and those rows were then there twice.
+
+| option | why not |
+|---|---|
+| Look the rows up in the table | It needs `SELECT`, scans the stream, and misses expired rows, which views still count. |
+| Keep every row's hash | A billion rows would put gigabytes in a keyed table, to be read by each later load. |
+| Refuse any change under a known path | A file that is overwritten daily would need `--again`, which also gives up resuming. |
+
+So the last load from each path keeps the 65,536 smallest hashes, about 1 MB, which only the next load from
+that path reads. Under another path equal rows may be chance, as in two days' `shop, price`. The file's own
+repeats estimate that chance, so a file of unique rows is suspected from two of the 32 on, where it took 17.
+
 ## Two backups, one place
 
 A conditional put is not in every S3-compatible store, and a lost reply makes its own retry fail. Writing a claim

@@ -21,8 +21,9 @@ pub use interval::parse_duration;
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
-pub(crate) use time::{
-    DAYS, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, out_of_range as timestamp_out_of_range,
+pub use time::{
+    DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY,
+    out_of_range as timestamp_out_of_range,
 };
 pub use write::ColumnWriter;
 pub use zone::Zone;

@@ -13,12 +13,14 @@ use super::time_words::reordered;
 use super::{Zone, excerpt, invalid_syntax, put_padded};
 
 pub const MICROS_PER_SECOND: i64 = 1_000_000;
-pub const MICROS_PER_DAY: i64 = 86_400 * MICROS_PER_SECOND;
+pub const SECONDS_PER_DAY: i64 = 86_400;
+pub const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
+pub const JULIAN_DAY_OF_1970: i32 = 2_440_588;
 /// The binary forms count from 2000-01-01.
 pub const BINARY_ORIGIN_DAYS: i32 = 10_957;
 pub const BINARY_ORIGIN_MICROS: i64 = BINARY_ORIGIN_DAYS as i64 * MICROS_PER_DAY;
 /// From PostgreSQL's first day, in 4714 BC, to about the year 260,000, where our calendar ends.
-pub const DAYS: RangeInclusive<i32> = -2_440_588..=94_000_000;
+pub const DAYS: RangeInclusive<i32> = -JULIAN_DAY_OF_1970..=94_000_000;
 pub const MICROS: RangeInclusive<i64> =
     *DAYS.start() as i64 * MICROS_PER_DAY..=*DAYS.end() as i64 * MICROS_PER_DAY;
 const COMMON_ERA_DAYS_BEFORE_1970: i32 = 719_163;

@@ -17,14 +17,13 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::source::Source;
 use super::spelling::whole;
 use super::table::Kind;
 
-const SECONDS_PER_DAY: i64 = 86_400;
-const NANOS_PER_SECOND: i64 = 1_000_000_000;
-const JULIAN_DAY_OF_1970: i64 = 2_440_588;
+const NANOS_PER_SECOND: i64 = 1000 * MICROS_PER_SECOND;
 const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 /// How a column's values become text.
@@ -142,7 +141,7 @@ impl Form {
         let per_second = |unit: &TimeUnit| match unit {
             TimeUnit::Second => 1,
             TimeUnit::Millisecond => 1_000,
-            TimeUnit::Microsecond => 1_000_000,
+            TimeUnit::Microsecond => MICROS_PER_SECOND,
             TimeUnit::Nanosecond => NANOS_PER_SECOND,
         };
         let refuse = |name: &dyn std::fmt::Display| {
@@ -215,7 +214,7 @@ impl Form {
             Self::Int96 { zone } => {
                 let nanos = i64::from_le_bytes(bytes()[..8].try_into()?);
                 let day = i64::from(i32::from_le_bytes(bytes()[8..].try_into()?));
-                let seconds = (day - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY
+                let seconds = (day - i64::from(JULIAN_DAY_OF_1970)) * SECONDS_PER_DAY
                     + nanos.div_euclid(NANOS_PER_SECOND);
                 write_time(time_at(seconds, nanos.rem_euclid(NANOS_PER_SECOND))?, zone, out)?;
             }

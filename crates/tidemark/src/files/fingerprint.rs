@@ -1,31 +1,41 @@
 //! What tells a file's rows from those of earlier loads: the same, more of them, or some of them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
+use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::ledger::Record;
 
-/// How many rows stand for a file. A file that keeps a fifth of them is noticed 999 times in 1,000.
+/// How many rows stand for any load. A file that keeps a fifth of them is noticed 999 times in 1,000.
 const SAMPLE_ROWS: usize = 32;
+/// How many stand for the last load from a path. The same goes for a file that keeps one in 9,000.
+const LARGE_SAMPLE_ROWS: usize = 1 << 16;
+/// Rows that seldom repeat may show no repeat at all in one file, so this many are added.
+const UNSEEN_REPEATS: f64 = 4.0;
+/// A file is an edition of another if it has this many times more of its rows than chance gives.
+const BEYOND_CHANCE: f64 = 2.0;
 
 #[derive(Default)]
 pub struct Fingerprint {
     pub rows: i64,
     digest: Xxh3,
-    /// The smallest hashes of its rows, which are the same whatever the rows' order.
-    sample: BTreeSet<u64>,
+    /// The smallest hashes of its rows, which are the same whatever the rows' order, and how many
+    /// rows have each.
+    sample: BTreeMap<u64, u64>,
     /// For the length of each earlier load, the digest of as many of these rows.
     beginnings: BTreeMap<i64, Option<String>>,
     /// Whether each row in the earlier loads' samples is among these.
     sampled: HashMap<u64, bool>,
+    /// The last load from the same path, with its large sample.
+    last: Option<Record>,
 }
 
 impl Fingerprint {
-    pub fn comparing_with(earlier: &[Record]) -> Self {
+    pub fn comparing_with(earlier: &[Record], last: Option<Record>) -> Self {
         let beginnings = earlier.iter().map(|record| (record.rows_in_file, None)).collect();
-        let sampled = earlier.iter().flat_map(sample_of).map(|hash| (hash, false)).collect();
-        Self { beginnings, sampled, ..Self::default() }
+        let sampled = earlier.iter().chain(&last).flat_map(sample_of).map(|hash| (hash, false));
+        Self { beginnings, sampled: sampled.collect(), last, ..Self::default() }
     }
 
     /// Takes a line of COPY's text. Its last NULLs do not count, as a table can gain columns.
@@ -44,9 +54,10 @@ impl Fingerprint {
         if let Some(is_here) = self.sampled.get_mut(&hash) {
             *is_here = true;
         }
-        if self.sample.len() < SAMPLE_ROWS || Some(&hash) < self.sample.last() {
-            self.sample.insert(hash);
-            if self.sample.len() > SAMPLE_ROWS {
+        let largest = || self.sample.last_key_value().map(|(largest, _)| *largest);
+        if self.sample.len() < LARGE_SAMPLE_ROWS || Some(hash) <= largest() {
+            *self.sample.entry(hash).or_default() += 1;
+            if self.sample.len() > LARGE_SAMPLE_ROWS {
                 self.sample.pop_last();
             }
         }
@@ -57,7 +68,16 @@ impl Fingerprint {
     }
 
     pub fn sample(&self) -> String {
-        self.sample.iter().map(|hash| format!("{hash:x}")).collect::<Vec<_>>().join(" ")
+        self.hashes(SAMPLE_ROWS)
+    }
+
+    /// Absent if the usual one has every row.
+    pub fn large_sample(&self) -> Option<String> {
+        (self.sample.len() > SAMPLE_ROWS).then(|| self.hashes(LARGE_SAMPLE_ROWS))
+    }
+
+    fn hashes(&self, count: usize) -> String {
+        self.sample.keys().take(count).map(|hash| format!("{hash:x}")).join(" ")
     }
 
     pub fn begins_with(&self, earlier: &Record) -> bool {
@@ -66,26 +86,27 @@ impl Fingerprint {
             .is_some_and(|it| *it == Some(earlier.digest.clone()))
     }
 
-    /// Whether these are mostly an earlier load's rows, and equal rows are too rare for that to be
-    /// chance.
+    /// Whether these have too many of an earlier load's rows for that to be chance.
+    ///
+    /// Any row of the same source is among these about as often as one of these has a twin.
     pub fn is_edition_of(&self, earlier: &Record) -> bool {
-        let distinct_rows = match self.sample.last() {
-            Some(&largest) if self.sample.len() == SAMPLE_ROWS => {
-                SAMPLE_ROWS as f64 * u64::MAX as f64 / largest as f64
-            }
-            _ => return false,
-        };
-        let shared = sample_of(earlier).filter(|hash| self.has(*hash)).count();
-        shared > SAMPLE_ROWS / 2 && distinct_rows > self.rows as f64 / 2.0
+        let (distinct, rows) = (self.sample.len() as f64, self.sample.values().sum::<u64>() as f64);
+        let chance = 2.0 * (rows - distinct + UNSEEN_REPEATS) / rows;
+        let found = sample_of(earlier).filter(|hash| self.has(*hash)).count();
+        let shared = found as f64 / SAMPLE_ROWS as f64;
+        self.sample.len() >= SAMPLE_ROWS
+            && (found > 1 && shared > BEYOND_CHANCE * chance
+                || shared > 0.5 && distinct > rows / 2.0)
     }
 
     pub fn shares_rows_with(&self, earlier: &Record) -> bool {
-        sample_of(earlier).any(|hash| self.has(hash))
+        let last = self.last.as_ref().filter(|last| last.digest == earlier.digest);
+        sample_of(last.unwrap_or(earlier)).any(|hash| self.has(hash))
     }
 
     /// Of a load that began after these rows were read, only the two samples can be compared.
     fn has(&self, hash: u64) -> bool {
-        self.sampled.get(&hash) == Some(&true) || self.sample.contains(&hash)
+        self.sampled.get(&hash) == Some(&true) || self.sample.contains_key(&hash)
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Every change to it is in a transaction with an UPDATE or DELETE. Of two that race, the cluster
 //! rejects one whole, so any number of commands can work on one load, however long they stall.
+//!
+//! The last load from each path also has a large sample of its rows. That is a row of its own, under
+//! another `table_id`, so that it is read only by the next load from that path.
 
 use std::time::Duration;
 
@@ -71,7 +74,27 @@ impl Ledger<'_> {
     pub async fn find(&self, digest: Option<&str>) -> Result<Vec<Record>, Error> {
         let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
             WHERE table_id = $1 AND digest = coalesce($2, digest) AND digest <> ''";
-        let texts = [&Some(self.table.id.as_str()), &digest];
+        self.records(sql, [&Some(self.table.id.as_str()), &digest]).await
+    }
+
+    /// The last load from a path, with its large sample, if it has one.
+    pub async fn last_of(&self, file: &str) -> Result<Option<Record>, Error> {
+        let sql = "SELECT file, digest, rows_saved, rows_in_file, sample FROM tidemark_loads \
+            WHERE table_id = $1 AND digest = $2";
+        Ok(self.records(sql, [&Some(self.samples_id().as_str()), &Some(file)]).await?.pop())
+    }
+
+    /// Replaces the large sample of a load's path. The path takes the digest's place in the key.
+    pub async fn keep_last(&self, load: &Record, sample: String) -> Result<(), Error> {
+        let (digest, file) = (load.file.clone(), load.digest.clone());
+        self.insert(&self.samples_id(), &Record { digest, file, sample, ..*load }).await.map(drop)
+    }
+
+    fn samples_id(&self) -> String {
+        format!("{} samples", self.table.id)
+    }
+
+    async fn records(&self, sql: &str, texts: [&Option<&str>; 2]) -> Result<Vec<Record>, Error> {
         let values = texts.map(|text| (text as &(dyn ToSql + Sync), Type::TEXT));
         let record = |row: &Row| {
             Ok(Record {
@@ -107,7 +130,7 @@ impl Ledger<'_> {
                 self.client.execute(DELETE, &[&self.table.id, digest]).await?;
             }
             if let Some(Opening { rows_saved, .. }) = opening {
-                self.insert(&Record { rows_saved, ..new.clone() }).await?;
+                self.insert(&self.table.id, &Record { rows_saved, ..new.clone() }).await?;
             }
             Ok(Some(outcome))
         })
@@ -140,11 +163,11 @@ impl Ledger<'_> {
         self.client.execute(sql, &[&self.table.id, &digest, &rows_saved]).await
     }
 
-    async fn insert(&self, record: &Record) -> Result<u64, Error> {
+    async fn insert(&self, id: &str, record: &Record) -> Result<u64, Error> {
         let Record { digest, file, rows_saved, rows_in_file, sample } = record;
-        let Table { id, name, .. } = self.table;
+        let name = &self.table.name;
         let sql = "INSERT INTO tidemark_loads VALUES ($1, $2, $3, $4, $5, $6, $7)";
-        self.client.execute(sql, &[id, digest, name, file, rows_saved, rows_in_file, sample]).await
+        self.client.execute(sql, &[&id, digest, name, file, rows_saved, rows_in_file, sample]).await
     }
 
     /// Runs a transaction that `attempt` begins, again if that gives `None` or meets a conflict.

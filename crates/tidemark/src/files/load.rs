@@ -20,7 +20,7 @@ use super::fingerprint::Fingerprint;
 use super::ledger::{self, Ledger, Opening, Record};
 use super::progress::Progress;
 use super::session::{Server, Session};
-use super::source::{self, Chunk, Findings, Options};
+use super::source::{self, Chunk, Findings, Options, Pass};
 use super::table::Table;
 use crate::process::{say, warn};
 
@@ -85,7 +85,8 @@ impl Load<'_> {
     fn run(self, again: bool) -> anyhow::Result<String> {
         let file = self.path.canonicalize()?.display().to_string();
         let earlier = self.runtime.block_on(self.ledger.find(None)).map_err(ledger::explain)?;
-        let mut print = Fingerprint::comparing_with(&earlier);
+        let last = self.runtime.block_on(self.ledger.last_of(&file)).map_err(ledger::explain)?;
+        let mut print = Fingerprint::comparing_with(&earlier, last);
         let (chunks, replaced) = self.check(&mut print)?;
         if print.rows == 0 {
             return Ok("no rows".into());
@@ -114,6 +115,9 @@ impl Load<'_> {
             Start::Known(saved) => (saved, ""),
             Start::Grown(saved) => (saved, "; the file has grown"),
         };
+        if let Some(rows) = print.large_sample().filter(|_| !self.table.is_keyed) {
+            self.runtime.block_on(self.ledger.keep_last(&new, rows)).map_err(ledger::explain)?;
+        }
         let loaded = self.save(&new.digest, before, &chunks);
         let (loaded, expired) =
             loaded.context("stopped; run it again, without --again, to go on")?;
@@ -171,18 +175,19 @@ impl Load<'_> {
 
     fn read(
         &self,
-        doing: &'static str,
+        pass: Pass,
         mut take: impl AsyncFnMut(Chunk) -> anyhow::Result<()>,
     ) -> anyhow::Result<Findings> {
+        let doing = if pass == Pass::Checking { "checking" } else { "loading" };
         let progress = Progress::new(format!("{doing} {}", self.path.display()));
         let take = &mut |chunk| self.runtime.block_on(take(chunk));
-        source::read(self.path, self.table, self.options, &progress, take)
+        source::read(self.path, self.table, self.options, pass, &progress, take)
     }
 
     /// Returns the length and the hash of each chunk, and how many rows later ones replace.
     fn check(&self, print: &mut Fingerprint) -> anyhow::Result<(Vec<(usize, u128)>, i64)> {
         let mut chunks = Vec::new();
-        let Findings { notes, replaced_rows } = self.read("checking", async |chunk| {
+        let Findings { notes, replaced_rows } = self.read(Pass::Checking, async |chunk| {
             chunk.rows().for_each(|row| print.add(row));
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
             self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
@@ -210,7 +215,7 @@ impl Load<'_> {
     ) -> anyhow::Result<(i64, i64)> {
         const CHANGED: &str = "the file has changed since it was checked";
         let (mut checked, mut start, mut loaded, mut expired) = (checked.iter(), 0, 0, 0);
-        self.read("loading", async |mut chunk| {
+        self.read(Pass::Loading, async |mut chunk| {
             let Some(&(bytes, hash)) = checked.next() else { return Ok(()) };
             chunk.data.truncate(bytes);
             ensure!(xxh3_128(&chunk.data) == hash, CHANGED);

@@ -6,10 +6,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use chrono::{DateTime, SecondsFormat};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
-use tidemark_sql::value::ColumnReader;
-
-const MICROS_PER_SECOND: i64 = 1_000_000;
-const SECONDS_PER_DAY: i64 = 86_400;
+use tidemark_sql::value::{ColumnReader, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum ClockChange {
@@ -85,7 +82,7 @@ impl LocalTimes {
 }
 
 fn is_same_night(a: i64, b: i64) -> bool {
-    a.abs_diff(b) < (SECONDS_PER_DAY * MICROS_PER_SECOND) as u64
+    a.abs_diff(b) < MICROS_PER_DAY as u64
 }
 
 fn instant(text: &str, zone: Zone) -> Option<i64> {

@@ -128,11 +128,20 @@ pub struct Findings {
     pub replaced_rows: i64,
 }
 
+/// Which of a load's two readings of a file it is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pass {
+    Checking,
+    /// It counts no keys.
+    Loading,
+}
+
 /// Hands each chunk to `take`.
 pub fn read(
     path: &Path,
     table: &Table,
     options: &Options,
+    pass: Pass,
     progress: &Progress,
     take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
 ) -> anyhow::Result<Findings> {
@@ -159,7 +168,7 @@ pub fn read(
         cells,
         unit: options.unit_of(path),
         local_times: (0..table.columns.len()).filter(zoned).filter_map(follow).collect(),
-        keys: table.is_keyed.then(|| Keys::new(table, zone)),
+        keys: (table.is_keyed && pass == Pass::Checking).then(|| Keys::new(table, zone)),
         chunk: Chunk::default(),
         take,
     };

@@ -10,7 +10,11 @@ async fn a_file_is_known_under_another_name() {
         ("a.csv", 0..1000, "1000 rows loaded", "1000"),
         ("b.csv", 0..1001, "1 rows loaded into t, and 1000 by another run", "1001"),
         ("c.csv", 100..1100, "it has been edited", "1001"),
+        ("c.csv", 750..1750, "it has been edited", "1001"),
         ("d.csv", 2000..3000, "1000 rows loaded", "2001"),
+        // Under its own name, one row is enough.
+        ("d.csv", 2999..4000, "it has been edited", "2001"),
+        ("d.csv", 2500..2501, "it has been edited", "2001"),
     ];
     for (name, range, expected, count) in steps {
         desk.write(name, format!("n{}", numbers(range)));
