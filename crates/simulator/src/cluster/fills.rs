@@ -72,9 +72,10 @@ fn random_change(catalog: &Catalog) -> Change {
     let Ok(id) = catalog.find_even_pending(&view.name).map(|known| known.id) else {
         return Change::Create(view);
     };
-    match fastrand::u32(..6) {
+    match fastrand::u32(..7) {
         _ if catalog.suspended.contains_key(&id) => Change::Resume(id),
         0 => Change::Pause(id),
+        4 => Change::Suspend(id),
         1 => Change::Cancel(id),
         2 | 3 => Change::Drop { ids: vec![id], cascade: true },
         _ => Change::Replace(view),

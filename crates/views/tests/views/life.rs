@@ -64,7 +64,11 @@ fn views_that_are_filled_in_slices_match_their_queries() {
 
 /// A stream `s`, a table `t`, and views of them with a `bucket` and a retention in minutes.
 pub fn world_with(views: &[(&str, Option<u32>, &str)]) -> World {
-    let mut world = World::new(3);
+    seeded_world_with(3, views)
+}
+
+fn seeded_world_with(seed: u64, views: &[(&str, Option<u32>, &str)]) -> World {
+    let mut world = World::new(seed);
     let script = "CREATE TABLE t (k int PRIMARY KEY, team int, bucket timestamptz);
                   CREATE TABLE s (ts timestamptz, k int, n int)";
     schema::tables(script).into_iter().for_each(|table| world.create_table(table));
@@ -110,6 +114,42 @@ fn a_views_expired_rows_are_hidden_and_its_state_stops_growing() {
     assert!(world.always_empty().is_empty());
     assert!(entries[49] < entries[19] * 5 / 4, "{entries:?}");
     assert!(world.engine.row_counts[&world.engine.id("rows")] < 50);
+}
+
+#[test]
+fn windows_tops_and_sliding_views_expire_and_catch_up_in_any_order() {
+    let ranked = format!(
+        "SELECT *, rank() OVER (PARTITION BY bucket ORDER BY c) AS r,
+           sum(c) OVER (PARTITION BY k ORDER BY bucket) AS running FROM ({BY_MINUTE}) m"
+    );
+    let top = "SELECT bucket, n FROM (SELECT n, date_trunc('minute', ts) AS bucket, row_number()
+               OVER (PARTITION BY date_trunc('minute', ts) ORDER BY n DESC) AS r FROM s) x WHERE r <= 3";
+    let latest = "SELECT DISTINCT ON (k) k, ts AS bucket, n FROM s ORDER BY k, ts DESC, n";
+    let sliding = "SELECT team, date_trunc('minute', ts) AS bucket, sum(n) AS total
+                   FROM s JOIN t USING (k) WHERE ts < now() - interval '90 seconds' GROUP BY 1, 2";
+    let lately = "SELECT k, count(*) FILTER (WHERE ts > now() - interval '3 minutes') AS c,
+                  max(n) AS most FROM s GROUP BY 1";
+    for seed in crate::seeds(1) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut kept = || Some(random.u32(3..8));
+        let mut world = seeded_world_with(
+            seed,
+            &[
+                ("ranked", kept(), &ranked),
+                ("top", kept(), top),
+                ("latest", kept(), latest),
+                ("sliding", kept(), sliding),
+                ("lately", None, lately),
+            ],
+        );
+        // No row of the stream can be read again, as if it had expired.
+        (world.engine.history, world.engine.is_strained) = (None, true);
+        for _ in 0..4 {
+            (0..world.random.u8(1..7)).for_each(|_| minute(&mut world));
+            world.catch_up_and_check();
+        }
+        assert_eq!(world.always_empty(), [""; 0]);
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 use tokio_postgres::Client;
 
-use self::model::{Model, Name, Query, RETENTION, Row, STREAMS};
+use self::model::{Model, Name, Query, RETENTION, Row, STREAMS, Shape};
 use crate::backups::{succeeds, text};
 use crate::harness::{Cluster, eventually, rows};
 use crate::sampler::run;
@@ -344,7 +344,10 @@ impl Life {
         match name {
             "factors" => Query { inputs: vec![self.pick(&["k", "k", "c"])], ..plain },
             "ratio" => Query { inputs: vec!["a"], divides: true, ..plain },
-            _ => Query { inputs, dimension, is_timed: name == "recent", ..plain },
+            "recent" => Query { inputs, dimension, is_timed: true, ..plain },
+            _ => {
+                Query { inputs, dimension, shape: self.random.choice(Shape::ALL).unwrap(), ..plain }
+            }
         }
     }
 

@@ -29,6 +29,60 @@ pub struct Query {
     pub divides: bool,
     /// It also groups by time, and has a retention.
     pub is_timed: bool,
+    pub shape: Shape,
+}
+
+/// What becomes of the inputs' rows before they are added up.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Shape {
+    #[default]
+    Plain,
+    /// Each gains its rank within its site.
+    Ranked,
+    /// Only each site's two greatest count.
+    Top,
+    /// A stream's rows count until `now()` is an hour past them, which is when they expire.
+    Fresh,
+    /// They count from then on.
+    Stale,
+}
+
+impl Shape {
+    pub const ALL: [Self; 5] = [Self::Plain, Self::Ranked, Self::Top, Self::Fresh, Self::Stale];
+
+    fn condition_on(self, input: Name) -> &'static str {
+        match self {
+            Self::Fresh if STREAMS.contains(&input) => " WHERE ts >= now() - interval '1 hour'",
+            Self::Stale if STREAMS.contains(&input) => " WHERE ts < now() - interval '1 hour'",
+            _ => "",
+        }
+    }
+
+    fn sql_over(self, rows: String) -> String {
+        let by_site = "OVER (PARTITION BY site ORDER BY kw DESC)";
+        match self {
+            Self::Ranked => format!("SELECT site, kw + rank() {by_site} AS kw FROM ({rows}) r"),
+            Self::Top => format!(
+                "SELECT site, kw FROM (SELECT *, row_number() {by_site} AS n FROM ({rows}) r) t \
+                 WHERE n <= 2"
+            ),
+            _ => rows,
+        }
+    }
+
+    fn apply(self, mut rows: Vec<Group>) -> Vec<Group> {
+        rows.sort_by_key(|row| (row.site, -row.kw));
+        let ranked = |site: &[Group], row: &Group| Group {
+            kw: row.kw + 1 + site.partition_point(|it| it.kw > row.kw) as i64,
+            ..*row
+        };
+        let of_site = |site: &[Group]| match self {
+            Self::Ranked => site.iter().map(|row| ranked(site, row)).collect(),
+            Self::Top => site[..site.len().min(2)].to_vec(),
+            _ => site.to_vec(),
+        };
+        rows.chunk_by(|a, b| a.site == b.site).flat_map(of_site).collect()
+    }
 }
 
 impl Query {
@@ -38,8 +92,10 @@ impl Query {
 
     pub fn sql(&self) -> String {
         let time = if self.is_timed { ", ts" } else { "" };
-        let inputs = self.inputs.iter().map(|input| format!("SELECT site, kw{time} FROM {input}"));
-        let inputs = inputs.collect::<Vec<_>>().join(" UNION ALL ");
+        let select =
+            |&it| format!("SELECT site, kw{time} FROM {it}{}", self.shape.condition_on(it));
+        let inputs = self.inputs.iter().map(select).collect::<Vec<_>>().join(" UNION ALL ");
+        let inputs = self.shape.sql_over(inputs);
         let value = if self.divides { "100 / x.kw" } else { "x.kw" };
         let (weight, join) = match self.dimension {
             Some(name) => (" * d.kw", format!("JOIN {name} d ON d.site = x.site")),
@@ -91,10 +147,10 @@ impl Model {
 
     fn groups(&self, name: Name) -> Vec<Group> {
         let Some(view) = self.views.get(name) else { return self.rows(name, |it| !it.is_expired) };
-        let Query { inputs, dimension, factor, divides, is_timed } = &view.query;
+        let Query { inputs, dimension, factor, divides, is_timed, shape } = &view.query;
         let weights = dimension.map(|name| self.groups(name));
         let mut groups = BTreeMap::new();
-        for row in inputs.iter().flat_map(|input| self.given(view, input)) {
+        for row in shape.apply(inputs.iter().flat_map(|input| self.given(view, input)).collect()) {
             let weight = match &weights {
                 Some(weights) => weights.iter().find(|it| it.site == row.site).map(|it| it.kw),
                 None => Some(1),
@@ -115,7 +171,10 @@ impl Model {
             let kept = view.kept.iter().filter(|(from, _)| *from == input);
             return kept.map(|(_, group)| *group).chain(self.groups(input)).collect();
         }
-        let is_hidden = |row: &Row| row.is_expired && view.query.is_timed;
+        let is_hidden = |row: &Row| match row.is_expired {
+            true => view.query.is_timed || view.query.shape == Shape::Fresh,
+            false => view.query.shape == Shape::Stale,
+        };
         self.rows(input, |row| !view.lacks.contains(&row.id) && !is_hidden(row))
     }
 
