@@ -85,6 +85,17 @@ That makes chance likelier, since tests and operators kill nodes too, so it take
 The same run then suspended the view after the fourth kill, and it was right once its rows were deleted
 and it was resumed.
 
+## A bug in a step that has no queue
+
+Merging an aggregate's partial results has no gate, and neither have the exchanges or a rollup's probes. An
+attempt that hit a bug there used to commit without that step's input, so its views lost their state.
+
+A queue for partial results would have mended the merge alone: a rollup's four stages and a correction's
+mending each assume that the merge before them has run. Instead the meta group refuses such an attempt, and
+stops the cohort in the way that it stops one that cannot be planned, with all input queued at its sources.
+That covers every step, and adds nothing to an epoch. The price is that the cohort's other views wait too,
+until the view with the bug is dropped or resumed. Only this way was built.
+
 ## What each part gained
 
 | case | release 0.1.0: peak, MiB; stall | now: peak, MiB | stall, s | caught up after | what mended it |
@@ -129,4 +140,3 @@ took 3.4 GB on each node meanwhile. Slices are also cautious: the wide value mov
 - An epoch still takes each write whole, and a write of ten million distinct groups is merged in one.
 - One row's expression, and one window partition, cannot be divided or interrupted.
 - A rollup's rescan for a lost extreme reads all the facts of that group at once.
-- Merging an aggregate's partial results has no queue, so a bug there still costs the view its state.

@@ -289,18 +289,24 @@ impl Catalog {
         if !self.suspended.contains_key(&view) {
             return;
         }
-        let mut resumed = self.with_sources(self.with_dependents([view].into()));
-        resumed.retain(|id| self.suspended.contains_key(id));
-        for id in resumed {
-            match self.home(id) {
-                Some(_) => drop(self.suspended.remove(&id)),
-                None => drop(self.unfilled.insert(id, Purpose::Resume)),
-            }
+        let resumed = self.with_sources(self.with_dependents([view].into()));
+        if !resumed.is_disjoint(&self.quarantined()) {
+            self.lift_quarantine();
+        }
+        resumed.into_iter().for_each(|id| self.let_go_on(id));
+    }
+
+    pub(crate) fn let_go_on(&mut self, view: RelationId) {
+        match self.home(view) {
+            _ if !self.suspended.contains_key(&view) => {}
+            Some(_) => drop(self.suspended.remove(&view)),
+            None => drop(self.unfilled.insert(view, Purpose::Resume)),
         }
     }
 
     /// Removes the cohorts that compute no view, and the dropped relations that no plan needs.
     pub(crate) fn forget_unused(&mut self) {
+        self.forget_culprits();
         let idle = self.cohorts.keys().filter(|id| self.members(**id).next().is_none());
         for id in idle.copied().collect::<Vec<_>>() {
             self.cohorts.remove(&id);

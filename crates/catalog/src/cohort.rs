@@ -102,7 +102,7 @@ pub struct ViewReport {
     pub oldest: Vec<(RelationId, Timestamp)>,
     /// An error with the code [`SUSPENDED`].
     pub suspension: Option<Error>,
-    /// That error has left the view's state without some of its input.
+    /// That error has left the view's state without some of its input, so the attempt must not commit.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub is_damaged: bool,
     /// The cohort is being filled, and has changes for this view to take before it gets more.

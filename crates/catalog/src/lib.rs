@@ -8,6 +8,7 @@ mod filling;
 mod history;
 mod holding;
 mod merging;
+mod quarantine;
 mod replacing;
 mod restoring;
 mod rewiring;
@@ -72,6 +73,8 @@ pub struct Catalog {
     last_cohort: CohortId,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub transactions: Transactions,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    quarantine: quarantine::Quarantine,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

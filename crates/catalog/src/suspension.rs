@@ -44,6 +44,7 @@ impl Catalog {
         ));
         for id in self.with_dependents([view].into()) {
             if self.home(id).is_some() {
+                self.quarantine.bystanders.remove(&id);
                 self.suspended.entry(id).or_insert_with(|| error.clone());
             } else {
                 self.suspend(id, why.clone());

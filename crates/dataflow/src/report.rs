@@ -27,7 +27,7 @@ pub(crate) struct Tally {
     pub oldest: BTreeMap<TaskId, (RelationId, Timestamp)>,
     /// Why the views that rest on a task are suspended.
     faults: BTreeMap<TaskId, Error>,
-    /// The tasks that failed and have no queue, so that their state lacks this epoch.
+    /// The tasks that failed and have no queue, so that this attempt must not commit.
     lost: BTreeSet<TaskId>,
 }
 

@@ -238,6 +238,7 @@ impl MetaState {
             return Err(Code::RETRY.error(message));
         }
         if is_open {
+            self.check_damage(commit)?;
             self.check_transactions(commit)?;
         }
         if !self.epochs.commit(commit)? {

@@ -265,6 +265,36 @@ fn only_a_view_that_stays_too_slow_is_suspended() {
 }
 
 #[test]
+fn an_attempt_that_damages_a_view_is_refused_and_its_cohort_keeps_its_state() {
+    let endings: [fn(RelationId) -> Change; 2] =
+        [Change::Resume, |id| Change::Drop { ids: vec![id], cascade: false }];
+    for ending in endings {
+        let mut script = Script::new(10);
+        let (id, old) = (script.create("buggy"), script.state.catalog().find("old").unwrap().id);
+        script.settle();
+        let (cohort, suspension) =
+            (script.state.catalog().home(id).unwrap(), Some(SUSPENDED.error("a bug")));
+        let report = ViewReport { id, cohort, suspension, ..ViewReport::default() };
+        let (mut commit, epoch) = (script.begin(), script.state.epochs.current().epoch);
+        commit.owners[0].views.push(ViewReport { is_damaged: true, ..report.clone() });
+        assert_eq!(script.commit(commit).unwrap_err().code, Code::RETRY);
+        let catalog = script.state.catalog();
+        assert_eq!(script.state.epochs.current().epoch, epoch);
+        assert_eq!([catalog.home(id), catalog.home(old)], [Some(cohort); 2]);
+        assert!(catalog.bug_of(cohort).is_some() && catalog.suspended.len() == 2);
+
+        // An epoch of the stopped cohort is still under way when the quarantine ends.
+        let mut commit = script.begin();
+        commit.owners[0].views = vec![ViewReport { id: old, ..report.clone() }, report];
+        script.alter(ending(id));
+        script.commit(commit).unwrap();
+        let catalog = script.state.catalog();
+        assert!(catalog.bug_of(cohort).is_none() && catalog.suspended.is_empty());
+        assert_eq!(catalog.home(old), Some(cohort));
+    }
+}
+
+#[test]
 fn a_dropped_tables_name_waits_for_the_fence() {
     let mut script = Script::new(0);
     script.alter(Change::Drop { ids: vec![TABLE], cascade: true });

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, CatalogVersion, Code, CohortId, Error, Position, RegionId, RelationId, Timestamp,
+    Attempt, CatalogVersion, Code, CohortId, Error, Position, RegionId, RelationId, Result,
+    Timestamp,
 };
 use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, Refill, SUSPENDED, Slice, ViewReport};
 
@@ -271,6 +272,27 @@ impl MetaState {
         }
     }
 
+    /// Refuses an attempt in which a bug has left views without some of their input. Their cohorts
+    /// are stopped, so that the next one can commit.
+    pub(crate) fn check_damage(&mut self, commit: &Commit) -> Result<()> {
+        let reports = commit.owners.iter().flat_map(|owner| &owner.views);
+        let damaged = reports.filter(|report| report.is_damaged);
+        let damaged: Vec<_> =
+            damaged.filter_map(|it| Some((it, it.suspension.as_ref()?))).collect();
+        let Some((_, bug)) = damaged.first() else { return Ok(()) };
+        self.roll_back_trial();
+        let mut culprits = BTreeMap::new();
+        for &(&ViewReport { id, cohort, .. }, bug) in &damaged {
+            if self.catalog().filling(cohort).is_some() {
+                self.discard(cohort, Some(bug));
+            } else if self.catalog().home(id) == Some(cohort) {
+                culprits.insert(id, bug.clone());
+            }
+        }
+        self.amend(|catalog, _| catalog.quarantine(culprits));
+        Err(Code::RETRY.error(format!("attempt {} cannot commit: {bug}", commit.attempt)))
+    }
+
     /// Takes in what the epoch that has just committed did to the views of its catalog.
     pub(crate) fn account(&mut self, commit: &Commit, catalog: &Catalog) {
         for report in commit.owners.iter().flat_map(|owner| &owner.plans) {
@@ -294,7 +316,11 @@ impl MetaState {
         self.note_oldest(commit, catalog, self.views.slice.map(|slice| slice.cohort));
         let importing = reports().filter(|it| it.is_importing).map(|it| it.cohort).collect();
         self.advance_fill(commit, &importing);
-        self.suspend_culprits(reports().collect());
+        // These were suspended before the epoch, and may have been resumed since.
+        let stopped = catalog.quarantined();
+        let has_run =
+            |it: &&ViewReport| !stopped.contains(&it.id) || catalog.filling(it.cohort).is_some();
+        self.suspend_culprits(reports().filter(has_run).collect());
         let mut ran = Vec::new();
         for (id, fill) in self.views.fills.iter_mut().filter(|it| catalog.filling(*it.0).is_some())
         {
@@ -400,12 +426,12 @@ impl MetaState {
             given_up.chain(self.oversized_views(&reports)).chain(slowest).collect();
         // A view comes before its readers, which are suspended in its name.
         culprits.sort_by_key(|(report, _)| report.id);
-        for (&ViewReport { id, cohort, is_damaged, .. }, error) in culprits {
+        for (&ViewReport { id, cohort, .. }, error) in culprits {
             let catalog = self.catalog();
             if !catalog.members(cohort).any(|member| member == id) {
                 continue;
             }
-            let keeps_state = !is_damaged && !self.is_replaying_format_1;
+            let keeps_state = !self.is_replaying_format_1;
             if keeps_state && catalog.suspended.contains_key(&id) && catalog.home(id).is_some() {
                 continue;
             }

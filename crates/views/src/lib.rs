@@ -186,6 +186,10 @@ impl Cache {
     fn plan(&mut self, catalog: &Catalog) -> Result<Planned> {
         let (mut cohorts, mut unplanned) = (BTreeMap::new(), BTreeMap::<CohortId, Error>::new());
         for &id in catalog.cohorts.keys() {
+            if let Some(bug) = catalog.bug_of(id) {
+                unplanned.insert(id, bug.clone());
+                continue;
+            }
             match env::contain(|| self.graph(catalog, id)) {
                 Ok(graph) => drop(cohorts.insert(id, graph)),
                 Err(error) => {

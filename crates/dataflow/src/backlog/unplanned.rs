@@ -1,4 +1,4 @@
-//! A cohort that has no graph, because this release cannot plan its views.
+//! A cohort that has no graph, because this release cannot plan its views, or a bug has stopped it.
 //!
 //! Its state is left as it is, its views are suspended, and all that its sources give it waits at
 //! their gates. Those have the same queues in a plan that has the graph, which so takes up where the

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidemark_base::ArrangementId;
+use tidemark_base::{ArrangementId, Error};
 use tidemark_catalog::{Change, Op};
 use tidemark_dataflow::{Limits, Witness};
 
@@ -357,4 +357,40 @@ fn a_cohort_that_cannot_be_planned_is_set_aside_and_takes_up_where_it_stopped() 
     world.engine.alter(Change::Drop { ids: vec![world.engine.id("recent")], cascade: true });
     world.commit_and_check(SECOND);
     assert_eq!(world.engine.stored_entries(), 2);
+}
+
+#[test]
+fn a_cohort_that_a_bug_has_stopped_keeps_its_history_and_catches_up() {
+    let by_team =
+        "SELECT team, sum(n) AS total, min(n) AS least FROM s JOIN t USING (k) GROUP BY 1";
+    let mut world = life::world_with(&[
+        ("buggy", None, "SELECT max(n) AS most FROM s"),
+        ("by_team", None, by_team),
+        ("latest", None, "SELECT DISTINCT ON (k) k, n FROM s ORDER BY k, ts DESC"),
+    ]);
+    // No row of the stream can be read again.
+    world.engine.history = None;
+    let buggy = world.engine.id("buggy");
+    for round in 0..8 {
+        match round {
+            2 | 5 => {
+                world.engine.catalog = world.engine.catalog.successor();
+                world.engine.catalog.quarantine([(buggy, Error::internal("a bug"))].into());
+            }
+            4 => world.engine.alter(Change::Resume(buggy)),
+            7 => world.engine.alter(Change::Drop { ids: vec![buggy], cascade: false }),
+            _ => {}
+        }
+        let now = time(world.engine.now.0);
+        world.insert("s", vec![vec![now.clone(), (round % 2).into(), round.into()]]);
+        world.insert("t", vec![vec![(round % 2).into(), (round % 3).into(), now]]);
+        world.engine.commit(MINUTE);
+        if matches!(round, 2 | 3 | 5 | 6) {
+            assert_eq!([world.show("buggy"), world.show("by_team")], ["53400"; 2]);
+        } else {
+            assert!(world.engine.catalog.suspended.is_empty());
+            world.catch_up_and_check();
+        }
+    }
+    assert_eq!(world.show("by_team"), "0 12 0, 1 16 1");
 }
