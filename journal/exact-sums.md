@@ -58,7 +58,9 @@ sum must round to `a + b`, and adding `-a` must give `b` back.
 
 - Values beyond the fixed range, including squares of values above 3e7, cost about 100 ns each.
 - `avg` is the rounded sum divided by the count, so it is rounded twice, though always alike.
-- A square below the smallest normal double is rounded. A sum of negative zeros is 0.
+- A square below the smallest normal double is rounded.
+- PostgreSQL's `sum` is -0 if all its values are, so those are counted in the side table. Cutting a value
+  into lanes already compares it with what the lanes hold, and now does so by bits, which finds them for free.
 - PostgreSQL adds doubles in the order in which it meets them, so its last digits can differ.
 
 ## From other engines

@@ -1,18 +1,19 @@
 //! Time buckets of a fixed width, which nest: an hour's groups can be merged from its minutes'.
 
-use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::min;
+use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
+use tidemark_base::Result;
 use tidemark_catalog::UTC;
+use tidemark_sql::value::{MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, timestamp_out_of_range};
 
 use crate::codec::{natives, primitive};
 use crate::position_of;
 
-const SECOND_MICROS: i64 = 1_000_000;
-const DAY_MICROS: i64 = 86_400 * SECOND_MICROS;
 /// 1970 began on a Thursday, and weeks begin on Mondays.
-const FIRST_MONDAY_MICROS: i64 = 4 * DAY_MICROS;
+const FIRST_MONMICROS_PER_DAY: i64 = 4 * MICROS_PER_DAY;
 
 /// `date_trunc` or `date_bin` of a column, in UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,11 +29,11 @@ impl Bucket {
         let Expr::ScalarFunction(call) = expr else { return None };
         let (width_micros, origin_micros, time) = match (call.name(), call.args.as_slice()) {
             ("date_trunc", [Expr::Literal(unit, _), time]) => match unit.try_as_str()?? {
-                "second" => (SECOND_MICROS, 0, time),
-                "minute" => (60 * SECOND_MICROS, 0, time),
-                "hour" => (3600 * SECOND_MICROS, 0, time),
-                "day" => (DAY_MICROS, 0, time),
-                "week" => (7 * DAY_MICROS, FIRST_MONDAY_MICROS, time),
+                "second" => (MICROS_PER_SECOND, 0, time),
+                "minute" => (60 * MICROS_PER_SECOND, 0, time),
+                "hour" => (3600 * MICROS_PER_SECOND, 0, time),
+                "day" => (MICROS_PER_DAY, 0, time),
+                "week" => (7 * MICROS_PER_DAY, FIRST_MONMICROS_PER_DAY, time),
                 _ => return None,
             },
             (
@@ -43,7 +44,7 @@ impl Bucket {
                     Expr::Literal(ScalarValue::TimestampMicrosecond(Some(origin), _), _),
                 ],
             ) if width.months == 0 && width.nanoseconds % 1000 == 0 => {
-                let days = i64::from(width.days).checked_mul(DAY_MICROS)?;
+                let days = i64::from(width.days).checked_mul(MICROS_PER_DAY)?;
                 (days.checked_add(width.nanoseconds / 1000)?, *origin, time)
             }
             _ => return None,
@@ -64,6 +65,21 @@ impl Bucket {
         self.column == coarser.column
             && coarser.width_micros % self.width_micros == 0
             && coarser.offset_micros % self.width_micros == self.offset_micros
+    }
+
+    /// Whether the first bucket begins before the first timestamp, so that its rows fail.
+    pub fn can_fail(&self) -> bool {
+        self.start(*MICROS.start()) < *MICROS.start()
+    }
+
+    /// As [`Self::starts`], unless one of them is out of range.
+    pub fn try_starts(&self, times: &dyn Array) -> Result<ArrayRef> {
+        let starts = self.starts(times);
+        let least = || min(starts.as_primitive::<TimestampMicrosecondType>());
+        match self.can_fail() && least().is_some_and(|least| least < *MICROS.start()) {
+            true => Err(timestamp_out_of_range()),
+            false => Ok(starts),
+        }
     }
 
     /// The start of the bucket that holds a time. The infinities are buckets of their own.

@@ -103,9 +103,9 @@ impl Scalar {
         self.column
     }
 
-    /// The time bucket that it is, if it is one. Those cannot fail.
+    /// The time bucket that it is, if it is one that cannot fail.
     pub(crate) fn bucket(&self) -> Option<Bucket> {
-        self.bucket
+        self.bucket.filter(|bucket| !bucket.can_fail())
     }
 
     /// Whether it is a column, a time bucket or a plain comparison, which cost next to nothing.
@@ -156,7 +156,7 @@ impl Scalar {
             return Ok(part(column));
         }
         if let Some(bucket) = self.bucket {
-            return Ok(bucket.starts(&part(bucket.column)));
+            return bucket.try_starts(&part(bucket.column));
         }
         if let Some(comparison) = &self.comparison {
             return Ok(comparison.evaluate(&part(comparison.column)));

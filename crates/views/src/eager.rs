@@ -199,6 +199,8 @@ impl<'a> Lower<'a> {
                 self.split(Call { function: Function::Sum, ..whole.clone() }, is_unrounded, upper)?;
             let counted = Call { function: Function::Count, output: DataType::Int64, ..whole };
             let rows = self.split(counted, is_unrounded, upper)?;
+            // A mean starts from 0, so it is never -0.
+            let sum = if self.defers { sum + lit(0.0) } else { sum };
             let mean = sum / cast(rows.clone(), DataType::Float64);
             let null = self.types.null(&mean).ok()?;
             return Some(case(vec![(rows.gt(lit(0i64)), mean)], null));

@@ -258,14 +258,15 @@ pub fn never_fails(expr: &Expr, types: &Types) -> bool {
     risk(expr, types) == Risk::None
 }
 
-/// Whether some row can make the expression fail, if only by a product of floats that overflows.
+/// Whether some row can make the expression fail, if only by arithmetic of floats that overflows.
 pub fn may_fail(expr: &Expr, types: &Types) -> bool {
-    let is_product = |part: &Expr| match part {
-        Expr::BinaryExpr(binary) => binary.op == Operator::Multiply,
-        Expr::ScalarFunction(call) => call.name() == "multiply",
+    use Operator::*;
+    let grows = |part: &Expr| match part {
+        Expr::BinaryExpr(binary) => matches!(binary.op, Plus | Minus | Multiply),
+        Expr::ScalarFunction(call) => matches!(call.name(), "add" | "subtract" | "multiply"),
         _ => false,
     };
-    !never_fails(expr, types) || any(expr, is_product)
+    !never_fails(expr, types) || any(expr, grows)
 }
 
 /// Whether grouping by the expression would merge values that behave differently: `1 month` equals

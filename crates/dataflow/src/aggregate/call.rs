@@ -127,7 +127,8 @@ impl Finisher {
             (Function::Min | Function::Max, _) => self.extremes(states, groups)?,
             (_, DataType::Binary) => return Ok(self.numerics(states, groups)),
             (_, DataType::Utf8) => {
-                let text = |&g: &u32| (count(g) != 0).then(|| sum(g as usize, 0).unrounded());
+                let text =
+                    |&g: &u32| (count(g) != 0).then(|| sum(g as usize, 0).unrounded(count(g)));
                 Arc::new(groups.iter().map(text).collect::<StringArray>())
             }
             (_, DataType::Int64) => {
@@ -211,7 +212,7 @@ impl Finisher {
             Function::StddevPop => variance(count)?.sqrt(),
             Function::StddevSamp => variance(count - 1)?.sqrt(),
             Function::Avg => sum(0).float()? / count as f64,
-            _ => sum(0).float()?,
+            _ => sum(0).total(count)?,
         };
         if self.output == DataType::Float32 && value.is_finite() && (value as f32).is_infinite() {
             return Err(overflow());

@@ -9,7 +9,7 @@ use multiversion::multiversion;
 
 pub(super) use super::exact::lanes::Lanes;
 use super::exact::lanes::{LANE_BITS, MAX_SHIFT};
-use super::exact::{self, FRACTION_BITS, Wide, power_of_two};
+use super::exact::{self, FRACTION_BITS, NEGATIVE_ZERO_BITS, Wide, power_of_two};
 use super::layout::{Slot, Term};
 use super::states::States;
 use crate::codec::natives;
@@ -134,6 +134,11 @@ impl Terms {
         let flaws = cut_all(values.clone(), &cut, &mut lanes);
         let mut terms = Self { scale, lanes, outliers: Vec::new() };
         if flaws == 0 {
+            return terms;
+        }
+        if flaws == NEGATIVE_ZERO_BITS {
+            let zeros = values.enumerate().filter(|(_, value)| value.to_bits() == flaws);
+            terms.outliers.extend(zeros.map(|(row, value)| (row, Outlier::Wide(value))));
             return terms;
         }
         let mut large = Vec::new();

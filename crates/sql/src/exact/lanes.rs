@@ -6,7 +6,7 @@
 
 use multiversion::multiversion;
 
-use super::{FRACTION_BITS, power_of_two};
+use super::{FRACTION_BITS, NEGATIVE_ZERO_BITS, power_of_two};
 
 pub const LANE_BITS: u32 = 43;
 pub const MAX_SHIFT: u32 = 126 - 2 * LANE_BITS;
@@ -15,7 +15,7 @@ pub const MAX_SHIFT: u32 = 126 - 2 * LANE_BITS;
 pub type Lanes = [i64; 2];
 
 /// Cuts a double into lanes whose low one counts `1 << shift` fixed units. It gives zero beside
-/// them if they hold it exactly.
+/// them if they hold it exactly, and its own bits for -0, of which they lose only the sign.
 #[inline]
 pub fn cutter(shift: u32) -> impl Fn(f64) -> (Lanes, u64) {
     // The last place of each is its lane's unit, and stays so when a term is added.
@@ -28,13 +28,14 @@ pub fn cutter(shift: u32) -> impl Fn(f64) -> (Lanes, u64) {
         let second = rest + low;
         let lanes = [units(first, high), units(second, low)];
         let excess = lanes[0].wrapping_add(1 << LANE_BITS) >> (LANE_BITS + 1);
-        (lanes.map(|lane| lane as i64), excess | ((second - low) - rest).to_bits())
+        (lanes.map(|lane| lane as i64), excess | (second - low).to_bits() ^ rest.to_bits())
     }
 }
 
 /// The sum of up to half a million doubles in fixed units, if lanes hold each and the sum fits.
+/// Also says whether any is -0.
 #[multiversion(targets("x86_64+avx2"))]
-pub(super) fn add_up(values: &[f64]) -> Option<i128> {
+pub(super) fn add_up(values: &[f64]) -> Option<(i128, bool)> {
     let mut largest = 0;
     for value in values {
         largest = largest.max((value.to_bits() >> 52) as i32 & 0x7ff);
@@ -49,5 +50,6 @@ pub(super) fn add_up(values: &[f64]) -> Option<i128> {
     }
     ((i128::from(high) << LANE_BITS) + i128::from(low))
         .checked_mul(1 << shift)
-        .filter(|_| flaws == 0)
+        .filter(|_| flaws & !NEGATIVE_ZERO_BITS == 0)
+        .map(|sum| (sum, flaws != 0))
 }

@@ -2,16 +2,19 @@
 //!
 //! A sum is a 128-bit *fixed* part plus a rare [`Wide`] part. For floats, the fixed part counts
 //! units of 2^-76, which holds every double from about 6e-8 to 1e15 exactly. Whatever does not fit
-//! there, being too small, too large or not finite, goes to the wide part. Integers count units of
-//! one. A result is rounded once, when it is read. Views and queries both add up in this way.
+//! there, being too small, too large, not finite or -0, goes to the wide part. Integers count units
+//! of one. A result is rounded once, when it is read. Views and queries both add up in this way.
 
 pub mod lanes;
+mod stored;
 mod total;
 
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 
+use stored::StoredWide;
+pub(crate) use stored::trimmed;
 pub(crate) use total::Total;
 
 pub const FRACTION_BITS: i32 = 76;
@@ -19,6 +22,7 @@ pub const FRACTION_BITS: i32 = 76;
 const WIDE_FRACTION_BITS: i32 = 1074;
 const FIXED_TO_WIDE_BITS: i32 = WIDE_FRACTION_BITS - FRACTION_BITS;
 const MANTISSA_BITS: i32 = 53;
+pub const NEGATIVE_ZERO_BITS: u64 = 1 << 63;
 
 /// A finite double as `mantissa * 2^exponent`.
 #[inline]
@@ -34,11 +38,12 @@ fn decompose(value: f64) -> (i64, i32) {
 #[inline]
 pub fn to_fixed(value: f64) -> Option<i128> {
     let (mantissa, exponent) = decompose(value);
-    let shift = if mantissa == 0 { 0 } else { exponent + FRACTION_BITS };
+    let shift = if value.to_bits() == 0 { 0 } else { exponent + FRACTION_BITS };
     if (0..127 - MANTISSA_BITS).contains(&shift) {
         return Some(i128::from(mantissa) << shift);
     }
-    (shift < 0 && mantissa.trailing_zeros() as i32 >= -shift).then(|| (mantissa >> -shift).into())
+    ((-63..0).contains(&shift) && mantissa.trailing_zeros() as i32 >= -shift)
+        .then(|| (mantissa >> -shift).into())
 }
 
 /// What rounding takes from `value * value`, times 2^53 so that it has a similar size. With the
@@ -61,10 +66,11 @@ pub(crate) fn product_remainder(a: f64, b: f64) -> f64 {
 
 /// The part of a sum that its fixed part cannot hold.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredWide", into = "StoredWide")]
 pub struct Wide {
     /// In units of 2^-1074 for floats. Integers are scaled alike, by 2^998.
-    #[serde(with = "trimmed")]
     units: BigInt,
+    negative_zeros: i64,
     nans: i64,
     infinities: i64,
     negative_infinities: i64,
@@ -86,6 +92,7 @@ impl Wide {
             f64::INFINITY => wide.infinities = 1,
             f64::NEG_INFINITY => wide.negative_infinities = 1,
             _ if value.is_nan() => wide.nans = 1,
+            _ if value.to_bits() == NEGATIVE_ZERO_BITS => wide.negative_zeros = 1,
             _ => {
                 let (mantissa, exponent) = decompose(value);
                 wide = Self::of_units(mantissa.into(), exponent);
@@ -96,6 +103,7 @@ impl Wide {
 
     pub fn add(&mut self, other: &Self, weight: i64) {
         self.units += &other.units * weight;
+        self.negative_zeros += other.negative_zeros * weight;
         self.nans += other.nans * weight;
         self.infinities += other.infinities * weight;
         self.negative_infinities += other.negative_infinities * weight;
@@ -135,10 +143,11 @@ impl Sum<'_> {
         }
     }
 
-    /// A sum of floats as text that loses nothing, for a column that [`Unrounded::parse`] reads.
+    /// A sum of `count` floats as text that loses nothing, for a column that [`Unrounded::parse`] reads.
     /// Equal sums have one text: an odd number, `p`, and the power of two that it counts.
-    pub fn unrounded(self) -> String {
-        if let Some(value) = self.wide.and_then(Wide::non_finite) {
+    pub fn unrounded(self, count: i64) -> String {
+        let special = self.wide.and_then(Wide::non_finite);
+        if let Some(value) = special.or(self.is_negative_zero(count).then_some(-0.0)) {
             return value.to_string();
         }
         let (units, fraction_bits) = match self.wide {
@@ -149,13 +158,22 @@ impl Sum<'_> {
         format!("{}p{}", units >> zeros, zeros as i32 - fraction_bits)
     }
 
+    fn is_negative_zero(self, count: i64) -> bool {
+        self.wide.is_some_and(|wide| wide.negative_zeros == count)
+    }
+
+    /// What `sum` gives for these `count` values. Unlike the other aggregates it starts from the
+    /// first value and not from 0, so it is -0 if they all are.
+    pub fn total(self, count: i64) -> Result<f64> {
+        if self.is_negative_zero(count) { Ok(-0.0) } else { self.float() }
+    }
+
     /// The nearest double, or an error if finite values add up to more than one holds.
     pub fn float(self) -> Result<f64> {
-        match self.wide {
-            None => Ok(self.fixed as f64 * power_of_two(-FRACTION_BITS)),
-            Some(wide) => {
-                wide.non_finite().map_or_else(|| round(&self.units(), WIDE_FRACTION_BITS), Ok)
-            }
+        match self.wide.map(|wide| (wide.non_finite(), wide.units.sign())) {
+            Some((Some(value), _)) => Ok(value),
+            None | Some((_, Sign::NoSign)) => Ok(self.fixed as f64 * power_of_two(-FRACTION_BITS)),
+            Some(_) => round(&self.units(), WIDE_FRACTION_BITS),
         }
     }
 }
@@ -239,23 +257,6 @@ pub fn overflow() -> Error {
     Code::OUT_OF_RANGE.error("value out of range: overflow")
 }
 
-/// Stores a big integer without its trailing zeros, which are most of it.
-pub(crate) mod trimmed {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(units: &BigInt, serializer: S) -> Result<S::Ok, S::Error> {
-        let zeros = units.trailing_zeros().unwrap_or(0) as u16;
-        (zeros, (units >> zeros).to_signed_bytes_le()).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BigInt, D::Error> {
-        let (zeros, bytes) = <(u16, Vec<u8>)>::deserialize(deserializer)?;
-        Ok(BigInt::from_signed_bytes_le(&bytes) << zeros)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -300,6 +301,24 @@ mod tests {
     }
 
     #[test]
+    fn a_sum_is_negative_zero_only_if_all_its_values_are() {
+        for (values, is_negative) in [
+            (vec![-0.0; 40], true),
+            ([vec![-0.0; 40], vec![0.0]].concat(), false),
+            (vec![-0.0, 1e-300, -1e-300], false),
+        ] {
+            let mut total = Total::default();
+            total.add_all(&values);
+            [false, true].into_iter().for_each(|is_leaving| total.add(-0.0, is_leaving));
+            let stored = tidemark_base::codec::to_vec(&total.wide());
+            let wide: Option<Wide> = tidemark_base::codec::from_slice(&stored).unwrap();
+            assert_eq!(wide, Some(add_up(values.iter().copied()).1));
+            let sum = Sum { fixed: total.fixed(), wide: wide.as_ref() };
+            assert_eq!(sum.total(values.len() as i64).unwrap().is_sign_negative(), is_negative);
+        }
+    }
+
+    #[test]
     fn a_small_spread_survives_a_large_mean() {
         assert_eq!(population_variance(&[1e15 + 1.0, 1e15 + 3.0]), Ok(1.0));
         assert_eq!(population_variance(&[230.1; 7]), Ok(0.0));
@@ -329,7 +348,7 @@ mod tests {
         #[test]
         fn a_sum_comes_back_from_its_text(a in prop_oneof![any::<f64>(), -9e9..9e9], b in -9e9..9e9) {
             let total = add_up([a, b]);
-            let read = match Unrounded::parse(&view(&total).unrounded()).unwrap() {
+            let read = match Unrounded::parse(&view(&total).unrounded(2)).unwrap() {
                 Unrounded::Fixed(fixed) => (fixed, Wide::default()),
                 Unrounded::Wide(wide) => (0, wide),
             };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Wide, decompose, lanes, to_fixed};
+use super::{NEGATIVE_ZERO_BITS, Wide, decompose, lanes, to_fixed};
 
 /// A bin takes the doubles of this many exponents, which leaves room for 2^58 of them.
 const BIN_EXPONENTS: i32 = 16;
@@ -42,8 +42,8 @@ impl Total {
     /// Adds a value, or takes it out again.
     #[inline(always)]
     pub fn add(&mut self, value: f64, is_leaving: bool) {
-        let signed = if is_leaving { -value } else { value };
-        match to_fixed(signed).and_then(|units| self.fixed.checked_add(units)) {
+        let signed = to_fixed(value).map(|units| if is_leaving { -units } else { units });
+        match signed.and_then(|units| self.fixed.checked_add(units)) {
             Some(total) => self.fixed = total,
             None => self.add_to_rest(value, if is_leaving { -1 } else { 1 }),
         }
@@ -51,16 +51,20 @@ impl Total {
 
     /// Adds up to half a million values.
     pub fn add_all(&mut self, values: &[f64]) {
-        match lanes::add_up(values) {
-            Some(fixed) => self.merge(&Self::of_fixed(fixed), 1),
-            None => values.iter().for_each(|&value| self.add(value, false)),
+        let Some((fixed, has_negative_zeros)) = lanes::add_up(values) else {
+            return values.iter().for_each(|&value| self.add(value, false));
+        };
+        self.merge(&Self::of_fixed(fixed), 1);
+        if has_negative_zeros {
+            let zeros = values.iter().filter(|value| value.to_bits() == NEGATIVE_ZERO_BITS);
+            self.add_to_rest(-0.0, zeros.count() as i64);
         }
     }
 
     #[inline(never)]
     fn add_to_rest(&mut self, value: f64, weight: i64) {
         let rest = self.rest.get_or_insert_default();
-        if !value.is_finite() {
+        if !value.is_finite() || value == 0.0 {
             return rest.wide.add(&Wide::of_float(value), weight);
         }
         let (mantissa, exponent) = decompose(value);

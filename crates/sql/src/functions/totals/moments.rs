@@ -153,7 +153,7 @@ fn result<'a>(
         Corr | Slope | Intercept | R2 if sxx()? == 0.0 => return Ok(None),
         Corr if syy()? == 0.0 => return Ok(None),
         R2 if syy()? == 0.0 => 1.0,
-        Statistic::Sum | NumericSum | Pairs => sum(0).float()?,
+        Statistic::Sum | NumericSum | Pairs => sum(0).total(count)?,
         Avg | AvgX => mean(0)?,
         AvgY => mean(3)?,
         VarPop => exact::variance(count, count, of_x())?,
