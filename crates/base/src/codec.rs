@@ -14,7 +14,8 @@ use crate::{Code, Result};
 
 /// The version of the stored format that is written. Every earlier one is read too.
 pub const FORMAT_VERSION: u8 = 2;
-const TRAILER_BYTES: usize = 5;
+/// What sealing adds to a payload.
+pub const TRAILER_BYTES: usize = 5;
 
 thread_local! {
     /// The version of what this thread is decoding. Serde has no other way to tell a field.
@@ -44,19 +45,8 @@ pub struct Payload<'a> {
 impl<'a> Payload<'a> {
     /// Checks what [`seal`] made, in this release or an earlier one.
     pub fn of(sealed: &'a [u8]) -> Result<Self> {
-        let checked = sealed
-            .split_last_chunk()
-            .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum));
-        match checked.and_then(|(body, _)| body.last()) {
-            Some(&version @ 1..=FORMAT_VERSION) => {
-                Ok(Self { bytes: &sealed[..sealed.len() - TRAILER_BYTES], version })
-            }
-            Some(version) => Err(Code::NOT_SUPPORTED.error(format!(
-                "the data has format version {version}, and this release reads versions 1 to \
-                 {FORMAT_VERSION}"
-            ))),
-            None => Err(Code::CORRUPTED.error("the data does not match its checksum")),
-        }
+        let (bytes, trailer) = sealed.split_at(sealed.len().saturating_sub(TRAILER_BYTES));
+        Ok(Self { bytes, version: Seal::of(bytes).check(trailer)? })
     }
 
     /// Decodes a value from the front, and returns what follows it.
@@ -72,11 +62,53 @@ impl<'a> Payload<'a> {
     }
 }
 
+/// The checksum of a payload, which may come in pieces.
+#[derive(Default)]
+pub struct Seal(crc32fast::Hasher);
+
+impl Seal {
+    pub fn of(piece: &[u8]) -> Self {
+        let mut seal = Self::default();
+        seal.update(piece);
+        seal
+    }
+
+    pub fn update(&mut self, piece: &[u8]) {
+        self.0.update(piece);
+    }
+
+    /// Takes in the pieces that another has seen, as if they came next.
+    pub fn append(&mut self, later: &Self) {
+        self.0.combine(&later.0);
+    }
+
+    /// What follows the payload.
+    pub fn trailer(self) -> [u8; TRAILER_BYTES] {
+        self.trailer_in(FORMAT_VERSION)
+    }
+
+    fn trailer_in(mut self, version: u8) -> [u8; TRAILER_BYTES] {
+        self.update(&[version]);
+        let [a, b, c, d] = self.0.finalize().to_le_bytes();
+        [version, a, b, c, d]
+    }
+
+    /// Checks the trailer that followed the payload, and returns its version.
+    pub fn check(self, trailer: &[u8]) -> Result<u8> {
+        match trailer.first().filter(|&&version| self.trailer_in(version) == trailer) {
+            Some(&version @ 1..=FORMAT_VERSION) => Ok(version),
+            Some(version) => Err(Code::NOT_SUPPORTED.error(format!(
+                "the data has format version {version}, and this release reads versions 1 to \
+                 {FORMAT_VERSION}"
+            ))),
+            None => Err(Code::CORRUPTED.error("the data does not match its checksum")),
+        }
+    }
+}
+
 /// Closes a payload with its version and checksum.
 pub fn seal(mut payload: Vec<u8>) -> Bytes {
-    payload.push(FORMAT_VERSION);
-    let checksum = crc32fast::hash(&payload);
-    payload.extend_from_slice(&checksum.to_le_bytes());
+    payload.extend(Seal::of(&payload).trailer());
     payload.into()
 }
 
@@ -93,6 +125,11 @@ pub fn unseal(sealed: &[u8]) -> Result<&[u8]> {
 /// Encodes a value for use inside something that has its own checksum.
 pub fn to_vec<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types serialize")
+}
+
+/// As [`to_vec`], after the bytes that are there.
+pub fn append<T: Serialize + ?Sized>(bytes: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("our types serialize")
 }
 
 /// Decodes what [`to_vec`] made.

@@ -1,8 +1,15 @@
-//! Files that survive a power cut.
+//! Files that survive a power cut, and files whose unwritten pages are kept few.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+
+use parking_lot::Mutex;
+
+use crate::{Budget, Reservation};
+
+/// A file that is still being written is not synced for less.
+const MIN_SYNCED_BYTES: usize = 1 << 20;
 
 /// Replaces a file so that a crash leaves either the old contents or the new.
 pub fn write_atomically(path: &Path, contents: &[u8]) -> io::Result<()> {
@@ -34,4 +41,39 @@ pub fn create_dir(path: &Path) -> io::Result<()> {
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// A file whose bytes count against a budget until they are synced, or it is dropped.
+///
+/// Unwritten pages count against a container's memory, and the kernel cannot take them back. Under
+/// cgroup v1 it does not slow their writer either, so a large spill would get the node killed.
+#[derive(Debug)]
+pub struct PacedFile {
+    pub file: File,
+    budget: Budget,
+    unsynced: Mutex<Reservation>,
+}
+
+impl PacedFile {
+    pub fn new(file: File, budget: &Budget) -> Self {
+        Self { file, budget: budget.clone(), unsynced: Mutex::new(budget.charge(0)) }
+    }
+
+    /// Counts bytes that have been written, and syncs the file if the budget is spent.
+    pub fn wrote(&self, bytes: usize, is_last: bool) -> io::Result<()> {
+        let mut unsynced = self.unsynced.lock();
+        let total = unsynced.bytes() + bytes;
+        unsynced.resize(total);
+        drop(unsynced);
+        let is_due = self.budget.is_exceeded() && (is_last || total >= MIN_SYNCED_BYTES);
+        if is_due { self.sync() } else { Ok(()) }
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced.lock().bytes()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map(|()| self.unsynced.lock().resize(0))
+    }
 }

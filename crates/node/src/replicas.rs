@@ -20,6 +20,7 @@ pub(crate) struct Replicas {
     dir: PathBuf,
     tails: Budget,
     state: Budget,
+    unsynced: Budget,
     open: RwLock<BTreeMap<GroupId, Replica>>,
 }
 
@@ -75,7 +76,7 @@ fn absent(group: GroupId) -> Error {
 impl Replicas {
     pub fn new(dir: PathBuf, budgets: &Budgets) -> Self {
         let (tails, state) = (budgets.tails.clone(), budgets.state.clone());
-        Self { dir, tails, state, open: RwLock::default() }
+        Self { dir, tails, state, unsynced: budgets.unsynced.clone(), open: RwLock::default() }
     }
 
     pub fn all(&self) -> Vec<(GroupId, Replica)> {
@@ -162,7 +163,8 @@ impl Machines for Replicas {
                 (Machine::Region(id, region.clone()), region)
             }
             GroupId::State(id) => {
-                let store = Arc::new(Store::open(&folder, self.state.clone())?);
+                let store = Store::open(&folder, self.state.clone())?;
+                let store = Arc::new(store.with_unsynced_budget(self.unsynced.clone()));
                 (Machine::State(id, store.clone()), store)
             }
             GroupId::Meta => return Err(Error::internal("the meta group is the cluster's own")),

@@ -1,7 +1,4 @@
 //! Queries' spill files, whose unwritten pages are kept few.
-//!
-//! Those pages count against a container's memory, and the kernel cannot take them back. Under
-//! cgroup v1 it does not slow their writer either, so a large spill would get the node killed.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -14,36 +11,8 @@ use datafusion::error::Result;
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerMode};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::Stream;
-use parking_lot::Mutex;
-use tidemark_base::{Budget, Reservation};
-
-/// A file that is still being written is not synced for less.
-const MIN_SYNCED_BYTES: usize = 1 << 20;
-
-/// A file whose bytes count against a budget until they are synced, or it is dropped.
-pub(crate) struct PacedFile {
-    pub file: File,
-    budget: Budget,
-    unsynced: Mutex<Reservation>,
-}
-
-impl PacedFile {
-    pub fn new(file: File, budget: &Budget) -> Self {
-        Self { file, budget: budget.clone(), unsynced: Mutex::new(budget.charge(0)) }
-    }
-
-    /// Counts bytes that have been written, and syncs the file if the budget is spent.
-    pub fn wrote(&self, bytes: usize, is_last: bool) -> io::Result<()> {
-        let mut unsynced = self.unsynced.lock();
-        let total = unsynced.bytes() + bytes;
-        unsynced.resize(total);
-        if self.budget.is_exceeded() && (is_last || total >= MIN_SYNCED_BYTES) {
-            self.file.sync_data()?;
-            unsynced.resize(0);
-        }
-        Ok(())
-    }
-}
+use tidemark_base::Budget;
+use tidemark_base::fs::PacedFile;
 
 /// Makes DataFusion's own files, and paces their writers.
 pub(crate) struct Factory(Arc<DiskManager>, Budget);

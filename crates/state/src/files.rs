@@ -5,18 +5,22 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Result, env};
+use tidemark_base::fs::PacedFile;
+use tidemark_base::{Budget, Result, env};
 
 use crate::run::malformed;
 
 const EXTENSION: &str = "runs";
+/// The most that is read at once to be copied or checked.
+pub const PIECE_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileName(u64);
@@ -29,9 +33,8 @@ impl FileName {
 
 pub struct DataFile {
     pub name: FileName,
-    file: File,
+    paced: PacedFile,
     bytes: AtomicU64,
-    is_synced: AtomicBool,
 }
 
 impl DataFile {
@@ -39,14 +42,18 @@ impl DataFile {
         self.bytes.load(Relaxed)
     }
 
-    /// Makes a finished file's contents durable. A failed sync may have dropped pages that are
-    /// nowhere else, so it stops the node.
+    /// Makes a finished file's contents durable.
     pub fn sync(&self) {
-        if !self.is_synced.swap(true, Relaxed)
-            && let Err(error) = self.file.sync_data()
-        {
-            env::halt(format!("cannot sync a file of view state: {error}"));
+        if self.paced.unsynced_bytes() > 0 {
+            halt_unless_synced(self.paced.sync());
         }
+    }
+}
+
+/// A failed sync may have dropped pages that are nowhere else, so it stops the node.
+fn halt_unless_synced(outcome: std::io::Result<()>) {
+    if let Err(error) = outcome {
+        env::halt(format!("cannot sync a file of view state: {error}"));
     }
 }
 
@@ -66,9 +73,25 @@ impl Extent {
         }
     }
 
+    pub fn whole(file: Arc<DataFile>) -> Self {
+        Self { offset: 0, bytes: file.bytes(), file }
+    }
+
+    /// Gives `take` a range of it, a piece at a time.
+    pub fn read_pieces(
+        &self,
+        range: Range<u64>,
+        mut take: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let end = range.end;
+        range.step_by(PIECE_BYTES as usize).try_for_each(|offset| {
+            take(&self.read(offset, PIECE_BYTES.min(end - offset) as usize)?)
+        })
+    }
+
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Bytes> {
         let mut buffer = vec![0; bytes];
-        match self.file.file.read_exact_at(&mut buffer, self.offset + offset) {
+        match self.file.paced.file.read_exact_at(&mut buffer, self.offset + offset) {
             Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
                 Err(malformed("a file is too short"))
             }
@@ -82,11 +105,14 @@ pub struct Files {
     /// A name has several handles if it was adopted again while it was in use.
     files: BTreeMap<FileName, Vec<Arc<DataFile>>>,
     pub written_bytes: u64,
+    /// For what the kernel may not have written yet.
+    pub unsynced: Budget,
 }
 
 impl Files {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), files: BTreeMap::new(), written_bytes: 0 }
+        let unsynced = Budget::new("unwritten state", usize::MAX);
+        Self { dir: dir.to_owned(), files: BTreeMap::new(), written_bytes: 0, unsynced }
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -100,7 +126,8 @@ impl Files {
             None => slot.insert(self.create()?).clone(),
         };
         let offset = file.bytes();
-        file.file.write_all_at(bytes, offset)?;
+        file.paced.file.write_all_at(bytes, offset)?;
+        halt_unless_synced(file.paced.wrote(bytes.len(), false));
         file.bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.written_bytes += bytes.len() as u64;
         Ok(Extent { file, offset, bytes: bytes.len() as u64 })
@@ -112,8 +139,8 @@ impl Files {
             std::io::ErrorKind::NotFound => malformed("a file is missing"),
             _ => error.into(),
         })?;
-        let bytes = file.metadata()?.len().into();
-        Ok(self.register(DataFile { name, file, bytes, is_synced: true.into() }))
+        let bytes = file.metadata()?.len();
+        Ok(self.register(name, file, bytes))
     }
 
     /// Deletes the files that nothing holds.
@@ -142,11 +169,12 @@ impl Files {
     fn create(&mut self) -> Result<Arc<DataFile>> {
         let name = FileName(env::random());
         let file = File::create_new(name.in_dir(&self.dir))?;
-        Ok(self.register(DataFile { name, file, bytes: 0.into(), is_synced: false.into() }))
+        Ok(self.register(name, file, 0))
     }
 
-    fn register(&mut self, file: DataFile) -> Arc<DataFile> {
-        let file = Arc::new(file);
+    fn register(&mut self, name: FileName, file: File, bytes: u64) -> Arc<DataFile> {
+        let paced = PacedFile::new(file, &self.unsynced);
+        let file = Arc::new(DataFile { name, paced, bytes: bytes.into() });
         self.files.entry(file.name).or_default().push(file.clone());
         file
     }

@@ -69,13 +69,13 @@ impl Heads {
         Ok(())
     }
 
-    /// The layer and number of the block that starts here, if no other layer has a key inside it.
-    pub fn lone_block(&self) -> Option<(&Arc<Layer>, usize)> {
+    /// The cursor whose whole block starts here, if no other layer has a key inside it.
+    pub fn lone_block(&self) -> Option<&Cursor<Arc<Layer>>> {
         let &[cursor] = &self.least[..] else { return None };
         let cursor = &self.cursors[cursor];
-        let (block, last) = cursor.whole_block()?;
+        let (_, [_, last]) = cursor.whole_block()?;
         let next = self.runner_up.and_then(|other| self.cursors[other].key());
-        next.is_none_or(|next| last < next).then_some((cursor.source(), block))
+        next.is_none_or(|next| last < next).then_some(cursor)
     }
 
     /// Moves past the block that `lone_block` gave.

@@ -1,6 +1,7 @@
 //! A run that a store holds: in memory, on disk or both. Its contents never change, but its place
-//! does, under its readers' feet. Its index is always in memory.
+//! does, under its readers' feet. So does that of its filters and of its index.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,11 +9,12 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Budget, Reservation, Result, codec};
 
-use crate::files::{DataFile, Extent, Files};
-use crate::run::{Index, Run, Section, Source};
+use crate::files::{DataFile, Extent, Files, PIECE_BYTES};
+use crate::run::{Contents, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals};
+use crate::spill::has_room;
 
-/// The most that is read at once when a layer moves between files.
-const COPY_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
+/// An index takes about this many times its stored size while it is read.
+const INDEX_GROWTH: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
@@ -25,7 +27,9 @@ pub enum Origin {
 pub struct Layer {
     pub origin: Origin,
     pub bytes: u64,
-    index: Arc<Index>,
+    totals: Totals,
+    /// Where in the run its index is.
+    index_at: Range<u64>,
     place: RwLock<Place>,
 }
 
@@ -35,6 +39,7 @@ struct Place {
     disk: Option<Extent>,
     /// A part of `memory`, a copy that outlives it, or nothing if even that was too much.
     filters: Option<Bytes>,
+    index: Contents,
     charge: Reservation,
 }
 
@@ -42,34 +47,42 @@ impl Layer {
     pub fn in_memory(run: &Run, origin: Origin, budget: &Budget) -> Arc<Self> {
         let (index, encoded) = (run.index().clone(), run.encoded().clone());
         // The run was built here, or has just come out of a checksummed entry.
-        let (offset, _) = index.filters_extent();
-        let filters = Some(encoded.slice(offset as usize..));
-        let bytes = encoded.len() as u64;
-        let place = Place { memory: Some(encoded), disk: None, filters, charge: budget.charge(0) };
-        Self::new(origin, bytes, index, place)
+        let (totals, bytes) = (index.totals, encoded.len() as u64);
+        let (offset, filters_bytes) = totals.filters_extent();
+        let index_at = offset + filters_bytes as u64..bytes - size_of::<u32>() as u64;
+        let (filters, charge) = (Some(encoded.slice(offset as usize..)), budget.charge(0));
+        let index = Contents::Whole(index);
+        let place = Place { memory: Some(encoded), disk: None, filters, index, charge }.into();
+        Self { origin, bytes, totals, index_at, place }.charged()
     }
 
     /// Reads the index of a run on disk, but not yet its filters.
     pub fn on_disk(extent: Extent, origin: Origin, budget: &Budget) -> Result<Arc<Self>> {
-        let index = Index::read(extent.bytes, |offset, bytes| extent.read(offset, bytes))?;
-        let bytes = extent.bytes;
-        let place =
-            Place { memory: None, disk: Some(extent), filters: None, charge: budget.charge(0) };
-        Ok(Self::new(origin, bytes, Arc::new(index), place))
+        let (read, bytes) = (|offset, bytes| extent.read(offset, bytes), extent.bytes);
+        let index_at = Index::locate(bytes, read)?;
+        let (totals, index) = if is_pageable(&index_at) && !has_room_for(&index_at, budget) {
+            let pages = Pages::read(index_at.clone(), read)?;
+            (pages.totals, Contents::Paged(pages.into()))
+        } else {
+            let index = Index::read(index_at.clone(), read)?;
+            (index.totals, Contents::Whole(index.into()))
+        };
+        let (disk, charge) = (Some(extent), budget.charge(0));
+        let place = Place { memory: None, disk, filters: None, index, charge }.into();
+        Ok(Self { origin, bytes, totals, index_at, place }.charged())
     }
 
-    fn new(origin: Origin, bytes: u64, index: Arc<Index>, place: Place) -> Arc<Self> {
-        let layer = Self { origin, bytes, index, place: RwLock::new(place) };
-        layer.change_place(|_| ());
-        Arc::new(layer)
+    fn charged(self) -> Arc<Self> {
+        self.change_place(|_| ());
+        Arc::new(self)
     }
 
     pub fn entries(&self) -> u64 {
-        self.index.entries
+        self.totals.entries
     }
 
     pub fn deletes(&self) -> u64 {
-        self.index.deletes
+        self.totals.deletes
     }
 
     pub fn extent(&self) -> Option<Extent> {
@@ -80,30 +93,32 @@ impl Layer {
         self.place.read().filters.clone()
     }
 
-    pub fn filters(&self) -> Result<Bytes> {
-        if let Some(filters) = self.filters_in_memory() {
-            return Ok(filters);
+    fn filters_bytes(&self) -> usize {
+        self.totals.filters_extent().1
+    }
+
+    /// Brings its index into memory, and then its filters, as far as there is room.
+    pub fn load_summaries(&self, budget: &Budget) -> Result<()> {
+        let read = |offset, bytes| self.read_unchecked(offset, bytes);
+        if self.is_paged() && has_room_for(&self.index_at, budget) {
+            let index = Index::read(self.index_at.clone(), read)?;
+            self.change_place(|place| place.index = Contents::Whole(index.into()));
         }
-        let (offset, bytes) = self.index.filters_extent();
-        let sealed = self.read_bytes(offset, bytes)?;
-        Ok(sealed.slice_ref(codec::unseal(&sealed)?))
-    }
-
-    pub fn filters_bytes(&self) -> usize {
-        self.index.filters_extent().1
-    }
-
-    pub fn load_filters(&self) -> Result<()> {
-        let filters = self.filters()?;
-        self.change_place(|place| place.filters = Some(filters));
+        let (offset, bytes) = self.totals.filters_extent();
+        if self.filters_in_memory().is_none() && has_room(budget, bytes) {
+            let sealed = read(offset, bytes)?;
+            let filters = sealed.slice_ref(codec::unseal(&sealed)?);
+            self.change_place(|place| place.filters = Some(filters));
+        }
         Ok(())
     }
 
     /// Appends the run to a file, which becomes its place on disk.
     pub fn write_to(&self, files: &mut Files, slot: &mut Option<Arc<DataFile>>) -> Result<Extent> {
         let mut whole = None;
-        for offset in (0..self.bytes).step_by(COPY_BYTES as usize) {
-            let piece = self.read_bytes(offset, COPY_BYTES.min(self.bytes - offset) as usize)?;
+        for offset in (0..self.bytes).step_by(PIECE_BYTES as usize) {
+            let piece =
+                self.read_unchecked(offset, PIECE_BYTES.min(self.bytes - offset) as usize)?;
             let piece = files.append(slot, &piece)?;
             whole.get_or_insert(Extent { bytes: self.bytes, ..piece });
         }
@@ -126,16 +141,32 @@ impl Layer {
         });
     }
 
+    /// Leaves the index of a run that has been evicted on disk, if that frees anything.
+    pub fn evict_index(&self) -> Result<()> {
+        if is_pageable(&self.index_at) && !self.is_paged() {
+            let read = |offset, bytes| self.read_unchecked(offset, bytes);
+            let pages = Pages::read(self.index_at.clone(), read)?;
+            self.change_place(|place| place.index = Contents::Paged(pages.into()));
+        }
+        Ok(())
+    }
+
+    fn is_paged(&self) -> bool {
+        matches!(self.place.read().index, Contents::Paged(_))
+    }
+
     fn change_place(&self, change: impl FnOnce(&mut Place)) {
         let mut place = self.place.write();
         change(&mut place);
         let held_bytes = place.memory.as_ref().or(place.filters.as_ref()).map_or(0, Bytes::len);
-        place
-            .charge
-            .resize(size_of::<Self>() + size_of::<Index>() + self.index.heap_bytes() + held_bytes);
+        let index_bytes = match &place.index {
+            Contents::Whole(index) => index.heap_bytes(),
+            Contents::Paged(pages) => pages.heap_bytes(),
+        };
+        place.charge.resize(size_of::<Self>() + size_of::<Index>() + index_bytes + held_bytes);
     }
 
-    pub fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
+    fn read_unchecked(&self, offset: u64, bytes: usize) -> Result<Bytes> {
         self.read_checking(offset, bytes, |_| Ok(()))
     }
 
@@ -157,9 +188,21 @@ impl Layer {
     }
 }
 
+fn is_pageable(index_at: &Range<u64>) -> bool {
+    index_at.end - index_at.start > MIN_PAGE_BYTES
+}
+
+fn has_room_for(index_at: &Range<u64>, budget: &Budget) -> bool {
+    has_room(budget, (index_at.end - index_at.start) as usize * INDEX_GROWTH)
+}
+
 impl Source for Arc<Layer> {
-    fn index(&self) -> &Arc<Index> {
-        &self.index
+    fn contents(&self) -> Contents {
+        self.place.read().index.clone()
+    }
+
+    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
+        self.read_unchecked(offset, bytes)
     }
 
     fn read(&self, offset: u64, section: Section) -> Result<Bytes> {

@@ -25,6 +25,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod version;
+mod writer;
 
 pub use changes::{Changes, Staged};
 pub use ledger::Tip;

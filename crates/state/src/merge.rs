@@ -7,18 +7,16 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidemark_base::{ArrangementId, Attempt, Budget, Result};
 
 use crate::RunBuilder;
-use crate::files::{DataFile, Extent, Files};
+use crate::files::Files;
 use crate::heads::Heads;
 use crate::layer::{Layer, Origin};
 use crate::order::same;
 use crate::run::{BLOCK_BYTES, Cursor, Source};
+use crate::writer::RunWriter;
 
-/// A result that grows past this goes to a file of its own as it is made.
-const MAX_BUFFERED_BYTES: usize = if cfg!(test) { 600 } else { 4 << 20 };
 /// The work of passing an entry, beside that of copying its bytes.
 const ENTRY_WORK_BYTES: usize = 32;
 
@@ -31,10 +29,7 @@ pub struct Merge {
     shadows: Vec<Cursor<Arc<Layer>>>,
     /// With nothing below them, deletes have no more to hide.
     drops_deletes: bool,
-    /// The filters of the inputs whose blocks have been copied.
-    filters: Vec<(Arc<Layer>, Bytes)>,
-    builder: RunBuilder,
-    file: Option<Arc<DataFile>>,
+    output: RunWriter,
 }
 
 impl Merge {
@@ -53,9 +48,7 @@ impl Merge {
             shadows: shadows.cloned().map(Cursor::new).collect::<Result<_>>()?,
             drops_deletes: inputs.start == 0,
             inputs: stack[inputs].to_vec(),
-            filters: Vec::new(),
-            builder: RunBuilder::with_filters(),
-            file: None,
+            output: RunWriter::new(RunBuilder::with_filters()),
         })
     }
 
@@ -74,34 +67,20 @@ impl Merge {
                 None => self.pass_entry()?,
             };
             *quota_bytes = quota_bytes.saturating_sub(work_bytes);
-            if self.builder.closed().len() > MAX_BUFFERED_BYTES {
-                files.append(&mut self.file, self.builder.closed())?;
-                self.builder.drain();
-            }
+            self.output.write_if_due(files)?;
         }
         Ok(true)
     }
 
     /// The merged layer, unless nothing is left.
     pub fn finish(&mut self, files: &mut Files, budget: &Budget) -> Result<Option<Arc<Layer>>> {
-        let builder = std::mem::take(&mut self.builder);
-        if builder.is_empty() {
-            return Ok(None);
-        }
-        if self.file.is_none() {
-            return Ok(Some(Layer::in_memory(&builder.finish().trimmed(), Origin::Merge, budget)));
-        }
-        let Extent { file, offset, bytes } =
-            files.append(&mut self.file, &builder.finish_rest())?;
-        Layer::on_disk(Extent { file, offset: 0, bytes: offset + bytes }, Origin::Merge, budget)
-            .map(Some)
+        std::mem::take(&mut self.output).finish(files, budget)
     }
 
     /// Copies the next block as it is, if nothing in it can change. Returns its size.
     fn copy_block(&mut self) -> Result<Option<usize>> {
-        let Some((layer, number)) = self.heads.lone_block() else { return Ok(None) };
-        let index = layer.index();
-        let block = &index.blocks[number];
+        let Some(cursor) = self.heads.lone_block() else { return Ok(None) };
+        let Some((block, bounds @ [first, last])) = cursor.whole_block() else { return Ok(None) };
         // Small blocks are rewritten so that they fill up, and those from the log to get filters.
         if block.raw_bytes() < BLOCK_BYTES / 2
             || !block.shape.has_filter
@@ -110,21 +89,17 @@ impl Merge {
             return Ok(None);
         }
         for shadow in &mut self.shadows {
-            if shadow
-                .catch_up(index.first_key(block))?
-                .is_some_and(|key| key <= index.last_key(block))
-            {
+            if shadow.catch_up(first)?.is_some_and(|key| key <= last) {
                 return Ok(None);
             }
         }
-        let stored = layer.read_bytes(block.offset, block.stored_bytes())?;
+        let stored = cursor.source().read_bytes(block.offset, block.stored_bytes())?;
         block.shape.check(&stored)?;
-        let known = self.filters.iter().position(|(other, _)| Arc::ptr_eq(other, layer));
-        if known.is_none() {
-            self.filters.push((layer.clone(), layer.filters()?));
-        }
-        let (_, filters) = &self.filters[known.unwrap_or(self.filters.len() - 1)];
-        self.builder.push_block(index, number, &stored, &filters[block.filter()]);
+        let filter = match cursor.source().filters_in_memory() {
+            Some(filters) => filters.slice(block.filter()),
+            None => cursor.make_filter(block)?.into(),
+        };
+        self.output.builder.push_block((block.shape, bounds), &stored, &filter);
         self.heads.skip_block()?;
         Ok(Some(stored.len()))
     }
@@ -135,7 +110,7 @@ impl Merge {
         if !self.is_shadowed()? {
             let (key, value) = self.heads.winner().entry()?;
             if value.is_some() || !self.drops_deletes {
-                self.builder.try_push(key, value)?;
+                self.output.builder.try_push(key, value)?;
             }
             work_bytes += key.len() + value.map_or(0, <[u8]>::len);
         }

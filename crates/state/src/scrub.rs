@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use tidemark_base::{Result, codec};
+use tidemark_base::Result;
+use tidemark_base::codec::{Seal, TRAILER_BYTES};
 
 use crate::files::{DataFile, Extent, FileName};
-use crate::run::Index;
+use crate::run::{Index, Pages};
 
 /// The pace is kept in steps of about this much.
 const STEP_BYTES: u64 = 1 << 20;
@@ -33,16 +34,23 @@ impl Scrub {
 }
 
 fn check(run: &Extent, pace: &dyn Fn(u64)) -> Result<()> {
-    let index = Index::read(run.bytes, |offset, bytes| run.read(offset, bytes))?;
-    let mut paced = 0;
-    for block in &index.blocks {
-        block.shape.check(&run.read(block.offset, block.stored_bytes())?)?;
-        if block.offset >= paced + STEP_BYTES {
-            pace(block.offset - std::mem::replace(&mut paced, block.offset));
+    let read = |offset, bytes| run.read(offset, bytes);
+    let (pages, mut paced) = (Pages::read(Index::locate(run.bytes, read)?, read)?, 0);
+    for page in 0..pages.count() {
+        for block in &pages.page(page, read)?.blocks {
+            block.shape.check(&run.read(block.offset, block.stored_bytes())?)?;
+            if block.offset >= paced + STEP_BYTES {
+                pace(block.offset - std::mem::replace(&mut paced, block.offset));
+            }
         }
     }
-    let (offset, bytes) = index.filters_extent();
-    codec::unseal(&run.read(offset, bytes)?)?;
+    let (offset, bytes) = pages.totals.filters_extent();
+    let (mut seal, end) = (Seal::default(), offset + (bytes - TRAILER_BYTES) as u64);
+    run.read_pieces(offset..end, |piece| {
+        seal.update(piece);
+        Ok(())
+    })?;
+    seal.check(&run.read(end, TRAILER_BYTES)?)?;
     pace(run.bytes - paced);
     Ok(())
 }

@@ -1,11 +1,11 @@
 //! Keeps a store within its budget, which it may share with other stores.
 //!
 //! Memory is given up in the order of what that costs: copies of what is already on disk, then
-//! history, then the newest versions' layers, then their filters. History goes youngest first.
-//! Whatever is written expires at a fixed age, so the oldest would free its memory soonest anyway,
-//! and writing it first ends in writing everything.
+//! history, then the newest versions' layers, then their filters, then their indexes. History
+//! goes youngest first. Whatever is written expires at a fixed age, so the oldest would free its
+//! memory soonest anyway, and writing it first ends in writing everything.
 //!
-//! Spill files are not synced unless a checkpoint comes to need them.
+//! Spill files are synced only if a checkpoint comes to need them, or too much is unwritten.
 
 use std::sync::Arc;
 
@@ -22,6 +22,15 @@ const MAX_FILE_BYTES: u64 = if cfg!(test) { 2000 } else { 64 << 20 };
 const HISTORY_EIGHTHS: usize = 6;
 const NEWEST_EIGHTHS: usize = 7;
 const FILTER_EIGHTHS: usize = 8;
+
+fn room_below(budget: &Budget, eighths: usize) -> Option<usize> {
+    (budget.limit_bytes() / 8 * eighths).checked_sub(budget.used_bytes())
+}
+
+/// Whether an index or filters of this size may come into memory.
+pub fn has_room(budget: &Budget, bytes: usize) -> bool {
+    room_below(budget, NEWEST_EIGHTHS).is_some_and(|room| room >= bytes)
+}
 
 #[derive(Default)]
 pub struct Spill {
@@ -46,9 +55,7 @@ impl Spill {
         layers: &[Arc<Layer>],
         newest: &[Arc<Layer>],
     ) -> Result<()> {
-        let room_below =
-            |eighths: usize| (budget.limit_bytes() / 8 * eighths).checked_sub(budget.used_bytes());
-        let is_over = |eighths| room_below(eighths).is_none();
+        let is_over = |eighths| room_below(budget, eighths).is_none();
         if is_over(HISTORY_EIGHTHS) {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
             let (newest, history): (Vec<_>, Vec<_>) =
@@ -63,17 +70,19 @@ impl Spill {
             for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {
                 self.evict(files, layer, false)?;
             }
+            for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {
+                layer.evict_index()?;
+            }
             for (eighths, keep_filters) in [(NEWEST_EIGHTHS, true), (FILTER_EIGHTHS, false)] {
                 for layer in newest.iter().take_while(|_| is_over(eighths)) {
                     self.evict(files, layer, keep_filters)?;
                 }
             }
+            for layer in newest.iter().take_while(|_| is_over(FILTER_EIGHTHS)) {
+                layer.evict_index()?;
+            }
         }
-        let fits = |layer: &Layer| {
-            room_below(NEWEST_EIGHTHS).is_some_and(|room| room >= layer.filters_bytes())
-        };
-        let unfiltered = newest.iter().filter(|layer| layer.filters_in_memory().is_none());
-        unfiltered.filter(|layer| fits(layer)).try_for_each(|layer| layer.load_filters())
+        newest.iter().try_for_each(|layer| layer.load_summaries(budget))
     }
 
     fn evict(&mut self, files: &mut Files, layer: &Layer, keep_filters: bool) -> Result<()> {

@@ -144,6 +144,12 @@ impl Store {
         })
     }
 
+    /// Has it sync the files that it writes whenever this budget of unwritten bytes is spent.
+    pub fn with_unsynced_budget(mut self, budget: Budget) -> Self {
+        self.upkeep.get_mut().files.unsynced = budget;
+        self
+    }
+
     /// A version, which may be the pending one. It stays readable for as long as it is held.
     ///
     /// Fails with `72000` if it has expired, or is not in the checkpoint that this replica started
@@ -274,7 +280,7 @@ impl StateMachine for Store {
         }
     }
 
-    /// Indexes and open chunks never spill, so only what the next `maintain` will meet counts.
+    /// Open chunks never spill, so only what the next `maintain` will meet counts.
     fn is_full(&self) -> bool {
         self.budget.is_overrun() && self.ledger.lock().unmaintained_attempts() > 1
     }

@@ -399,6 +399,36 @@ fn a_sliding_window_keeps_its_memory_disk_and_log_bounded() {
 }
 
 #[test]
+fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
+    let (dir, budget) = (TempDir::new().unwrap(), Budget::new("tests", 100_000));
+    let unsynced = Budget::new("tests", 0);
+    let open = || Store::open(dir.path(), budget.clone()).unwrap();
+    let store = open().with_unsynced_budget(unsynced.clone());
+    let (mut log, mut model, mut random) = (Vec::new(), MemoryState::default(), Rng::with_seed(1));
+    // Each entry is a block.
+    for attempt in 1..=100u16 {
+        let value: Vec<u8> = std::iter::repeat_with(|| random.u8(..)).take(400).collect();
+        let changes = one_run((attempt - 1) * 40..attempt * 40, Some(&value));
+        let attempt = u64::from(attempt);
+        model.apply(&changes);
+        apply_all(&store, &mut log, &changes.entries(Attempt(attempt), Attempt(attempt - 1)));
+        store.maintain(Attempt(attempt)).unwrap();
+        assert!(!budget.is_exceeded(), "{} bytes", budget.used_bytes());
+    }
+    let before_bytes = unsynced.used_bytes();
+    store.checkpoint().unwrap();
+    assert!(unsynced.used_bytes() < before_bytes);
+    drop(store);
+    assert_eq!(unsynced.used_bytes(), 0);
+    let store = open();
+    assert!(!budget.is_exceeded(), "{} bytes", budget.used_bytes());
+    store.scrub(&|_| ()).unwrap();
+    for seed in 0..20 {
+        assert!(observe(&*store.at(Attempt(100)).unwrap(), seed) == observe(&model, seed));
+    }
+}
+
+#[test]
 fn a_damaged_file_is_an_error_and_never_another_answer() {
     let dir = TempDir::new().unwrap();
     let (store, mut log) = (roomy_store(dir.path()).unwrap(), Vec::new());

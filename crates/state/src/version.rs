@@ -9,7 +9,7 @@ use tidemark_base::{ArrangementId, Code, Error, Result, Set};
 use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::order::{compare, same};
-use crate::run::{Cursor, Source, filter};
+use crate::run::{Cursor, filter};
 use crate::{KeyRange, Next, StateRead, Visit};
 
 /// Stepping over this many entries costs less than a search.
@@ -176,8 +176,8 @@ impl Probe {
     }
 
     fn may_have(&mut self, key: &[u8]) -> Result<bool> {
-        let block = self.cursor.skip_blocks_before(key)?;
-        let Some(block) = self.cursor.source().index().blocks.get(block) else { return Ok(false) };
+        self.cursor.skip_blocks_before(key)?;
+        let Some(block) = self.cursor.block() else { return Ok(false) };
         let filters = self.filters.as_ref().filter(|_| block.shape.has_filter);
         Ok(filters.is_none_or(|all| filter::may_contain(&all[block.filter()], filter::hash(key))))
     }

@@ -16,7 +16,7 @@ use tidemark_sql::batch::{batch_of, size_bytes};
 use super::hash::{BUCKETS, bucket, hash_rows};
 use super::{Stripe, blocks};
 use crate::Engine;
-use crate::spill::PacedFile;
+use tidemark_base::fs::PacedFile;
 
 const RUN_BYTES: Range<usize> = 256 << 10..4 << 20;
 /// Rows of no columns take no bytes.

@@ -55,11 +55,16 @@ impl RunBuilder {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.keys.entries == 0 && self.index.blocks.is_empty()
+        self.keys.entries == 0 && self.index.totals.blocks == 0
     }
 
     pub fn finish(mut self) -> Run {
-        self.close();
+        self.close_block();
+        self.encoded.extend_from_slice(&codec::seal(self.filters));
+        let count = codec::to_vec(&self.index.blocks.len());
+        let index = codec::seal([count, self.index.rows()].concat());
+        self.encoded.extend_from_slice(&index);
+        self.encoded.extend_from_slice(&(index.len() as u32).to_le_bytes());
         Run { encoded: self.encoded.into(), index: Arc::new(self.index) }
     }
 
@@ -104,13 +109,17 @@ impl RunBuilder {
     }
 
     /// Adds a block of another run as it is.
-    pub(crate) fn push_block(&mut self, from: &Index, block: usize, stored: &[u8], filter: &[u8]) {
+    pub(crate) fn push_block(
+        &mut self,
+        (shape, [first, last]): (Shape, [&[u8]; 2]),
+        stored: &[u8],
+        filter: &[u8],
+    ) {
         self.close_block();
-        let block = &from.blocks[block];
         self.encoded.extend_from_slice(stored);
         self.filters.extend_from_slice(filter);
-        self.index.push(block.shape, from.first_key(block), from.last_key(block));
-        self.keys.last.set(from.last_key(block));
+        self.index.push(shape, first, last);
+        self.keys.last.set(last);
     }
 
     /// The closed blocks that have not been drained.
@@ -123,19 +132,13 @@ impl RunBuilder {
         self.encoded.drain(..self.closed().len());
     }
 
-    /// Ends the run, and returns the bytes that have not been drained.
-    pub(crate) fn finish_rest(mut self) -> Vec<u8> {
-        self.close();
-        self.encoded
+    /// Takes the filters and the index of the blocks that were closed since the last call.
+    pub(crate) fn take_summaries(&mut self) -> (Vec<u8>, Index) {
+        let rest = Index::after(self.index.totals);
+        (std::mem::take(&mut self.filters), std::mem::replace(&mut self.index, rest))
     }
 
-    fn close(&mut self) {
-        self.close_block();
-        self.encoded.extend_from_slice(&codec::seal(std::mem::take(&mut self.filters)));
-        self.index.write(&mut self.encoded);
-    }
-
-    fn close_block(&mut self) {
+    pub(crate) fn close_block(&mut self) {
         let (open, entries) = (&mut self.open, self.keys.entries);
         if entries == 0 {
             return;

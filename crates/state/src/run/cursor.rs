@@ -10,13 +10,24 @@ use tidemark_base::{Error, Result};
 
 use super::index::{Block, Index, bound_of, is_whole};
 use super::keys::{Key, KeyReader};
-use super::malformed;
+use super::pages::Pages;
 use super::section::Section;
+use super::{filter, malformed};
 use crate::order::compare;
+
+/// A run's index, in memory or on disk.
+#[derive(Clone)]
+pub enum Contents {
+    Whole(Arc<Index>),
+    Paged(Arc<Pages>),
+}
 
 /// An encoded run, wherever it is kept.
 pub trait Source {
-    fn index(&self) -> &Arc<Index>;
+    fn contents(&self) -> Contents;
+
+    /// Reads without a check.
+    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes>;
 
     /// Reads a section that the index names. It is checked if it comes from a disk.
     fn read(&self, offset: u64, section: Section) -> Result<Bytes>;
@@ -24,7 +35,11 @@ pub trait Source {
 
 pub struct Cursor<S> {
     source: S,
+    /// The whole index, or else its current page.
     index: Arc<Index>,
+    pages: Option<Arc<Pages>>,
+    page: usize,
+    /// Its place in `index`.
     block: usize,
     is_at_end: bool,
     key: Key,
@@ -38,11 +53,19 @@ fn bad_block() -> Error {
     malformed("a block does not match its index")
 }
 
+fn read_page(source: &impl Source, pages: &Pages, number: usize) -> Result<Arc<Index>> {
+    pages.page(number, |offset, bytes| source.read_bytes(offset, bytes)).map(Arc::new)
+}
+
 impl<S: Source> Cursor<S> {
     pub fn new(source: S) -> Result<Self> {
-        let (index, key) = (source.index().clone(), Key::default());
+        let (index, pages) = match source.contents() {
+            Contents::Whole(index) => (index, None),
+            Contents::Paged(pages) => (read_page(&source, &pages, 0)?, Some(pages)),
+        };
+        let (key, keys, values) = Default::default();
         let mut cursor =
-            Self { source, index, block: 0, is_at_end: true, key, keys: None, values: None };
+            Self { source, index, pages, page: 0, block: 0, is_at_end: true, key, keys, values };
         cursor.enter(0).map(|()| cursor)
     }
 
@@ -92,7 +115,7 @@ impl<S: Source> Cursor<S> {
 
     /// Moves back to the first entry.
     pub fn rewind(&mut self) -> Result<()> {
-        self.enter(0)
+        self.turn_to(0)
     }
 
     #[inline(always)]
@@ -138,17 +161,24 @@ impl<S: Source> Cursor<S> {
         Ok(())
     }
 
-    /// Moves forwards to the first block that reaches `key`, without reading it. Returns its number.
+    /// Moves forwards to the first block that reaches `key`, without reading it.
     #[inline]
-    pub fn skip_blocks_before(&mut self, key: &[u8]) -> Result<usize> {
-        let mut block = self.index.find(key, self.block);
-        if !is_whole(key) {
-            block = self.find_by_reading(key, block)?;
+    pub fn skip_blocks_before(&mut self, key: &[u8]) -> Result<()> {
+        let mut block = self.find(key)?;
+        while block == self.index.blocks.len()
+            && let Some(pages) = self.later_pages()
+        {
+            self.turn_to(pages.find(key, self.page + 1))?;
+            block = self.find(key)?;
         }
-        if block != self.block {
-            self.enter(block)?;
-        }
-        Ok(block)
+        if block == self.block { Ok(()) } else { self.enter(block) }
+    }
+
+    /// As [`Index::find`], and exact for a long key too.
+    #[inline]
+    fn find(&self, key: &[u8]) -> Result<usize> {
+        let block = self.index.find(key, self.block);
+        if is_whole(key) { Ok(block) } else { self.find_by_reading(key, block) }
     }
 
     /// As [`Index::find`], among the blocks whose last keys the index cannot tell from `key`.
@@ -172,18 +202,54 @@ impl<S: Source> Cursor<S> {
         Ok(low)
     }
 
-    /// The current block's number and last key, if the cursor is at its first entry and the index
-    /// has both of its bounds.
+    /// The current block, unless it is at the end.
     #[inline]
-    pub fn whole_block(&self) -> Option<(usize, &[u8])> {
+    pub fn block(&self) -> Option<&Block> {
+        self.index.blocks.get(self.block)
+    }
+
+    /// The current block with its first and last key, if the cursor is at its first entry and the
+    /// index has both whole.
+    #[inline]
+    pub fn whole_block(&self) -> Option<(&Block, [&[u8]; 2])> {
         let is_at_first = self.keys.as_ref().is_none_or(KeyReader::is_at_first);
-        let block = self.index.blocks.get(self.block).filter(|_| is_at_first)?;
-        let last = self.index.last_key(block);
-        (is_whole(self.key.get()) && is_whole(last)).then_some((self.block, last))
+        let block = self.block().filter(|_| is_at_first)?;
+        let bounds = [self.key.get(), self.index.last_key(block)];
+        bounds.into_iter().all(is_whole).then_some((block, bounds))
+    }
+
+    /// Works out the filter of one of the blocks in reach from its keys.
+    pub fn make_filter(&self, block: &Block) -> Result<Vec<u8>> {
+        let (mut key, mut made) = (Key::default(), Vec::new());
+        let mut keys = self.keys_of(block, &mut key)?;
+        let mut hashes = vec![filter::hash(key.get())];
+        while !keys.is_at_last() {
+            keys.step(&mut key).ok_or_else(bad_block)?;
+            hashes.push(filter::hash(key.get()));
+        }
+        filter::append(&mut made, &hashes);
+        Ok(made)
     }
 
     pub fn skip_block(&mut self) -> Result<()> {
-        self.enter(self.block + 1)
+        match self.block + 1 == self.index.blocks.len() && self.later_pages().is_some() {
+            true => self.turn_to(self.page + 1),
+            false => self.enter(self.block + 1),
+        }
+    }
+
+    /// The index's pages, if there are any after the current one.
+    #[inline]
+    fn later_pages(&self) -> Option<&Pages> {
+        self.pages.as_deref().filter(|pages| self.page + 1 < pages.count())
+    }
+
+    /// Moves to the first entry of a page.
+    fn turn_to(&mut self, page: usize) -> Result<()> {
+        if let Some(pages) = self.pages.as_ref().filter(|_| page != self.page) {
+            (self.index, self.page) = (read_page(&self.source, pages, page)?, page);
+        }
+        self.enter(0)
     }
 
     fn enter(&mut self, number: usize) -> Result<()> {

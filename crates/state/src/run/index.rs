@@ -1,6 +1,7 @@
 //! A run's table of contents: each block's sizes, checksums and first and last key.
 //!
-//! It is always in memory, so it has only the start of a long key. The rest is in the block.
+//! It has only the start of a long key, and the rest is in the block. One that does not fit in
+//! memory is read [in pages](super::pages).
 
 use std::ops::Range;
 
@@ -15,8 +16,6 @@ use crate::order::compare;
 /// A first or last key of this length may have been cut.
 const BOUND_BYTES: usize = if cfg!(test) { 12 } else { 256 };
 const LENGTH_BYTES: u64 = 4;
-/// What sealing adds to the filters.
-const SEAL_BYTES: u64 = 5;
 
 /// What is stored about a block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,28 +70,63 @@ pub fn is_whole(bound: &[u8]) -> bool {
     bound.len() < BOUND_BYTES
 }
 
-#[derive(Default)]
-pub struct Index {
-    pub blocks: Vec<Block>,
-    bounds: Vec<u8>,
+/// The sums over a run's first blocks.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub blocks: usize,
     pub entries: u64,
     pub deletes: u64,
     blocks_bytes: u64,
     filters_bytes: usize,
 }
 
+impl Totals {
+    /// The offset and length of the sealed filters, if these are of all blocks.
+    pub fn filters_extent(&self) -> (u64, usize) {
+        (self.blocks_bytes, self.filters_bytes + codec::TRAILER_BYTES)
+    }
+
+    /// Checks that these are of so many blocks, and of all that precedes an index at `offset`.
+    pub(super) fn check(&self, blocks: usize, offset: u64) -> Result<()> {
+        let (start, bytes) = self.filters_extent();
+        match self.blocks == blocks && start + bytes as u64 == offset {
+            true => Ok(()),
+            false => Err(malformed("an index does not match its run")),
+        }
+    }
+}
+
+/// A stretch of a run's blocks, usually all.
+#[derive(Default)]
+pub struct Index {
+    pub blocks: Vec<Block>,
+    bounds: Vec<u8>,
+    /// Up to the end of the stretch.
+    pub totals: Totals,
+}
+
 impl Index {
+    /// For the blocks that come after these.
+    pub fn after(totals: Totals) -> Self {
+        Self { totals, ..Self::default() }
+    }
+
     pub fn push(&mut self, shape: Shape, first: &[u8], last: &[u8]) {
         let (start, first, last) = (self.bounds.len(), bound_of(first), bound_of(last));
         self.bounds.extend_from_slice(first);
         self.bounds.extend_from_slice(last);
-        let bounds = [start, start + first.len(), self.bounds.len()];
-        let block =
-            Block { shape, offset: self.blocks_bytes, filter_offset: self.filters_bytes, bounds };
-        self.blocks_bytes += block.stored_bytes() as u64;
-        self.filters_bytes = block.filter().end;
-        self.entries += u64::from(shape.entries);
-        self.deletes += u64::from(shape.deletes);
+        let (bounds, totals) = ([start, start + first.len(), self.bounds.len()], &mut self.totals);
+        let block = Block {
+            shape,
+            offset: totals.blocks_bytes,
+            filter_offset: totals.filters_bytes,
+            bounds,
+        };
+        totals.blocks += 1;
+        totals.blocks_bytes += block.stored_bytes() as u64;
+        totals.filters_bytes = block.filter().end;
+        totals.entries += u64::from(shape.entries);
+        totals.deletes += u64::from(shape.deletes);
         self.blocks.push(block);
     }
 
@@ -116,53 +150,64 @@ impl Index {
         }
     }
 
-    /// The offset and length of the sealed filters.
-    pub fn filters_extent(&self) -> (u64, usize) {
-        (self.blocks_bytes, self.filters_bytes + SEAL_BYTES as usize)
-    }
-
     pub fn heap_bytes(&self) -> usize {
         self.bounds.capacity() + self.blocks.capacity() * size_of::<Block>()
     }
 
-    /// Appends the index and its length, which end a run.
-    pub fn write(&self, out: &mut Vec<u8>) {
+    /// A row for each block. A stored index is their number and then all rows, sealed.
+    pub fn rows(&self) -> Vec<u8> {
         let row = |block: &Block| (block.shape, self.first_key(block), self.last_key(block));
-        let sealed = codec::encode(&self.blocks.iter().map(row).collect::<Vec<_>>());
-        out.extend_from_slice(&sealed);
-        out.extend_from_slice(&(sealed.len() as u32).to_le_bytes());
+        self.blocks.iter().map(row).fold(Vec::new(), |rows, row| codec::append(rows, &row))
     }
 
-    /// Reads the index of a run. Every extent that the result names lies within the run.
-    pub fn read(run_bytes: u64, read: impl Fn(u64, usize) -> Result<Bytes>) -> Result<Self> {
+    /// Adds the block of the first of some stored rows, and returns the others. `before` is the
+    /// last key that precedes this stretch, if that is to be checked.
+    pub(super) fn push_row<'a>(
+        &mut self,
+        rows: &'a [u8],
+        before: Option<&[u8]>,
+    ) -> Result<&'a [u8]> {
+        let (shape, rest) = codec::split::<Shape>(rows)?;
+        let (first, rest) = split_key(rest)?;
+        let (last, rest) = split_key(rest)?;
+        let precedes = |last: &[u8]| last < first || last == first && !is_whole(first);
+        let before = self.blocks.last().map(|block| self.last_key(block)).or(before);
+        let sizes_agree = shape.keys.is_plausible()
+            && shape.values.is_plausible()
+            && (1..=shape.keys.raw_bytes / 2).contains(&shape.entries);
+        if !(before.is_none_or(precedes) && first <= last && sizes_agree) {
+            return Err(malformed("an index is inconsistent"));
+        }
+        self.push(shape, first, last);
+        Ok(rest)
+    }
+
+    /// Adds the blocks of all of some stored rows.
+    pub(super) fn push_rows(mut self, blocks: usize, mut rows: &[u8]) -> Result<Self> {
+        self.blocks.reserve_exact(blocks.min(rows.len() / 8));
+        while !rows.is_empty() {
+            rows = self.push_row(rows, None)?;
+        }
+        Ok(self)
+    }
+
+    /// Where in a run its sealed index is.
+    pub fn locate(
+        run_bytes: u64,
+        read: impl Fn(u64, usize) -> Result<Bytes>,
+    ) -> Result<Range<u64>> {
         let too_short = || malformed("a run is too short");
         let end = run_bytes.checked_sub(LENGTH_BYTES).ok_or_else(too_short)?;
         let bytes = read(end, LENGTH_BYTES as usize)?.get_u32_le();
-        let start = end.checked_sub(bytes.into()).ok_or_else(too_short)?;
-        let sealed = read(start, bytes as usize)?;
-        let (blocks, mut rest) = codec::split::<usize>(codec::unseal(&sealed)?)?;
-        let mut index = Self::default();
-        index.blocks.reserve_exact(blocks.min(rest.len() / 8));
-        for _ in 0..blocks {
-            let (shape, after) = codec::split::<Shape>(rest)?;
-            let (first, after) = split_key(after)?;
-            let (last, after) = split_key(after)?;
-            let precedes = |last: &[u8]| last < first || last == first && !is_whole(first);
-            let follows = index.blocks.last().is_none_or(|block| precedes(index.last_key(block)));
-            let sizes_agree = shape.keys.is_plausible()
-                && shape.values.is_plausible()
-                && (1..=shape.keys.raw_bytes / 2).contains(&shape.entries);
-            if !(follows && first <= last && sizes_agree) {
-                return Err(malformed("an index is inconsistent"));
-            }
-            index.push(shape, first, last);
-            rest = after;
-        }
-        let (offset, bytes) = index.filters_extent();
-        match offset + bytes as u64 == start {
-            true => Ok(index),
-            false => Err(malformed("an index does not match its run")),
-        }
+        Ok(end.checked_sub(bytes.into()).ok_or_else(too_short)?..end)
+    }
+
+    /// Reads the index of a run. Every extent that the result names lies within the run.
+    pub fn read(at: Range<u64>, read: impl Fn(u64, usize) -> Result<Bytes>) -> Result<Self> {
+        let sealed = read(at.start, (at.end - at.start) as usize)?;
+        let (blocks, rows) = codec::split::<usize>(codec::unseal(&sealed)?)?;
+        let index = Self::default().push_rows(blocks, rows)?;
+        index.totals.check(blocks, at.start).map(|()| index)
     }
 }
 

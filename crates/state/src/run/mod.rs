@@ -13,6 +13,7 @@ mod cursor;
 pub(crate) mod filter;
 mod index;
 mod keys;
+mod pages;
 mod section;
 
 use std::sync::Arc;
@@ -22,8 +23,9 @@ use tidemark_base::{Code, Error, Result};
 
 pub(crate) use builder::BLOCK_BYTES;
 pub use builder::RunBuilder;
-pub(crate) use cursor::{Cursor, Source};
-pub(crate) use index::Index;
+pub(crate) use cursor::{Contents, Cursor, Source};
+pub(crate) use index::{Index, Totals};
+pub(crate) use pages::{MIN_PAGE_BYTES, Pages};
 pub(crate) use section::Section;
 
 /// Puts and deletes with distinct keys, in key order. Cheap to clone.
@@ -37,13 +39,13 @@ impl Run {
     /// Reads the index of a run that has come under a checksum.
     pub(crate) fn decode(encoded: Bytes) -> Result<Self> {
         let read = |offset, bytes| Ok(encoded.slice(offset as usize..offset as usize + bytes));
-        let index = Arc::new(Index::read(encoded.len() as u64, read)?);
+        let index = Arc::new(Index::read(Index::locate(encoded.len() as u64, read)?, read)?);
         Ok(Self { encoded, index })
     }
 
     /// The number of puts and deletes.
     pub fn len(&self) -> usize {
-        self.index.entries as usize
+        self.index.totals.entries as usize
     }
 
     pub fn is_empty(&self) -> bool {
@@ -63,6 +65,10 @@ impl Run {
         &self.encoded
     }
 
+    pub(crate) fn index(&self) -> &Arc<Index> {
+        &self.index
+    }
+
     /// Visits every key with its value, or with `None` for a delete.
     pub fn for_each(&self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) -> Result<()> {
         let mut cursor = Cursor::new(self.clone())?;
@@ -76,12 +82,16 @@ impl Run {
 }
 
 impl Source for Run {
-    fn index(&self) -> &Arc<Index> {
-        &self.index
+    fn contents(&self) -> Contents {
+        Contents::Whole(self.index.clone())
+    }
+
+    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
+        Ok(self.encoded.slice(offset as usize..offset as usize + bytes))
     }
 
     fn read(&self, offset: u64, section: Section) -> Result<Bytes> {
-        Ok(self.encoded.slice(offset as usize..offset as usize + section.stored_bytes as usize))
+        self.read_bytes(offset, section.stored_bytes as usize)
     }
 }
 
