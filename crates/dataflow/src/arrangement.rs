@@ -299,6 +299,27 @@ pub(crate) struct Chunk {
     pub ranges: Vec<u32>,
 }
 
+impl Arrangement<'_> {
+    /// Visits a bounded number of entries from `start` on, and returns the key after them.
+    pub(crate) fn scan_chunk(
+        &self,
+        start: Vec<u8>,
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<Option<Vec<u8>>> {
+        let (mut bytes, mut next) = (0, None);
+        self.scan(&[KeyRange { start, end: None }], |_, key, value| {
+            if bytes >= CHUNK_BYTES {
+                next = Some(key.to_vec());
+                return Next::Stop;
+            }
+            bytes += key.len() + value.len() + crate::limits::ROW_OVERHEAD_BYTES;
+            visit(key, value);
+            Next::Continue
+        })?;
+        Ok(next)
+    }
+}
+
 /// Gives the entries of a scan to `take` in chunks, until it returns false.
 pub(crate) fn scan_chunks(
     scan: impl FnOnce(&mut Visit) -> Result<()>,

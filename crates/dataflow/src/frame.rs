@@ -3,11 +3,13 @@
 //! An expression is first tried on every row, which lets differently filtered users share it. Only
 //! if that fails is it evaluated again on the rows that each user really wants.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::zip::zip;
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -173,39 +175,91 @@ pub(crate) struct Frame<'a> {
     columns: &'a [ArrayRef],
     pub rows: usize,
     wholes: Vec<OnceCell<Option<ArrayRef>>>,
+    /// For expressions that are not whole: the rows that have been evaluated, and their outcome.
+    parts: RefCell<BTreeMap<ExprId, (BooleanBuffer, Evaluated)>>,
     meter: Option<&'a Meter>,
 }
 
 impl<'a> Frame<'a> {
     pub fn new(program: &'a Program, columns: &'a [ArrayRef], rows: usize) -> Self {
         let wholes = vec![OnceCell::new(); program.scalars.len()];
-        Self { program, columns, rows, wholes, meter: None }
+        Self { program, columns, rows, wholes, parts: RefCell::default(), meter: None }
     }
 
     pub fn metered(self, meter: Option<&'a Meter>) -> Self {
         Self { meter, ..self }
     }
 
+    /// What a stopped expression gives is not remembered, since another reader may need the truth.
+    fn has_stopped(&self) -> bool {
+        self.meter.is_some_and(Meter::has_stopped)
+    }
+
     /// The values of all rows, unless one of them fails.
     pub fn whole(&self, id: ExprId) -> Option<&ArrayRef> {
+        if let Some(known) = self.wholes[id].get() {
+            return known.as_ref();
+        }
         let scalar = self.program.scalar(id);
-        let evaluate = || match self.meter {
+        let values = match self.meter {
             Some(meter) => meter.try_evaluate((id, scalar), self.columns, self.rows).ok(),
             None => scalar.try_evaluate(self.columns, 0, self.rows).ok(),
         };
-        self.wholes[id].get_or_init(evaluate).as_ref()
+        if self.has_stopped() {
+            return None;
+        }
+        self.wholes[id].get_or_init(|| values).as_ref()
     }
 
-    /// Spares an expression whose values nothing will use.
-    pub fn blank(&self, id: ExprId) {
-        let data_type = self.program.scalar(id).data_type();
-        self.wholes[id].get_or_init(|| Some(new_null_array(data_type, self.rows)));
+    /// As [`Self::whole`], unless the expression is worth evaluating only for the rows that need it.
+    fn eager(&self, id: ExprId) -> Option<&ArrayRef> {
+        match self.program.scalar(id).is_lazy() {
+            true => self.wholes[id].get()?.as_ref(),
+            false => self.whole(id),
+        }
+    }
+
+    /// Spares an expression the rows for which it has not been evaluated. They are NULL.
+    pub fn freeze(&self, id: ExprId) {
+        let mut parts = self.parts.borrow_mut();
+        let (done, part) = parts.entry(id).or_insert_with(|| self.no_part(id));
+        *done = BooleanBuffer::new_set(self.rows);
+        self.wholes[id].get_or_init(|| part.errors.is_empty().then(|| Arc::clone(&part.values)));
+    }
+
+    fn no_part(&self, id: ExprId) -> (BooleanBuffer, Evaluated) {
+        let values = new_null_array(self.program.scalar(id).data_type(), self.rows);
+        (BooleanBuffer::new_unset(self.rows), Evaluated { values, errors: Vec::new() })
     }
 
     /// A value for every row, which means something only for the selected ones.
     pub fn values(&self, id: ExprId, wanted: &Selection) -> Evaluated {
-        if let Some(values) = self.whole(id) {
+        if let Some(values) = self.eager(id) {
             return Evaluated { values: Arc::clone(values), errors: Vec::new() };
+        }
+        let mut parts = self.parts.borrow_mut();
+        let (done, part) = parts.entry(id).or_insert_with(|| self.no_part(id));
+        let lacking = Selection::new(wanted.mask() & &!&*done, Vec::new());
+        if lacking.count() > 0 {
+            let mut more = self.evaluate(id, &lacking);
+            if self.has_stopped() {
+                return more;
+            }
+            if done.count_set_bits() > 0 {
+                let is_new = BooleanArray::new(lacking.mask().clone(), None);
+                more.values = zip(&is_new, &more.values, &part.values).expect("the types agree");
+                more.errors.append(&mut part.errors);
+                more.errors.sort();
+            }
+            (*done, *part) = (&*done | lacking.mask(), more);
+        }
+        let errors = part.errors.iter().filter(|(row, _)| wanted.mask().value(*row as usize));
+        Evaluated { values: Arc::clone(&part.values), errors: errors.cloned().collect() }
+    }
+
+    fn evaluate(&self, id: ExprId, wanted: &Selection) -> Evaluated {
+        if wanted.is_all() {
+            return self.program.evaluate(id, (self.columns, self.rows), self.meter);
         }
         let (scalar, rows) = (self.program.scalar(id), wanted.rows());
         let columns = take_columns(self.columns, scalar.reads(), rows);
@@ -223,11 +277,11 @@ impl<'a> Frame<'a> {
     /// rejects it.
     pub fn select(&self, filter: &[ExprId]) -> Selection {
         let mut mask = BooleanBuffer::new_set(self.rows);
-        for values in filter.iter().filter_map(|&id| self.whole(id)) {
+        for values in filter.iter().filter_map(|&id| self.eager(id)) {
             mask = &mask & &Evaluated { values: Arc::clone(values), errors: Vec::new() }.truths();
         }
         let mut errors = Vec::new();
-        for &id in filter.iter().filter(|&&id| self.whole(id).is_none()) {
+        for &id in filter.iter().filter(|&&id| self.eager(id).is_none()) {
             let condition = self.values(id, &Selection::new(mask.clone(), Vec::new()));
             mask = &mask & &(&condition.truths() | &failures(self.rows, &condition.errors));
             errors.extend(condition.errors);

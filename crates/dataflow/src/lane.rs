@@ -44,8 +44,8 @@ impl Bill {
         Self([(task, Account { meter, spent: Duration::ZERO })].into())
     }
 
-    pub fn load(&self, task: TaskId) -> f64 {
-        self.0[&task].meter.load()
+    pub fn meter(&self, task: TaskId) -> &Meter {
+        &self.0[&task].meter
     }
 
     fn account(&mut self, step: &Step, task: TaskId) -> &mut Account {
@@ -85,9 +85,11 @@ pub(crate) struct Lane {
     only: Option<CohortId>,
     deletes: bool,
     entry: Option<Entry>,
-    /// The cohorts whose unions have made too much, and that get no more rows in this epoch.
+    /// Its rows are of a write that is wider than an epoch should be.
+    pub is_in_huge_write: bool,
+    /// The cohorts whose unions or groups are too much, and that get no more rows in this epoch.
     overgrown: BTreeSet<Option<CohortId>>,
-    /// By spool.
+    /// By spool, and of huge writes by combine.
     sent_bytes: BTreeMap<TaskId, usize>,
     /// Small pushes wait here until they make a batch, with their rows and bytes.
     waiting: BTreeMap<RelationId, (Vec<Batch>, usize, usize)>,
@@ -123,7 +125,7 @@ impl Lane {
         let Some(route) = plan.routes.get(&stream) else { return Ok(()) };
         let rows = checked(desk.step, route[0], rows)?;
         let rows = if self.deletes { rows.negated() } else { rows };
-        let kept = match self.only.is_some() || desk.outbox.is_guarded() {
+        let kept = match self.only.is_some() || desk.outbox.is_guarded() || self.is_in_huge_write {
             true => vec![rows],
             false => {
                 self.forwarders.entry(stream).or_default().push(plan, route, rows, desk.outbox)
@@ -222,6 +224,11 @@ impl Lane {
             meter.earn(read);
             self.overgrown.extend((!meter.has_room(bytes)).then_some(task.cohort));
         }
+        // Past this point one copy for the cohort costs less than one for each of its spools.
+        let of_others = self.sent_bytes.iter().filter(|(other, _)| **other != id).map(|it| it.1);
+        if self.is_in_huge_write && of_others.sum::<usize>() > step.duties.limits.spool_bytes {
+            self.overgrown.insert(task.cohort);
+        }
         let sent_bytes = self.sent_bytes.entry(id).or_default();
         *sent_bytes += bytes;
         let may_send = self.entry.is_some() || *sent_bytes <= step.duties.limits.spool_bytes;
@@ -293,13 +300,22 @@ impl Lane {
         let held = gates.of(id).filter(|&gate| only.is_none() && self.must_queue(step, gate));
         let (held, can_stop) = (held.collect(), self.may_stop(work, rows));
         let start = || Combining::new(combine, id, gates, only);
-        let held = self.combinings.entry(id).or_insert_with(start).push(
+        let combining = self.combinings.entry(id).or_insert_with(start);
+        let before_bytes = combining.made_bytes();
+        let held = combining.push(
             (gates, std::slice::from_ref(rows)),
             held,
             |unit| can_stop && !(deletes && unit.has_extremes),
             meter,
             outbox,
         );
+        if self.is_in_huge_write {
+            let sent_bytes = self.sent_bytes.entry(id).or_default();
+            *sent_bytes += combining.made_bytes().saturating_sub(before_bytes);
+            if *sent_bytes > step.duties.limits.write_bytes {
+                self.overgrown.insert(step.plan.tasks[id].cohort);
+            }
+        }
         held.into_iter().for_each(|gate| self.queue(step, gate, rows, outbox));
     }
 

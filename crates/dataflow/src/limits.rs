@@ -15,9 +15,11 @@ use tidemark_base::{ArrangementId, Budget, Reservation};
 pub(crate) const ROW_OVERHEAD_BYTES: usize = 32;
 /// What a task makes is held about this many times over, until its epoch is staged: as rows, as
 /// letters, as edits and as log entries.
-const COPIES: usize = 8;
+pub(crate) const COPIES: usize = 8;
 /// More would make the tasks that take it, and staging, hold the epoch up.
 const MAX_BYTES: usize = 16 << 20;
+const MAX_SPOOL_BYTES: usize = 48 << 20;
+const MAX_WRITE_BYTES: usize = 64 << 20;
 /// Each task that overruns leaves less time for the next, down to this fraction.
 const MAX_CPU_DIVISOR: u32 = 5;
 
@@ -35,6 +37,8 @@ pub struct Limits {
     pub memory: Budget,
     /// How much of one vertex's rows a reader's thread sends as they are. Only a huge write has more.
     pub spool_bytes: usize,
+    /// A write is huge once it has this much of rows. The rest of it may make as much of groups.
+    pub write_bytes: usize,
     /// A task whose one backlog has made this much in one partition suspends its views.
     pub runaway_bytes: u64,
 }
@@ -49,8 +53,9 @@ impl Limits {
             free_bytes_per_row: 128,
             free_growth: 4,
             bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 2 / partitions.max(1)),
+            spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
+            write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),
             memory,
-            spool_bytes: 48 << 20,
             runaway_bytes: 16 << 30,
         }
     }

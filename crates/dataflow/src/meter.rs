@@ -2,6 +2,9 @@
 //!
 //! Views share tasks, so only an expression's own cost tells which of them is to blame. A *stopped*
 //! expression gives NULL. Whoever let it be stopped then discards the work, and queues its input.
+//!
+//! A slice that cannot be divided is not stopped for those limits, but only for lack of memory. It
+//! then tries again in the next epoch, unless it needs so much that its views are suspended.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::sync::Arc;
@@ -9,13 +12,14 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, new_null_array};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Result};
+use tidemark_base::{Code, Error, Reservation, Result};
+use tidemark_catalog::SUSPENDED;
 use tidemark_sql::batch::columns_bytes;
 
 use crate::batch::joined;
 use crate::cpu::Stopwatch;
 use crate::frame::ExprId;
-use crate::limits::Allowance;
+use crate::limits::{Allowance, COPIES};
 use crate::task::TaskId;
 use crate::{Batch, Evaluated, Scalar};
 
@@ -47,6 +51,9 @@ pub(crate) struct Meter {
     /// How many backlogs share the limits, if this is a slice of one.
     sharers: Option<u32>,
     can_stop: Cell<bool>,
+    /// Its input can wait for a later epoch, if only whole.
+    can_wait: Cell<bool>,
+    working: RefCell<Working>,
     has_stopped: Cell<bool>,
     has_overrun: Cell<bool>,
     /// What the input adds to the limits.
@@ -57,6 +64,17 @@ pub(crate) struct Meter {
     made: Cell<Made>,
     /// By expression.
     gauges: RefCell<Vec<Gauge>>,
+}
+
+/// The memory for steps that cannot be stopped halfway.
+#[derive(Default)]
+struct Working {
+    bytes: usize,
+    reservation: Option<Reservation>,
+    /// What it has reserved until the attempt ends.
+    kept_bytes: usize,
+    /// What it needed when it was refused, if no epoch is likely to have that much.
+    excess_bytes: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,6 +109,8 @@ impl Meter {
             allowance: Arc::clone(allowance),
             sharers: None,
             can_stop: Cell::new(false),
+            can_wait: Cell::new(false),
+            working: RefCell::default(),
             has_stopped: Cell::new(false),
             has_overrun: Cell::new(false),
             earned_cpu: Cell::default(),
@@ -103,7 +123,7 @@ impl Meter {
 
     /// For a slice of one of so many backlogs that are being worked off.
     pub fn for_slice(allowance: &Arc<Allowance>, sharers: u32) -> Self {
-        Self { sharers: Some(sharers.max(1)), ..Self::new(allowance) }
+        Self { sharers: Some(sharers.max(1)), can_wait: Cell::new(true), ..Self::new(allowance) }
     }
 
     /// Raises the limits for rows that are new in this epoch.
@@ -130,6 +150,13 @@ impl Meter {
 
     pub fn allow_stop(&self, can_stop: bool) {
         self.can_stop.set(can_stop);
+        self.can_wait.set(can_stop || self.sharers.is_some());
+    }
+
+    /// For work that can no longer be discarded.
+    pub fn commit(&self) {
+        self.can_stop.set(false);
+        self.can_wait.set(false);
     }
 
     /// False if the input cannot be divided, so that the work has to be done.
@@ -178,6 +205,57 @@ impl Meter {
             self.stop();
         }
         !self.has_stopped()
+    }
+
+    /// Reserves memory that the task works in, and says whether it is to go on.
+    #[inline]
+    pub fn hold(&self, bytes: usize) -> bool {
+        let mut working = self.working.borrow_mut();
+        working.bytes = working.bytes.saturating_add(bytes);
+        let wanted = working.bytes.saturating_sub(self.free_bytes());
+        if wanted > working.reservation.as_ref().map_or(0, Reservation::bytes) {
+            let memory = &self.allowance.limits.memory;
+            let reservation = working.reservation.get_or_insert_with(|| memory.charge(0));
+            let more = (wanted - reservation.bytes()).saturating_add(GRANT_BYTES);
+            if reservation.try_grow(more).is_err() {
+                drop(working);
+                self.refuse(0);
+            }
+        }
+        !self.has_stopped()
+    }
+
+    /// The same for rows of this size that it has made already, and passes on.
+    pub fn keep(&self, bytes: usize) -> bool {
+        let bytes = bytes.saturating_sub(self.free_bytes());
+        match self.allowance.reserve(bytes) || bytes == 0 {
+            true => self.working.borrow_mut().kept_bytes += bytes * COPIES,
+            false => self.refuse(bytes.saturating_mul(COPIES)),
+        }
+        !self.has_stopped()
+    }
+
+    /// Stops the work, if it can wait, because there is no memory for `more_bytes`.
+    fn refuse(&self, more_bytes: usize) {
+        if !self.can_wait.get() {
+            return;
+        }
+        let mut working = self.working.borrow_mut();
+        let needed = working.bytes.saturating_add(working.kept_bytes).saturating_add(more_bytes);
+        // Other views take some of the memory in most epochs.
+        if !self.can_stop() && needed > self.allowance.limits.memory.limit_bytes() / 4 * 3 {
+            working.excess_bytes = Some(needed);
+        }
+        (working.bytes, working.reservation) = (0, None);
+        self.stop();
+    }
+
+    /// Why the task's views are to be suspended, if waiting for memory cannot help.
+    pub fn fault(&self) -> Option<Error> {
+        let mib = self.working.borrow().excess_bytes? >> 20;
+        Some(SUSPENDED.error(format!(
+            "out of memory: one of its rows or window partitions needs {mib} MiB or more, which takes a larger --memory"
+        )))
     }
 
     #[inline]
@@ -261,6 +339,8 @@ impl Meter {
         while start < end {
             if self.can_stop() && (gauge.is_too_large || gauge.spent >= self.allowed_cpu()) {
                 self.stop();
+            }
+            if self.has_stopped() {
                 return Ok(new_null_array(scalar.data_type(), rows));
             }
             if is_tentative && gauge.made.bytes - made_before > MAX_TENTATIVE_BYTES {
@@ -268,12 +348,23 @@ impl Meter {
             }
             let stride = if scalar.handles_text() { gauge.stride_rows } else { PLAIN_STRIDE_ROWS };
             let (count, stopwatch) = (stride.min(end - start), Stopwatch::start());
-            let (values, took) = (scalar.try_evaluate(columns, start, count), stopwatch.elapsed());
+            let evaluate = || scalar.try_evaluate(columns, start, count);
+            let values = match scalar.handles_text() && self.can_wait.get() {
+                true => tidemark_sql::drawing_on(&self.allowance.limits.memory, evaluate),
+                false => Ok(evaluate()),
+            };
+            let took = stopwatch.elapsed();
             gauge.spent += took;
+            let Ok(values) = values.map_err(|asked_bytes| self.refuse(asked_bytes)) else {
+                continue;
+            };
             parts.push(values?);
             if scalar.handles_text() {
                 let bytes = columns_bytes(&parts[parts.len() - 1..]);
                 gauge.is_too_large = !self.admit(&mut gauge.made, bytes);
+                if gauge.is_too_large && !self.keep(bytes) {
+                    continue;
+                }
                 gauge.stride_rows = match took < QUICK_STRIDE && bytes < SMALL_STRIDE_BYTES {
                     true => stride.max(count * STRIDE_GROWTH),
                     false => count.div_ceil(2),

@@ -165,6 +165,17 @@ impl Multiset {
         Ok((self.decode(&entries)?, indexes))
     }
 
+    /// A bounded number of rows from the entry `start` on, and the entry after them.
+    pub(crate) fn chunk_from(
+        &self,
+        arrangement: &Arrangement,
+        start: Vec<u8>,
+    ) -> Result<(Batch, Option<Vec<u8>>)> {
+        let mut entries = Entries::default();
+        let next = arrangement.scan_chunk(start, |key, value| entries.push(key, value))?;
+        Ok((self.decode(&entries)?, next))
+    }
+
     pub fn decode(&self, entries: &Entries) -> Result<Batch> {
         self.decode_rows(entries.0.slices())
     }

@@ -10,6 +10,7 @@ use tidemark_base::{
     CohortId, Error, Parcel, PartitionId, RelationId, Result, WriteAt, codec as stored,
 };
 use tidemark_catalog::Op;
+use tidemark_sql::batch::columns_bytes;
 
 use crate::arrangement::Overlay;
 use crate::backlog::{GateId, Header, Ledger, Mode, Queued};
@@ -28,12 +29,15 @@ pub struct Reader {
     history: BTreeMap<CohortId, Lane>,
     /// How many rows of keyed tables have been sent.
     sequence: i64,
+    /// The last write that was pushed, and the size of its rows so far.
+    write: Option<(WriteAt, usize)>,
 }
 
 impl Reader {
     pub fn new(step: Arc<Step>) -> Self {
         let (outbox, history) = (Outbox::new(step.partitions), BTreeMap::new());
-        Self { step, outbox, bill: Bill::default(), live: Lane::default(), history, sequence: 0 }
+        let (bill, live) = Default::default();
+        Self { step, outbox, bill, live, history, sequence: 0, write: None }
     }
 
     /// Takes one part of a write. Rows of a table that the plan does not know are ignored.
@@ -55,6 +59,9 @@ impl Reader {
         }
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         if !guarded {
+            let earlier = self.write.filter(|write| write.0 == at).map_or(0, |write| write.1);
+            self.write = Some((at, earlier + columns_bytes(rows.columns())));
+            self.live.is_in_huge_write = earlier > self.step.duties.limits.write_bytes;
             return self.live.push(desk, table, rows);
         }
         // The write may yet be rejected, so its rows are combined with no others.
@@ -135,7 +142,8 @@ pub(crate) fn work_off_backlogs(
         let has_stopped = lane.has_requeued();
         lane.finish(desk);
         // The rows that were too much come back as letters.
-        header.advance(overlay, gate, &slice, bill.load(gate.task));
+        header.advance(overlay, gate, &slice, bill.meter(gate.task).load());
+        ledger.faults.extend(bill.meter(gate.task).fault().map(|why| (id, why)));
         if has_stopped {
             header.shrink(slice.queued.len());
         }

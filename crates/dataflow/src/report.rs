@@ -68,11 +68,14 @@ impl Tally {
     /// A report for each view, and for each readable one that rests on a task with errors, the
     /// earliest such task's.
     pub fn reports(
-        self,
+        mut self,
         plan: &Plan,
         overlay: &mut Overlay,
         ledger: &Ledger,
     ) -> Result<(Vec<ViewReport>, ViewErrors)> {
+        for (gate, why) in &ledger.faults {
+            plan.gates[*gate].delays.iter().for_each(|&task| self.suspend(task, why.clone()));
+        }
         let mut sites = BTreeMap::new();
         for &cohort in &plan.cohorts {
             let errors = errors::first_of_each_site(&overlay.arrangement(errors_of(cohort)))?;

@@ -59,6 +59,7 @@ pub struct Scalar {
     bucket: Option<Bucket>,
     comparison: Option<Comparison>,
     handles_text: bool,
+    is_lazy: bool,
 }
 
 /// An expression's value for each row.
@@ -95,6 +96,7 @@ impl Scalar {
             bucket,
             comparison,
             handles_text,
+            is_lazy: handles_text && !crate::lower::only_compares(expr),
         })
     }
 
@@ -115,6 +117,11 @@ impl Scalar {
 
     pub(crate) fn handles_text(&self) -> bool {
         self.handles_text
+    }
+
+    /// Whether one row can take any time and space, so that it is evaluated for no row in vain.
+    pub(crate) fn is_lazy(&self) -> bool {
+        self.is_lazy
     }
 
     pub fn data_type(&self) -> &DataType {

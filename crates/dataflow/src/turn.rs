@@ -217,8 +217,12 @@ impl Tasks<'_> {
         drop(shared);
         let state = (self.step, self.overlay);
         let slices = combine_at_owner(state, (combine, id), rows, backlogs, meter, outbox);
-        self.shared.lock().ledger.headers.extend(headers);
-        slices?.iter().for_each(|slice| meter.absorb(slice));
+        let ledger = &mut self.shared.lock().ledger;
+        ledger.headers.extend(headers);
+        for (gate, slice) in slices? {
+            meter.absorb(&slice);
+            ledger.faults.extend(slice.fault().map(|why| (gate, why)));
+        }
         Ok(())
     }
 

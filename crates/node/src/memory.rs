@@ -26,7 +26,7 @@ pub(crate) struct Budgets {
     pub changes: Budget,
     /// Clients' connections and their buffers.
     pub connections: Budget,
-    /// What queries have spilled, and the kernel may not have written yet.
+    /// What has been spilled, and the kernel may not have written yet.
     pub unsynced: Budget,
     /// What is left once the program and the epoch have theirs.
     pub shared_bytes: usize,
@@ -48,7 +48,7 @@ impl Budgets {
             queries: share("queries", 20),
             writes: share("clients' writes", 6),
             uploads: share("forwarded writes", 6),
-            changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 16)),
+            changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 8)),
             connections: Budget::new("connections' buffers", memory_bytes / 8),
             unsynced: Budget::new("unwritten spills", memory_bytes / 8),
             shared_bytes,

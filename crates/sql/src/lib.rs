@@ -33,7 +33,7 @@ pub use lower::{
     Arguments, compile, converted, evaluate_constant, fenced, has_varying_list, only_row,
     physical_expr, weight, with_varying_lists,
 };
-pub use memory::limit_expressions;
+pub use memory::{drawing_on, limit_expressions};
 pub use number::NumericSum;
 pub use parse::{
     MAX_SQL_BYTES, identifier, keywords, lexer, parse, parse_expr, parse_name, parse_table,

@@ -1,8 +1,10 @@
 //! The memory of expressions: compiled patterns, and results that are wider than usual.
 //!
 //! A query fails with `53200` when the budget is spent. A view's rows must fail alike each time they
-//! are evaluated, so a view is only charged. Its fixed limits are met by halving its batches.
+//! are evaluated, so a view is refused only [where its rows can wait](drawing_on), and is otherwise
+//! only charged. Its fixed limits are met by halving its batches.
 
+use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, NullBufferBuilder, StringArray};
@@ -19,6 +21,25 @@ static BUDGET: OnceLock<Budget> = OnceLock::new();
 /// Sets the budget of this process's expressions, once. Until then they have only the fixed limits.
 pub fn limit_expressions(budget: Budget) {
     BUDGET.get_or_init(|| budget);
+}
+
+thread_local! {
+    static LOAN: RefCell<Option<Loan>> = const { RefCell::new(None) };
+}
+
+/// What one evaluation of a view's expression has asked of a budget.
+struct Loan {
+    budget: Budget,
+    asked_bytes: usize,
+    was_refused: bool,
+}
+
+/// Calls `evaluate`, whose wide results reserve from `budget`. If they are refused its outcome
+/// means nothing, and the error is how many bytes they had asked for by then.
+pub fn drawing_on<T>(budget: &Budget, evaluate: impl FnOnce() -> T) -> Result<T, usize> {
+    LOAN.set(Some(Loan { budget: budget.clone(), asked_bytes: 0, was_refused: false }));
+    let outcome = evaluate();
+    LOAN.take().filter(|loan| loan.was_refused).map_or(Ok(outcome), |loan| Err(loan.asked_bytes))
 }
 
 /// The bytes that one result or pattern may take.
@@ -45,6 +66,22 @@ impl Allowance {
         }
         self.bytes = bytes;
         Ok(())
+    }
+
+    /// As [`Self::grow`], for what does not outlive its batch.
+    fn grow_result(&mut self, more_bytes: usize) -> Result<()> {
+        let bytes = self.bytes + more_bytes;
+        LOAN.with_borrow_mut(|loan| {
+            let Some(loan) = loan.as_mut().filter(|_| bytes > ORDINARY_BYTES) else {
+                return self.grow(more_bytes);
+            };
+            let reservation = self.reservation.get_or_insert_with(|| loan.budget.charge(0));
+            let lacking_bytes = bytes - reservation.bytes();
+            loan.asked_bytes += lacking_bytes;
+            reservation.try_grow(lacking_bytes).inspect_err(|_| loan.was_refused = true)?;
+            self.bytes = bytes;
+            Ok(())
+        })
     }
 }
 
@@ -126,7 +163,7 @@ impl TextColumn {
     fn grow_to(&mut self, needed: usize) -> Result<()> {
         let had = self.allowance.bytes;
         let capacity = needed.max((2 * had).min(ORDINARY_BYTES)).max(had + had / 8);
-        self.allowance.grow(capacity - had)?;
+        self.allowance.grow_result(capacity - had)?;
         self.bytes.reserve_exact(capacity - self.bytes.len());
         Ok(())
     }

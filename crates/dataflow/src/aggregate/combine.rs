@@ -95,6 +95,14 @@ pub(crate) struct Combine {
     pub costly: BTreeSet<ExprId>,
 }
 
+/// The expressions of one accumulator.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Use {
+    pub keys: Vec<ExprId>,
+    pub filter: Vec<ExprId>,
+    pub argument: Option<ExprId>,
+}
+
 /// Which of a combine's results are sent.
 pub(crate) struct Mask {
     /// By family: its slots, and whether each of its extremes is among them.
@@ -165,15 +173,31 @@ impl Combine {
     /// The accumulators that `is_sent`, given the costly expressions that each needs.
     pub fn mask(&self, is_sent: impl Fn(&BTreeSet<ExprId>) -> bool, has_tops: bool) -> Mask {
         let of_family = |Family { keys, layout, .. }: &Family| {
-            let is_sent = |part: &Part| {
-                let exprs = keys.leading.iter().chain(&part.filter).chain(&part.argument);
-                is_sent(&exprs.copied().filter(|expr| self.costly.contains(expr)).collect())
-            };
+            let is_sent = |part: &Part| is_sent(&self.costly_of(keys, part));
             let slots = layout.parts.iter().filter(|(part, _)| is_sent(part));
             let extremes = layout.extremes().map(|(part, ..)| is_sent(part));
             (slots.map(|&(_, slot)| (slot, slot)).collect(), extremes.collect())
         };
         Mask { families: self.families.iter().map(of_family).collect(), has_tops }
+    }
+
+    fn costly_of(&self, keys: &Keys, part: &Part) -> BTreeSet<ExprId> {
+        let exprs = keys.leading.iter().chain(&part.filter).chain(&part.argument);
+        exprs.copied().filter(|expr| self.costly.contains(expr)).collect()
+    }
+
+    /// What the accumulators that need exactly these costly expressions evaluate.
+    pub fn uses(&self, exprs: &BTreeSet<ExprId>) -> BTreeSet<Use> {
+        let parts = self.families.iter().flat_map(|family| {
+            family.layout.parts.iter().map(move |(part, _)| (&family.keys, part))
+        });
+        let own = parts.filter(|(keys, part)| self.costly_of(keys, part) == *exprs);
+        own.map(|(keys, part)| Use {
+            keys: keys.leading.iter().copied().filter(|key| exprs.contains(key)).collect(),
+            filter: part.filter.clone(),
+            argument: part.argument,
+        })
+        .collect()
     }
 
     pub fn port_of_top(&self, top: usize) -> usize {

@@ -45,6 +45,9 @@ pub(crate) struct Combiner {
     is_sharing: bool,
     pending: Option<Pending>,
     mask: Option<Mask>,
+    /// The size of what is pending, and of all that has been before.
+    pending_bytes: usize,
+    sent_bytes: usize,
 }
 
 /// What has been combined and not yet sent.
@@ -74,7 +77,12 @@ struct Finished {
 
 impl Combiner {
     pub fn new(combine: &Arc<Combine>, task: usize) -> Self {
-        Self { combine: Arc::clone(combine), task, is_sharing: true, pending: None, mask: None }
+        let (combine, (pending, mask)) = (Arc::clone(combine), Default::default());
+        Self { combine, task, is_sharing: true, pending, mask, pending_bytes: 0, sent_bytes: 0 }
+    }
+
+    pub fn made_bytes(&self) -> usize {
+        self.sent_bytes + self.pending_bytes
     }
 
     /// Sends only some of what is pushed from now on. Nothing may be pending.
@@ -97,7 +105,8 @@ impl Combiner {
         if self.mask.as_ref().is_none_or(|mask| mask.has_tops) {
             pending.shortlists.iter_mut().for_each(|shortlist| shortlist.push(&mut feeds));
         }
-        if pending.size_bytes() >= MAX_BYTES {
+        self.pending_bytes = pending.size_bytes();
+        if self.pending_bytes >= MAX_BYTES {
             self.flush(outbox);
         }
     }
@@ -105,6 +114,7 @@ impl Combiner {
     /// Sends all that has been pushed.
     pub fn flush(&mut self, outbox: &mut Outbox) {
         let Some(Pending { memory, tables, shortlists }) = self.pending.take() else { return };
+        self.sent_bytes += std::mem::take(&mut self.pending_bytes);
         let (mut numbering, mut finished) = (memory.numbering, Vec::new());
         for (table, tally) in tables {
             let (table, candidates) = table.finish(tally, &finished, &mut numbering);

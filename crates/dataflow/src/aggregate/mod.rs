@@ -28,7 +28,7 @@ use tidemark_sql::exact;
 
 pub(crate) use accumulate::route_groups;
 pub(crate) use call::kinds;
-pub(crate) use combine::Combine;
+pub(crate) use combine::{Combine, Use};
 pub(crate) use combiner::Combiner;
 pub(crate) use feeds::{Feeds, Grouped};
 pub(crate) use groups::{Groups, Schema};

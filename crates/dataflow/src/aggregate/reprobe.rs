@@ -71,10 +71,10 @@ impl Rollups {
 }
 
 /// Stored rows of the dimension as the facts have met them, each version with the range of those
-/// facts. `keys` are the join keys that the rows were read for, unless they are all.
+/// facts. `keys` are the join keys that the rows were read for.
 pub(super) fn as_met(
     stored: Batch,
-    keys: Option<&ByteRows>,
+    keys: &ByteRows,
     untaken: Option<&Untaken>,
 ) -> Result<Vec<(Batch, KeyRange)>> {
     let Some(untaken) = untaken else { return Ok(vec![(stored, KeyRange::all())]) };

@@ -34,6 +34,9 @@ use crate::frame::{ExprId, Frame, Program, Selection};
 use crate::mail::{Address, Letters, Outbox};
 use crate::{Batch, ByteRows, Context, Multiset, Rollup, codec, position_of};
 
+/// A rescan holds about this many ranges, and this many groups.
+const RESCAN_ENTRIES: usize = 64 << 10;
+
 /// Every rollup of one aggregate and one dimension.
 #[derive(Debug)]
 pub(crate) struct Rollups {
@@ -182,7 +185,7 @@ impl Rollups {
             let (owners, rows): (Vec<u32>, Vec<u32>) = owners.zip(0..).sorted_unstable().unzip();
             pair_up(dimension.take(&rows), owners, range)
         };
-        Ok(as_met(dimension, Some(&join_keys), untaken)?.into_iter().map(in_order).collect())
+        Ok(as_met(dimension, &join_keys, untaken)?.into_iter().map(in_order).collect())
     }
 
     /// Joins each range of stored facts with one row of `dimension`.
@@ -236,11 +239,26 @@ impl Rollups {
         if requests.iter().all(Letters::is_empty) {
             return Ok(());
         }
-        let arrangement = context.overlay.arrangement(self.dimension.0);
-        let stored = self.dimension.1.scan(&arrangement, &[KeyRange::all()])?.0;
-        as_met(stored, None, untaken)?
-            .iter()
-            .try_for_each(|version| self.rescan_with(context, version, requests, task, outbox))
+        let (overlay, (id, dimension)) = (context.overlay, &self.dimension);
+        // Only extremes are sent, so it does no harm if some rows are joined twice.
+        let mut rescan = |rows: Batch| {
+            let versions = match untaken {
+                None => vec![(rows, KeyRange::all())],
+                Some(_) => {
+                    let keys = self.joinable(&rows).1.distinct().0;
+                    let stored = dimension.lookup(&overlay.arrangement(*id), &keys)?.0;
+                    as_met(stored, &keys, untaken)?
+                }
+            };
+            versions.iter().try_for_each(|it| self.rescan_with(context, it, requests, task, outbox))
+        };
+        let mut start = Some(Vec::new());
+        while let Some(from) = start {
+            let rows;
+            (rows, start) = dimension.chunk_from(&overlay.arrangement(*id), from)?;
+            rescan(rows)?;
+        }
+        untaken.map_or(Ok(()), |untaken| untaken.for_each_chunk(&mut rescan))
     }
 
     /// Joins one version of the dimension with those facts that have met it.
@@ -262,13 +280,20 @@ impl Rollups {
             if lost.is_empty() {
                 continue;
             }
-            let ranges = within(member.ranges_of(&lost, &frame, &rows, &join_keys)?, facts);
             let (mut partial, blend) = (member.partial(), Blend::of(index, member, &self.program));
-            self.join_stored(context, dimension, ranges, false, &mut |joined| {
-                self.add(&blend, joined, |_, frame, cells| member.add(frame, cells, &mut partial));
+            let wanted: Set<&[u8]> = lost.iter().copied().collect();
+            let mut send = |partial| {
+                member.send(partial, Address::new(task, index), outbox, |key| wanted.contains(key))
+            };
+            member.ranges_of(&lost, &frame, (&rows, &join_keys), &mut |ranges| {
+                self.join_stored(context, dimension, within(ranges, facts), false, &mut |joined| {
+                    self.add(&blend, joined, |_, at, cells| member.add(at, cells, &mut partial));
+                    if partial.states.len() >= RESCAN_ENTRIES {
+                        send(std::mem::replace(&mut partial, member.partial()));
+                    }
+                })
             })?;
-            let lost: Set<&[u8]> = lost.into_iter().collect();
-            member.send(partial, Address::new(task, index), outbox, |key| lost.contains(key));
+            send(partial);
         }
         Ok(())
     }
@@ -388,14 +413,15 @@ impl Member {
         );
     }
 
-    /// Ranges of facts, each with a row of the dimension in `frame`, that cover the `lost` groups.
+    /// Gives `take` ranges of facts, each with a row of the dimension in `frame`, that cover the
+    /// `lost` groups.
     fn ranges_of(
         &self,
         lost: &[&[u8]],
         frame: &Frame,
-        rows: &[u32],
-        join_keys: &ByteRows,
-    ) -> Result<Vec<(KeyRange, u32)>> {
+        (rows, join_keys): (&[u32], &ByteRows),
+        take: &mut dyn FnMut(Vec<(KeyRange, u32)>) -> Result<()>,
+    ) -> Result<()> {
         let lost_keys = codec::decode_keys(&self.schema.key_types, &mut lost.to_vec())?;
         let encode = |keys: &[usize]| {
             codec::encode_keys(
@@ -429,8 +455,11 @@ impl Member {
                 }
                 ranges.push((range, row));
             }
+            if ranges.len() >= RESCAN_ENTRIES {
+                take(std::mem::take(&mut ranges))?;
+            }
         }
-        Ok(ranges)
+        take(ranges)
     }
 
     /// Applies the probes' letters, and broadcasts from `requests` the groups that lost an extreme.

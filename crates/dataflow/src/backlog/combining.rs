@@ -51,25 +51,36 @@ impl Combining {
             .iter()
             .map(|rows| Frame::new(program, &rows.columns, rows.len()).metered(Some(meter)))
             .collect();
-        for &expr in &combine.costly {
-            let Some((first, _)) = self.users(expr, &held).next() else { continue };
-            meter.allow_stop(self.users(expr, &held).all(|(_, unit)| may_wait(unit)));
-            let mut stops = frames.iter().map(|frame| (frame.whole(expr), meter.take_stop()).1);
-            if meter.allowance().watch(gates[first].queue, || stops.any(|is_stopped| is_stopped)) {
-                held.extend(self.users(expr, &held).map(|(id, _)| id).collect::<Vec<_>>());
+        for (id, unit) in &self.units {
+            if held.contains(id) || self.only.is_some_and(|only| only != *id) {
+                continue;
+            }
+            meter.allow_stop(may_wait(unit));
+            let stops = |frame| {
+                unit.evaluate(frame);
+                meter.take_stop()
+            };
+            if meter.allowance().watch(gates[*id].queue, || frames.iter().any(stops)) {
+                held.insert(*id);
             }
         }
-        meter.allow_stop(false);
+        meter.commit();
         if held != self.left_out {
             self.combiner.flush(outbox);
             self.leave_out(held.clone());
         }
-        let unused = self.unused();
+        let mut spared = self.unused();
+        let exprs = self.units.iter().flat_map(|(_, unit)| &unit.exprs);
+        spared.extend(exprs.filter(|&&expr| program.scalar(expr).is_lazy()));
         for (frame, rows) in frames.iter().zip(batches) {
-            unused.iter().for_each(|&expr| frame.blank(expr));
+            spared.iter().for_each(|&expr| frame.freeze(expr));
             self.combiner.push(frame, &rows.weights, outbox);
         }
         held
+    }
+
+    pub fn made_bytes(&self) -> usize {
+        self.combiner.made_bytes()
     }
 
     pub fn finish(mut self, outbox: &mut Outbox) {
@@ -120,7 +131,7 @@ pub(crate) fn combine_at_owner(
     (headers, active): (&mut BTreeMap<GateId, Header>, u32),
     meter: &Meter,
     outbox: &mut Outbox,
-) -> Result<Vec<Meter>> {
+) -> Result<Vec<(GateId, Meter)>> {
     let (gates, behind) = (&step.plan.gates, BTreeSet::from_iter(headers.keys().copied()));
     let mut run = |rows: &Batch, only, held, can_stop: bool, meter: &Meter| {
         let mut combining = Combining::new(combine, task, gates, only);
@@ -152,7 +163,7 @@ pub(crate) fn combine_at_owner(
             true => header.advance(overlay, &gates[id], &slice, meter.load()),
             false => header.shrink(taken.len()),
         }
-        meters.push(meter);
+        meters.push((id, meter));
     }
     Ok(meters)
 }

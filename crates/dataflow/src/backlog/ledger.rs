@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ArrangementId, CohortId, Result, Timestamp, codec as stored};
+use tidemark_base::{ArrangementId, CohortId, Error, Result, Timestamp, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
 use super::queue::{Extent, Queued, Slice};
@@ -121,6 +121,8 @@ pub(crate) struct Ledger {
     pub revived: BTreeMap<CohortId, Timestamp>,
     /// The queues of cohorts without a graph that no gate is known for.
     pub unknown: Vec<ArrangementId>,
+    /// Why the views behind some gates are to be suspended.
+    pub faults: Vec<(GateId, Error)>,
 }
 
 impl Ledger {
@@ -150,7 +152,7 @@ impl Ledger {
             |(queue, header): (_, &Header)| Some((plan.gates.find(queue)?, header.clone()));
         let headers: BTreeMap<_, _> = stored.iter().filter_map(planned).collect();
         let active = headers.keys().filter(|&&id| plan.gates[id].mode == Mode::Running).count();
-        Ok(Self { stored, headers, active: active as u32, revived, unknown })
+        Ok(Self { stored, headers, active: active as u32, revived, unknown, faults: Vec::new() })
     }
 
     /// Stores the headers that have changed, and forgets those of the gates that have caught up.

@@ -106,6 +106,7 @@ impl<'a> Passage<'a> {
     /// Takes note of how the task's run on what was admitted has ended.
     pub fn settle(&mut self, terms: &mut Terms, fault: Option<Error>) -> Result<Verdict> {
         let Self { step, overlay, gate, .. } = *self;
+        let fault = fault.or_else(|| terms.meter.fault());
         let (given, is_undone) = (self.given.take(), fault.is_some() || terms.meter.has_stopped());
         let queued = match &given {
             Some(Given::New(_)) if !is_undone && terms.bookmark.is_none() => {
@@ -190,13 +191,20 @@ pub(crate) struct Untaken<'a> {
 }
 
 impl Untaken<'_> {
-    /// The rows that wait: those of these groups, or else all.
-    pub fn waiting(&self, groups: Option<&ByteRows>) -> Result<Batch> {
+    /// Gives `take` all of its rows, started or not, some at a time.
+    pub fn for_each_chunk(&self, take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
+        [self.gate.queue, started_rows(self.gate)]
+            .into_iter()
+            .try_for_each(|queue| self.gate.layouts[0].for_each_chunk((self.overlay, queue), take))
+    }
+
+    /// The rows of these groups that wait.
+    pub fn waiting(&self, groups: &ByteRows) -> Result<Batch> {
         self.gate.layouts[0].rows_of(&self.overlay.arrangement(self.gate.queue), groups)
     }
 
     /// The same for the rows that it has paused in, with its bookmark.
-    pub fn started(&self, groups: Option<&ByteRows>) -> Result<Option<(Batch, &[u8])>> {
+    pub fn started(&self, groups: &ByteRows) -> Result<Option<(Batch, &[u8])>> {
         let Some(started) = &self.header.started else { return Ok(None) };
         let queue = self.overlay.arrangement(started_rows(self.gate));
         Ok(Some((self.gate.layouts[0].rows_of(&queue, groups)?, &started.bookmark)))

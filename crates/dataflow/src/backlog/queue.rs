@@ -10,9 +10,10 @@ use arrow::array::new_null_array;
 use arrow::datatypes::DataType;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use tidemark_base::Result;
+use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, RunBuilder};
 
+use crate::arrangement::Overlay;
 use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
@@ -92,14 +93,14 @@ impl Layout {
         queued.weights.extend(&rows.weights);
     }
 
-    /// The rows of a task's only input in a queue: those of these groups, or else all.
-    pub fn rows_of(&self, queue: &Arrangement, groups: Option<&ByteRows>) -> Result<Batch> {
+    /// The rows of a task's only input in a queue that are of these groups.
+    pub fn rows_of(&self, queue: &Arrangement, groups: &ByteRows) -> Result<Batch> {
         let range = |group| {
             let mut prefix = vec![GROUPED];
             codec::put_bytes(&mut prefix, group);
             KeyRange::prefix(&prefix)
         };
-        let mut ranges = groups.map_or(vec![KeyRange::all()], |it| it.iter().map(range).collect());
+        let mut ranges: Vec<_> = groups.iter().map(range).collect();
         ranges.sort_unstable();
         let (mut queued, mut outcome) = (Queued::default(), Ok(()));
         queue.scan(&ranges, |_, key, mut value| {
@@ -107,6 +108,26 @@ impl Layout {
             if outcome.is_ok() { Next::Continue } else { Next::Stop }
         })?;
         outcome.and_then(|()| self.decode(0, &queued))
+    }
+
+    /// Gives `take` all rows of a task's only input in a queue, some at a time.
+    pub fn for_each_chunk(
+        &self,
+        (overlay, queue): (&Overlay, ArrangementId),
+        take: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let mut start = Some(Vec::new());
+        while let Some(from) = start {
+            let (mut queued, mut outcome) = (Queued::default(), Ok(()));
+            start = overlay.arrangement(queue).scan_chunk(from, |key, mut value| {
+                match codec::take_varint(&mut value) {
+                    Ok(weight) => queued.push(key, value, weight),
+                    Err(error) => outcome = Err(error),
+                }
+            })?;
+            outcome.and_then(|()| take(self.decode(0, &queued)?))?;
+        }
+        Ok(())
     }
 
     pub fn decode(&self, input: usize, queued: &Queued) -> Result<Batch> {

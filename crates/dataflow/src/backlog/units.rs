@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Map, Result};
 
-use crate::aggregate::Combine;
+use crate::aggregate::{Combine, Use};
 use crate::bucket::Bucket;
 use crate::demand::{Consumer, Consumers, Demand};
-use crate::frame::ExprId;
+use crate::frame::{ExprId, Frame};
 use crate::lower::only_compares;
 use crate::{Function, Graph, Vertex, VertexId};
 
@@ -20,6 +20,21 @@ use crate::{Function, Graph, Vertex, VertexId};
 pub(crate) struct Unit {
     pub exprs: BTreeSet<ExprId>,
     pub has_extremes: bool,
+    /// Empty unless one of the expressions is lazy.
+    uses: BTreeSet<Use>,
+}
+
+impl Unit {
+    /// Evaluates its expressions, the lazy ones for the rows that its accumulators take.
+    pub fn evaluate(&self, frame: &Frame) {
+        for &expr in self.exprs.iter().filter(|&&expr| !frame.program.scalar(expr).is_lazy()) {
+            frame.whole(expr);
+        }
+        for Use { keys, filter, argument } in &self.uses {
+            let taken = frame.select(filter);
+            keys.iter().chain(argument).for_each(|&expr| drop(frame.values(expr, &taken)));
+        }
+    }
 }
 
 /// The units that something reads, each with its readers and a number that is the same in every
@@ -65,6 +80,11 @@ pub(crate) fn units_of(
                 unit.has_extremes |= is_extreme && !readers.is_empty();
                 consumers.extend(readers);
             }
+        }
+    }
+    for (_, unit, _) in units.values_mut() {
+        if unit.exprs.iter().any(|&expr| combine.program.scalar(expr).is_lazy()) {
+            unit.uses = combine.uses(&unit.exprs);
         }
     }
     Ok(units.into_values().filter(|it| !it.1.exprs.is_empty() && !it.2.is_empty()).collect())

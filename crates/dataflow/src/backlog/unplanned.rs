@@ -29,7 +29,8 @@ impl Gate {
             Kind::Keyed { primary_key } => Some(primary_key.clone()),
             _ => None,
         };
-        Self::new(cohort, Name::Source(source.id), task, vec![Layout { group, ..whole }])
+        let layout = Layout { group, is_chunked: source.is_stream(), ..whole };
+        Self::new(cohort, Name::Source(source.id), task, vec![layout])
     }
 }
 

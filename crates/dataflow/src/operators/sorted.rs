@@ -13,6 +13,8 @@ use crate::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, add_weights, codec};
 
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
+/// A row that is worked on is held both encoded and as columns.
+const WORKING_COPIES: usize = 2;
 
 /// Entries are `group | order | rest -> weight`. So ties are broken by the other columns, and the
 /// order of a group's rows depends only on which rows they are.
@@ -36,6 +38,8 @@ pub(super) struct Revision {
     pub groups: Vec<u32>,
     pub before: Vec<i64>,
     pub after: Vec<i64>,
+    /// What it takes to work on each row as often as its two weights say.
+    pub copies_bytes: usize,
 }
 
 impl Sorted {
@@ -155,8 +159,12 @@ impl Sorted {
         arrangement.scan(&groups, |_, key, mut value| {
             stored.push(key);
             weights.push(codec::take_varint(&mut value).ok());
-            let bytes = (key.len() + ROW_OVERHEAD_BYTES) / READ_BYTES_PER_MADE;
-            if meter.make(bytes) { Next::Continue } else { Next::Stop }
+            let bytes = key.len() + ROW_OVERHEAD_BYTES;
+            if meter.make(bytes / READ_BYTES_PER_MADE) && meter.hold(bytes * WORKING_COPIES) {
+                Next::Continue
+            } else {
+                Next::Stop
+            }
         })?;
         if meter.has_stopped() {
             return Ok(None);
@@ -182,6 +190,10 @@ impl Sorted {
             while !groups[group].reaches(key) {
                 group += 1;
             }
+            let copies = (before.max(0) + (before + added).max(0)) as usize;
+            let bytes = (key.len() + ROW_OVERHEAD_BYTES) * WORKING_COPIES;
+            revision.copies_bytes =
+                revision.copies_bytes.saturating_add(copies.saturating_mul(bytes));
             keys.push(key);
             revision.groups.push(group as u32);
             revision.before.push(before);

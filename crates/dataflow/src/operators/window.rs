@@ -17,9 +17,9 @@ use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
 use tidemark_sql::batch::batch_of;
 
-use super::Describe;
 use super::frames::Frames;
 use super::sorted::{Revision, Sorted};
+use super::{Describe, ROW_OVERHEAD_BYTES};
 use crate::{Batch, Context, Need, Operator, Rows, Shape, codec, schema_of, take_rows};
 
 /// A window partition is computed in memory, with a row for each copy.
@@ -80,7 +80,8 @@ impl Operator for Windower {
             return Ok(Batch::empty(&self.types));
         }
         let meter = context.meter;
-        let Some(rows) = self.rows.revise(&mut context.arrangement(0), &inputs[0], meter)? else {
+        let rows = self.rows.revise(&mut context.arrangement(0), &inputs[0], meter)?;
+        let Some(rows) = rows.filter(|rows| meter.hold(rows.copies_bytes)) else {
             return Ok(Batch::empty(&self.types));
         };
         let before = self.results(context, &rows, &rows.before, -1)?;
@@ -97,6 +98,7 @@ impl Operator for Windower {
             }
         }
         let changes = vec![before.take(&rows, &lost, -1), after.take(&rows, &gained, 1)];
+        meter.keep(changes.iter().map(|it| it.size_bytes() + it.len() * ROW_OVERHEAD_BYTES).sum());
         Ok(Batch::concat(&self.types, changes))
     }
 

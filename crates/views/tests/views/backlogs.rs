@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidemark_base::{ArrangementId, Error};
+use tidemark_base::{ArrangementId, Budget, Error};
 use tidemark_catalog::{Change, Op};
 use tidemark_dataflow::{Limits, Witness};
 
@@ -171,18 +171,95 @@ fn text_that_explodes_delays_only_the_views_that_read_it() {
         ("joined", "SELECT f, max(repeat('x', s.n)) AS x FROM s JOIN t ON k = id GROUP BY 1"),
         ("keyed", "SELECT repeat('x', n) AS x FROM t"),
         ("later", "SELECT count(x) AS n FROM longest"),
+        ("short", "SELECT k, max(repeat('y', n)) AS x FROM s WHERE n < 5 GROUP BY 1"),
+        ("sibling", "SELECT k, max(repeat('x', n)) AS x FROM s WHERE n % 10000 = n GROUP BY 1"),
+        ("guarded", "SELECT n FROM s WHERE repeat('z', n) < 'zzz' AND n < 5"),
+        ("keyed_short", "SELECT repeat('w', n) AS x, count(*) AS n FROM s WHERE n < 5 GROUP BY 1"),
         ("v", "SELECT f, count(*) AS n FROM s JOIN t ON k = id GROUP BY 1"),
     ]);
-    append(&mut world, (0..200).map(|row| (1, 10_000 + row)));
+    append(&mut world, (0..200).map(|row| (1, if row == 0 { 2 } else { 10_000 + row })));
     world.insert(
         "t",
         (0..200).map(|id| vec![id.into(), (10_000 + id).into(), 0.5.into()]).collect(),
     );
     assert_eq!(after_epoch(&mut world, "v"), "0.5 200");
+    let guarded = ["short", "guarded", "keyed_short"].map(|view| world.show(view));
+    assert_eq!(guarded, ["1 yy", "2", "ww 1"]);
     for view in ["rows", "longest", "joined", "keyed", "later"] {
         assert_eq!(world.show(view), BEHIND, "{view}");
     }
     work_off(&mut world, ("v", "0.5 200"));
+}
+
+#[test]
+fn text_that_explodes_is_sliced_even_beside_a_row_that_fails() {
+    let mut world = with_little_room(&[
+        ("longest", "SELECT max(repeat('x', n / k)) AS x FROM s"),
+        ("v", "SELECT count(*) AS n FROM s"),
+    ]);
+    append(&mut world, (0..200).map(|row| (row.min(1), 10_000 + row)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("longest")], ["200", BEHIND]);
+    work_off(&mut world, ("v", "200"));
+    assert_eq!(world.show("longest"), "22012");
+}
+
+#[test]
+fn a_slow_or_wide_join_delays_only_its_view() {
+    let slow = "length(replace(repeat((p.n + q.n)::text, 30), '1', '22')) < 90";
+    let slow = format!("SELECT p.n FROM s p JOIN s q ON p.k = q.k AND {slow}");
+    let wide =
+        "SELECT p.x, q.n FROM (SELECT k, repeat('x', 1000 + n) AS x FROM s) p JOIN s q USING (k)";
+    let little_time = Limits { cpu: Duration::from_nanos(100), ..without_time() };
+    for (query, limits) in [(&*slow, Some(little_time)), (wide, None)] {
+        let mut world = with_little_room(&[("costly", query), ("v", "SELECT count(*) FROM s")]);
+        world.engine.limits = limits.unwrap_or(world.engine.limits);
+        append(&mut world, (0..60).map(|n| (1, n)));
+        assert_eq!([after_epoch(&mut world, "v"), world.show("costly")], ["60", BEHIND]);
+        work_off(&mut world, ("v", "60"));
+    }
+}
+
+#[test]
+fn a_step_that_cannot_be_divided_waits_for_memory_and_is_suspended_if_there_is_never_enough() {
+    for (query, rows, n) in [
+        ("SELECT sum(r) AS r FROM (SELECT rank() OVER (ORDER BY n) AS r FROM s) w", 40_000, 0),
+        ("SELECT length(repeat('x', n)) AS size FROM s", 1, 5_000_000),
+        ("SELECT max(length(repeat('x', n))) AS size FROM s", 1, 5_000_000),
+        ("SELECT max(length(repeat('x', n + id))) AS size FROM t", 1, 5_000_000),
+        ("SELECT repeat('x', n) AS x FROM t", 1, 1_000_000),
+    ] {
+        let mut world = world_with(&[("costly", query), ("v", "SELECT count(*) AS n FROM s")]);
+        let within = |mib: usize| Limits {
+            cpu: Limits::default().cpu,
+            ..Limits::within(Budget::new("tests", mib << 20), 1)
+        };
+        world.engine.limits = within(4);
+        append(&mut world, (0..rows).map(|row| (1, n + row)));
+        put(&mut world, 1, Some(n), 0.5);
+        assert!((0..20).any(|_| after_epoch(&mut world, "costly") == "53400"), "{query}");
+        assert!(world.engine.rows("costly").unwrap_err().message.contains("out of memory"));
+        assert_eq!(world.show("v"), rows.to_string());
+
+        world.engine.limits = within(128);
+        let taken = world.engine.limits.memory.charge(127 << 20);
+        let costly = world.engine.id("costly");
+        world.engine.alter(Change::Pause(costly));
+        world.engine.alter(Change::Resume(costly));
+        assert!((0..5).all(|_| after_epoch(&mut world, "costly") == BEHIND), "{query}");
+        drop(taken);
+        world.catch_up_and_check();
+    }
+}
+
+#[test]
+fn a_huge_write_reaches_a_view_of_its_many_groups_in_slices() {
+    let mut world = with_little_room(&[("groups", "SELECT n, count(*) AS c FROM s GROUP BY 1")]);
+    world.engine.shares_cohort = false;
+    world.create_view("v", "SELECT count(*) AS n FROM s");
+    world.engine.limits.write_bytes = ROOM_BYTES;
+    append(&mut world, (0..60_000).map(|n| (1, n)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("groups")], ["60000", BEHIND]);
+    work_off(&mut world, ("v", "60000"));
 }
 
 #[test]

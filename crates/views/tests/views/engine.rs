@@ -178,7 +178,7 @@ impl Engine {
             1 | 2 => {
                 Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, bytes: 0, ..usual }
             }
-            3 => Limits { spool_bytes: free_bytes / 4, ..usual },
+            3 => Limits { spool_bytes: free_bytes / 4, write_bytes: free_bytes / 8, ..usual },
             _ => usual,
         }
     }
@@ -282,7 +282,11 @@ impl Engine {
             let region = index * readers.len() / writes.len();
             let position = Position(self.epoch.0 << 32 | index as u64);
             let at = WriteAt { region: RegionId(region as u32), position };
-            readers[region].push(at, *op != Op::Insert, *table, *op, rows).unwrap();
+            let part_rows = if self.is_strained { 8 } else { 8192 };
+            for start in (0..rows.num_rows()).step_by(part_rows) {
+                let part = rows.slice(start, part_rows.min(rows.num_rows() - start));
+                readers[region].push(at, *op != Op::Insert, *table, *op, &part).unwrap();
+            }
             if let Some(history) = &mut self.history
                 && self.catalog.get(*table).is_ok_and(|table| table.is_stream())
             {
