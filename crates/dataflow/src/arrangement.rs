@@ -13,7 +13,6 @@ use crate::byte_rows::{ByteRows, append};
 use crate::correct::Corrections;
 use crate::order::Order;
 
-const CHUNK_ENTRIES: usize = 4096;
 pub(crate) const CHUNK_BYTES: usize = 4 << 20;
 
 /// Puts and deletes, in any order. The last one for a key wins.
@@ -237,16 +236,14 @@ impl Arrangement<'_> {
 
     /// Copies the values of ascending `keys`, so that they can be taken in order.
     pub(crate) fn values_of(&self, keys: &[&[u8]]) -> Result<Values> {
-        let mut values = Values { bytes: Vec::new(), places: vec![None; keys.len()] };
-        self.get_many(keys, |index, value| {
-            let start = values.bytes.len();
-            if start == 0 {
-                values.bytes.reserve((keys.len() * (value.len() + 8)).min(CHUNK_BYTES));
-            }
-            append(&mut values.bytes, value);
-            values.places[index] = Some(start..values.bytes.len());
-        })?;
+        let mut values = Values::of(keys.len());
+        self.get_many(keys, |index, value| values.set(index, value))?;
         Ok(values)
+    }
+
+    /// What was there before this epoch, for reading.
+    pub(crate) fn committed(self) -> Self {
+        Self { written: None, ..self }
     }
 
     /// Scans what was there before this epoch.
@@ -285,6 +282,20 @@ pub(crate) struct Values {
 }
 
 impl Values {
+    fn of(keys: usize) -> Self {
+        Self { bytes: Vec::new(), places: vec![None; keys] }
+    }
+
+    #[inline]
+    fn set(&mut self, index: usize, value: &[u8]) {
+        let start = self.bytes.len();
+        if start == 0 {
+            self.bytes.reserve((self.places.len() * (value.len() + 8)).min(CHUNK_BYTES));
+        }
+        append(&mut self.bytes, value);
+        self.places[index] = Some(start..self.bytes.len());
+    }
+
     #[inline]
     pub fn get(&self, index: usize) -> Option<&[u8]> {
         Some(&self.bytes[self.places[index].clone()?])
@@ -320,6 +331,26 @@ impl Arrangement<'_> {
     }
 }
 
+impl Chunk {
+    pub const ENTRIES: usize = 4096;
+
+    /// The entries that `get_many` finds for ascending keys, in order. They have no ranges.
+    pub fn of_keys(
+        keys: &[&[u8]],
+        get_many: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<()>,
+    ) -> Result<Self> {
+        let (mut values, mut chunk) = (Values::of(keys.len()), Self::default());
+        get_many(keys, &mut |index, value| values.set(index, value))?;
+        for (index, key) in keys.iter().enumerate() {
+            if let Some(value) = values.get(index) {
+                chunk.keys.push(key);
+                chunk.values.push(value);
+            }
+        }
+        Ok(chunk)
+    }
+}
+
 /// Gives the entries of a scan to `take` in chunks, until it returns false.
 pub(crate) fn scan_chunks(
     scan: impl FnOnce(&mut Visit) -> Result<()>,
@@ -331,7 +362,7 @@ pub(crate) fn scan_chunks(
         chunk.values.push(value);
         chunk.ranges.push(range as u32);
         let bytes = chunk.keys.size_bytes() + chunk.values.size_bytes();
-        if chunk.ranges.len() == CHUNK_ENTRIES || bytes >= CHUNK_BYTES {
+        if chunk.ranges.len() == Chunk::ENTRIES || bytes >= CHUNK_BYTES {
             wants_more = take(std::mem::take(&mut chunk));
         }
         if wants_more == Ok(true) { Next::Continue } else { Next::Stop }

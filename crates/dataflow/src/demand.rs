@@ -31,7 +31,7 @@ impl Demand {
         is_live: &[bool],
     ) -> Self {
         let mut demand = Self::default();
-        for (view, Output { vertex, filter, columns }) in views {
+        for (view, Output { vertex, filter, columns, .. }) in views {
             demand.add(*vertex, columns_of(filter.iter().chain(columns)), Consumer::View(view));
         }
         for id in (0..is_live.len()).rev().filter(|&id| is_live[id]).map(VertexId) {

@@ -155,13 +155,23 @@ impl Top {
 /// A view: `columns` of the rows of a stored vertex that pass `filter`, worked out when it is read.
 ///
 /// Reads are pruned by conditions on those `columns` that are plainly the vertex's keys. A view
-/// that would return few of the stored rows is better given a map and an arrangement of its own.
+/// that would return few of the stored rows is better given an index, or a map and an
+/// arrangement of its own.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Output {
     pub vertex: VertexId,
     pub filter: Vec<Expr>,
     /// Of exactly the view's types.
     pub columns: Vec<Expr>,
+    /// An [`Vertex::Arrange`] of the keys of just those rows that pass, by which a read finds them.
+    pub index: Option<VertexId>,
+}
+
+impl Output {
+    /// The vertex that rests on all others that the view needs.
+    pub fn last_vertex(&self) -> VertexId {
+        self.index.unwrap_or(self.vertex)
+    }
 }
 
 /// What is known of a vertex's rows.
@@ -195,12 +205,7 @@ impl Graph {
 
     /// Says how a view is read. Within the graph, other views use it through a map of their own.
     pub fn publish(&mut self, view: RelationId, output: Output) -> Result<()> {
-        use Vertex::*;
-        let stored = matches!(
-            self.vertex(output.vertex),
-            Aggregate(_) | Rollup(_) | Top(_) | Arrange { .. }
-        );
-        require(stored, "a view is read from a stored vertex")?;
+        require(self.vertex(output.vertex).is_stored(), "a view is read from a stored vertex")?;
         let types = &self.rows(output.vertex).types;
         types_of(&output.filter, types).and(types_of(&output.columns, types))?;
         self.outputs.insert(view, output);
@@ -299,6 +304,10 @@ impl<O> Vertex<O> {
                 Vertex::Arrange { input, keys, partition_keys, is_unique }
             }
         })
+    }
+
+    pub fn is_stored(&self) -> bool {
+        matches!(self, Self::Aggregate(_) | Self::Rollup(_) | Self::Top(_) | Self::Arrange { .. })
     }
 
     pub fn inputs(&self) -> Vec<VertexId> {

@@ -5,6 +5,7 @@
 //! another partition. Vertices that no live view needs get no task.
 
 mod gates;
+mod origins;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -136,7 +137,7 @@ impl<'a> Lowering<'a> {
         let views = graph.outputs.iter().filter(|(id, _)| catalog.computes(graph.cohort, **id));
         let views: Vec<_> = views.map(|(id, output)| (&catalog.relations[id], output)).collect();
         let mut is_live = vec![false; graph.vertices.len()];
-        views.iter().for_each(|(_, output)| is_live[output.vertex.0] = true);
+        views.iter().for_each(|(_, output)| is_live[output.last_vertex().0] = true);
         for id in (0..is_live.len()).rev() {
             if is_live[id] {
                 inputs_of(graph, VertexId(id)).iter().for_each(|input| is_live[input.0] = true);
@@ -188,7 +189,7 @@ impl<'a> Lowering<'a> {
             {
                 self.plan.sweeps.insert(state_of(graph.cohort, id), sweep);
             }
-            for (view, output) in views.iter().filter(|(_, output)| output.vertex == id) {
+            for (view, output) in views.iter().filter(|(_, output)| output.last_vertex() == id) {
                 self.publish(view, output)?;
             }
         }
@@ -297,7 +298,7 @@ impl<'a> Lowering<'a> {
         };
         self.bind(id, task, placed_by);
         self.add_gate(id, task);
-        Ok(())
+        self.attach_origins(id, task)
     }
 
     /// The view or keyed table that the graph means by a relation, and the task that ends it, if
@@ -327,7 +328,8 @@ impl<'a> Lowering<'a> {
             let home = self.catalog.home(id);
             let home = self.cohorts.iter().find(|graph| Some(graph.cohort) == home);
             let import = Import::new(stored, home.map(|it| (&**it, &it.outputs[&id])))?;
-            let inputs = [&[source][..], &self.plan.tasks[source].inputs].concat();
+            let inputs = Vec::from_iter(self.plan.tasks[source].inputs.first().copied());
+            let inputs = [vec![source], inputs].concat();
             let task = self.push(Work::SlicedImport(Box::new(import)), inputs, false);
             return Ok((task, self.placed_by(source)));
         }
@@ -559,15 +561,17 @@ impl<'a> Lowering<'a> {
             Mapper::new(&self.graph.rows(output.vertex).types, &output.filter, &output.columns)?;
         let (types, placed_by) = (mapper.types(), mapper.follow(&keys[..partition_keys]));
         let state = state_of(self.graph.cohort, output.vertex);
-        let stored =
-            Arc::new(Stored { state, store, keys, partition_keys, mapper, schema: view.schema() });
+        let (index, schema) =
+            (output.index.map(|id| state_of(self.graph.cohort, id)), view.schema());
+        let stored = Arc::new(Stored { state, index, store, keys, partition_keys, mapper, schema });
         let work = Work::View {
             id: view.id,
             name: view.name.clone(),
             stored: Arc::clone(&stored),
             is_imported: false,
         };
-        let id = self.push(work, vec![input], false);
+        let inputs = [input].into_iter().chain(output.index.map(|id| self.tasks[&id])).collect();
+        let id = self.push(work, inputs, false);
         self.ends.insert(view.id, id);
         let layout = Layout::whole(self.graph.rows(output.vertex).types.clone());
         let layouts = vec![Layout { kept: stored.mapper.reads.clone(), ..layout }];

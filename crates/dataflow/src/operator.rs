@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
 use crate::correct::Mending;
 use crate::meter::Meter;
+use crate::operators::Origin;
 use crate::{Batch, Expiry, Lifetime, Rows, codec};
 
-/// An incremental operator. All that it remembers is in its arrangements.
+/// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
 pub trait Operator: Debug + Send + Sync {
     /// Checks the inputs, and describes the operator over them.
     fn shape(&self, inputs: &[Rows]) -> Result<Shape>;
@@ -40,6 +42,16 @@ pub trait Operator: Debug + Send + Sync {
     /// Whether it has work to do when `now()` moves.
     fn follows_clock(&self) -> bool {
         false
+    }
+
+    /// Whether it looks rows up in its inputs' [origins](Origin). Then it has no backlog.
+    fn reads_origins(&self) -> bool {
+        false
+    }
+
+    /// If so, the operator that reads these, one for each input.
+    fn with_origins(&self, _origins: Vec<Origin>) -> Option<Arc<dyn Operator>> {
+        None
     }
 }
 

@@ -117,6 +117,7 @@ impl Plan {
         let state = ArrangementId(TABLE_BIT | (u64::from(relation.id.0) * VERTEX_ARRANGEMENTS));
         let stored = Stored {
             state,
+            index: None,
             store: Store::Table(table.clone()),
             keys: keys.to_vec(),
             partition_keys: keys.len(),
@@ -377,10 +378,10 @@ impl Step {
         &self,
         changed: impl Iterator<Item = &'a ArrangementId>,
     ) -> Vec<ArrangementId> {
-        let read = self.plan.tasks.iter().filter_map(|task| match &task.work {
-            Work::Table(_) => Some(task.state),
-            Work::View { stored, .. } => Some(stored.state),
-            _ => None,
+        let read = self.plan.tasks.iter().flat_map(|task| match &task.work {
+            Work::Table(_) => vec![task.state],
+            Work::View { stored, .. } => stored.arrangements(),
+            _ => Vec::new(),
         });
         let read: BTreeSet<_> = read.collect();
         changed.filter(|id| !read.contains(id)).copied().collect()

@@ -27,6 +27,8 @@ const MAX_RANGES: usize = 4096;
 #[derive(Debug)]
 pub(crate) struct Stored {
     pub state: ArrangementId,
+    /// Where the keys of just the entries that give rows are listed.
+    pub index: Option<ArrangementId>,
     pub store: Store,
     /// The columns of the stored vertex that its keys begin with.
     pub keys: Vec<usize>,
@@ -43,20 +45,25 @@ pub(crate) enum Store {
     Groups(Arc<Schema>),
 }
 
-impl Stored {
-    pub fn decode(
-        &self,
-        Chunk { keys, values, .. }: Chunk,
-        columns: &[usize],
-        errors: &mut Errors,
-    ) -> Result<Batch> {
-        let flow = match &self.store {
+impl Store {
+    pub fn decode(&self, Chunk { keys, values, .. }: Chunk) -> Result<Flow> {
+        Ok(match self {
             Store::Table(table) => Flow::Rows(table.decode_stored(&keys, &values)?),
             Store::Rows(rows) => Flow::Rows(rows.decode(&Entries(keys.joined_with(&values)))?),
             Store::Top(ranking) => Flow::Rows(ranking.decode_stored(&keys, &values)?),
             Store::Groups(schema) => Flow::Groups(Box::new(Groups::decode(schema, keys, &values)?)),
-        };
-        flow.map(&self.mapper, columns, errors, None)
+        })
+    }
+}
+
+impl Stored {
+    pub fn decode(&self, chunk: Chunk, columns: &[usize], errors: &mut Errors) -> Result<Batch> {
+        self.store.decode(chunk)?.map(&self.mapper, columns, errors, None)
+    }
+
+    /// All that a read needs.
+    pub fn arrangements(&self) -> Vec<ArrangementId> {
+        [self.state].into_iter().chain(self.index).collect()
     }
 
     /// All of a partition's rows, without those that fail.
@@ -154,8 +161,13 @@ impl Read {
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
         scan_chunks(
-            |visit| state.scan(self.stored.state, &self.ranges, visit),
-            |chunk| {
+            |visit| state.scan(self.stored.index.unwrap_or(self.stored.state), &self.ranges, visit),
+            |mut chunk| {
+                if self.stored.index.is_some() {
+                    chunk = Chunk::of_keys(&chunk.keys.slices(), |keys, found| {
+                        state.get_many(self.stored.state, keys, found)
+                    })?;
+                }
                 let entries = chunk.keys.iter().zip(chunk.values.iter());
                 let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
                 let mut errors = Errors::new();

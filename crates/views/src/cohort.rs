@@ -5,6 +5,7 @@
 //! that differ only in those meet in the same vertices.
 
 mod aggregate;
+mod copies;
 mod operators;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use tidemark_dataflow::operators::Unexpired;
 use tidemark_dataflow::{Output, VertexId};
 
 use self::aggregate::FactKeys;
+pub use self::copies::Copies;
 use crate::Rules;
 use crate::convert::MAX_INLINED_PARTS;
 use crate::draft::{Draft, Node, Spec, batch};
@@ -72,6 +74,7 @@ struct Builder<'a> {
     /// The types of the tree at hand.
     types: &'a Types,
     rules: Rules,
+    copies: Copies,
     stands_apart: bool,
     /// The cohort's views so far.
     views: BTreeMap<RelationId, Output>,
@@ -80,7 +83,7 @@ struct Builder<'a> {
 }
 
 /// Plans views together. They are in order of creation.
-pub fn plan(views: &[(&Relation, &Normal)]) -> Result<Draft> {
+pub fn plan(views: &[(&Relation, &Normal)], copies: Copies) -> Result<Draft> {
     let mut fact_keys = Vec::new();
     for (_, normal) in views {
         FactKeys::collect(&normal.query.tree, &mut fact_keys);
@@ -91,6 +94,7 @@ pub fn plan(views: &[(&Relation, &Normal)]) -> Result<Draft> {
         draft,
         types: &no_types,
         rules,
+        copies,
         stands_apart: false,
         views: BTreeMap::new(),
         fact_keys,
@@ -116,7 +120,12 @@ impl Builder<'_> {
         );
         // A read should cost what it returns, so a view that filters gets rows of its own.
         if is_stored && flow.filter.len() == flow.presence {
-            return Ok(Output { vertex: flow.vertex, filter: flow.filter, columns });
+            return Ok(Output { vertex: flow.vertex, filter: flow.filter, columns, index: None });
+        }
+        if view.retention.is_none()
+            && let Some(output) = self.through_index(&flow, &columns)?
+        {
+            return Ok(output);
         }
         let input = self.map(flow.vertex, flow.filter, columns)?;
         let (mut keys, partition_keys) = self.stored_order(input);
@@ -125,7 +134,8 @@ impl Builder<'_> {
         let is_unique = unique_on.is_some();
         keys.extend(Vec::from_iter(unique_on.into_iter().flatten().filter(|c| !keys.contains(c))));
         let vertex = self.draft.add(Node::Arrange { input, keys, partition_keys, is_unique })?;
-        Ok(Output { vertex, filter: Vec::new(), columns: (0..types.len()).map(col).collect() })
+        let columns = (0..types.len()).map(col).collect();
+        Ok(Output { vertex, filter: Vec::new(), columns, index: None })
     }
 
     /// The keys and number of partition keys by which to store a view's own rows: those that place
@@ -186,7 +196,7 @@ impl Builder<'_> {
         // A view is read with all its columns, so that its readers fail whenever it does.
         let mut vertex = match self.views.get(&relation.id).filter(|_| !self.stands_apart).cloned()
         {
-            Some(Output { vertex, filter, columns }) => self.map(vertex, filter, columns)?,
+            Some(Output { vertex, filter, columns, .. }) => self.map(vertex, filter, columns)?,
             None => self.draft.add(Node::Source(Arc::clone(relation)))?,
         };
         if relation.is_view() && relation.retention.is_some() {

@@ -10,7 +10,7 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{CohortId, Error, RelationId, Result};
 use tidemark_catalog::{ColumnType, Kind, Relation};
 use tidemark_dataflow::operators::{
-    Clock, Describe, Join, JoinKind, NowFilter, TopN, Unexpired, Window,
+    Clock, Describe, Join, JoinKind, LookupJoin, NowFilter, Threshold, TopN, Unexpired, Window,
 };
 use tidemark_dataflow::{Aggregate, Batch, Call, Graph, Output, RollupCall, Vertex, VertexId};
 
@@ -33,6 +33,8 @@ pub enum Spec {
     NowFilter(NowFilter),
     Clock,
     Unexpired(Unexpired),
+    Threshold(Threshold),
+    LookupJoin(LookupJoin),
 }
 
 /// What the planner knows of a node's rows.
@@ -69,6 +71,8 @@ impl Spec {
             Self::NowFilter(filter) => filter,
             Self::Clock => &Clock,
             Self::Unexpired(unexpired) => unexpired,
+            Self::Threshold(threshold) => threshold,
+            Self::LookupJoin(join) => join,
         };
         let rows: Vec<_> = inputs.iter().map(|&input| graph.rows(input).clone()).collect();
         Ok(Vertex::Operator { operator: description.build(&rows)?, inputs })
@@ -215,6 +219,16 @@ impl Draft {
                 input.projected(&columns.iter().copied().map(col).collect::<Vec<_>>())?
             }
             Spec::Join(join) => joined(input, self.facts(inputs[1]), join),
+            Spec::LookupJoin(join) => Facts {
+                types: input
+                    .types
+                    .iter()
+                    .chain(self.facts(inputs[1]).types.iter())
+                    .cloned()
+                    .collect(),
+                ..input.placed(&join.keys[0])
+            },
+            Spec::Threshold(_) => input,
             Spec::TopN(top) => input.placed(&top.placed_by),
             Spec::Window(window) => {
                 let mut facts = input.placed(&window.partition);

@@ -8,7 +8,7 @@ use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use tidemark_base::RelationId;
-use tidemark_dataflow::operators::{Join, JoinKind};
+use tidemark_dataflow::operators::{Join, JoinKind, Wanted};
 use tidemark_dataflow::{Call, VertexId};
 
 use crate::draft::{Draft, Node, Spec};
@@ -63,6 +63,7 @@ impl<'a> Explainer<'a> {
             format!("Read {}{}\n", list(&output.columns, names), filter(&output.filter, names));
         let read = columns_of(output.columns.iter().chain(&output.filter));
         let (mut stack, mut shown) = (vec![(output.vertex, 1, read)], BTreeSet::new());
+        stack.extend(output.index.map(|index| (index, 1, Ids::new())));
         while let Some((vertex, depth, read)) = stack.pop() {
             text += &format!("{}#{} ", "  ".repeat(depth), vertex.0);
             if !shown.insert((vertex, read.clone())) {
@@ -87,7 +88,7 @@ impl<'a> Explainer<'a> {
     fn users(&self, counts: impl Fn(RelationId) -> bool) -> Vec<usize> {
         let mut users = vec![0; self.names.len()];
         for (_, output) in self.draft.outputs.iter().filter(|(view, _)| counts(*view)) {
-            let mut reached = BTreeSet::from([output.vertex]);
+            let mut reached = BTreeSet::from([output.last_vertex()]);
             while let Some(vertex) = reached.pop_last() {
                 users[vertex.0] += 1;
                 reached.extend(self.draft.node(vertex).inputs());
@@ -212,6 +213,18 @@ impl<'a> Explainer<'a> {
                 let conditions = filter(&join.conditions, &seen);
                 format!("{kind} join on {} = {}{conditions}; keeps both inputs", keys(0), keys(1))
             }
+            Spec::LookupJoin(join) => {
+                let keys = |side: usize| named(&join.keys[side], &self.names[inputs[side].0]);
+                format!("Inner join on {} = {}; keeps nothing", keys(0), keys(1))
+            }
+            Spec::Threshold(threshold) => match &threshold.wanted {
+                Wanted::First { order: by, limit } => {
+                    format!("Hide rows well after the first {limit} by {}", order(by, &seen))
+                }
+                Wanted::Due { time, bounds, .. } => {
+                    format!("Hide rows whose {} is well after {}", seen[*time], list(bounds, &seen))
+                }
+            },
             Spec::Window(window) => {
                 let (calls, partition) =
                     (list(&window.calls, &seen), named(&window.partition, &seen));

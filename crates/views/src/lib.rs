@@ -41,6 +41,7 @@ use tidemark_catalog::{Catalog, Cohort, Column, Kind, PlanReport, Relation};
 use tidemark_dataflow::{Graph, Plan};
 use tidemark_sql::Zone;
 
+use crate::cohort::Copies;
 use crate::draft::Draft;
 use crate::explain::Explainer;
 use crate::normal::{Normal, normal_form, normalize};
@@ -134,7 +135,8 @@ impl Planner {
         let tables = tables.filter(|source| !source.is_view());
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
         // All of it is tried, so that what cannot be kept is refused and never suspended.
-        let draft = cohort::plan(&[(&view, &normalize(planned.plan, Rules::Current)?)])?;
+        let normal = normalize(planned.plan, Rules::Current)?;
+        let draft = cohort::plan(&[(&view, &normal)], Copies::Spared)?;
         let draft =
             stored::decode(&stored::encode(&draft)?, catalog, &Cohort::default(), Rules::Current)?;
         draft.finish(CohortId::default())?;
@@ -243,7 +245,8 @@ impl Cache {
                 let normals = views.clone().map(|view| self.normal(catalog, view, rules));
                 let normals: Vec<_> = normals.collect::<Result<_>>()?;
                 let views: Vec<_> = views.zip(normals.iter().map(|normal| &**normal)).collect();
-                stored::encode(&cohort::plan(&views)?)?
+                let copies = if rules == Rules::Current { Copies::Spared } else { Copies::Kept };
+                stored::encode(&cohort::plan(&views, copies)?)?
             }
         };
         Ok((stored::decode(&graph, catalog, cohort, rules)?, graph))

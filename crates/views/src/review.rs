@@ -11,6 +11,7 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{RelationId, Result, env};
 use tidemark_catalog::{Catalog, ColumnType, Relation, Standing};
 
+use crate::cohort::Copies;
 use crate::normal::{bind, normal_form};
 use crate::{Rules, cohort, expr, stored};
 
@@ -40,7 +41,7 @@ fn standing(
     is_confused: bool,
 ) -> Result<Standing> {
     let graph = |rules| -> Result<Bytes> {
-        stored::encode(&cohort::plan(&[(view, &normal_form(catalog, view, rules)?)])?)
+        stored::encode(&cohort::plan(&[(view, &normal_form(catalog, view, rules)?)], Copies::Kept)?)
     };
     let columns = bind(renewed, view, Rules::Current)?.columns;
     let types: Vec<ColumnType> = columns.iter().map(|column| column.data_type).collect();

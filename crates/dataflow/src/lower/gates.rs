@@ -14,6 +14,7 @@ impl Lowering<'_> {
         let whole = |input: &VertexId| Layout::whole(self.graph.rows(*input).types.clone());
         let mut gate = Gate::new(self.graph.cohort, Name::Vertex(id), task, Vec::new());
         match (self.graph.vertex(id), &self.plan.tasks[task].work) {
+            _ if self.cannot_wait(id) => return,
             (Vertex::Map { input, .. }, Work::Map(mapper)) => {
                 gate.layouts.push(Layout { kept: mapper.reads.clone(), ..whole(input) });
             }

@@ -2,8 +2,11 @@
 
 mod frames;
 mod join;
+mod lookup;
 mod now;
+mod origin;
 mod sorted;
+mod threshold;
 mod top_n;
 mod unexpired;
 mod window;
@@ -15,7 +18,10 @@ use arrow::buffer::BooleanBuffer;
 use tidemark_base::Result;
 
 pub use join::{Join, JoinKind, JoinSide};
+pub use lookup::LookupJoin;
 pub use now::{Clock, NowFilter};
+pub use origin::Origin;
+pub use threshold::{Threshold, Wanted};
 pub use top_n::TopN;
 pub use unexpired::Unexpired;
 pub use window::Window;

@@ -95,7 +95,7 @@ impl Cluster {
             .collect();
         let view =
             self.create(&types, Kind::View { query: String::new(), sources: BTreeMap::new() });
-        graph.publish(view.id, Output { vertex, filter, columns }).unwrap();
+        graph.publish(view.id, Output { vertex, filter, columns, index: None }).unwrap();
         view
     }
 

@@ -78,7 +78,10 @@ impl Builder<'_> {
             nulls_match: keys.iter().map(|key| key.2).collect(),
             conditions: pair.translate_all(conditions),
         };
-        let vertex = self.draft.add(Spec::Join(join).over([left.vertex, right.vertex]))?;
+        let vertex = match self.join_by_lookup(&join, [left.vertex, right.vertex])? {
+            Some(vertex) => vertex,
+            None => self.draft.add(Spec::Join(join).over([left.vertex, right.vertex]))?,
+        };
         let mut flow = if has_pairs { Flow { vertex, ..pair } } else { left.through(vertex) };
         if let JoinKind::Mark(mark) = kind {
             flow.columns.insert(mark, col(width));
@@ -122,9 +125,13 @@ impl Builder<'_> {
         let page =
             TopN { group: group.clone(), order: order.clone(), skip, limit, placed_by, is_set };
 
-        let mut input = rows.vertex;
-        match limit.map(|limit| limit.saturating_add(skip)) {
-            Some(limit @ 1..=Top::MAX_LIMIT) if facts.append_only => {
+        let (mut input, end) = (rows.vertex, limit.map(|limit| limit.saturating_add(skip)));
+        let (append_only, is_spread) = (facts.append_only, facts.placed_by != Some(Vec::new()));
+        if let Some(end) = end.filter(|_| group.is_empty()) {
+            input = self.leading_rows(input, &order, end)?;
+        }
+        match end {
+            Some(limit @ 1..=Top::MAX_LIMIT) if append_only => {
                 let top = Top { input, keys: group, partition_keys, order, limit };
                 input = self.draft.add(Node::Top(top))?;
                 if skip == 0 {
@@ -132,7 +139,7 @@ impl Builder<'_> {
                 }
             }
             // Each partition finds the best of its own rows, so no one of them keeps them all.
-            Some(limit) if group.is_empty() && facts.placed_by != Some(Vec::new()) => {
+            Some(limit) if group.is_empty() && is_spread => {
                 let placed_by = self.placement(input);
                 let share = TopN { skip: 0, limit: Some(limit), placed_by, ..page.clone() };
                 input = self.draft.add(Spec::TopN(share).over([input]))?;
@@ -225,7 +232,8 @@ impl Builder<'_> {
             placed_by: self.placement(rows.vertex),
             is_set: self.draft.facts(rows.vertex).unique_on.is_some(),
         };
-        let vertex = self.draft.add(Spec::NowFilter(filter).over([rows.vertex]))?;
+        let input = self.due_rows(rows.vertex, &filter)?;
+        let vertex = self.draft.add(Spec::NowFilter(filter).over([input]))?;
         self.now_filters(rows.through(vertex), &later, needed)
     }
 }

@@ -15,7 +15,9 @@ use datafusion::logical_expr::Expr;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, codec};
 use tidemark_catalog::{Catalog, Cohort, Relation};
-use tidemark_dataflow::operators::{Join, JoinKind, JoinSide, NowFilter, TopN, Unexpired, Window};
+use tidemark_dataflow::operators::{
+    Join, JoinKind, JoinSide, LookupJoin, NowFilter, Threshold, TopN, Unexpired, Wanted, Window,
+};
 use tidemark_dataflow::{
     Aggregate, Batch, Call, Function, Output, Rollup, RollupCall, Top, VertexId,
 };
@@ -52,6 +54,7 @@ struct StoredOutput {
     vertex: usize,
     filter: Exprs,
     columns: Exprs,
+    index: Option<usize>,
 }
 
 type Exprs = Vec<StoredExpr>;
@@ -129,6 +132,20 @@ enum StoredVertex {
     },
     Clock,
     Unexpired(RelationId),
+    FirstRows {
+        order: Order,
+        limit: usize,
+        placed_by: Option<Vec<usize>>,
+    },
+    DueRows {
+        time: usize,
+        bounds: Exprs,
+        kept: Vec<usize>,
+        placed_by: Option<Vec<usize>>,
+    },
+    LookupJoin {
+        keys: [Vec<usize>; 2],
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,9 +174,15 @@ pub fn encode(draft: &Draft) -> Result<Bytes> {
         Ok((inputs, writer.vertex(draft.node(id))?))
     });
     let vertices = vertices.collect::<Result<_>>()?;
-    let outputs = draft.outputs.iter().map(|(view, Output { vertex, filter, columns })| {
+    let outputs = draft.outputs.iter().map(|(view, Output { vertex, filter, columns, index })| {
         let (filter, columns) = (writer.exprs(filter)?, writer.exprs(columns)?);
-        Ok(StoredOutput { view: *view, vertex: vertex.0, filter, columns })
+        Ok(StoredOutput {
+            view: *view,
+            vertex: vertex.0,
+            filter,
+            columns,
+            index: index.map(|it| it.0),
+        })
     });
     let outputs = outputs.collect::<Result<_>>()?;
     Ok(codec::encode(&StoredGraph { constants: writer.finish()?, vertices, outputs }))
@@ -172,9 +195,10 @@ pub fn decode(sealed: &[u8], catalog: &Catalog, cohort: &Cohort, rules: Rules) -
         let inputs = inputs.into_iter().map(VertexId).collect();
         draft.push(reader.vertex(vertex, inputs, (catalog, cohort))?)?;
     }
-    for StoredOutput { view, vertex, filter, columns } in outputs {
+    for StoredOutput { view, vertex, filter, columns, index } in outputs {
         let (filter, columns) = (reader.exprs(filter)?, reader.exprs(columns)?);
-        draft.outputs.push((view, Output { vertex: VertexId(vertex), filter, columns }));
+        let (vertex, index) = (VertexId(vertex), index.map(VertexId));
+        draft.outputs.push((view, Output { vertex, filter, columns, index }));
     }
     Ok(draft)
 }
@@ -277,6 +301,14 @@ impl Writer {
             }
             Spec::Clock => StoredVertex::Clock,
             Spec::Unexpired(Unexpired(view)) => StoredVertex::Unexpired(view.id),
+            Spec::Threshold(Threshold { wanted: Wanted::First { order, limit }, placed_by }) => {
+                StoredVertex::FirstRows { order: write_order(&order), limit, placed_by }
+            }
+            Spec::Threshold(Threshold {
+                wanted: Wanted::Due { time, bounds, kept },
+                placed_by,
+            }) => StoredVertex::DueRows { time, bounds: self.exprs(&bounds)?, kept, placed_by },
+            Spec::LookupJoin(LookupJoin { keys }) => StoredVertex::LookupJoin { keys },
         })
     }
 }
@@ -353,6 +385,15 @@ impl Reader {
             }
             StoredVertex::Clock => Spec::Clock,
             StoredVertex::Unexpired(view) => Spec::Unexpired(Unexpired(relation(view)?)),
+            StoredVertex::FirstRows { order, limit, placed_by } => {
+                let wanted = Wanted::First { order: read_order(order), limit };
+                Spec::Threshold(Threshold { wanted, placed_by })
+            }
+            StoredVertex::DueRows { time, bounds, kept, placed_by } => {
+                let wanted = Wanted::Due { time, bounds: self.exprs(bounds)?, kept };
+                Spec::Threshold(Threshold { wanted, placed_by })
+            }
+            StoredVertex::LookupJoin { keys } => Spec::LookupJoin(LookupJoin { keys }),
         };
         Ok(operator.over(inputs))
     }

@@ -7,6 +7,7 @@
 mod backlogs;
 mod bulk;
 mod cases;
+mod copies;
 mod corrections;
 mod engine;
 mod generator;

@@ -222,3 +222,18 @@ CREATE MATERIALIZED VIEW sometimes_failing_call AS SELECT k, sum(12 / (y + k)) A
 CREATE MATERIALIZED VIEW sometimes_failing_total AS SELECT k, 12 / sum(y) AS s FROM b GROUP BY k;
 CREATE MATERIALIZED VIEW sometimes_failing_join AS SELECT a.id FROM a JOIN b ON a.id = b.id AND 12 / (a.x + b.y) > 1;
 CREATE MATERIALIZED VIEW over_failing AS SELECT count(*) AS n FROM sometimes_failing;
+
+-- Operators that read the vertex before them, and views that are read through an index
+CREATE MATERIALIZED VIEW last_heard AS SELECT k, g, count(*) AS n, max(ts) AS last, sum(x) AS s FROM e GROUP BY k, g;
+CREATE MATERIALIZED VIEW most_heard AS SELECT k, g, n FROM last_heard ORDER BY n DESC, k, g LIMIT 2;
+CREATE MATERIALIZED VIEW longest_unheard AS SELECT k, g, last FROM last_heard WHERE n > 1 ORDER BY last, k, g LIMIT 2 OFFSET 1;
+CREATE MATERIALIZED VIEW tied_sums AS SELECT s FROM last_heard ORDER BY s NULLS FIRST LIMIT 3;
+CREATE MATERIALIZED VIEW unheard AS SELECT * FROM last_heard WHERE last < now() - interval '20 seconds';
+CREATE MATERIALIZED VIEW silent_rows AS SELECT a.id, a.t, l.last, l.n FROM a LEFT JOIN (SELECT k * 3 + g AS id, max(ts) AS last, count(*) AS n FROM e GROUP BY 1) l USING (id) WHERE l.last IS NULL OR l.last < now();
+CREATE MATERIALIZED VIEW overdue_groups AS SELECT * FROM (SELECT k, x, max(at) AS last FROM a GROUP BY 1, 2) l WHERE last IS NULL OR last BETWEEN now() - interval '1 minute' AND now();
+CREATE MATERIALIZED VIEW latest_values AS SELECT DISTINCT ON (k, g) k, g, ts, f FROM e ORDER BY k, g, ts DESC, f;
+CREATE MATERIALIZED VIEW latest_spreads AS SELECT k, max(f) - min(f) AS spread FROM latest_values GROUP BY k HAVING count(f) >= 4;
+CREATE MATERIALIZED VIEW widest_spread AS SELECT * FROM latest_spreads ORDER BY spread DESC, k LIMIT 1;
+CREATE MATERIALIZED VIEW latest_totals AS SELECT a.x, sum(l.total) AS total FROM (SELECT k, sum(f) AS total FROM latest_values GROUP BY k) l JOIN a ON a.id = l.k GROUP BY 1;
+CREATE MATERIALIZED VIEW two_totals AS SELECT k, xs, ys FROM (SELECT k, sum(x) AS xs FROM a GROUP BY k HAVING count(*) > 1) l JOIN (SELECT k, max(y) AS ys FROM b GROUP BY k) r USING (k);
+CREATE MATERIALIZED VIEW first_of_joined AS SELECT * FROM over_two ORDER BY y, id LIMIT 1;

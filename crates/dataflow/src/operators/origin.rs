@@ -1,0 +1,75 @@
+//! Reading an operator's input from the stored vertex that it comes from, instead of keeping a copy.
+//!
+//! An input's *origin* is that vertex and the maps after it. Its rows are exactly those that the
+//! operator has been given, because:
+//!
+//! 1. A stored vertex passes on just what it writes, and has had its turn before the operator's.
+//! 2. Neither the maps nor the operator have a gate, so no change waits between them. Their work must
+//!    therefore be cheap, and bounded by their input.
+//! 3. A vertex that an operator rests on lets no row expire.
+
+use tidemark_base::{ArrangementId, Result};
+use tidemark_state::KeyRange;
+
+use crate::arrangement::{Chunk, scan_chunks};
+use crate::map::Mapper;
+use crate::read::Store;
+use crate::task::Flow;
+use crate::{Batch, ByteRows, Context, Errors};
+
+#[derive(Debug)]
+pub struct Origin {
+    pub(crate) state: ArrangementId,
+    pub(crate) store: Store,
+    /// In the order in which they apply. There is at least one.
+    pub(crate) maps: Vec<Mapper>,
+}
+
+/// A stored vertex before this epoch's changes, or after them.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Version {
+    Old,
+    New,
+}
+
+impl Origin {
+    /// About what a scan has to read, besides this epoch's changes.
+    pub(super) fn stored_bytes(&self, context: &Context) -> u64 {
+        context.overlay.stored_bytes(self.state)
+    }
+
+    /// All of this partition's rows, after this epoch's changes.
+    pub(super) fn scan(&self, context: &Context) -> Result<Batch> {
+        let (stored, mut batches) = (context.overlay.arrangement(self.state), Vec::new());
+        scan_chunks(
+            |visit| stored.scan(&[KeyRange::all()], visit),
+            |chunk| self.decode(chunk).map(|rows| batches.push(rows)).map(|()| true),
+        )?;
+        Ok(self.concat(batches))
+    }
+
+    /// The rows under these ascending keys of the stored vertex, in order.
+    pub(super) fn get(&self, context: &Context, keys: &ByteRows, at: Version) -> Result<Batch> {
+        let stored = context.overlay.arrangement(self.state);
+        let stored = if at == Version::Old { stored.committed() } else { stored };
+        let chunks = keys.slices();
+        let chunks = chunks.chunks(Chunk::ENTRIES).map(|keys| {
+            self.decode(Chunk::of_keys(keys, |keys, found| stored.get_many(keys, found))?)
+        });
+        Ok(self.concat(chunks.collect::<Result<_>>()?))
+    }
+
+    /// The maps have raised the errors of the rows that this leaves out.
+    fn decode(&self, chunk: Chunk) -> Result<Batch> {
+        let mut flow = self.store.decode(chunk)?;
+        for map in &self.maps {
+            flow = Flow::Rows(flow.map(map, &map.all_columns(), &mut Errors::new(), None)?);
+        }
+        let Flow::Rows(rows) = flow else { unreachable!("an origin has a map") };
+        Ok(rows)
+    }
+
+    fn concat(&self, batches: Vec<Batch>) -> Batch {
+        Batch::concat(&self.maps[self.maps.len() - 1].types(), batches)
+    }
+}
