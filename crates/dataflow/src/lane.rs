@@ -87,6 +87,8 @@ pub(crate) struct Lane {
     entry: Option<Entry>,
     /// Its rows are of a write that is wider than an epoch should be.
     pub is_in_huge_write: bool,
+    /// How much of such rows its tasks have sent or queued.
+    huge_bytes: usize,
     /// The cohorts whose unions or groups are too much, and that get no more rows in this epoch.
     overgrown: BTreeSet<Option<CohortId>>,
     /// By spool, and of huge writes by combine.
@@ -224,18 +226,24 @@ impl Lane {
             meter.earn(read);
             self.overgrown.extend((!meter.has_room(bytes)).then_some(task.cohort));
         }
-        // Past this point one copy for the cohort costs less than one for each of its spools.
-        let of_others = self.sent_bytes.iter().filter(|(other, _)| **other != id).map(|it| it.1);
-        if self.is_in_huge_write && of_others.sum::<usize>() > step.duties.limits.spool_bytes {
-            self.overgrown.insert(task.cohort);
-        }
         let sent_bytes = self.sent_bytes.entry(id).or_default();
         *sent_bytes += bytes;
         let may_send = self.entry.is_some() || *sent_bytes <= step.duties.limits.spool_bytes;
-        if !may_send {
-            self.queue(step, gate, rows, outbox);
+        match may_send {
+            true => self.count_sent(step, id, rows),
+            false => self.queue(step, gate, rows, outbox),
         }
         may_send
+    }
+
+    /// Once a huge write has been passed on too often, the rest of it waits packed, once a cohort.
+    fn count_sent(&mut self, step: &Step, task: TaskId, rows: &Batch) {
+        if self.is_in_huge_write {
+            self.huge_bytes += rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES;
+            if self.huge_bytes > step.duties.limits.spool_bytes / 2 * 3 {
+                self.overgrown.insert(step.plan.tasks[task].cohort);
+            }
+        }
     }
 
     /// Whether rows go to a gate's queue however little they would cost.
@@ -249,6 +257,7 @@ impl Lane {
 
     fn queue(&mut self, step: &Step, gate: GateId, rows: &Batch, outbox: &mut Outbox) {
         self.entry.iter_mut().for_each(|entry| entry.has_stopped |= entry.gate == gate);
+        self.count_sent(step, step.plan.gates[gate].task, rows);
         post_queued(step, gate, rows, outbox);
     }
 

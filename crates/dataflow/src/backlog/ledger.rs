@@ -80,7 +80,9 @@ impl Header {
     /// The next slice. The meter may stop it unless it is one group.
     pub fn slice(&self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
         let growth = if gate.layouts[0].is_chunked { CHUNK_GROWTH } else { 1 };
-        let bytes = meter.room_for_slice(self.waiting.memory_bytes() * growth) / growth;
+        let is_packed = gate.layouts[0].packed.is_some();
+        let all_bytes = if is_packed { usize::MAX } else { self.waiting.memory_bytes() * growth };
+        let bytes = meter.room_for_slice(all_bytes) / growth;
         let queue = overlay.arrangement(gate.queue);
         let slice = self.waiting.read(&queue, &self.cursor, self.slice_rows, bytes)?;
         meter.allow_stop(slice.groups > 1);

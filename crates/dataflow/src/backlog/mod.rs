@@ -28,6 +28,7 @@ mod clocks;
 mod combining;
 mod gates;
 mod ledger;
+mod packed;
 mod passage;
 mod queue;
 mod units;

@@ -4,15 +4,18 @@
 //! and its digest in the key. The rows of one *group* are never split between two slices.
 //!
 //! Rows that wait only because they are so many are kept in *chunks*, each of which is stored as one
-//! long row. That costs a fraction of sorting them.
+//! long row. That costs a fraction of sorting them. A stream's own rows wait in [packed] chunks,
+//! whose keys have their decoded size before the digest.
 
 use arrow::array::new_null_array;
 use arrow::datatypes::DataType;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result};
+use tidemark_catalog::ColumnType;
 use tidemark_state::{KeyRange, Next, RunBuilder};
 
+use super::packed;
 use crate::arrangement::Overlay;
 use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::order::Order;
@@ -21,6 +24,8 @@ use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
 const LONGEST_KEY_ROW_BYTES: usize = 128;
 /// Set in a key's first byte if a group follows.
 const GROUPED: u8 = 0x80;
+/// Set there if it is a packed chunk's.
+const PACKED: u8 = 0x40;
 
 /// How the rows of one input of a task are queued.
 #[derive(Clone, Debug)]
@@ -31,6 +36,8 @@ pub(crate) struct Layout {
     /// The columns that make a group. Without them each row is one.
     pub group: Option<Vec<usize>>,
     pub is_chunked: bool,
+    /// The types of a stream's columns, if it has packed chunks. It is then of a task's only input.
+    pub packed: Option<Vec<ColumnType>>,
 }
 
 /// Some entries of a queue.
@@ -60,10 +67,20 @@ pub(crate) struct Slice {
 
 impl Layout {
     pub fn whole(types: Vec<DataType>) -> Self {
-        Self { kept: (0..types.len()).collect(), types, group: None, is_chunked: false }
+        let kept = (0..types.len()).collect();
+        Self { kept, types, group: None, is_chunked: false, packed: None }
     }
 
     pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {
+        if let Some(types) = &self.packed {
+            let (chunk, mut key) = (packed::pack(types, rows), vec![PACKED]);
+            codec::put_varint(
+                &mut key,
+                (rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES) as i64,
+            );
+            key.extend_from_slice(digest(&SHA256, &chunk).as_ref());
+            return queued.push(&key, &chunk, 1);
+        }
         let groups = self.group.as_ref().map(|it| codec::encode_keys(&rows.select(it), rows.len()));
         let values = codec::encode_values(&rows.select(&self.kept), rows.len());
         if self.is_chunked {
@@ -131,6 +148,11 @@ impl Layout {
     }
 
     pub fn decode(&self, input: usize, queued: &Queued) -> Result<Batch> {
+        if let Some(types) = &self.packed {
+            let chunks =
+                queued.iter().map(|(_, chunk, copies)| packed::unpack(types, chunk, copies));
+            return Ok(Batch::concat(&self.types, chunks.collect::<Result<_>>()?));
+        }
         let (mut rows, mut weights) = (Vec::new(), Vec::new());
         let is_own = |key: &[u8]| key.first().is_some_and(|it| usize::from(it & !GROUPED) == input);
         for (key, mut long_row, weight) in queued.iter().filter(|entry| is_own(entry.0)) {
@@ -249,7 +271,10 @@ impl Extent {
             }
             let weight = codec::take_varint(&mut value)?;
             slice.queued.push(key, value, weight);
-            taken_bytes += key.len() + value.len() + ROW_OVERHEAD_BYTES;
+            taken_bytes += match key.split_first() {
+                Some((&PACKED, mut size)) => codec::take_varint(&mut size)? as usize,
+                _ => key.len() + value.len() + ROW_OVERHEAD_BYTES,
+            };
             Ok(if taken + 1 == self.rows { Next::Stop } else { Next::Continue })
         };
         let after = KeyRange { start: start.to_vec(), end: None };

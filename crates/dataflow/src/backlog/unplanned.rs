@@ -29,7 +29,8 @@ impl Gate {
             Kind::Keyed { primary_key } => Some(primary_key.clone()),
             _ => None,
         };
-        let layout = Layout { group, is_chunked: source.is_stream(), ..whole };
+        let types = || source.columns.iter().map(|it| it.data_type).collect();
+        let layout = Layout { group, packed: source.is_stream().then(types), ..whole };
         Self::new(cohort, Name::Source(source.id), task, vec![layout])
     }
 }

@@ -4,7 +4,7 @@
 //! above its minimum. Doubles that are short decimals become integers first. There is no entropy
 //! coder, because every row is decoded four times: once by its epoch and once by each replica.
 
-mod column;
+pub mod column;
 pub mod fixed;
 mod lane;
 mod part;

@@ -263,6 +263,20 @@ fn a_huge_write_reaches_a_view_of_its_many_groups_in_slices() {
 }
 
 #[test]
+fn a_huge_write_waits_in_about_the_size_that_it_came_in() {
+    let mut world =
+        with_little_room(&[("rows", "SELECT n FROM s"), ("sum", "SELECT n + k FROM s")]);
+    world.engine.shares_cohort = false;
+    world.create_view("v", "SELECT count(*) AS n FROM s");
+    (world.engine.limits.write_bytes, world.engine.limits.spool_bytes) = (ROOM_BYTES, ROOM_BYTES);
+    append(&mut world, (0..200_000).map(|n| (1, n)));
+    assert_eq!([after_epoch(&mut world, "v"), world.show("rows")], ["200000", BEHIND]);
+    let sent_bytes = world.engine.costs.parcel_bytes[0];
+    assert!(sent_bytes < 200_000 * 6, "{sent_bytes}");
+    work_off(&mut world, ("v", "200000"));
+}
+
+#[test]
 fn a_union_of_many_copies_takes_its_rows_in_slices() {
     let copies = vec!["SELECT n FROM s"; 60].join(" UNION ALL ");
     let mut world = with_little_room(&[("copies", &copies)]);
