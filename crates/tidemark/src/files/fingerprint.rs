@@ -1,6 +1,9 @@
 //! What tells a file's rows from those of earlier loads: the same, more of them, or some of them.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
 
 use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -29,13 +32,23 @@ pub struct Fingerprint {
     sampled: HashMap<u64, bool>,
     /// The last load from the same path, with its large sample.
     last: Option<Record>,
+    /// The hash of the file itself, as a word of a sample that is no row's.
+    of_bytes: String,
 }
 
 impl Fingerprint {
-    pub fn comparing_with(earlier: &[Record], last: Option<Record>) -> Self {
+    pub fn of(path: &Path, earlier: &[Record], last: Option<Record>) -> io::Result<Self> {
+        let (mut file, mut bytes) =
+            (BufReader::with_capacity(1 << 20, File::open(path)?), Xxh3::new());
+        while let piece @ [_, ..] = file.fill_buf()? {
+            bytes.update(piece);
+            let length = piece.len();
+            file.consume(length);
+        }
+        let of_bytes = format!("={:032x}", bytes.digest128());
         let beginnings = earlier.iter().map(|record| (record.rows_in_file, None)).collect();
         let sampled = earlier.iter().chain(&last).flat_map(sample_of).map(|hash| (hash, false));
-        Self { beginnings, sampled: sampled.collect(), last, ..Self::default() }
+        Ok(Self { beginnings, sampled: sampled.collect(), last, of_bytes, ..Self::default() })
     }
 
     /// Takes a line of COPY's text. Its last NULLs do not count, as a table can gain columns.
@@ -68,7 +81,12 @@ impl Fingerprint {
     }
 
     pub fn sample(&self) -> String {
-        self.hashes(SAMPLE_ROWS)
+        format!("{} {}", self.hashes(SAMPLE_ROWS), self.of_bytes)
+    }
+
+    /// Whether an earlier load was of this very file. Other flags or columns give it other rows.
+    pub fn has_bytes_of(&self, earlier: &Record) -> bool {
+        earlier.sample.ends_with(&self.of_bytes)
     }
 
     /// Absent if the usual one has every row.

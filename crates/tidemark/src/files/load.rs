@@ -61,6 +61,8 @@ enum Start {
     Changed,
     /// The file has some of the rows that it had, of which so many are saved.
     Edited(i64),
+    /// The file is as it was, and so many of its rows are saved, but with other values.
+    Reread(i64),
 }
 
 pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
@@ -86,7 +88,9 @@ impl Load<'_> {
         let file = self.path.canonicalize()?.display().to_string();
         let earlier = self.runtime.block_on(self.ledger.find(None)).map_err(ledger::explain)?;
         let last = self.runtime.block_on(self.ledger.last_of(&file)).map_err(ledger::explain)?;
-        let mut print = Fingerprint::comparing_with(&earlier, last);
+        // Opening a pipe would wait for its writer.
+        ensure!(self.path.metadata()?.is_file(), "this is not a regular file");
+        let mut print = Fingerprint::of(self.path, &earlier, last)?;
         let (chunks, replaced) = self.check(&mut print)?;
         if print.rows == 0 {
             return Ok("no rows".into());
@@ -103,6 +107,10 @@ impl Load<'_> {
             Start::Edited(saved) => bail!(
                 "it has been edited since {saved} of its rows were loaded into {table}, and some \
                  of them would be there twice. Nothing is loaded; delete them and say --again"
+            ),
+            Start::Reread(saved) => bail!(
+                "{saved} of its rows were loaded into {table} with other flags or columns, and would \
+                 be there twice. Nothing is loaded; delete them and say --again"
             ),
             Start::Known(saved) if saved == rows_in_file => {
                 return Ok(format!(
@@ -146,10 +154,15 @@ impl Load<'_> {
             record.file == new.file || print.begins_with(record) || print.is_edition_of(record)
         };
         let saved = earlier.iter().find(|it| it.digest == new.digest).map(|it| it.rows_saved);
+        let reread =
+            earlier.iter().filter(|it| print.has_bytes_of(it)).map(|it| it.rows_saved).max();
         let earlier: Vec<_> = earlier.into_iter().filter(is_related).collect();
         match saved {
             Some(_) if self.table.is_keyed => return (None, Start::New),
             Some(saved) => return (None, Start::Known(saved)),
+            None if let Some(saved @ 1..) = reread.filter(|_| !self.table.is_keyed) => {
+                return (None, Start::Reread(saved));
+            }
             None if earlier.is_empty() => return (Some(Opening::default()), Start::New),
             None if self.table.is_keyed => return (Some(Opening::default()), Start::Changed),
             None => {}

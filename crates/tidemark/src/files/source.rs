@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
@@ -145,8 +145,6 @@ pub fn read(
     progress: &Progress,
     take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
 ) -> anyhow::Result<Findings> {
-    // Opening a pipe would wait for its writer.
-    ensure!(path.metadata()?.is_file(), "this is not a regular file");
     let file = File::open(path)?;
     let (file_bytes, mut cursor) = (file.metadata()?.len(), file.try_clone()?);
     let is_text = options.format_of(path) != Format::Parquet;

@@ -31,6 +31,20 @@ async fn a_file_is_known_under_another_name() {
 }
 
 #[tokio::test]
+async fn a_file_that_is_read_in_another_way_is_not_added_again() {
+    let desk = Desk::start("CREATE TABLE t (at timestamptz)").await;
+    desk.write("t.csv", "at,n\n2027-01-01 12:00,1\n");
+    desk.run(&["load", "t", "t.csv", "--skip-extra-columns"]).unwrap();
+    let nulled =
+        desk.run(&["load", "t", "t.csv", "--skip-extra-columns", "--null=2027-01-01 12:00"]);
+    desk.rows("ALTER TABLE t ADD COLUMN n int").await;
+    for said in [nulled, desk.run(&["load", "t", "t.csv"])].map(Result::unwrap_err) {
+        assert!(said.contains("with other flags or columns"), "{said}");
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
+}
+
+#[tokio::test]
 async fn rows_that_had_expired_are_not_counted() {
     let create = "CREATE TABLE t (at date) WITH (time_column = 'at', retention = '1 day')";
     let desk = Desk::start(create).await;
