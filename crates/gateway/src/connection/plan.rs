@@ -199,7 +199,8 @@ impl Connection {
             let zone = settings.zone;
             let time_zone = (zone != Zone::UTC).then(|| zone.into());
             let meaning = tidemark_query::Settings { time_zone };
-            let plan = engine.prepare(&catalog, query, &hints, &meaning, session)?;
+            let plan = engine.prepare(&catalog, query, &hints, &meaning, session);
+            let plan = if description.is_some() { plan.map_err(pg_catalog::excuse) } else { plan }?;
             let description = description.map(|description| (settings, description));
             Ok(Bound { plan, zone, draft, lists, description })
         })

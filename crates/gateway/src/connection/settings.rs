@@ -122,6 +122,9 @@ impl Settings {
                 self.write_id = (!value.is_empty()).then(|| value.into());
                 return Ok(());
             }
+            Rule::Own if name == "TimeZone" && value.contains(',') => {
+                return Err(Error::unsupported("a POSIX time zone with rules for summer time"));
+            }
             Rule::Own => self.set_own(name, value).ok_or_else(|| invalid_value(name, value))?,
             Rule::Any => value.into(),
             Rule::Keeps(accepts) if accepts(value) => return Ok(()),
@@ -196,9 +199,15 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Rule)> {
         _ if Setting::named(name).is_some() => {
             CANNOT_CHANGE.error(format!("{name} belongs to the cluster; use ALTER SYSTEM SET"))
         }
+        _ if postgres_has(name) => Error::unsupported(format!("the setting {name}")),
         _ => Code::UNDEFINED_OBJECT
             .error(format!("unrecognized configuration parameter {}", excerpt(name))),
     })
+}
+
+fn postgres_has(name: &str) -> bool {
+    let lines = include_str!("settings_of_postgres.txt").lines().skip(1);
+    lines.flat_map(|line| line.split(' ')).any(|known| known.eq_ignore_ascii_case(name))
 }
 
 fn cannot_change(name: &str) -> Error {

@@ -34,6 +34,15 @@ pub struct Description {
     pub array_columns: Vec<usize>,
 }
 
+/// The error of a query of the catalog, whose tables lack some columns and give others plainer types.
+pub fn excuse(error: Error) -> Error {
+    match error.code {
+        Code::UNDEFINED_COLUMN | Code::UNDEFINED_FUNCTION => Code::NOT_SUPPORTED
+            .error(format!("{}; only a part of PostgreSQL's catalog is supported", error.message)),
+        _ => error,
+    }
+}
+
 /// Rewrites a query that uses `pg_catalog`, and leaves any other as it is.
 pub fn expand(
     statement: &mut Statement,

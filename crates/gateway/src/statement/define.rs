@@ -109,7 +109,10 @@ fn table_of(
     primary_key: Option<Vec<String>>,
     storage: Storage,
 ) -> Result<Relation> {
-    if !(1..=MAX_COLUMNS).contains(&columns.len()) {
+    if columns.is_empty() {
+        return Err(Error::unsupported("a table without columns"));
+    }
+    if columns.len() > MAX_COLUMNS {
         return Err(Code::LIMIT_EXCEEDED.error(format!("a table has 1 to {MAX_COLUMNS} columns")));
     }
     if storage.state_limit_bytes.is_some() {
@@ -250,6 +253,11 @@ fn defining_query(lexer: &mut Lexer, columns: &[String]) -> Result<String> {
     Ok(query)
 }
 
+fn is_storage_parameter_of_postgres(name: &str) -> bool {
+    ["autovacuum_", "log_autovacuum_", "vacuum_", "toast"].iter().any(|it| name.starts_with(it))
+        || matches!(name, "fillfactor" | "oids" | "parallel_workers" | "user_catalog_table")
+}
+
 fn storage(lexer: &mut Lexer) -> Result<Storage> {
     let mut storage = Storage::default();
     if !lexer.words("with") {
@@ -257,6 +265,9 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
     }
     lexer.group(|lexer| {
         let name = lexer.name()?;
+        if is_storage_parameter_of_postgres(&name) {
+            return Err(Error::unsupported(format!("the storage parameter {name}")));
+        }
         let value = match lexer.symbol(b'=') {
             true => lexer.value()?,
             false if name == "forget_expired" => "true".into(),

@@ -53,7 +53,12 @@ fn indexed(lexer: &mut Lexer) -> Result<(String, Vec<String>)> {
         Ok(name)
     };
     match lexer.group(column) {
-        Ok(columns) if lexer.is_at_end() => Ok((table, columns)),
+        Ok(mut columns) if lexer.is_at_end() => {
+            // An index may have a column twice.
+            columns.sort();
+            columns.dedup();
+            Ok((table, columns))
+        }
         _ => Err(Error::unsupported("this form of CREATE INDEX")),
     }
 }

@@ -11,7 +11,10 @@ use super::{Binder, format_1, sums};
 use crate::Zone;
 use crate::functions::{Function, Kernel, cast_scalar, numeric};
 use crate::lower::{checked, evaluate_constant, is_foldable, parameter_index};
-use crate::types::{Context, as_numeric, can_cast, common_type, digits, is_integer, type_name};
+use crate::types::{
+    Context, as_numeric, can_cast, common_type, digits, is_integer, is_time, type_name,
+};
+use crate::value::refusal_of_time;
 
 /// The first guess at a numeric parameter. Its statement is bound again for a value's own digits.
 const NUMERIC_PARAMETER: ColumnType = Numeric { precision: 38, scale: 16 };
@@ -137,7 +140,10 @@ impl Binder<'_> {
                 return self.cast(typed, to, context);
             }
             (None, Expr::Literal(text, _)) => {
-                return Ok(lit(cast_scalar(text, to, zone, explicit)?));
+                let refusal = || refusal_of_time(text.try_as_str()??).filter(|_| is_time(to));
+                return cast_scalar(text, to, zone, explicit).map(lit).map_err(|error| {
+                    refusal().filter(|_| error.code == Code::INVALID_DATETIME).unwrap_or(error)
+                });
             }
             _ => value.type_or_text(),
         };

@@ -5,7 +5,7 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Operator, lit};
-use tidemark_base::Result;
+use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::{Binder, Typed};
@@ -109,6 +109,7 @@ impl Binder<'_> {
                 None => Ok(None),
             },
             ("width_bucket", [_, _, _, _], ..) => self.width_bucket(args),
+            ("width_bucket", [_, _], ..) => Err(Error::unsupported("width_bucket of an array")),
             ("atan2", ..) => self.ours(Kernel::Atan2, args, &[Double, Double], Double),
             (_, [_], _, Some(function)) if are_numeric && function.is_for_numerics() => {
                 self.of_numerics(Kernel::Math(function), args)

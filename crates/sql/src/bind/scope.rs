@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
 
 use super::{Binder, Typed};
-use crate::error;
+use crate::{error, refusal};
 
 /// The tables and columns of a FROM clause.
 #[derive(Clone, Default)]
@@ -101,25 +101,39 @@ impl Scope {
 
 impl Binder<'_> {
     pub(super) fn column(&self, scope: &Scope, table: Option<&str>, name: &str) -> Result<Typed> {
-        let outer = self.outer.iter().rev().map(|query| &query.scope);
-        for (level, scope) in [scope].into_iter().chain(outer).enumerate() {
+        let scopes = [scope].into_iter().chain(self.outer.iter().rev().map(|query| &query.scope));
+        for (level, scope) in scopes.clone().enumerate() {
             match (scope.find(table, name)?, table) {
                 (Some(column), _) if level == 0 => return Ok(column.value.clone()),
                 (Some(column), _) => return seen_from_inside(column.value.clone()),
                 (None, Some(table)) if scope.has_table(table) => {
+                    refuse_system_column(name)?;
                     let message = format!("column {table}.{name} does not exist");
                     return Err(Code::UNDEFINED_COLUMN.error(message));
                 }
                 (None, _) => {}
             }
         }
+        if table.is_none() && scopes.clone().any(|scope| !scope.tables.is_empty()) {
+            refuse_system_column(name)?;
+        }
         Err(match table {
             Some(table) => missing_table(table),
+            None if { scopes }.any(|scope| scope.has_table(name)) => {
+                refusal(format!("the whole row \"{name}\" as a value"), "name its columns")
+            }
             None if matches!(name, "_region" | "_position" | "_ordinal") && self.for_view => {
                 Error::unsupported(format!("{name} in a view"))
             }
             None => Code::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
         })
+    }
+}
+
+fn refuse_system_column(name: &str) -> Result<()> {
+    match matches!(name, "ctid" | "tableoid" | "xmin" | "xmax" | "cmin" | "cmax") {
+        true => Err(Error::unsupported(format!("the system column {name}"))),
+        false => Ok(()),
     }
 }
 

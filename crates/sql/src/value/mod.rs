@@ -25,6 +25,7 @@ pub use time::{
     DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY,
     out_of_range as timestamp_out_of_range,
 };
+pub(crate) use time_words::refusal_of_time;
 pub use write::ColumnWriter;
 pub use zone::Zone;
 

@@ -106,3 +106,29 @@ pub(super) fn reordered(text: &str) -> Result<Option<String>> {
     }
     Ok(Some(reordered))
 }
+
+/// Why a constant that could not be read is refused, if it has a form that PostgreSQL may read.
+pub(crate) fn refusal_of_time(text: &str) -> Option<Error> {
+    let is_number = |field: &&str| field.chars().all(is_digit);
+    let fields = text.split([' ', ',', '-', '/', '.']);
+    let fields = fields.filter(|it| !it.is_empty() && Weekday::from_str(it).is_err());
+    let date: Vec<_> =
+        fields.take_while(|it| is_number(it) || Month::from_str(it).is_ok()).collect();
+    let is_usual = |year: &str| {
+        let mark = text.trim_start().strip_prefix(year).and_then(|rest| rest.chars().next());
+        year.len() == 4 && matches!(mark, Some('-' | '/' | '.'))
+    };
+    let is_other_form = match date[..] {
+        [first, _, _, ..] => !is_usual(first),
+        [year, day] => year.len() == 4 && day.len() == 3,
+        [whole] => matches!(whole.len(), 6 | 9 | 10) && is_number(&whole),
+        [] => text.strip_prefix(['Y', 'y']).is_some_and(|rest| rest.starts_with(is_digit)),
+    };
+    let is_posix_zone = |word: &str| {
+        let offset = word.trim_start_matches(|c: char| c.is_ascii_alphabetic());
+        word.len() >= offset.len() + 3 && Zone::parse_offset(offset).is_some()
+    };
+    let advice = "write the year first, as in 2024-01-31 or 2024-01-31 23:59:00+01";
+    (is_other_form || text.split(' ').any(is_posix_zone))
+        .then(|| crate::refusal(format!("the form of the time {}", super::excerpt(text)), advice))
+}

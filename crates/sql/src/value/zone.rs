@@ -75,6 +75,8 @@ impl Zone {
         }
         Self::named(text).or_else(|| {
             let offset = text.trim_start_matches(|c: char| c.is_ascii_alphabetic());
+            let is_signed = offset.starts_with(['+', '-']);
+            let offset = &format!("{}{offset}", if is_signed { "" } else { "+" });
             // POSIX has no `+HHMM`.
             let has_hours = offset.split(':').next().is_some_and(|hours| hours.len() <= 3);
             let west =
