@@ -80,17 +80,30 @@ joins would lose their keys. Guarding every overflow would put a `CASE` around e
 only for integers, whose range people do meet, and in an `AND` only for an operand of one table: a view keeps a comparison
 of two tables as an extreme, and could not see it inside a `CASE`.
 
+That left overflows of floats, numerics and times, long chains, and operands of two tables. Views turned out
+not to have the problem: they find failing rows by halving, and for one row DataFusion stops at the operand that
+decides. So a query's final plan now does likewise. It evaluates each `AND` and `OR` as before, and only after
+an error gives each operand just the rows that are still open. That hides nothing from the optimizer, which has
+run by then, and costs nothing while no row fails.
+
+A subquery that equates its key with the outer row's is computed for all its keys, so its other conditions met rows that
+PostgreSQL never tests. One that can fail now waits for the join with the outer values. `EXISTS` and `IN` are left as they
+were, since PostgreSQL moves their conditions to the scan too.
+
 ## A WITH query that is used twice
 
 Each use is bound and planned apart, so a `LIMIT` among ties could pick other rows for each. Computing it once
 needs a stage whose rows are kept for several readers, in queries, and would stop filters from sinking into it. That was not built. Instead the
-other columns break each tie, where the name is written more than once. It costs wider sorts, and only there. Ties are still open for
-`last_value` and `nth_value` over a `RANGE` frame, and for which of two equal values, such as 1.0 and 1.00, stands for a group.
+other columns break each tie, where the name is written more than once. It costs wider sorts, and only there. A longer order would change
+a `RANGE` frame, so for `last_value` and `nth_value` over one a query does hold the rows, and a view keeps the same
+columns for each use, by which it orders ties. It is still open which of two equal values, such as 1.0 and 1.00, stands for a group.
 
-## A sum of negative zeros
+## Cube roots
 
-It is 0, where PostgreSQL has -0. The two are equal, and differ only as text. To tell them apart each sum would have to count
-its negative zeros, and the stored sums of views have no room for a count. Changing only queries would make a view differ from its query.
+Ours are correctly rounded. PostgreSQL calls its host's C library, and that of glibc 2.36 misses 406 of the first
+1,000 perfect cubes. Calling the same library would have made the two agree on one machine. It would also make
+`cbrt(27)` differ from 3, and let a row leave a view with another value than it came with once a node's library
+is upgraded. So the last digit stays ours.
 
 ## Memory
 

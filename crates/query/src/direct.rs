@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, Ta
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result, stop};
 use tidemark_sql::batch::batch_of;
-use tidemark_sql::{compile, error, evaluate_constant};
+use tidemark_sql::{compile, error, evaluate_constant, short_circuit};
 
 use crate::Rows;
 use crate::leaf::positional;
@@ -140,7 +140,9 @@ fn rows_of(
             let Some((rows, schema)) = rows_of(reader, &filter.input, &uses, filters)? else {
                 return Ok(None);
             };
-            let predicate = compile(&filter.predicate, &schema)?;
+            let predicate =
+                short_circuit(filter.predicate.clone(), &schema, true).map_err(error)?;
+            let predicate = compile(&predicate.data, &schema)?;
             let keep = move |rows: RecordBatch| {
                 let kept = predicate.evaluate(&rows)?.into_array(rows.num_rows())?;
                 Ok(filter_record_batch(&rows, kept.as_boolean())?)

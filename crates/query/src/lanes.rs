@@ -335,7 +335,7 @@ impl Context {
             let plan = hiding::hide_window_keys(packing::pack_group_keys(
                 hiding::hide_list_items(plan.clone())?,
             )?)?;
-            let plan = stopping::guard_conditions(plan)?;
+            let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_windows(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())

@@ -14,6 +14,7 @@ mod memory;
 mod number;
 mod parse;
 mod regex;
+mod short_circuit;
 mod types;
 pub mod value;
 mod view;
@@ -30,7 +31,7 @@ pub use functions::{
     recomputed, running_text,
 };
 pub use lower::{
-    Arguments, compile, converted, evaluate_constant, fenced, has_varying_list, only_row,
+    Arguments, compile, converted, evaluate_constant, failing, fenced, has_varying_list, only_row,
     physical_expr, weight, with_varying_lists,
 };
 pub use memory::{drawing_on, limit_expressions};
@@ -38,6 +39,7 @@ pub use number::NumericSum;
 pub use parse::{
     MAX_SQL_BYTES, identifier, keywords, lexer, parse, parse_expr, parse_name, parse_table,
 };
+pub use short_circuit::short_circuit;
 pub use types::column_type;
 pub use value::Zone;
 pub use view::{PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1};

@@ -60,6 +60,11 @@ pub(crate) fn is_of_view(options: &Arc<ConfigOptions>) -> bool {
 
 /// An expression that is already lowered, ready to evaluate.
 pub fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
+    compile_plainly(&crate::short_circuit(expr.clone(), schema, false).map_err(error)?.data, schema)
+}
+
+/// The same, with AND and OR as they are.
+pub(crate) fn compile_plainly(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
     static OF_QUERIES: LazyLock<ExecutionProps> = LazyLock::new(properties);
     compile_with(expr, schema, &OF_QUERIES)
 }
@@ -84,7 +89,7 @@ pub fn evaluate_constant(expr: &Expr) -> Result<ScalarValue> {
     }
     let schema = DFSchema::empty();
     let row = crate::batch::batch_of(schema.inner(), vec![], 1)?;
-    match compile(expr, &schema)?.evaluate(&row).map_err(error)? {
+    match compile_plainly(expr, &schema)?.evaluate(&row).map_err(error)? {
         ColumnarValue::Scalar(value) => Ok(value),
         ColumnarValue::Array(array) => ScalarValue::try_from_array(&array, 0).map_err(error),
     }
@@ -139,6 +144,12 @@ pub fn only_row(rows: Expr, value: Expr, value_type: &DataType) -> Result<Expr> 
     let returns = ColumnType::holding(value_type)
         .ok_or_else(|| Error::internal(format!("a subquery gives {value_type}")))?;
     Ok(Function { kernel: Kernel::OnlyRow, returns }.call(vec![rows, value]))
+}
+
+/// A value that fails like this if a row reaches it.
+pub fn failing(error: &Error, returns: ColumnType) -> Expr {
+    let args = vec![lit(error.code.as_str()), lit(error.message.as_str())];
+    Function { kernel: Kernel::Fail, returns }.call(args)
 }
 
 pub(crate) fn check_one_row(counts: &ArrayRef) -> Result<()> {

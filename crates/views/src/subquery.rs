@@ -9,15 +9,15 @@ use std::cell::Cell;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Subquery, lit};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Subquery, cast, lit};
 use tidemark_base::{Error, Result};
 use tidemark_dataflow::Function;
 
 use crate::calls::{call, count};
 use crate::convert::{Converter, Query, Scope};
 use crate::expr::{
-    Bindings, as_column, case, col, comparison, never_fails, or_else, same, substitute,
+    Bindings, as_column, case, col, comparison, may_fail, never_fails, or_else, same, substitute,
     substitute_all, uses_any, uses_now, uses_only,
 };
 use crate::only_row::OnlyRow;
@@ -177,6 +177,7 @@ impl Converter {
         if columns.is_empty() {
             return Ok((tree, Vec::new()));
         }
+        self.keep_with_correlation(&mut tree, &columns);
         let (is_exceeded, is_copied) = Default::default();
         let domain = Domain { rows: narrowest(outer, &columns), columns, is_exceeded, is_copied };
         let (tree, bound) = bind(self, push_filters(tree, Vec::new()), &domain)?;
@@ -231,12 +232,17 @@ impl Converter {
             None => self.bind(input, domain)?,
         };
         // A value must not fail for rows that no outer row asks for.
-        let may_fail = !matches!(tree.op, Op::Filter(_))
-            && !tree.op.exprs().into_iter().all(|expr| never_fails(expr, &self.types));
-        if may_fail && !self.is_format_1 && domain.is_exceeded.take() {
+        let is_filter = matches!(tree.op, Op::Filter(_));
+        let may_fail =
+            tree.op.exprs().into_iter().any(|expr| self.may_fail_unasked(expr, is_filter));
+        if may_fail && domain.is_exceeded.take() {
             let (values, asked) = self.values_of(domain)?;
             let on = bound.values().cloned().zip(asked.into_values()).map(|(a, b)| same(a, b));
-            input = input.join(JoinKind::Inner, values, on.collect());
+            let on: Vec<_> = on.collect();
+            if let Op::Filter(terms) = &mut tree.op {
+                self.put_after(terms, &on, |_| true);
+            }
+            input = input.join(JoinKind::Inner, values, on);
         }
         domain.is_exceeded.set(was_exceeded || domain.is_exceeded.get());
         substitute_all(tree.op.exprs_mut(), &bound);
@@ -253,6 +259,40 @@ impl Converter {
             _ => {}
         }
         Ok((tree.op.over(input), bound))
+    }
+
+    /// A condition that only equates a value with an outer one is the key, and is needed for every row.
+    fn may_fail_unasked(&self, expr: &Expr, is_condition: bool) -> bool {
+        let is_key = matches!(expr, Expr::BinaryExpr(it) if it.op == Operator::Eq
+            && [&it.left, &it.right].iter().any(|side| as_column(side).is_some()));
+        let is_movable =
+            !is_key && !uses_now(expr) && !expr.is_volatile() && expr.any_column_refs();
+        !self.is_format_1 && (!is_condition || is_movable) && may_fail(expr, &self.types)
+    }
+
+    /// Has those of the chosen terms that can fail wait for some conditions, wherever they are moved.
+    fn put_after(&self, terms: &mut [Expr], first: &[Expr], is_chosen: impl Fn(&Expr) -> bool) {
+        let Some(first) = conjunction(first.iter().cloned()) else { return };
+        for term in terms.iter_mut().filter(|it| is_chosen(it) && self.may_fail_unasked(it, true)) {
+            // DataFusion would turn a CASE of booleans back into an AND.
+            let passes = case(vec![(first.clone(), cast(term.clone(), DataType::Int32))], lit(0));
+            *term = passes.eq(lit(1));
+        }
+    }
+
+    /// Keeps a condition above a join from sinking below those that name the outer row.
+    fn keep_with_correlation(&self, tree: &mut Tree, outer: &Ids) {
+        tree.inputs.iter_mut().for_each(|input| self.keep_with_correlation(input, outer));
+        if let (Op::Filter(terms), [input]) = (&mut tree.op, &tree.inputs[..])
+            && matches!(input.op, Op::Join { .. })
+        {
+            let is_correlated = |term: &Expr| uses_any(term, outer);
+            let is_plain =
+                |it: &&Expr| never_fails(it, &self.types) && !it.is_volatile() && !uses_now(it);
+            let first: Vec<_> =
+                terms.iter().filter(|it| is_correlated(it)).filter(is_plain).cloned().collect();
+            self.put_after(terms, &first, |term| !is_correlated(term));
+        }
     }
 
     fn values_of(&mut self, domain: &Domain) -> Result<(Tree, Bindings)> {

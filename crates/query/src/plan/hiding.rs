@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Sort, Window,
 };
 use tidemark_catalog::ColumnType;
-use tidemark_sql::{has_varying_list, opaque, with_varying_lists};
+use tidemark_sql::{has_varying_list, opaque, short_circuit, with_varying_lists};
 
 /// More rows than any query has, with room to add an offset.
 const ALL_ROWS: usize = 1 << 60;
@@ -63,6 +63,29 @@ pub(crate) fn hide_list_items(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     });
     Ok(hidden?.data)
+}
+
+/// Keeps each operand of an AND or OR from failing on the rows that another decides.
+pub(crate) fn short_circuits(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_chain =
+        |part: &Expr| Ok(matches!(part, Expr::BinaryExpr(it) if it.op.is_logic_operator()));
+    let guarded = plan.transform_up(|node| {
+        let has_chain = |expr: &Expr| expr.exists(is_chain).unwrap_or(true);
+        if node.inputs().is_empty() || !node.expressions().iter().any(has_chain) {
+            return Ok(Transformed::no(node));
+        }
+        let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
+        let condition = match &node {
+            LogicalPlan::Filter(filter) => Some(filter.predicate.clone()),
+            LogicalPlan::Join(join) => join.filter.clone(),
+            _ => None,
+        };
+        node.map_expressions(|expr| {
+            let (name, is_filter) = (names.save(&expr), Some(&expr) == condition.as_ref());
+            Ok(short_circuit(expr, &schema, is_filter)?.update_data(|expr| name.restore(expr)))
+        })
+    });
+    Ok(guarded?.data)
 }
 
 /// `is_sorted_later` says whether an operator above the plan may sort its rows.

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, lit};
 use futures::TryStreamExt;
 use tidemark_base::{Code, Result};
-use tidemark_sql::{error, too_many_rows};
+use tidemark_catalog::ColumnType;
+use tidemark_sql::{error, failing, too_many_rows};
 
 use super::shared::hold_repeated;
 use crate::run::Context;
@@ -45,6 +46,12 @@ async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<Logic
                 failed.push(subquery);
                 continue;
             }
+            Err(error)
+                if error.code.as_str().starts_with("22")
+                    && let Some(data_type) = type_of(&subquery) =>
+            {
+                failing(&error, data_type)
+            }
             value => lit(value?),
         };
         let replace = |expr| {
@@ -60,6 +67,10 @@ async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<Logic
         plan = replaced.map_err(error)?.data;
     }
     Ok(plan)
+}
+
+fn type_of(subquery: &Expr) -> Option<ColumnType> {
+    ColumnType::holding(&subquery.get_type(&DFSchema::empty()).ok()?)
 }
 
 fn query_of(expr: &Expr) -> Option<&LogicalPlan> {

@@ -1,5 +1,6 @@
 //! Whole queries: WITH, set operations, VALUES and LIMIT.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -19,8 +20,8 @@ use super::coerce::wrong_argument;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
 use super::scope::Scope;
-use super::ties::{break_ties, mentions};
-use super::{Binder, Output, Rows, Typed, excerpt, filter, projection, refuse};
+use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
+use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
 use crate::types::{Context, is_number};
 use crate::{error, identifier, ranking};
 
@@ -33,6 +34,8 @@ pub(super) struct NamedQuery {
     uses: std::cell::Cell<usize>,
     /// Whether its name is written more than once.
     is_shared: bool,
+    /// The plan that all its uses have, if the query must find that they are the same.
+    only_plan: OnceCell<LogicalPlan>,
 }
 
 impl Binder<'_> {
@@ -60,6 +63,7 @@ impl Binder<'_> {
                 syntax,
                 outer_depth,
                 uses: 0.into(),
+                only_plan: OnceCell::new(),
             }));
         }
         let rows = self.nested(|binder| binder.ordered_and_limited(query));
@@ -84,10 +88,25 @@ impl Binder<'_> {
             "random() in a WITH query that is used twice",
         )])?;
         if named.is_shared && !self.format_1 {
-            rows.plan = break_ties(rows.plan)?;
+            rows.plan = self.settled(break_ties(rows.plan)?, &named)?;
         }
         rows.rename(&named.syntax.alias)?;
         Ok(Some(rows))
+    }
+
+    /// One use of a WITH query, whose windows pick the same of their tied rows as in the others.
+    fn settled(&mut self, plan: LogicalPlan, named: &NamedQuery) -> Result<LogicalPlan> {
+        if !has_open_ties(&plan) {
+            return Ok(plan);
+        }
+        if self.for_view {
+            return keep_all_columns(plan);
+        }
+        let what = "a window over tied rows in a correlated WITH query that is used twice";
+        refuse(&[(!outer_references(&plan).is_empty(), what)])?;
+        let plan = named.only_plan.get_or_init(|| plan).clone();
+        let columns = plan.schema().columns().into_iter().map(|it| ("with", Expr::Column(it)));
+        self.project(plan, columns.collect())
     }
 
     fn ordered_and_limited(&mut self, query: &ast::Query) -> Result<Rows> {

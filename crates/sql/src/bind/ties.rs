@@ -1,17 +1,19 @@
 //! Makes a plan give the same rows whenever it runs.
 //!
 //! PostgreSQL computes a WITH query once. Here each use computes it, so wherever SQL leaves open
-//! which of some tied rows comes first, the rest of their columns decide.
+//! which of some tied rows comes first, the rest of their columns decide. That cannot be done where a
+//! longer order would change a window's frame: see [`has_open_ties`].
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::logical_expr::WindowFrameBound::CurrentRow;
 use datafusion::logical_expr::expr::WindowFunctionDefinition;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, Limit, LogicalPlan, Sort, SortExpr, Window, WindowFrame, WindowFrameUnits,
+    Distinct, Expr, Limit, LogicalPlan, Sort, SortExpr, Window, WindowFrame, WindowFrameUnits, when,
 };
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::Result;
@@ -84,6 +86,45 @@ fn of_node(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => other,
     })
+}
+
+/// Whether a window picks one of the tied rows in its frame. A query then runs the plan only once.
+pub(super) fn has_open_ties(plan: &LogicalPlan) -> bool {
+    let is_open = |node: &LogicalPlan| matches!(node, LogicalPlan::Window(it) if it.window_expr.iter().any(leaves_ties_open));
+    let mut is_found = false;
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        is_found |= is_open(node);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    is_found
+}
+
+/// A view orders tied rows by the columns that it keeps of them. So each such result is made to read
+/// all columns, and every use keeps the same.
+pub(super) fn keep_all_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let each = |node| {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        let is_any = |column: Expr| column.clone().is_null().or(column.is_not_null());
+        let Some(always) = conjunction(columns(&window.input).map(is_any)) else {
+            return Ok(Transformed::no(node));
+        };
+        let mut outputs: Vec<_> = columns(&node).collect();
+        let results = outputs.iter_mut().rev().zip(window.window_expr.iter().rev());
+        for (result, _) in results.filter(|(_, named)| leaves_ties_open(named)) {
+            let (table, name) = result.qualified_name();
+            *result = when(always.clone(), result.clone()).end()?.alias_qualified(table, name);
+        }
+        projection(node, outputs).map(Transformed::yes).map_err(external)
+    };
+    Ok(plan.transform_up_with_subqueries(each).map_err(error)?.data)
+}
+
+fn leaves_ties_open(named: &Expr) -> bool {
+    let Expr::Alias(alias) = named else { return false };
+    let Expr::WindowFunction(call) = &*alias.expr else { return false };
+    let name = call.fun.name();
+    (is_ordered(name) || matches!(name, "first_value" | "last_value" | "nth_value"))
+        && !sees_ties(named)
 }
 
 /// Whether a plan's rows come in one order: it is a series, or is sorted by all its columns.

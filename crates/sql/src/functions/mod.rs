@@ -28,7 +28,7 @@ mod totals;
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, new_empty_array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{
     ArrowNativeType, ArrowPrimitiveType, DataType, Field, FieldRef, Float64Type,
@@ -39,7 +39,7 @@ use datafusion::logical_expr::{
     TypeSignature, Volatility,
 };
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 pub use any_numeric::canonical as canonical_numerics;
@@ -172,6 +172,8 @@ pub(crate) enum Kernel {
         start: bool,
         end: bool,
     },
+    /// Raises the error with this code and message.
+    Fail,
 }
 
 impl Function {
@@ -268,6 +270,11 @@ impl Function {
             Kernel::SimilarEscape => patterns::with_escapes(args, patterns::similar_escape),
             Kernel::Concat(kind) => strings::concat(args, kind),
             Kernel::Trim { start, end } => strings::trim(args, start, end),
+            Kernel::Fail if args.rows == 0 => Ok(new_empty_array(&returns.arrow())),
+            Kernel::Fail => {
+                let [code, message] = [0, 1].map(|at| args.text(at, 0).unwrap_or_default());
+                Err(code.as_bytes().try_into().map_or(Code::INTERNAL, Code).error(message))
+            }
             Kernel::Chr => strings::chr(args),
             Kernel::Replace => strings::replace(args),
             Kernel::ShiftBits { left } => bits::shift(args, left, returns),

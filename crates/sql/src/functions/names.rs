@@ -23,6 +23,7 @@ impl Kernel {
             Kernel::Cast { .. } => "cast",
             Kernel::Canonical => "canonical",
             Kernel::OnlyRow => "only_row",
+            Kernel::Fail => "fail",
             Kernel::Opaque => "opaque",
             Kernel::Lower => "lower",
             Kernel::Upper => "upper",
