@@ -1,7 +1,7 @@
 //! What one attempt changes in one partition, and its form in the log.
 //!
 //! The changes are laid out as `outline | run | run | ...` and cut into chunks. An entry is
-//! `header | chunk`, sealed.
+//! `header | chunk`, sealed. The outline ends with a list of the transient runs, if there are any.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -75,7 +75,11 @@ impl Changes {
         let runs = || self.runs.iter().filter(|(_, run)| !run.is_empty());
         let run_bytes = runs().map(|(id, run)| (*id, run.encoded_bytes())).collect();
         let (dropped, internal) = (self.dropped.clone(), self.internal.clone());
-        let outline = codec::to_vec(&Outline { dropped, internal, run_bytes });
+        let mut outline = codec::to_vec(&Outline { dropped, internal, run_bytes });
+        let transient = Vec::from_iter(runs().filter(|it| it.1.is_transient).map(|(id, _)| *id));
+        if !transient.is_empty() {
+            outline = codec::append(outline, &transient);
+        }
         let outline_bytes = (outline.len() as u32).to_le_bytes();
         let mut parts = vec![&outline_bytes[..], &outline];
         parts.extend(runs().map(|(_, run)| &run.encoded()[..]));
@@ -96,8 +100,11 @@ impl Changes {
     pub(crate) fn from_chunks(chunks: &[Bytes]) -> Result<Self> {
         let mut rest = Concatenation::new(chunks.iter().map(|chunk| &chunk[..]).collect());
         let outline_bytes = rest.take(4)?.get_u32_le();
-        let outline: Outline = codec::from_slice(&rest.take(outline_bytes as usize)?)?;
-        let run = |(id, bytes)| Ok((id, Run::decode(rest.take(bytes)?)?));
+        let outline = rest.take(outline_bytes as usize)?;
+        let (outline, transient) = codec::split::<Outline>(&outline)?;
+        let transient: Vec<ArrangementId> =
+            if transient.is_empty() { Vec::new() } else { codec::from_slice(transient)? };
+        let run = |(id, bytes)| Ok((id, Run::decode(rest.take(bytes)?, transient.contains(&id))?));
         let runs = outline.run_bytes.into_iter().map(run).collect::<Result<_>>()?;
         Ok(Self { runs, dropped: outline.dropped, internal: outline.internal })
     }

@@ -105,9 +105,7 @@ pub fn save(image: &Image, files: &mut Files) -> Result<Saved> {
         let is_history = !lasting.contains(&Arc::as_ptr(layer));
         let extent = match layer.extent().filter(|extent| is_history || stays(extent)) {
             Some(extent) => extent,
-            None if is_history || layer.origin == Origin::Log => {
-                layer.write_to(files, &mut short_lived)?
-            }
+            None if is_history || layer.is_from_log() => layer.write_to(files, &mut short_lived)?,
             None => layer.write_to(files, &mut long_lived)?,
         };
         located.push((locate(extent), layer.origin));

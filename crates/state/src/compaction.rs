@@ -2,6 +2,8 @@
 //!
 //! - A *sieve* takes a stack's layers from the log, all but the newest, and keeps only the entries
 //!   that nothing newer shadows. Hot keys end here; what is left has gone cold.
+//! - Large *transient* layers are not sieved. They wait until all their values are deleted, and
+//!   then go, oldest first, without a value having been copied.
 //! - A *tier* merge takes the top merged layers once they outweigh the one below several times, so
 //!   a cold entry is rewritten about once each time its arrangement quadruples. These can be long,
 //!   so they share a quota of work for each call, the smallest first.
@@ -9,7 +11,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_base::{Budget, Result};
+use tidemark_base::{ArrangementId, Budget, Result};
 
 use crate::files::Files;
 use crate::layer::{Layer, Origin};
@@ -18,6 +20,11 @@ use crate::merge::Merge;
 
 /// A stack is sieved when it has this many layers from the log.
 pub const SIEVE_LAYERS: usize = if cfg!(test) { 3 } else { 8 };
+/// Transient layers wait if they are this large on average. Smaller ones cost less to merge than
+/// to read one by one.
+const MIN_TRANSIENT_BYTES: u64 = if cfg!(test) { 200 } else { 16 << 10 };
+/// Past this many, the older half is sieved after all, since every read looks at each.
+const MAX_TRANSIENT_LAYERS: usize = if cfg!(test) { 16 } else { 256 };
 /// A layer is merged when those above it have this many times its entries.
 const TIER_RATIO: u64 = 3;
 /// Layers that come to less than this together are always merged, so every sieve may rewrite this
@@ -46,12 +53,34 @@ impl Site<'_> {
         let (since, version) = self.ledger.lock().committed();
         for (&arrangement, stack) in &version.stacks {
             let merged = count_merged(stack);
-            if stack.len() - merged >= min_layers {
+            if should_wait(&stack[merged..]) {
+                self.drop_transients(arrangement)?;
+            } else if stack.len() - merged >= min_layers {
                 let mut merge = Merge::new(arrangement, since, stack, merged..stack.len() - 1)?;
                 self.advance(&mut merge, &mut { usize::MAX })?;
             }
         }
         Ok(())
+    }
+
+    /// Takes out a stack's oldest layers from the log, for as long as they hold no live value.
+    fn drop_transients(&mut self, arrangement: ArrangementId) -> Result<()> {
+        loop {
+            let (since, version) = self.ledger.lock().committed();
+            let stack = version.stack(arrangement);
+            let merged = count_merged(stack);
+            let waiting = stack.len() - merged;
+            if waiting <= SIEVE_LAYERS {
+                return Ok(());
+            }
+            let is_crowded = waiting > MAX_TRANSIENT_LAYERS;
+            let count = if is_crowded { waiting / 2 } else { SIEVE_LAYERS };
+            let mut merge = Merge::new(arrangement, since, stack, merged..merged + count)?;
+            if !is_crowded && !merge.pass_dead_values()? {
+                return Ok(());
+            }
+            self.advance(&mut merge, &mut { usize::MAX })?;
+        }
     }
 
     /// Works on a merge, and installs its result if that is the end of it.
@@ -95,6 +124,13 @@ impl Compaction {
 
 fn count_merged(stack: &[Arc<Layer>]) -> usize {
     stack.partition_point(|layer| layer.origin == Origin::Merge)
+}
+
+/// Whether these layers from the log should be left until their values are deleted.
+fn should_wait(layers: &[Arc<Layer>]) -> bool {
+    let bytes = || layers.iter().map(|layer| layer.bytes).sum::<u64>();
+    layers.iter().any(|layer| layer.origin == Origin::Transient)
+        && bytes() >= layers.len() as u64 * MIN_TRANSIENT_BYTES
 }
 
 /// Whether these layers should become one.

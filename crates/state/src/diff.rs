@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_base::{ArrangementId, Result};
 
 use crate::heads::Heads;
-use crate::layer::{Layer, Origin};
+use crate::layer::Layer;
 use crate::version::Version;
 
 /// Visits in order, from `start` on and while `visit` is true, at least the keys in which `version`
@@ -20,7 +20,7 @@ pub fn changed_keys(
     let has = |stack: &[Arc<Layer>], layer| stack.iter().any(|other| Arc::ptr_eq(other, layer));
     // An attempt puts one layer on top. Once that is merged, any layer but the shared ones may tell.
     let candidates = match new.last() {
-        Some(top) if top.origin == Origin::Log => vec![top],
+        Some(top) if top.is_from_log() => vec![top],
         _ => old.iter().chain(new).collect(),
     };
     let own = candidates.into_iter().filter(|layer| !(has(old, layer) && has(new, layer)));

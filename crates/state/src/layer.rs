@@ -22,6 +22,8 @@ pub enum Origin {
     Log,
     /// What was left of other layers.
     Merge,
+    /// One attempt's [transient](crate::RunBuilder::transient) changes.
+    Transient,
 }
 
 pub struct Layer {
@@ -75,6 +77,10 @@ impl Layer {
     fn charged(self) -> Arc<Self> {
         self.change_place(|_| ());
         Arc::new(self)
+    }
+
+    pub fn is_from_log(&self) -> bool {
+        self.origin != Origin::Merge
     }
 
     pub fn entries(&self) -> u64 {

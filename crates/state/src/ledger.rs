@@ -203,7 +203,8 @@ impl Ledger {
             |id: &_| changes.runs.get(id).is_some_and(|run| run.encoded_bytes() >= MIN_SHED_BYTES);
         version.internal = changes.internal.iter().copied().filter(is_large).collect();
         for (arrangement, run) in &changes.runs {
-            let layer = Layer::in_memory(run, Origin::Log, &self.budget);
+            let origin = if run.is_transient { Origin::Transient } else { Origin::Log };
+            let layer = Layer::in_memory(run, origin, &self.budget);
             self.layers.push(Arc::downgrade(&layer));
             version.push(*arrangement, layer);
         }

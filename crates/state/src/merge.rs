@@ -12,7 +12,7 @@ use tidemark_base::{ArrangementId, Attempt, Budget, Result};
 use crate::RunBuilder;
 use crate::files::Files;
 use crate::heads::Heads;
-use crate::layer::{Layer, Origin};
+use crate::layer::Layer;
 use crate::order::same;
 use crate::run::{BLOCK_BYTES, Cursor, Source};
 use crate::writer::RunWriter;
@@ -40,7 +40,7 @@ impl Merge {
         stack: &[Arc<Layer>],
         inputs: std::ops::Range<usize>,
     ) -> Result<Self> {
-        let shadows = stack[inputs.end..].iter().rev().filter(|layer| layer.origin == Origin::Log);
+        let shadows = stack[inputs.end..].iter().rev().filter(|layer| layer.is_from_log());
         Ok(Self {
             arrangement,
             since,
@@ -68,6 +68,21 @@ impl Merge {
             };
             *quota_bytes = quota_bytes.saturating_sub(work_bytes);
             self.output.write_if_due(files)?;
+        }
+        Ok(true)
+    }
+
+    /// Passes entries until one has a value that must be kept, and returns whether none had.
+    pub fn pass_dead_values(&mut self) -> Result<bool> {
+        while self.heads.key().is_some() {
+            let is_delete = self.heads.winner().is_delete()?;
+            if !(is_delete && self.drops_deletes || self.is_shadowed()?) {
+                if !is_delete {
+                    return Ok(false);
+                }
+                self.output.builder.try_push(self.heads.key().expect("there is an entry"), None)?;
+            }
+            self.heads.advance()?;
         }
         Ok(true)
     }

@@ -38,7 +38,7 @@ fn random_run(random: &mut Rng) -> Run {
     let start = random.choice([0, random.clone().u16(..KEYS)]).unwrap();
     let (stride, delete_share) =
         (random.choice([1, 1, 2, 37]).unwrap(), random.choice([0.0, 0.0, 0.2, 1.0]).unwrap());
-    let mut run = RunBuilder::new();
+    let mut run = if random.u8(..8) == 0 { RunBuilder::transient(0) } else { RunBuilder::new() };
     for number in (start..KEYS).step_by(stride).take(random.usize(..80)) {
         let value = match random.bool() {
             true => vec![random.u8(..); random.usize(..60)],
@@ -395,6 +395,36 @@ fn a_sliding_window_keeps_its_memory_disk_and_log_bounded() {
         assert!(!budget.is_exceeded(), "{} bytes", budget.used_bytes());
         assert!(stats.disk_bytes < 400_000 && stats.layers < 25, "{stats:?}");
         assert!(log.len() - store.durable_position().index() < 200);
+    }
+}
+
+/// Each attempt adds a value to each of four queues, and empties one of them every other time.
+#[test]
+fn transient_values_are_never_copied_and_their_layers_go() {
+    let (dir, budget) = (TempDir::new().unwrap(), Budget::new("tests", 1 << 30));
+    let (store, mut log) = (Store::open(dir.path(), budget.clone()).unwrap(), Vec::new());
+    let (mut model, mut addresses) = (MemoryState::default(), BTreeMap::new());
+    for attempt in 1..100u8 {
+        let mut run = RunBuilder::transient(0);
+        for queue in 0..4 {
+            if attempt % 8 == queue * 2 {
+                (attempt.saturating_sub(8)..attempt).for_each(|old| run.delete(&[queue, old]));
+            }
+            run.push(&[queue, attempt], Some(&[attempt; 150]));
+        }
+        let runs = [(ArrangementId(0), run.finish())].into();
+        let (changes, version) = (Changes { runs, ..Changes::default() }, Attempt(attempt.into()));
+        model.apply(&changes);
+        apply_all(&store, &mut log, &changes.entries(version, Attempt(version.0 - 1)));
+        store.maintain(Attempt(0)).unwrap();
+        let state = store.at(version).unwrap();
+        assert!(observe(&*state, 0) == observe(&model, 0));
+        let mut stays = |_, key: &[u8], value: &[u8]| {
+            assert_eq!(*addresses.entry(key.to_vec()).or_insert(value.as_ptr()), value.as_ptr());
+            Next::Continue
+        };
+        state.scan(ArrangementId(0), &[KeyRange::all()], &mut stays).unwrap();
+        assert!(store.stats().layers <= 13, "{:?}", store.stats());
     }
 }
 

@@ -23,6 +23,7 @@ pub struct RunBuilder {
     open: OpenBlock,
     key_packer: Packer,
     value_packer: Packer,
+    is_transient: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +43,14 @@ impl RunBuilder {
     /// With room for a run of about this size.
     pub fn with_capacity(bytes: usize) -> Self {
         Self { encoded: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    /// For values that will be deleted within a few hundred attempts, as a queue's are. They are
+    /// not compressed, and unless they are small no merge copies them while they wait.
+    pub fn transient(bytes: usize) -> Self {
+        let mut builder = Self { is_transient: true, ..Self::with_capacity(bytes) };
+        builder.value_packer.stop_compressing();
+        builder
     }
 
     /// For a run that may live long enough to go to disk, where a filter saves a read.
@@ -65,7 +74,8 @@ impl RunBuilder {
         let index = codec::seal([count, self.index.rows()].concat());
         self.encoded.extend_from_slice(&index);
         self.encoded.extend_from_slice(&(index.len() as u32).to_le_bytes());
-        Run { encoded: self.encoded.into(), index: Arc::new(self.index) }
+        let is_transient = self.is_transient;
+        Run { encoded: self.encoded.into(), index: Arc::new(self.index), is_transient }
     }
 
     /// Adds a put, or a delete for `None`.

@@ -3,6 +3,7 @@
 //! is too long for the index is read at once.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -82,17 +83,25 @@ impl<S: Source> Cursor<S> {
     /// The current key and its value, or `None` for a delete. The cursor is not at the end.
     #[inline]
     pub fn entry(&mut self) -> Result<(&[u8], Option<&[u8]>)> {
-        if self.keys.is_none() {
-            self.read_keys()?;
-        }
-        let Some(range) = self.keys.as_ref().and_then(KeyReader::value) else {
-            return Ok((self.key.get(), None));
-        };
+        let Some(range) = self.value_range()? else { return Ok((self.key.get(), None)) };
         if self.values.is_none() {
             self.read_values()?;
         }
         let value = self.values.as_ref().and_then(|values| values.get(range));
         Ok((self.key.get(), Some(value.ok_or_else(bad_block)?)))
+    }
+
+    /// Whether the current entry is a delete. It reads no value.
+    pub fn is_delete(&mut self) -> Result<bool> {
+        Ok(self.value_range()?.is_none())
+    }
+
+    #[inline(always)]
+    fn value_range(&mut self) -> Result<Option<Range<usize>>> {
+        if self.keys.is_none() {
+            self.read_keys()?;
+        }
+        Ok(self.keys.as_ref().and_then(KeyReader::value))
     }
 
     /// Moves to the next entry. The cursor is not at the end.

@@ -33,14 +33,16 @@ pub(crate) use section::Section;
 pub struct Run {
     encoded: Bytes,
     index: Arc<Index>,
+    /// See [`RunBuilder::transient`]. It is stored beside the run.
+    pub(crate) is_transient: bool,
 }
 
 impl Run {
     /// Reads the index of a run that has come under a checksum.
-    pub(crate) fn decode(encoded: Bytes) -> Result<Self> {
+    pub(crate) fn decode(encoded: Bytes, is_transient: bool) -> Result<Self> {
         let read = |offset, bytes| Ok(encoded.slice(offset as usize..offset as usize + bytes));
         let index = Arc::new(Index::read(Index::locate(encoded.len() as u64, read)?, read)?);
-        Ok(Self { encoded, index })
+        Ok(Self { encoded, index, is_transient })
     }
 
     /// The number of puts and deletes.

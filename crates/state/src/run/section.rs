@@ -15,7 +15,7 @@ const ACCELERATION: i32 = 4;
 /// even to find one entry.
 const MIN_RATIO: usize = 2;
 /// After a section where it does not, this many are stored without trying.
-const SKIPS_AFTER_FAILURE: u8 = 63;
+const SKIPS_AFTER_FAILURE: u32 = 63;
 /// Entries shorter than this have too little to give up.
 const MIN_ENTRY_BYTES: usize = 32;
 
@@ -56,10 +56,14 @@ impl Section {
 #[derive(Default)]
 pub struct Packer {
     scratch: Vec<u8>,
-    skips: u8,
+    skips: u32,
 }
 
 impl Packer {
+    pub fn stop_compressing(&mut self) {
+        self.skips = u32::MAX;
+    }
+
     /// Makes a section of `encoded[start..]`, in place.
     pub fn pack(&mut self, encoded: &mut Vec<u8>, start: usize, entries: usize) -> Section {
         let raw_bytes = encoded.len() - start;
