@@ -105,9 +105,11 @@ impl Mapper {
         meter: Option<&Meter>,
     ) -> Result<Batch> {
         let wanted: Vec<ExprId> = wanted.iter().map(|&column| self.columns[column]).collect();
-        let reads = self.program.reads(&wanted);
         input.raise(&self.reads, errors)?;
         let mut versions = input.rows_that_differ(&self.reads_whole(&wanted), &self.signs);
+        if versions.is_empty() {
+            return Ok(Batch::empty(&self.program.types_of(&wanted)));
+        }
         if !self.filter.is_empty() {
             let columns = input.columns(&self.program.reads(&self.filter), &versions)?;
             let frame = Frame::new(&self.program, &columns, versions.len()).metered(meter);
@@ -120,6 +122,7 @@ impl Mapper {
                 versions = passed.rows().iter().map(|&row| versions[row as usize]).collect();
             }
         }
+        let reads = self.program.reads(&wanted);
         input.drop_unchanged(&mut versions, &reads);
         let weights = versions.iter().copied().map(groups::weight).collect();
         Ok(self.project(&input.columns(&reads, &versions)?, weights, &wanted, errors, meter))

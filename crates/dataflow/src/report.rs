@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{Error, RelationId, Result, Timestamp};
+use tidemark_base::{Error, RelationId, Result, Set, Timestamp};
 use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 
 use crate::arrangement::Overlay;
@@ -18,9 +18,10 @@ type ViewErrors = Vec<(RelationId, Error)>;
 
 /// What each task did in one epoch and partition.
 pub(crate) struct Tally {
-    spent: Vec<Duration>,
+    /// In nanoseconds, which add and divide far quicker than durations.
+    spent: Vec<u64>,
     /// The same for each reader whose charges this partition was sent.
-    spent_by_readers: Vec<Vec<Duration>>,
+    spent_by_readers: Vec<Vec<u64>>,
     /// Of the tasks that end a view.
     pub row_deltas: Vec<i64>,
     /// Of the tasks that took changes from a view with a retention: that view, and the least time.
@@ -34,7 +35,7 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn new(tasks: usize) -> Self {
         Self {
-            spent: vec![Duration::ZERO; tasks],
+            spent: vec![0; tasks],
             row_deltas: vec![0; tasks],
             spent_by_readers: Vec::new(),
             oldest: BTreeMap::new(),
@@ -49,7 +50,7 @@ impl Tally {
 
     /// Takes in all of one reader's charges.
     pub fn charge_reader(&mut self, plan: &Plan, charges: Vec<Charge>) {
-        let mut spent = vec![Duration::ZERO; self.spent.len()];
+        let mut spent = vec![0; self.spent.len()];
         share_out(plan, charges, &mut spent);
         self.spent_by_readers.push(spent);
     }
@@ -90,13 +91,18 @@ impl Tally {
             }
         }
         // Several tasks may work on one vertex. A keyed table's state is its own.
-        let mut counted = BTreeSet::new();
+        let mut counted = Set::with_capacity_and_hasher(plan.tasks.len(), Default::default());
         let size = |task: &Task| match task.cohort.is_some() && counted.insert(task.state) {
             true => overlay.stored_bytes(task.state),
             false => 0,
         };
-        let sizes: Vec<_> = plan.tasks.iter().map(size).collect();
-        let (mut reports, mut view_errors) = (Vec::new(), Vec::new());
+        let mut sizes: Vec<_> = plan.tasks.iter().map(size).collect();
+        for by_task in self.spent_by_readers.iter_mut().chain([&mut self.spent, &mut sizes]) {
+            let shared = by_task.iter_mut().zip(&plan.sharers).filter(|(_, views)| **views > 1);
+            shared.for_each(|(amount, views)| *amount /= u64::from(*views));
+        }
+        let (mut reports, mut view_errors) = (Vec::with_capacity(plan.views.len()), Vec::new());
+        let has_errors = !(sites.is_empty() && self.faults.is_empty());
         for (&last, tasks) in &plan.views {
             let (&Work::View { id, ref name, .. }, Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
@@ -105,7 +111,8 @@ impl Tally {
             };
             let raised =
                 |task: &TaskId| sites.get(&(plan.tasks[*task].cohort, plan.tasks[*task].site));
-            let errors = || tasks.iter().filter_map(|task| self.faults.get(task).or(raised(task)));
+            let suspects = if has_errors { &tasks[..] } else { &[] };
+            let errors = || suspects.iter().filter_map(|it| self.faults.get(it).or(raised(it)));
             let suspension = errors().find(|error| error.code == SUSPENDED);
             let backlog = backlog_of(tasks, plan, ledger);
             let is_served = plan.relations.get(&id).is_some_and(|(served, _)| *served == last);
@@ -116,10 +123,9 @@ impl Tally {
                     suspension.cloned().or_else(behind).or_else(|| errors().next().cloned());
                 view_errors.extend(error.map(|error| (id, error)));
             }
-            let share = |spent: &Vec<Duration>| -> Duration {
-                tasks.iter().map(|&task| spent[task] / plan.sharers[task]).sum()
-            };
-            let by_readers: Vec<_> = self.spent_by_readers.iter().map(share).collect();
+            let share = |by_task: &Vec<u64>| tasks.iter().map(|&task| by_task[task]).sum::<u64>();
+            let time = |spent| Duration::from_nanos(share(spent));
+            let by_readers: Vec<_> = self.spent_by_readers.iter().map(time).collect();
             let is_own =
                 |task: &TaskId| plan.tasks[*task].cohort == Some(cohort) && tasks.contains(task);
             let oldest = self.oldest.iter().filter(|(task, _)| is_own(task));
@@ -127,10 +133,10 @@ impl Tally {
                 id,
                 cohort,
                 row_delta: self.row_deltas[last],
-                cpu: share(&self.spent),
+                cpu: time(&self.spent),
                 readers_cpu: by_readers.iter().sum(),
                 slowest_reader: by_readers.into_iter().max().unwrap_or_default(),
-                state_bytes: tasks.iter().map(|&it| sizes[it] / u64::from(plan.sharers[it])).sum(),
+                state_bytes: share(&sizes),
                 is_importing: importing.contains(&Some(cohort)),
                 oldest: oldest.map(|(_, oldest)| *oldest).collect(),
                 suspension: suspension.cloned(),
@@ -166,10 +172,11 @@ fn backlog_of(tasks: &[TaskId], plan: &Plan, ledger: &Ledger) -> Option<Backlog>
 }
 
 /// Lays each charge on the tasks that read its expression, or else on its own.
-fn share_out(plan: &Plan, charges: Vec<Charge>, spent: &mut [Duration]) {
+fn share_out(plan: &Plan, charges: Vec<Charge>, spent: &mut [u64]) {
     for charge in charges {
         let payers = charge.expr.and_then(|expr| plan.payers.get(&(charge.task, expr)));
         let payers = payers.map_or(std::slice::from_ref(&charge.task), Vec::as_slice);
-        payers.iter().for_each(|&payer| spent[payer] += charge.spent / payers.len() as u32);
+        let each = charge.spent.as_nanos() as u64 / payers.len().max(1) as u64;
+        payers.iter().for_each(|&payer| spent[payer] += each);
     }
 }

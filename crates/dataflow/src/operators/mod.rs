@@ -3,6 +3,7 @@
 mod frames;
 mod join;
 mod lookup;
+mod moments;
 mod now;
 mod origin;
 mod sorted;

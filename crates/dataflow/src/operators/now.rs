@@ -14,6 +14,7 @@ use tidemark_base::{Result, Timestamp};
 use tidemark_catalog::{ColumnType, UTC};
 use tidemark_state::KeyRange;
 
+use super::moments::Moments;
 use super::sorted::Sorted;
 use super::{Describe, passing, reweighted};
 use crate::{Batch, Context, Edits, Need, Operator, Rows, Scalar, Shape, codec};
@@ -38,14 +39,17 @@ pub struct NowFilter {
 struct Slider {
     spec: NowFilter,
     rows: Sorted,
+    bounds: Moments<Vec<Option<Vec<u8>>>>,
+    conditions: Moments<Vec<Scalar>>,
 }
 
 impl Describe for NowFilter {
     fn build(&self, inputs: &[Rows]) -> Result<Arc<dyn Operator>> {
         let by_time = (self.time, SortOptions { descending: false, nulls_first: false });
         let rows = Sorted::new(&inputs[0].types, &[], &[by_time], self.is_set);
-        let slider = Slider { spec: self.clone(), rows };
-        slider.compile(&self.conditions, Timestamp(0))?;
+        let (bounds, conditions) = Default::default();
+        let slider = Slider { spec: self.clone(), rows, bounds, conditions };
+        slider.conditions(Timestamp(0))?;
         Ok(Arc::new(slider))
     }
 }
@@ -64,7 +68,6 @@ impl Operator for Slider {
         let (changes, now) = (inputs.remove(0), context.now());
         let bounds = self.bounds(now)?;
         let horizon = bounds[self.spec.bounds.len()..].iter().min();
-        let conditions = self.compile(&self.spec.conditions, now)?;
         let mut output = Vec::new();
         if let Some(then) = context.previous_now().filter(|&then| then != now) {
             let (mut swept, meter) = (swept(&self.bounds(then)?, &bounds), context.meter);
@@ -76,9 +79,8 @@ impl Operator for Slider {
             (rows, *context.bookmark) =
                 self.rows.scan_some(&context.arrangement(0), &swept, meter)?;
             if !rows.is_empty() {
-                let earlier = self.compile(&self.spec.conditions, then)?;
-                let was = verdicts(context, &earlier, &rows.clone().negated());
-                let is = verdicts(context, &conditions, &rows);
+                let was = verdicts(context, &self.conditions(then)?, &rows.clone().negated());
+                let is = verdicts(context, &self.conditions(now)?, &rows);
                 output.push(Batch::concat(self.rows.types(), vec![was, is]).consolidated());
                 let mut forgotten = Edits::default();
                 let keys = self.rows.encode(&rows);
@@ -88,10 +90,10 @@ impl Operator for Slider {
                 context.arrangement(0).write(forgotten);
             }
         }
-        if context.bookmark.is_some() {
+        if context.bookmark.is_some() || changes.is_empty() {
             return Ok(Batch::concat(self.rows.types(), output));
         }
-        output.push(verdicts(context, &conditions, &changes));
+        output.push(verdicts(context, &self.conditions(now)?, &changes));
         // A comparison with NULL never changes either.
         let (keys, nulls) =
             (self.rows.encode(&changes), changes.columns[self.spec.time].logical_nulls());
@@ -113,15 +115,21 @@ impl Slider {
         exprs.iter().map(|expr| Scalar::at(expr, self.rows.types(), now)).collect()
     }
 
+    fn conditions(&self, now: Timestamp) -> Result<Arc<Vec<Scalar>>> {
+        self.conditions.at(now, || self.compile(&self.spec.conditions, now))
+    }
+
     /// Each bound and then each floor as a key, or `None` if it is NULL or fails.
-    fn bounds(&self, now: Timestamp) -> Result<Vec<Option<Vec<u8>>>> {
+    fn bounds(&self, now: Timestamp) -> Result<Arc<Vec<Option<Vec<u8>>>>> {
         let key = |bound: &Scalar| {
             let value = bound.evaluate(&[], 1).values;
             (value.logical_null_count() == 0)
                 .then(|| codec::encode_keys(&[value], 1).get(0).to_vec())
         };
-        let all = [&self.spec.bounds, self.spec.floors.as_deref().unwrap_or_default()].concat();
-        Ok(self.compile(&all, now)?.iter().map(key).collect())
+        self.bounds.at(now, || {
+            let all = [&self.spec.bounds, self.spec.floors.as_deref().unwrap_or_default()].concat();
+            Ok(self.compile(&all, now)?.iter().map(key).collect())
+        })
     }
 }
 
