@@ -119,6 +119,27 @@ impl ViewReport {
         self.slowest_reader + self.cpu
     }
 
+    /// Whether it has nothing but figures.
+    pub fn is_plain(&self) -> bool {
+        let Self { id, cohort, row_delta, cpu, readers_cpu, slowest_reader, state_bytes, .. } =
+            *self;
+        let rest = Self::default();
+        *self
+            == Self { id, cohort, row_delta, cpu, readers_cpu, slowest_reader, state_bytes, ..rest }
+    }
+
+    /// Takes in another partition's figures. It keeps the longer delay, and counts the other
+    /// owner's time with the readers', which no epoch is said to have waited for.
+    pub fn add(&mut self, other: &Self) {
+        let spent = self.cpu + self.readers_cpu + other.cpu + other.readers_cpu;
+        if other.delay() > self.delay() {
+            (self.cpu, self.slowest_reader) = (other.cpu, other.slowest_reader);
+        }
+        self.readers_cpu = spent - self.cpu;
+        self.row_delta += other.row_delta;
+        self.state_bytes += other.state_bytes;
+    }
+
     pub fn has_news(&self) -> bool {
         *self != Self { id: self.id, cohort: self.cohort, ..Self::default() }
     }

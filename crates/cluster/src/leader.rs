@@ -209,10 +209,10 @@ impl Cluster {
 /// The oldest epoch that must stay readable: the history, and whatever open reads hold.
 fn horizon(state: &MetaState, roster: &Roster) -> Option<Horizon> {
     let history = state.settings.get(Setting::EpochHistory);
-    let oldest = |period| state.epochs.current_within(period).epoch;
+    let oldest = |period| state.epochs.current_within(period);
     let epoch = roster.oldest_held(oldest(history))?.max(oldest(history.max(LONGEST_HOLD)));
-    let record = state.epochs.get(epoch)?;
-    let versions = record.staged.iter().map(|staged| staged.version).collect();
-    let pinned_at = state.filling_since().into_iter().fold(record.pinned_at, Ord::min);
+    let (pinned_at, staged) = state.epochs.staged_in(epoch)?;
+    let versions = staged.iter().map(|staged| staged.version).collect();
+    let pinned_at = state.filling_since().into_iter().fold(pinned_at, Ord::min);
     Some(Horizon { pinned_at, versions })
 }

@@ -297,7 +297,7 @@ impl Cluster {
                 let history = state.settings.get(Setting::EpochHistory);
                 Confirmed {
                     current: state.epochs.current().epoch,
-                    oldest_in_history: state.epochs.current_within(history).epoch,
+                    oldest_in_history: state.epochs.current_within(history),
                     settings: state.settings,
                 }
             })
@@ -308,7 +308,7 @@ impl Cluster {
         self.answer(|cluster, _, FetchRecord(epoch)| async move {
             let find = |state: &MetaState| {
                 let rows = state.stats.iter().map(|(id, stats)| (*id, stats.rows()));
-                Some((state.epochs.get(epoch)?.clone(), rows.collect()))
+                Some((state.epochs.get(epoch)?, rows.collect()))
             };
             cluster.find_as_leader(find).await
         });
@@ -330,11 +330,8 @@ impl Cluster {
         self.answer(|cluster, _, List { epochs, with_pins }| async move {
             cluster.host.read_index(GroupId::Meta).await?;
             cluster.read_as_leader(|state| {
-                let listed = state.epochs.listed().iter();
-                let within = listed.filter(|record| epochs.contains(&record.epoch));
                 let pins = if with_pins { state.topology.regions as usize } else { 0 };
-                let page = within.take(PINS_PER_PAGE / (pins + 256) + 1);
-                page.map(|it| if with_pins { it.clone() } else { Arc::new(it.outline()) }).collect()
+                state.epochs.list(&epochs, PINS_PER_PAGE / (pins + 256) + 1, with_pins)
             })
         });
     }

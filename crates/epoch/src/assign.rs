@@ -4,7 +4,7 @@
 //! stages without forwarding. But no election is waited for, and a node that has just failed an
 //! attempt is passed over, so that epochs go on between nodes that can still reach each other.
 //!
-//! In a small cluster each source is the reader of its own regions. In a large one the sources
+//! In a small or busy cluster each source is the reader of its own regions. Otherwise the sources
 //! form squads with one reader each, so that no node hears from more than about the square root of
 //! the nodes.
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, try_join_all};
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
@@ -22,6 +23,10 @@ use crate::{Job, Reading};
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// A node that fails its part is passed over for this long.
 pub const SUSPECT_FOR: Duration = Duration::from_secs(2);
+/// Up to this many nodes, a channel between every two costs less than a second hop.
+const FEW_NODES: usize = 6;
+/// More nodes than that form squads while each has fewer rows than this in an epoch.
+const FEW_ROWS: u64 = 10_000;
 
 /// Why an attempt did not commit.
 #[derive(Debug)]
@@ -53,8 +58,13 @@ pub struct Attempt<'a> {
     last: Arc<EpochRecord>,
     /// No epoch has run its plan yet, so a bug that a reader meets may be that cohort's.
     has_new_cohort: bool,
+    /// None if each source reads for itself.
+    squads: Option<u32>,
     job: Job,
 }
+
+/// The tasks that count, and those of them that the owners have not been told to collect.
+type Chosen = (Vec<TaskId>, Vec<(TaskId, NodeId)>);
 
 /// The readings that have reached every owner.
 #[derive(Default)]
@@ -74,6 +84,18 @@ struct Readings {
 struct Timing {
     longest: Duration,
     stints: Vec<Stint>,
+    /// Each step, with the node that took longest over it.
+    steps: Vec<(&'static str, NodeId, Duration)>,
+}
+
+impl Timing {
+    fn note(&mut self, step: &'static str, node: NodeId, took: Duration) {
+        match self.steps.iter_mut().find(|(name, ..)| *name == step) {
+            Some(longest) if longest.2 < took => *longest = (step, node, took),
+            Some(_) => {}
+            None => self.steps.push((step, node, took)),
+        }
+    }
 }
 
 enum Progress {
@@ -96,7 +118,7 @@ impl<'a> Attempt<'a> {
             let best = suspects.rank(&topology, &outlook, group).first().copied();
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
-        let owners = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
+        let owners: Vec<_> = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
         let setback = cluster.leader().trouble().map(|(error, _)| error);
         let begin = Command::Begin { now: cluster.wall_clock().map_err(deposed)?, setback };
         let Reply::Begun(open) = cluster.command_as_leader(&begin).await? else {
@@ -105,7 +127,7 @@ impl<'a> Attempt<'a> {
         let seen = cluster.read_as_leader(|state| {
             let last = state.epochs.get(tidemark_base::Epoch(open.epoch.0 - 1))?;
             let (old, new) = (state.catalog_at(last.catalog)?, state.catalog_at(open.catalog)?);
-            Some((last.clone(), new.cohorts.keys().any(|id| !old.cohorts.contains_key(id))))
+            Some((last, new.cohorts.keys().any(|id| !old.cohorts.contains_key(id))))
         });
         let (last, has_new_cohort) = seen.ok().flatten().ok_or_else(|| deposed(()))?;
         if last.staged.len() != topology.partitions as usize {
@@ -113,8 +135,12 @@ impl<'a> Attempt<'a> {
         }
         let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
-        let job = Job { open, previous, queues: last.queues.clone(), owners };
-        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, job })
+        let (nodes, is_large) = (topology.nodes.len(), cluster.squads().is_some());
+        let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
+        let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
+        let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
+        let job = Job { open, previous, queues: last.queues.clone(), owners, forwards };
+        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -127,14 +153,27 @@ impl<'a> Attempt<'a> {
         suspects: &mut Suspects,
         last_commit: Instant,
     ) -> Result<(Summary, Vec<Stint>), Setback> {
-        let started = Instant::now();
-        let Readings { tasks, all, lagging, timing: reading, failed, .. } = tokio::select! {
-            biased;
-            readings = self.read(suspects) => readings?,
-            setback = self.until_down(self.owner_nodes()) => return Err(setback),
+        let (started, me) = (Instant::now(), self.cluster.id());
+        let (choose, chosen) = oneshot::channel();
+        let reading = async {
+            let readings = tokio::select! {
+                biased;
+                readings = self.read(suspects, choose) => readings?,
+                setback = self.until_down(self.owner_nodes()) => return Err(setback),
+            };
+            Ok((readings, started.elapsed()))
         };
-        let read = started.elapsed();
-        let (owners, owning) = self.own(tasks).await?;
+        let owning = async {
+            match self.own(chosen.await.map_err(deposed)?).await {
+                Err(setback) if setback.failure.unreachable == setback.node => Err(setback),
+                // An owner fails when a reader does, and the reader knows better why.
+                outcome => Ok(outcome),
+            }
+        };
+        let ((readings, read), owned) = try_join(reading, owning).await?;
+        let Readings { all, lagging, timing: reading, failed, .. } = readings;
+        let (owners, owning) = owned?;
+        tracing::trace!(reading = ?reading.steps, owning = ?owning.steps);
         let staged = started.elapsed();
         let Reading { mut pins, settled, intake, fed, has_backlog, due } = all;
         pins.sort();
@@ -155,26 +194,39 @@ impl<'a> Attempt<'a> {
             elapsed: last_commit.elapsed(),
         };
         self.cluster.command_as_leader(&Command::Commit(commit)).await?;
-        tracing::debug!(%epoch, rows, ?read, ?staged, total = ?started.elapsed(), "committed");
+        let (begun, total) = (started - self.began, started.elapsed());
+        tracing::debug!(%epoch, rows, ?begun, ?read, ?staged, ?total, "committed");
         let took =
             self.began.elapsed().saturating_sub(reading.longest).saturating_sub(owning.longest);
-        let own = Stint { role: Role::Coordinator, node: self.cluster.id(), took };
+        let own = Stint { role: Role::Coordinator, node: me, took };
         // A reader that failed has delayed the attempt by no fault of the coordinator's.
         let own = Vec::from_iter(failed.is_empty().then_some(own));
         let stints = [own, reading.stints, owning.stints].concat();
         Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0 }, stints))
     }
 
-    /// Gives each region to one reader, and to another whenever that one fails.
-    async fn read(&self, suspects: &mut Suspects) -> Result<Readings, Setback> {
+    /// Gives each region to one reader, and to another whenever that one fails. Tells `choose` of
+    /// the tasks that count as soon as that is certain.
+    async fn read(
+        &self,
+        suspects: &mut Suspects,
+        choose: oneshot::Sender<Chosen>,
+    ) -> Result<Readings, Setback> {
         let (mut readings, mut task_ids) = (Readings::default(), (0..).map(TaskId));
         let mut assign = |regions, readings: &mut Readings, suspects: &Suspects| {
             let shares = self.share_out(regions, readings, suspects)?;
-            let tasks = task_ids.by_ref().take(shares.len()).zip(shares).collect();
-            Ok::<_, Error>(self.start_tasks(tasks))
+            let tasks: Vec<_> = task_ids.by_ref().take(shares.len()).zip(shares).collect();
+            let readers: Vec<_> = tasks.iter().map(|(task, (node, _))| (*task, *node)).collect();
+            Ok::<_, Error>((self.start_reads(tasks), readers))
         };
-        let regions = self.topology.region_ids().collect();
-        let mut running = FuturesUnordered::from_iter(assign(regions, &mut readings, suspects)?);
+        let (reads, readers) =
+            assign(self.topology.region_ids().collect(), &mut readings, suspects)?;
+        let (mut running, mut choose) = (FuturesUnordered::from_iter(reads), Some(choose));
+        // A reader that is an owner too is never replaced.
+        match choose.take_if(|_| readers.iter().all(|(_, node)| self.job.owners.contains(node))) {
+            Some(choose) => _ = choose.send((readers.iter().map(|it| it.0).collect(), readers)),
+            None => running.extend(self.start_collects(readers)),
+        }
         while let Some(progress) = running.next().await {
             let (task, node, regions, reply) = match progress {
                 Progress::Collecting(Ok(())) => continue,
@@ -191,10 +243,12 @@ impl<'a> Attempt<'a> {
                     readings.failed.push(reader);
                     readings.cause =
                         Some(setback.failure.error).filter(|error| error.code == Code::INTERNAL);
-                    running.extend(assign(regions, &mut readings, suspects)?);
+                    let (reads, readers) = assign(regions, &mut readings, suspects)?;
+                    running.extend(self.start_collects(readers).into_iter().chain(reads));
                 }
             }
         }
+        choose.map(|choose| choose.send((readings.tasks.clone(), Vec::new())));
         Ok(readings)
     }
 
@@ -217,7 +271,7 @@ impl<'a> Attempt<'a> {
             }
         }
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
-        let squads = Squads { count: self.cluster.squads(), topology, outlook, suspects, busy };
+        let squads = Squads { count: self.squads, topology, outlook, suspects, busy };
         Ok(squads.share_out(sources))
     }
 
@@ -230,9 +284,14 @@ impl<'a> Attempt<'a> {
         reply: ReadReply,
         readings: &mut Readings,
     ) -> Result<(), Error> {
-        let role = self.cluster.squads().map(|count| Role::Reader(squad_of(node, count)));
-        readings.timing.stints.extend(role.map(|role| Stint { role, node, took: reply.worked }));
-        readings.timing.longest = readings.timing.longest.max(reply.took);
+        let (ReadReply { gathering, combining, sending, .. }, timing) =
+            (&reply, &mut readings.timing);
+        let role = self.squads.map(|count| Role::Reader(squad_of(node, count)));
+        timing.stints.extend(role.map(|role| Stint { role, node, took: *combining }));
+        timing.longest = timing.longest.max(*gathering + *combining + *sending);
+        timing.note("read", reply.last_source, *gathering);
+        timing.note("combine", node, *combining);
+        timing.note("send", node, *sending);
         let pinned: BTreeSet<_> = reply.reading.pins.iter().map(|pin| pin.region).collect();
         for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
             self.leave_out(region, readings, reply.cause.clone())?;
@@ -259,41 +318,55 @@ impl<'a> Attempt<'a> {
         Ok(())
     }
 
-    fn start_tasks(
+    fn start_collects(&self, readers: Vec<(TaskId, NodeId)>) -> Vec<BoxFuture<'_, Progress>> {
+        let owners = if readers.is_empty() { Vec::new() } else { self.owner_nodes() };
+        let collect = |owner| {
+            let collect = Collect { attempt: self.job.attempt(), tasks: readers.clone() };
+            self.call(owner, collect).map(Progress::Collecting).boxed()
+        };
+        owners.into_iter().map(collect).collect()
+    }
+
+    fn start_reads(
         &self,
         tasks: Vec<(TaskId, (NodeId, Vec<Source>))>,
     ) -> Vec<BoxFuture<'_, Progress>> {
-        let readers: Vec<_> = tasks.iter().map(|(task, (node, _))| (*task, *node)).collect();
-        let owners = if tasks.is_empty() { Vec::new() } else { self.owner_nodes() };
-        let collects = owners.into_iter().map(|owner| {
-            let collect = Collect { attempt: self.job.attempt(), tasks: readers.clone() };
-            self.call(owner, collect).map(Progress::Collecting).boxed()
-        });
-        let reads = tasks.into_iter().map(|(task, (node, sources))| {
+        let read = |(task, (node, sources)): (_, (_, Vec<Source>))| {
             let regions = sources.iter().map(|source| source.region).collect();
             let reply = self.delegate(node, Read { job: self.job.clone(), task, sources });
             reply.map(move |reply| Progress::Read(task, node, regions, reply.into())).boxed()
-        });
-        collects.chain(reads).collect()
+        };
+        tasks.into_iter().map(read).collect()
     }
 
-    async fn own(&self, tasks: Vec<TaskId>) -> Result<(Vec<OwnerReport>, Timing), Setback> {
+    async fn own(&self, chosen: Chosen) -> Result<(Vec<OwnerReport>, Timing), Setback> {
         let of_node = |node| {
             let is_mine = |id: &PartitionId| self.job.owners[id.index()] == node;
             let mine: Vec<_> = self.topology.partition_ids().filter(is_mine).collect();
             let bases = mine.iter().map(|id| (*id, self.last.staged[id.index()])).collect();
-            let own = Own { job: self.job.clone(), tasks: tasks.clone(), bases };
+            let (tasks, uncollected) = chosen.clone();
+            let own = Own { job: self.job.clone(), tasks, uncollected, bases };
             self.delegate(node, own).map_ok(move |reply| (node, mine, reply))
         };
+        let replies = try_join_all(self.owner_nodes().into_iter().map(of_node)).await?;
         let (mut all, mut timing) = (BTreeMap::new(), Timing::default());
-        for (node, mine, OwnReply { reports, took, worked }) in
-            try_join_all(self.owner_nodes().into_iter().map(of_node)).await?
-        {
-            timing.longest = timing.longest.max(took);
-            timing.stints.push(Stint { role: Role::Owner(mine[0]), node, took: worked });
+        // The owner that waited least was the last, and so waited only for the exchange itself.
+        let least_wait = replies.iter().map(|(node, _, reply)| (reply.waiting, *node)).min();
+        for (node, mine, OwnReply { reports, computing, waiting, staging }) in replies {
+            timing.longest = timing.longest.max(computing + waiting + staging);
+            timing.stints.push(Stint {
+                role: Role::Owner(mine[0]),
+                node,
+                took: computing + staging,
+            });
+            timing.note("compute", node, computing);
+            timing.note("stage", node, staging);
             all.extend(mine.into_iter().zip(reports));
         }
-        Ok((all.into_values().collect(), timing))
+        least_wait.inspect(|&(waiting, node)| timing.note("exchange", node, waiting));
+        let mut reports: Vec<_> = all.into_values().collect();
+        OwnerReport::fold_views(&mut reports, self.job.open.slice);
+        Ok((reports, timing))
     }
 
     async fn delegate<T, R>(&self, node: NodeId, request: R) -> Result<T, Setback>

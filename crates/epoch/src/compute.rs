@@ -21,6 +21,8 @@ pub struct Job {
     pub queues: BTreeSet<ArrangementId>,
     /// By partition.
     pub owners: Vec<NodeId>,
+    /// Whether small parcels between the owners go through one of them.
+    pub forwards: bool,
 }
 
 impl Job {
@@ -93,7 +95,7 @@ pub trait Compute: Send + Sync + 'static {
 
 /// One partition's work in one attempt. Its methods may block.
 pub trait Fragment: Send + 'static {
-    /// The same for every partition of a job.
+    /// At least one, and the same for every partition of a job.
     fn stages(&self) -> usize;
 
     /// Stage 0 gets the readers' parcels, and each later one those that the stage before returned.

@@ -11,7 +11,6 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join};
 use futures::stream::FuturesUnordered;
 use tidemark_base::{Code, Error, GroupId, NodeId, Parcel, Position, RegionId, Result};
-use tidemark_exchange::Pool;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Job;
@@ -85,6 +84,7 @@ impl Gathering {
                 reply.reading.pins.iter().for_each(|pin| drop(self.wanted.remove(&pin.region)));
                 self.reply.reading.merge(reply.reading);
                 self.reply.lagging += reply.lagging;
+                self.reply.last_source = node;
                 self.parcels.extend(parcels);
             }
             Err(error) if error.code == Code::INTERNAL => self.reply.cause = Some(error),
@@ -159,9 +159,8 @@ impl Participant {
     pub(crate) async fn supply(&self, reader: NodeId, fetch: Fetch) -> Result<ReadReply> {
         let Fetch { job, task, round, starts } = fetch;
         let (reply, parcels) = self.read_here(&job, starts).await?;
-        let id = Edge::Source(task, round).id(job.attempt());
-        let output = self.exchange.output(Pool::Epoch, id, reader);
-        transfer::send_to(output, reader, parcels, Default::default()).await?;
+        let edge = (job.attempt(), Edge::Source(task, round));
+        transfer::send_to(&self.exchange, edge, reader, parcels, Default::default()).await?;
         Ok(reply)
     }
 

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Owners hold each reader's parcels apart, and use only those of the tasks that `Own` names. A
-//! reader that fails therefore costs a second reading of its regions, not the attempt. Any other
+//! reader that fails therefore costs a second reading of its regions, not the attempt, unless it is
+//! an owner too. If all readers are, `Own` goes out with `Read`, in place of `Collect`. Any other
 //! failure is followed by a new attempt, whose `Begin` aborts the old one. Timeouts only decide
 //! when to try again: what commits is decided by the meta group alone.
 //!
@@ -24,6 +25,7 @@ mod pacing;
 mod participant;
 mod protocol;
 mod reader;
+mod shuffle;
 mod stragglers;
 mod transfer;
 

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
-use tidemark_base::{Code, Error, GroupId, Parcel, PartitionId, Pin, Result, codec};
+use futures::channel::mpsc;
+use futures::future::{join, try_join, try_join_all};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use tidemark_base::{Code, Error, GroupId, Parcel, PartitionId, Result};
 use tidemark_meta::{OwnerReport, Staged, digest};
 use tokio::time::Instant;
 
 use crate::participant::Participant;
 use crate::protocol::{Failure, Own, OwnReply, PING_EVERY, Ping, while_reachable};
-use crate::transfer::{self, Edge, Received};
+use crate::shuffle::{Background, Shuffle};
+use crate::transfer::Received;
 use crate::{Finished, Fragment, Job, compute_off_thread};
 
 /// A replica that does not reach its base this soon leaves the partition to another.
@@ -21,21 +24,33 @@ const LEADERLESS_FOR: Duration = Duration::from_secs(2);
 type Fragments = Vec<(PartitionId, Box<dyn Fragment>)>;
 
 impl Participant {
-    pub(crate) async fn own(&self, Own { job, tasks, bases }: Own) -> Result<OwnReply, Failure> {
-        let started = Instant::now();
-        let received = self.collected(job.attempt(), &tasks).await?;
-        let pins = received.trailers.iter().map(|trailer| codec::from_slice::<Vec<Pin>>(trailer));
-        let consumed = digest(pins.collect::<Result<Vec<_>>>()?.concat());
+    pub(crate) async fn own(&self, own: Own) -> Result<OwnReply, Failure> {
+        let Own { job, tasks, uncollected, bases } = own;
+        self.collect(job.attempt(), uncollected);
         let begin = bases.into_iter().map(|(partition, base)| self.begin(&job, partition, base));
-        let stages = self.run_stages(&job, try_join_all(begin).await?, received);
-        let (fragments, waited) =
-            while_reachable(self.cluster.net(), &job.owner_nodes(), None, stages).await?;
-        let computed = started.elapsed();
-        let stage = |(partition, fragment)| self.stage(partition, fragment, consumed);
-        let reports = try_join_all(fragments.into_iter().map(stage)).await?;
-        let took = started.elapsed();
-        tracing::debug!(attempt = %job.attempt(), ?waited, ?computed, total = ?took, "staged");
-        Ok(OwnReply { reports, took, worked: took - waited })
+        let begin = try_join_all(begin.collect::<Vec<_>>());
+        let collect = self.collected(job.attempt(), &tasks).map(|it| (it, Instant::now()));
+        let ((collected, started), fragments) = join(collect, begin).await;
+        let ((received, pins), fragments, owners) = (collected?, fragments?, job.owner_nodes());
+        let (background, sends) = mpsc::unbounded();
+        // It ends only after the last exchange has, so it also watches over those.
+        let sends = sends.map(Ok).try_for_each_concurrent(None, |send| send);
+        let sends = while_reachable(self.cluster.net(), &owners, None, sends);
+        let work = async {
+            let (fragments, mut received, waiting) =
+                self.run_stages(&job, fragments, received, background).await?;
+            let (inputs, consumed) = (inputs_of(&fragments, &mut received)?, digest(pins));
+            let stage = |(fragment, inputs)| self.stage(fragment, inputs, consumed);
+            let staged = fragments.into_iter().zip(inputs).map(stage).collect::<Vec<_>>();
+            Ok((try_join_all(staged).await?, waiting))
+        };
+        let ((staged, waiting), ()) = try_join(work, sends).await?;
+        let (mut reports, finished): (Vec<_>, Vec<_>) = staged.into_iter().unzip();
+        OwnerReport::fold_views(&mut reports, job.open.slice);
+        let computed = finished.into_iter().max().unwrap_or(started) - started;
+        let total = started.elapsed();
+        tracing::debug!(attempt = %job.attempt(), waited = ?waiting, ?computed, ?total, "staged");
+        Ok(OwnReply { reports, computing: computed - waiting, waiting, staging: total - computed })
     }
 
     async fn begin(
@@ -48,43 +63,42 @@ impl Participant {
         Ok((partition, self.compute.begin(job, partition, base).await?))
     }
 
-    /// Also returns how long it waited for the other owners.
-    async fn run_stages(
-        &self,
-        job: &Job,
+    /// Runs all stages but the last, and returns its input and how long it waited for other owners.
+    async fn run_stages<'a>(
+        &'a self,
+        job: &'a Job,
         mut fragments: Fragments,
         mut received: Received,
-    ) -> Result<(Fragments, Duration)> {
-        let stages = fragments.first().map_or(0, |(_, fragment)| fragment.stages());
-        // An input that is open early has already pulled, which saves each stage a round trip.
-        let owners = job.owner_nodes();
-        let open = |stage| Edge::Stage(stage).input(&self.exchange, job.attempt(), &owners);
-        let mut inputs = (0..stages.saturating_sub(1)).map(open).collect::<Vec<_>>().into_iter();
-        let mut waited = Duration::ZERO;
-        for stage in 0..stages {
+        background: Background<'a>,
+    ) -> Result<(Fragments, Received, Duration)> {
+        let stages = fragments.first().map_or(1, |(_, fragment)| fragment.stages());
+        let open = |stage| {
+            Shuffle::open(&self.exchange, (job, self.cluster.id()), stage, background.clone())
+        };
+        let (shuffles, mut waited) = (Vec::from_iter((0..stages - 1).map(open)), Duration::ZERO);
+        for (stage, shuffle) in shuffles.into_iter().enumerate() {
             let running = run_stage(stage, fragments, received);
-            let Some(input) = inputs.next() else { return Ok((running.await?.0, waited)) };
-            let sending = async {
-                let (fragments, parcels) = running.await?;
-                let ran_at = Instant::now();
-                transfer::send(&self.exchange, job, Edge::Stage(stage), parcels, Bytes::new())
-                    .await?;
-                Ok((fragments, ran_at))
-            };
+            let running = running.map_ok(|(ran, parcels)| ((ran, Instant::now()), parcels));
             let ran_at;
-            ((fragments, ran_at), received) = try_join(sending, Received::from(input)).await?;
+            ((fragments, ran_at), received) = shuffle.run(running).await?;
             waited += ran_at.elapsed();
         }
-        Ok((fragments, waited))
+        Ok((fragments, received, waited))
     }
 
+    /// Runs a partition's last stage, and saves its changes. Also returns when it began to save.
     async fn stage(
         &self,
-        partition: PartitionId,
-        fragment: Box<dyn Fragment>,
+        (partition, mut fragment): (PartitionId, Box<dyn Fragment>),
+        inputs: Vec<Bytes>,
         consumed: u64,
-    ) -> Result<OwnerReport, Failure> {
-        let Finished { entries, report } = compute_off_thread(|| fragment.finish()).await?;
+    ) -> Result<(OwnerReport, Instant), Failure> {
+        let finish = move || {
+            fragment.run_stage(fragment.stages() - 1, inputs)?;
+            fragment.finish()
+        };
+        let Finished { entries, report } = compute_off_thread(finish).await?;
+        let finished = Instant::now();
         let mut staged_at = None;
         if !entries.is_empty() {
             let group = GroupId::State(partition);
@@ -98,7 +112,7 @@ impl Participant {
             self.compute.check_staged(&applied.reply)?;
             staged_at = Some(applied.position);
         }
-        Ok(OwnerReport { consumed, staged_at, ..report })
+        Ok((OwnerReport { consumed, staged_at, ..report }, finished))
     }
 
     async fn until_cut_off(&self, group: GroupId) -> Failure {
@@ -121,17 +135,24 @@ async fn run_stage(
     fragments: Fragments,
     mut received: Received,
 ) -> Result<(Fragments, Vec<Parcel>)> {
-    let run = |(partition, mut fragment): (PartitionId, Box<dyn Fragment>)| {
-        let inputs = received.parcels.remove(&partition).unwrap_or_default();
+    let inputs = inputs_of(&fragments, &mut received)?;
+    let run = |((partition, mut fragment), inputs): ((_, Box<dyn Fragment>), _)| {
         compute_off_thread(move || {
             let parcels = fragment.run_stage(stage, inputs)?;
             Ok(((partition, fragment), parcels))
         })
     };
-    let runs: Vec<_> = fragments.into_iter().map(run).collect();
-    if !received.parcels.is_empty() {
-        return Err(Error::internal("a parcel came to a node that does not own its partition"));
-    }
+    let runs: Vec<_> = fragments.into_iter().zip(inputs).map(run).collect();
     let (fragments, parcels): (_, Vec<_>) = try_join_all(runs).await?.into_iter().unzip();
     Ok((fragments, parcels.into_iter().flatten().collect()))
+}
+
+/// One list for each fragment.
+fn inputs_of(fragments: &Fragments, received: &mut Received) -> Result<Vec<Vec<Bytes>>> {
+    let take = |(partition, _): &_| received.parcels.remove(partition).unwrap_or_default();
+    let inputs = fragments.iter().map(take).collect();
+    match received.parcels.is_empty() {
+        true => Ok(inputs),
+        false => Err(Error::internal("a parcel came to a node that does not own its partition")),
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
-use tidemark_base::{Attempt, Code, Result};
+use tidemark_base::{Attempt, Code, NodeId, Pin, Result, codec};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 use tokio::sync::watch;
@@ -28,7 +28,8 @@ pub struct Participant {
     pub(crate) compute: Arc<dyn Compute>,
     /// Each piece of work under way subscribes to it.
     newest: watch::Sender<Attempt>,
-    collectors: Mutex<BTreeMap<(Attempt, TaskId), Collector>>,
+    /// A collector that is being waited for has been taken out of its entry.
+    collectors: Mutex<BTreeMap<(Attempt, TaskId), Option<Collector>>>,
 }
 
 impl Participant {
@@ -41,7 +42,10 @@ impl Participant {
         let (newest, collectors) = Default::default();
         let participant = Arc::new(Self { cluster, exchange, compute, newest, collectors });
         net.serve(|_, _: Ping| ready(Ok(())));
-        net.serve_with(&participant, |this, _, collect| ready(this.collect(collect)));
+        net.serve_with(&participant, |this, _, Collect { attempt, tasks }| {
+            this.collect(attempt, tasks);
+            ready(Ok(()))
+        });
         net.serve_with(&participant, |this, _, IsCollecting(attempt, task)| {
             ready(Ok(this.collectors.lock().contains_key(&(attempt, task))))
         });
@@ -97,31 +101,42 @@ impl Participant {
         }
     }
 
-    fn collect(&self, Collect { attempt, tasks }: Collect) -> Result<()> {
+    pub(crate) fn collect(&self, attempt: Attempt, tasks: Vec<(TaskId, NodeId)>) {
         self.hear_of(attempt);
         for (task, reader) in tasks {
             let input = Edge::Task(task).input(&self.exchange, attempt, &[reader]);
             let mut collector = JoinSet::new();
             collector.spawn(Received::from(input));
-            self.collectors.lock().insert((attempt, task), collector);
+            self.collectors.lock().insert((attempt, task), Some(collector));
         }
-        Ok(())
     }
 
-    /// The parcels of these tasks. Those of the attempt's other tasks are dropped.
-    pub(crate) async fn collected(&self, attempt: Attempt, tasks: &[TaskId]) -> Result<Received> {
+    /// The parcels of these tasks, and their pins. Those of the attempt's other tasks are dropped.
+    pub(crate) async fn collected(
+        &self,
+        attempt: Attempt,
+        tasks: &[TaskId],
+    ) -> Result<(Received, Vec<Pin>)> {
         let chosen: Vec<_> = {
             let mut collectors = self.collectors.lock();
-            let chosen = tasks.iter().map(|task| collectors.remove(&(attempt, *task))).collect();
-            collectors.retain(|(other, _), _| *other != attempt);
-            chosen
+            collectors.retain(|(other, task), _| *other != attempt || tasks.contains(task));
+            tasks.iter().map(|task| collectors.get_mut(&(attempt, *task))?.take()).collect()
         };
         let lost = || Code::RETRY.error("an owner has lost a reader's parcels");
-        let mut all = Received::default();
-        for collector in chosen {
-            let joined = collector.ok_or_else(lost)?.join_next().await;
-            all.merge(joined.and_then(Result::ok).ok_or_else(lost)??);
-        }
-        Ok(all)
+        let (mut all, mut pins) = (Received::default(), Vec::new());
+        let joining = async {
+            for collector in chosen {
+                let joined = collector.ok_or_else(lost)?.join_next().await;
+                let received = joined.and_then(Result::ok).ok_or_else(lost)??;
+                for trailer in received.trailers.values() {
+                    pins.extend(codec::from_slice::<Vec<Pin>>(trailer)?);
+                }
+                all.merge(received);
+            }
+            Ok(())
+        };
+        let joined = joining.await;
+        self.collectors.lock().retain(|(other, _), _| *other != attempt);
+        joined.map(|()| (all, pins))
     }
 }

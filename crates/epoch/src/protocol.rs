@@ -62,9 +62,11 @@ pub struct ReadReply {
     pub lagging: u32,
     /// A bug that a source met.
     pub cause: Option<Error>,
-    pub took: Duration,
-    /// The part of that for which it combined rows.
-    pub worked: Duration,
+    /// The source that the reader waited for longest.
+    pub last_source: NodeId,
+    pub gathering: Duration,
+    pub combining: Duration,
+    pub sending: Duration,
 }
 
 /// Tells an owner to compute and stage its partitions from exactly these tasks' parcels.
@@ -72,6 +74,8 @@ pub struct ReadReply {
 pub struct Own {
     pub job: Job,
     pub tasks: Vec<TaskId>,
+    /// Those of them that no [`Collect`] has named.
+    pub uncollected: Vec<(TaskId, NodeId)>,
     pub bases: Vec<(PartitionId, Staged)>,
 }
 
@@ -79,9 +83,10 @@ pub struct Own {
 pub struct OwnReply {
     /// One for each base, in order.
     pub reports: Vec<OwnerReport>,
-    pub took: Duration,
-    /// The part of that for which it did not wait for other owners.
-    pub worked: Duration,
+    /// These follow each other, from when it has the readers' parcels.
+    pub computing: Duration,
+    pub waiting: Duration,
+    pub staging: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! A reader's part: gather its regions, combine them, and send parcels to the owners.
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use tidemark_base::{Parcel, codec};
 
 use crate::participant::Participant;
@@ -23,11 +25,18 @@ impl Participant {
         }
         let (combined, bytes) =
             (started.elapsed(), parcels.iter().map(|parcel| parcel.bytes.len()).sum::<usize>());
-        let trailer = codec::to_vec(&reply.reading.pins).into();
-        let sending = transfer::send(&self.exchange, &job, Edge::Task(task), parcels, trailer);
+        let pins = reply.reading.pins.iter().filter(|pin| pin.start != pin.end);
+        let trailer = Bytes::from(codec::to_vec(&Vec::from_iter(pins)));
+        let edge = (job.attempt(), Edge::Task(task));
+        let send = |(owner, parcels)| {
+            transfer::send_to(&self.exchange, edge, owner, parcels, trailer.clone())
+        };
+        let sends: Vec<_> = transfer::by_owner(&job, parcels)?.into_iter().map(send).collect();
         let task = Some(IsCollecting(job.attempt(), task));
-        while_reachable(self.cluster.net(), &job.owner_nodes(), task, sending).await?;
-        tracing::debug!(attempt = %job.attempt(), bytes, ?gathered, ?combined, total = ?started.elapsed(), "read");
-        Ok(ReadReply { took: started.elapsed(), worked: combined - gathered, ..reply })
+        while_reachable(self.cluster.net(), &job.owner_nodes(), task, try_join_all(sends)).await?;
+        let total = started.elapsed();
+        tracing::debug!(attempt = %job.attempt(), bytes, ?gathered, ?combined, ?total, "read");
+        let (combining, sending) = (combined - gathered, total - combined);
+        Ok(ReadReply { gathering: gathered, combining, sending, ..reply })
     }
 }

@@ -5,9 +5,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use tidemark_base::{Attempt, Code, Error, NodeId, Parcel, PartitionId, Result};
-use tidemark_exchange::{Event, Exchange, ExchangeId, Flow, Input, Output, Pool};
+use tidemark_exchange::{Event, Exchange, ExchangeId, Flow, Input, Pool};
 
 use crate::Job;
 use crate::protocol::TaskId;
@@ -26,16 +25,21 @@ pub enum Edge {
     Task(TaskId),
     /// The output of this stage.
     Stage(usize),
+    /// The small part of that, on its way through a forwarder.
+    ToForwarder(usize),
+    FromForwarder(usize),
 }
 
 impl Edge {
-    pub fn id(self, attempt: Attempt) -> ExchangeId {
-        let edge = match self {
-            Self::Source(task, round) => (task.0 << 16 | u32::from(round)) * 4,
-            Self::Task(task) => task.0 * 4 + 1,
-            Self::Stage(stage) => stage as u32 * 4 + 2,
+    fn id(self, attempt: Attempt) -> ExchangeId {
+        let (number, kind) = match self {
+            Self::Source(task, round) => (task.0 << 16 | u32::from(round), 0),
+            Self::Task(task) => (task.0, 1),
+            Self::Stage(stage) => (stage as u32 * 3, 2),
+            Self::ToForwarder(stage) => (stage as u32 * 3 + 1, 2),
+            Self::FromForwarder(stage) => (stage as u32 * 3 + 2, 2),
         };
-        ExchangeId { job: attempt.0, edge }
+        ExchangeId { job: attempt.0, edge: number * 4 + kind }
     }
 
     pub fn input(self, exchange: &Exchange, attempt: Attempt, from: &[NodeId]) -> Input {
@@ -43,33 +47,26 @@ impl Edge {
     }
 }
 
-/// Sends each parcel to its owner, then an End with `trailer` to every owner.
-pub async fn send(
-    exchange: &Exchange,
-    job: &Job,
-    edge: Edge,
-    parcels: Vec<Parcel>,
-    trailer: Bytes,
-) -> Result<()> {
+/// Has an entry for every owner.
+pub fn by_owner(job: &Job, parcels: Vec<Parcel>) -> Result<BTreeMap<NodeId, Vec<Parcel>>> {
     let mut by_node: BTreeMap<_, _> = job.owners.iter().map(|node| (*node, Vec::new())).collect();
     for parcel in parcels {
         let owner = job.owners.get(parcel.partition.index());
         let stray = || Error::internal("a parcel is for a partition that does not exist");
         by_node.entry(*owner.ok_or_else(stray)?).or_default().push(parcel);
     }
-    let to_node = |(node, parcels): (NodeId, Vec<Parcel>)| {
-        let output = exchange.output(Pool::Epoch, edge.id(job.attempt()), node);
-        send_to(output, node, parcels, trailer.clone())
-    };
-    try_join_all(by_node.into_iter().map(to_node)).await.map(drop)
+    Ok(by_node)
 }
 
+/// Sends the parcels, then an End with `trailer`. Resolves once the node has taken them all.
 pub async fn send_to(
-    mut output: Output,
+    exchange: &Exchange,
+    (attempt, edge): (Attempt, Edge),
     node: NodeId,
     parcels: Vec<Parcel>,
     trailer: Bytes,
 ) -> Result<()> {
+    let mut output = exchange.output(Pool::Epoch, edge.id(attempt), node);
     for block in blocks(parcels) {
         if output.send(block, 0).await? == Flow::Closed {
             return Err(Code::RETRY.error(format!("node {node} has left the attempt")));
@@ -139,7 +136,7 @@ fn assemble(unfinished: &mut Vec<u8>, block: &Bytes) -> Result<Vec<Parcel>> {
 #[derive(Default)]
 pub struct Received {
     pub parcels: BTreeMap<PartitionId, Vec<Bytes>>,
-    pub trailers: Vec<Bytes>,
+    pub trailers: BTreeMap<NodeId, Bytes>,
 }
 
 impl Received {
@@ -152,7 +149,7 @@ impl Received {
                         received.parcels.entry(parcel.partition).or_default().push(parcel.bytes);
                     }
                 }
-                Event::End { trailer, .. } => received.trailers.push(trailer),
+                Event::End { from, trailer } => drop(received.trailers.insert(from, trailer)),
             }
         }
         Ok(received)
@@ -165,11 +162,11 @@ impl Received {
         self.parcels.into_iter().flat_map(each).collect()
     }
 
+    /// Takes the parcels of another edge.
     pub fn merge(&mut self, more: Self) {
         for (partition, parcels) in more.parcels {
             self.parcels.entry(partition).or_default().extend(parcels);
         }
-        self.trailers.extend(more.trailers);
     }
 }
 

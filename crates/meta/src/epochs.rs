@@ -4,21 +4,21 @@
 //! gap or overlap; at most one attempt is open, and only a newer one aborts it; `pinned_at` and
 //! `clock` never go back.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error,
+    ArrangementId, Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error, Map,
     PartitionId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
     stable_hash,
 };
 use tidemark_catalog::{Backlog, PlanReport, SUSPENDED, Slice, TransactionId, ViewReport};
 
-use crate::Fed;
-
-use crate::Strays;
+use crate::listing::Listing;
+use crate::{Fed, Strays};
 
 /// Epochs are listed for this long, or for the history if that is longer.
 pub(crate) const LISTED_FOR: Duration = Duration::from_secs(11 * 60);
@@ -183,6 +183,25 @@ pub struct OwnerReport {
     pub plans: Option<Box<PlanReport>>,
 }
 
+impl OwnerReport {
+    /// Leaves one report of each view that has only figures to report, in place of one for each
+    /// partition. Their totals and the longest delay stay the same. The cohort that takes a `slice`
+    /// is left alone, since its next one is sized by each partition's time.
+    pub fn fold_views(owners: &mut [Self], slice: Option<Slice>) {
+        let Some((first, others)) = owners.split_first_mut() else { return };
+        let can_fold =
+            |it: &ViewReport| it.is_plain() && slice.is_none_or(|slice| slice.cohort != it.cohort);
+        let folded = first.views.iter().enumerate().filter(|(_, report)| can_fold(report));
+        let mut places: Map<_, _> = folded.map(|(place, it)| ((it.id, it.cohort), place)).collect();
+        for report in others.iter_mut().flat_map(|it| it.views.extract_if(.., |it| can_fold(it))) {
+            match *places.entry((report.id, report.cohort)).or_insert(first.views.len()) {
+                place if place < first.views.len() => first.views[place].add(&report),
+                _ => first.views.push(report),
+            }
+        }
+    }
+}
+
 /// What one partition has raised may be of a change that another is still taking in slices.
 fn view_errors(owners: &[OwnerReport]) -> BTreeMap<RelationId, Error> {
     let mut errors: Vec<_> = owners.iter().flat_map(|owner| owner.errors.iter().cloned()).collect();
@@ -230,8 +249,7 @@ pub fn digest(pins: impl IntoIterator<Item = Pin>) -> u64 {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Epochs {
-    /// Never empty.
-    records: VecDeque<Arc<EpochRecord>>,
+    listing: Listing,
     open: Option<OpenAttempt>,
     last_attempt: Attempt,
 }
@@ -245,33 +263,50 @@ impl Epochs {
             staged: vec![Staged::default(); partitions as usize],
             ..EpochRecord::default()
         };
-        Self { records: [Arc::new(empty)].into(), open: None, last_attempt: Attempt(0) }
+        Self { listing: Listing::new(empty), open: None, last_attempt: Attempt(0) }
     }
 
     pub fn current(&self) -> &Arc<EpochRecord> {
-        self.records.back().expect("there is always a record")
+        self.listing.current()
     }
 
-    /// The records that are still listed, oldest first.
-    pub fn listed(&self) -> &VecDeque<Arc<EpochRecord>> {
-        &self.records
+    /// A listed record. Making an old one whole takes time in proportion to the regions.
+    pub fn get(&self, epoch: Epoch) -> Option<Arc<EpochRecord>> {
+        self.listing.whole(&(epoch..=epoch), 1).pop()
     }
 
-    pub fn get(&self, epoch: Epoch) -> Option<&Arc<EpochRecord>> {
-        self.records.get(epoch.0.checked_sub(self.records[0].epoch.0)? as usize)
+    /// The first `most` of the listed records in a range. Without pins they are outlines.
+    pub fn list(
+        &self,
+        epochs: &RangeInclusive<Epoch>,
+        most: usize,
+        with_pins: bool,
+    ) -> Vec<Arc<EpochRecord>> {
+        match with_pins {
+            true => self.listing.whole(epochs, most),
+            false => {
+                self.listing.peek_all(epochs).take(most).map(|it| it.outline().into()).collect()
+            }
+        }
+    }
+
+    /// When a listed epoch was pinned, and its partitions' versions.
+    pub fn staged_in(&self, epoch: Epoch) -> Option<(Timestamp, &[Staged])> {
+        self.listing.peek(epoch).map(|record| (record.pinned_at, &record.staged[..]))
+    }
+
+    pub(crate) fn oldest_catalog(&self) -> CatalogVersion {
+        self.listing.oldest().catalog
     }
 
     /// The oldest epoch that was the current one at some time in the last `period`.
-    pub fn current_within(&self, period: Duration) -> &Arc<EpochRecord> {
-        let since = self.current().clock.saturating_sub(period);
-        &self.records[self.records.partition_point(|record| record.clock < since).saturating_sub(1)]
+    pub fn current_within(&self, period: Duration) -> Epoch {
+        self.listing.current_within(period).epoch
     }
 
     /// Whether a write was accepted, if the epoch that took it in has committed and is listed.
     pub fn verdict(&self, write: WriteAt) -> Option<bool> {
-        let first = self.records.partition_point(|record| !record.covers(write));
-        let record = self.records.get(first).filter(|_| first > 0)?;
-        Some(!record.rejected.contains(&write))
+        Some(!self.listing.first_covering(write)?.rejected.contains(&write))
     }
 
     pub fn last_attempt(&self) -> Attempt {
@@ -299,13 +334,13 @@ impl Epochs {
 
     /// Applies the commit rule. Returns false for a repeat of a commit that has succeeded.
     pub fn commit(&mut self, commit: &Commit) -> Result<bool> {
-        if self.get(commit.epoch).is_some_and(|record| record.attempt == commit.attempt) {
+        if self.listing.peek(commit.epoch).is_some_and(|record| record.attempt == commit.attempt) {
             return Ok(false);
         }
         let open = self.admit(commit).map_err(|why| {
             Code::RETRY.error(format!("attempt {} cannot commit: {why}", commit.attempt))
         })?;
-        self.records.push_back(Arc::new(self.record(open, commit)));
+        self.listing.push(self.record(open, commit));
         self.open = None;
         Ok(true)
     }
@@ -397,26 +432,23 @@ impl Epochs {
         for (partition, staged) in &rebase.staged {
             record.staged[partition.index()] = *staged;
         }
-        (self.records, self.open) = ([Arc::new(record)].into(), None);
+        (self.listing, self.open) = (Listing::new(record), None);
     }
 
     /// Goes on with another number of partitions, none of which may hold any state.
     pub(crate) fn repartition(&mut self, partitions: u32) {
         self.rebase(&Rebase::default(), BTreeMap::new());
-        Arc::make_mut(&mut self.records[0]).staged.resize(partitions as usize, Staged::default());
+        self.listing.current_mut().staged.resize(partitions as usize, Staged::default());
     }
 
     /// Takes dropped tables out of the record that has just been made.
     pub(crate) fn retain_tables(&mut self, exists: impl Fn(RelationId) -> bool) {
-        if let Some(record) = self.records.back_mut() {
-            Arc::make_mut(record).strays.retain(exists);
-        }
+        self.listing.current_mut().strays.retain(exists);
     }
 
     /// Forgets the records that have not been current for `period`.
     pub(crate) fn trim(&mut self, period: Duration) {
-        let surplus = self.current_within(period).epoch.0 - self.records[0].epoch.0;
-        self.records.drain(..surplus as usize);
+        self.listing.trim(period);
     }
 }
 
@@ -482,6 +514,36 @@ mod tests {
             fault(&mut commit);
             assert!(epochs.commit(&commit).is_err(), "fault {number} committed");
         }
+    }
+
+    #[test]
+    fn folding_keeps_each_views_totals_its_longest_delay_and_its_troubles() {
+        let ms = Duration::from_millis;
+        let report = |id, cpu, slowest_reader| ViewReport {
+            id: RelationId(id),
+            row_delta: -1,
+            state_bytes: 10,
+            cpu: ms(cpu),
+            readers_cpu: ms(2 * slowest_reader),
+            slowest_reader: ms(slowest_reader),
+            ..ViewReport::default()
+        };
+        let troubled = ViewReport { is_busy: true, ..report(1, 50, 0) };
+        let views = [
+            vec![report(1, 1, 3)],
+            vec![report(1, 7, 0), report(2, 4, 0)],
+            vec![troubled.clone(), report(2, 2, 3)],
+        ];
+        let owners = views.map(|views| OwnerReport { views, ..OwnerReport::default() });
+        let (mut folded, mut sliced) = (owners.clone(), owners.clone());
+        OwnerReport::fold_views(&mut sliced, Some(Slice { cohort: CohortId(0), rows: 1 }));
+        assert_eq!(sliced, owners);
+        OwnerReport::fold_views(&mut folded, None);
+        let figures =
+            |it: &ViewReport| (it.row_delta, it.state_bytes, it.cpu + it.readers_cpu, it.delay());
+        let totals = Vec::from_iter(folded[0].views.iter().map(figures));
+        assert_eq!(totals, [(-2, 20, ms(14), ms(7)), (-2, 20, ms(12), ms(5))]);
+        assert_eq!((&folded[1].views[..], &folded[2].views[..]), (&[][..], &[troubled][..]));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod epochs;
 mod expiring;
 mod fills;
+mod listing;
 mod machine;
 pub mod placement;
 mod restoring;

@@ -258,7 +258,7 @@ impl MetaState {
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));
-        self.catalogs.forget_before(self.epochs.listed()[0].catalog);
+        self.catalogs.forget_before(self.epochs.oldest_catalog());
         Ok(())
     }
 }
