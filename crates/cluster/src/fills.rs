@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Attempt, Code, CohortId, Position, RegionId, Result};
 use tidemark_meta::Progress;
 
-use crate::routing::PATIENCE;
 use crate::{Cluster, requests};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,12 +27,12 @@ impl Cluster {
         attempt: Attempt,
         regions: Vec<RegionId>,
     ) -> Result<Vec<(RegionId, Position)>> {
-        let unread = self.ask(FetchUnread(attempt, regions), PATIENCE).await?;
+        let unread = self.ask(FetchUnread(attempt, regions)).await?;
         unread.ok_or_else(|| Code::RETRY.error(format!("attempt {attempt} is superseded")))
     }
 
     pub async fn fill_progress(&self) -> Result<BTreeMap<CohortId, Progress>> {
-        self.ask(FetchProgress, PATIENCE).await
+        self.ask(FetchProgress).await
     }
 
     pub(crate) fn serve_fills(self: &Arc<Self>) {

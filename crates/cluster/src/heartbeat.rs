@@ -10,11 +10,11 @@ use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp};
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
 use tidemark_replication::Member;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::joining::introduce_peers;
 use crate::lookup::Committed;
-use crate::routing::PATIENCE;
+use crate::routing::Search;
 use crate::{Cluster, GroupOverview, NodeOverview, NodeState, Overview, requests};
 
 pub(crate) const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -27,6 +27,7 @@ const REPORT_PATIENCE: Duration = Duration::from_millis(700);
 const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 /// After such a silence it makes this many reports first, to learn what its groups did meanwhile.
 const SETTLING_REPORTS: u32 = 10;
+const ROLL_CALL_POLL: Duration = Duration::from_millis(20);
 /// A node that cannot report says why in its log, this often.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -37,17 +38,28 @@ pub struct Known {
     pub news: Arc<News>,
     /// The newest epoch that this node has seen, and when it first did.
     pub current: Option<(Arc<Committed>, Instant)>,
+    /// The groups that the topology places on this node.
+    placed: Arc<[GroupId]>,
     heard_at: Option<Instant>,
     settling_reports: u32,
 }
 
+fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
+    topology.placement.iter().filter(|(_, nodes)| nodes.contains(&node)).map(|it| *it.0).collect()
+}
+
 impl Known {
-    pub(crate) fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, news: Arc::default(), current: None, heard_at: None, settling_reports: 0 }
+    pub(crate) fn new(topology: Arc<Topology>, node: NodeId) -> Self {
+        let (placed, news) = (placed_on(node, &topology), Arc::default());
+        Self { topology, news, current: None, placed, heard_at: None, settling_reports: 0 }
     }
 
-    fn is_in_touch(&self) -> bool {
-        self.heard_at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.has_heard_within(IN_TOUCH_FOR)
+    }
+
+    pub(crate) fn has_heard_within(&self, time: Duration) -> bool {
+        self.heard_at.is_some_and(|at| at.elapsed() < time)
     }
 
     /// Whether the news is from the meta group, rather than the defaults.
@@ -149,22 +161,20 @@ impl Cluster {
     /// Whether this node holds all its replicas, caught up, so that another may be restarted.
     pub fn is_caught_up(&self) -> bool {
         let known = self.known.borrow().clone();
-        let topology = &known.topology;
-        let mut mine = topology.placement.iter().filter(|(_, nodes)| nodes.contains(&self.id()));
         known.is_in_touch()
             && known.settling_reports == 0
             && self.host.is_caught_up()
-            && mine.all(|(group, _)| self.host.status(*group).is_some())
+            && known.placed.iter().all(|group| self.host.status(*group).is_some())
     }
 
     /// The state of every node and group, as the meta leader has heard it.
     pub async fn overview(&self) -> Result<Overview> {
-        self.ask(Survey { with_groups: true }, PATIENCE).await
+        self.ask(Survey { with_groups: true }).await
     }
 
     /// Much cheaper, for it leaves out the groups.
     pub async fn overview_of_nodes(&self) -> Result<Overview> {
-        self.ask(Survey { with_groups: false }, PATIENCE).await
+        self.ask(Survey { with_groups: false }).await
     }
 
     /// What this node can see without the meta group: who answers, and its own replicas.
@@ -187,6 +197,16 @@ impl Cluster {
         Overview { coordinator: None, nodes, groups: groups.collect(), trouble: None }
     }
 
+    /// Waits until a new meta leader has heard from every node that it does not count as down.
+    /// Until then it would take their groups for leaderless.
+    pub async fn hear_from_all(self: &Arc<Self>) {
+        let unheard = || self.as_leader(|state, roster| roster.unheard(&state.topology));
+        self.ask_for_reports(unheard().unwrap_or_default());
+        while unheard().is_ok_and(|nodes| !nodes.is_empty()) {
+            sleep(ROLL_CALL_POLL).await;
+        }
+    }
+
     /// Asks nodes to report without waiting for their turn.
     pub fn ask_for_reports(self: &Arc<Self>, nodes: BTreeSet<NodeId>) {
         for node in nodes {
@@ -196,16 +216,18 @@ impl Cluster {
     }
 
     pub(crate) fn serve_reports(self: &Arc<Self>) {
-        self.net.serve_with(self, |cluster, _, _: Hurry| async move {
+        self.net.serve_with(self, |cluster, leader, _: Hurry| async move {
+            cluster.hints.lock().insert(GroupId::Meta, leader);
             cluster.hurried.notify_one();
             Ok(())
         });
         self.answer(
             |cluster, from, report: Report| async move { cluster.take_report(from, report) },
         );
-        self.answer(
-            |cluster, _, Survey { with_groups }| async move { cluster.survey(with_groups) },
-        );
+        self.answer(|cluster, _, Survey { with_groups }| async move {
+            cluster.hear_from_all().await;
+            cluster.survey(with_groups)
+        });
         self.answer(|cluster, _, _: FetchTopology| async move {
             cluster.read_as_leader(|state| Some(state.topology.clone()))
         });
@@ -216,7 +238,13 @@ impl Cluster {
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
         let (mut quiet_since, mut answered_at) = (Instant::now(), Instant::now());
+        let mut was_cut_off = false;
         loop {
+            let is_cut_off = self.is_cut_off_from(GroupId::Meta);
+            if !std::mem::replace(&mut was_cut_off, is_cut_off) && is_cut_off {
+                tracing::warn!("this node is cut off from the cluster, and turns clients away");
+                self.net.probe_connections();
+            }
             self.uploads.drop_abandoned();
             // Patience grows with the silence, or a leader that is overloaded would get ever more.
             let patience = (answered_at.elapsed() / 2).clamp(REPORT_PATIENCE, IN_TOUCH_FOR);
@@ -257,7 +285,9 @@ impl Cluster {
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),
         };
-        let Ok((news, topology)) = self.ask(report, patience).await else { return false };
+        let search = Search { patience, is_stubborn: true, trace: None };
+        let Ok((news, topology)) = self.ask_by(search, report).await else { return false };
+        news.down.difference(&self.news().down).for_each(|node| self.net.suspect(*node));
         topology.inspect(|topology| self.adopt(topology));
         self.known.send_modify(|known| {
             known.settling_reports = match known.has_heard() && !known.is_in_touch() {
@@ -283,7 +313,7 @@ impl Cluster {
             let is_newer = topology.version > known.topology.version;
             if is_newer {
                 introduce_peers(&self.net, topology);
-                known.topology = topology.clone();
+                (known.topology, known.placed) = (topology.clone(), placed_on(self.id(), topology));
             }
             is_newer
         });

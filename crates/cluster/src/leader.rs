@@ -1,13 +1,14 @@
 //! What a node does only while it leads the meta group: it hears reports, and it keeps the list of
 //! those who wait for an epoch, which the coordinator consults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Epoch, Error, GroupId, NodeId, Timestamp};
 use tidemark_meta::{MetaState, Setting, Topology};
+use tidemark_net::Liveness;
 use tidemark_replication::Refusal;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -127,7 +128,29 @@ impl Cluster {
         let term = self.meta_term()?;
         let mut roster = self.leader.roster.lock();
         roster.take_if(|roster| roster.term != term);
-        self.read_as_leader(|state| look(state, roster.get_or_insert_with(|| Roster::new(term))))
+        let new = || Roster::new(term, self.known_to_be_down());
+        self.read_as_leader(|state| look(state, roster.get_or_insert_with(new)))
+    }
+
+    /// Those that the last meta leader counted as down, and its peers that this node has lost.
+    fn known_to_be_down(&self) -> BTreeSet<NodeId> {
+        let known = self.known.borrow().clone();
+        let peers = known.topology.replicas(GroupId::Meta).iter();
+        let lost = peers.filter(|node| self.net.liveness(**node) != Liveness::Presumed);
+        let listed = known.news.down.iter().filter(|_| known.is_in_touch());
+        lost.chain(listed).copied().filter(|node| *node != self.id()).collect()
+    }
+
+    /// Waits until this node leads the meta group, and returns the term.
+    pub async fn until_meta_leader(&self) -> u64 {
+        let mut reports = self.known();
+        loop {
+            if let Some(term) = self.host.wait_leads(GroupId::Meta).await {
+                return term;
+            }
+            // It has no replica. One that it gets has to catch up before it can lead.
+            _ = timeout(LONGEST_WAIT / 2, reports.changed()).await;
+        }
     }
 
     pub fn outlook(&self) -> Result<Outlook, Refusal> {

@@ -18,6 +18,7 @@ mod relay;
 mod replicas;
 mod roster;
 mod routing;
+mod slow;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub use lookup::{Committed, Need};
 pub use replicas::Tenant;
 pub use roster::{GroupOverview, NodeOverview, NodeState, Outlook, Overview};
 pub use routing::Unanswered;
+pub use slow::{Slow, Step, Subject, Trace};
 
 use crate::joining::Identity;
 use crate::replicas::Replicas;
@@ -92,6 +94,7 @@ pub struct Cluster {
     taken_bytes: Mutex<BTreeMap<GroupId, u64>>,
     lookups: lookup::Lookups,
     uploads: proposals::Uploads,
+    slow: slow::SlowLog,
     leader: Leader,
 }
 
@@ -122,13 +125,14 @@ impl Cluster {
             host.found(mine.map(|(group, nodes)| (*group, nodes.clone())).collect()).await?;
         }
         let cluster = Arc::new(Self {
-            known: watch::Sender::new(Known::new(topology.clone())),
+            known: watch::Sender::new(Known::new(topology.clone(), identity.node)),
             hurried: Default::default(),
             draining: Mutex::default(),
             hints: Mutex::default(),
             taken_bytes: Mutex::default(),
             lookups: lookup::Lookups::default(),
             uploads: proposals::Uploads::new(config.uploads),
+            slow: slow::SlowLog::default(),
             leader: Leader::default(),
             net,
             host,
@@ -149,6 +153,7 @@ impl Cluster {
         cluster.serve_reports();
         cluster.serve_draining();
         cluster.serve_newcomers();
+        cluster.serve_slow();
         tokio::spawn(cluster.clone().keep_reporting());
         tokio::spawn(cluster.clone().keep_following());
         tokio::spawn(cluster.clone().keep_healing());

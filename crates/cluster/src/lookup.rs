@@ -17,7 +17,6 @@ use tidemark_catalog::Catalog;
 use tidemark_meta::{EpochRecord, MetaState, RelationStats, Setting, Settings};
 use tokio::time::Instant;
 
-use crate::routing::PATIENCE;
 use crate::{Cluster, requests};
 
 const CACHED_CATALOGS: usize = 4;
@@ -138,7 +137,7 @@ impl Cluster {
             return answer.clone();
         }
         let number = self.lookups.sent.fetch_add(1, SeqCst) + 1;
-        let answer = self.ask(Confirm, PATIENCE).await;
+        let answer = self.ask(Confirm).await;
         last.insert((number, answer)).1.clone()
     }
 
@@ -221,7 +220,7 @@ impl Cluster {
     ) -> Result<Arc<Committed>> {
         let started = Instant::now();
         loop {
-            let trouble = match self.ask(need.clone(), PATIENCE).await? {
+            let trouble = match self.ask(need.clone()).await? {
                 Ok(epoch) => return self.held(epoch).await,
                 Err(trouble) => trouble,
             };
@@ -244,7 +243,7 @@ impl Cluster {
 
     /// Whether the committed epoch that took in a guarded write accepted it, if that is still listed.
     pub async fn verdict(&self, write: WriteAt) -> Result<Option<bool>> {
-        self.ask(FetchVerdict(write), PATIENCE).await
+        self.ask(FetchVerdict(write)).await
     }
 
     pub async fn relation_stats(&self) -> Result<BTreeMap<RelationId, RelationStats>> {
@@ -253,7 +252,7 @@ impl Cluster {
 
     /// The running totals, and the epoch that they are exactly of.
     pub async fn census(&self) -> Result<(Epoch, BTreeMap<RelationId, RelationStats>)> {
-        self.ask(FetchStats, PATIENCE).await
+        self.ask(FetchStats).await
     }
 
     /// The listed epochs within a range, oldest first and without gaps, up to the current one.
@@ -266,7 +265,7 @@ impl Cluster {
         let end = self.confirm().await?.current.min(*epochs.end());
         let (mut records, mut next) = (Vec::<Arc<EpochRecord>>::new(), *epochs.start());
         while next <= end {
-            let page = self.ask(List { epochs: next..=end, with_pins }, PATIENCE).await?;
+            let page = self.ask(List { epochs: next..=end, with_pins }).await?;
             let (Some(first), Some(last)) = (page.first(), page.last()) else { break };
             if first.epoch != next {
                 records.clear();

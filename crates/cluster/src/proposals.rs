@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,11 +13,11 @@ use tidemark_base::{
     Budget, Code, GroupId, NodeId, Position, RegionId, Reservation, Result, WriteAt, codec, env,
 };
 use tidemark_meta::{Command, Reply};
-use tidemark_replication::{Applied, Pace, Refusal};
+use tidemark_replication::{Applied, Pace, Refusal, Timing};
 use tokio::time::Instant;
 
-use crate::routing::{PATIENCE, Unanswered};
-use crate::{Cluster, requests};
+use crate::routing::{PATIENCE, Search, Unanswered};
+use crate::{Cluster, Trace, requests};
 
 /// A larger proposal is uploaded first, on the bulk lane, so that it delays no small one.
 const INLINE_BYTES: usize = 1 << 20;
@@ -102,7 +103,7 @@ fn total_bytes(entries: &[Bytes]) -> usize {
 impl Cluster {
     /// Appends entries, contiguously, to a group's log. They may be appended more than once.
     pub async fn propose(&self, group: GroupId, entries: &[Bytes]) -> Result<Applied, Unanswered> {
-        self.propose_at(Pace::Prompt, group, entries).await
+        self.propose_at(Pace::Prompt, group, entries, None).await
     }
 
     /// A patient proposal shares its packets and syncs with others, and takes a little longer.
@@ -111,10 +112,23 @@ impl Cluster {
         pace: Pace,
         group: GroupId,
         entries: &[Bytes],
+        mut trace: Option<&mut Trace<'_>>,
     ) -> Result<Applied, Unanswered> {
         let extra = Duration::from_secs((total_bytes(entries) / SLOWEST_BYTES_PER_S) as u64);
-        self.on_leader(group, PATIENCE + extra, |node| self.propose_on(node, group, entries, pace))
-            .await
+        let search =
+            Search { patience: PATIENCE + extra, is_stubborn: false, trace: trace.as_deref_mut() };
+        let try_on = |node| {
+            let answer = self.propose_on(node, group, entries, pace);
+            answer.map_ok(move |answer| answer.map(|applied| (node, applied)))
+        };
+        let (leader, applied) = self.on_leader(group, search, try_on).await?;
+        if let Some(trace) = trace {
+            let Timing { queued, total, waited_for } = applied.timing;
+            let step = if waited_for == leader { "sync" } else { "replication" };
+            trace.split_off("queue", leader, queued);
+            trace.split_off(step, waited_for, total.saturating_sub(queued));
+        }
+        Ok(applied)
     }
 
     async fn propose_on(
@@ -225,7 +239,9 @@ impl Cluster {
             let answers = self.net.call(node, ReadIndexes(vec![region])).await?;
             Ok(answers.into_iter().next().unwrap_or(Err(Refusal::Unknown)))
         };
-        self.on_leader(GroupId::Region(region), PATIENCE, try_on).await.map_err(|why| why.cause)
+        self.on_leader(GroupId::Region(region), Search::usual(), try_on)
+            .await
+            .map_err(|why| why.cause)
     }
 
     pub(crate) fn serve_proposals(self: &Arc<Self>) {

@@ -15,7 +15,6 @@ use tidemark_net::{Lane, Request, Service};
 use tokio::time::timeout;
 
 use crate::Cluster;
-use crate::routing::PATIENCE;
 
 /// How long each relay has before the next is asked too, or at last the leader.
 const RELAY_PATIENCE: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(700)];
@@ -67,7 +66,7 @@ impl Cluster {
                 return Ok(Some(found));
             }
         }
-        self.ask(request, PATIENCE).await
+        self.ask(request).await
     }
 
     /// Answers [`Cluster::fetch`] as a relay.

@@ -10,7 +10,7 @@ use tidemark_meta::{NodeRecord, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
-use crate::heartbeat::{Horizon, Report};
+use crate::heartbeat::{Horizon, Led, Report};
 
 /// A node that has not reported for this long is down.
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -91,6 +91,10 @@ pub(crate) struct Roster {
     since: Instant,
     down_after: Duration,
     reports: BTreeMap<NodeId, (Instant, Report)>,
+    /// Those that were down when the term began, and have not reported since.
+    absent: BTreeSet<NodeId>,
+    /// The groups whose leaders have said that they lead no more: when, who, and its last word.
+    vacated: Map<GroupId, (Instant, NodeId, Led)>,
     /// Each region's bytes a second, as of a time.
     heat: Map<GroupId, (Instant, f64)>,
     /// The nodes that are down and the horizon, as last worked out.
@@ -98,15 +102,24 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    pub fn new(term: u64) -> Self {
-        let (reports, heat, digest) = Default::default();
-        Self { term, since: Instant::now(), down_after: DOWN_AFTER, reports, heat, digest }
+    pub fn new(term: u64, absent: BTreeSet<NodeId>) -> Self {
+        let (reports, vacated, heat, digest) = Default::default();
+        let (since, down_after) = (Instant::now(), DOWN_AFTER);
+        Self { term, since, down_after, reports, absent, vacated, heat, digest }
     }
 
     pub fn hear(&mut self, node: NodeId, report: Report) {
         for (&group, &bytes) in &report.taken_bytes {
             let heat = self.heat_of(group) + bytes as f64 / HEAT_FADES_OVER.as_secs_f64();
             self.heat.insert(group, (Instant::now(), heat));
+        }
+        self.absent.remove(&node);
+        if let Some((_, last)) = self.reports.remove(&node) {
+            // A report lists its groups in order.
+            let is_kept = |old: &Led| report.led.binary_search_by_key(&old.group, |it| it.group);
+            for led in last.led.into_iter().filter(|old| is_kept(old).is_err()) {
+                self.vacated.insert(led.group, (Instant::now(), node, led));
+            }
         }
         self.reports.insert(node, (Instant::now(), report));
     }
@@ -128,7 +141,13 @@ impl Roster {
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
-        self.silence(node) >= self.down_after
+        self.silence(node) >= self.down_after || self.absent.contains(&node)
+    }
+
+    /// The nodes that have not reported yet, and may well be up.
+    pub fn unheard(&self, topology: &Topology) -> BTreeSet<NodeId> {
+        let is_unheard = |node: &NodeId| !self.reports.contains_key(node) && !self.is_down(*node);
+        topology.nodes.keys().copied().filter(is_unheard).collect()
     }
 
     pub fn adapt_patience(&mut self, topology: &Topology) {
@@ -201,10 +220,9 @@ impl Roster {
             true => Some((node, NodeState::Draining)),
             false => Some((node, self.state(node, topology.nodes.get(&node)?))),
         };
-        let is_unheard = |node: &NodeId| !self.reports.contains_key(node) && !self.is_down(*node);
         Outlook {
             nodes: self.recent(self.down_after).filter_map(state).collect(),
-            unheard: topology.nodes.keys().copied().filter(is_unheard).collect(),
+            unheard: self.unheard(topology),
             leaders: self
                 .leaders()
                 .into_iter()
@@ -224,7 +242,13 @@ impl Roster {
     }
 
     pub fn groups(&self, topology: &Topology) -> Vec<GroupOverview> {
-        let leaders = self.leaders();
+        let mut leaders = self.leaders();
+        // After a handover, the successor's report may come later than the old leader's.
+        for (group, (at, node, led)) in &self.vacated {
+            if at.elapsed() < self.down_after {
+                leaders.entry(*group).or_insert((led.term, *node, &led.members));
+            }
+        }
         let overview = |(&group, placed): (&GroupId, &Vec<NodeId>)| match leaders.get(&group) {
             Some(&(_, node, members)) => {
                 GroupOverview { group, leader: Some(node), members: members.to_vec() }
@@ -251,13 +275,14 @@ impl Roster {
         };
         let is_lost = |node: &NodeId| self.silence(*node) >= replace_after.max(self.down_after);
         let unsettled = topology.placement.iter().filter(|(id, placed)| !is_settled(**id, placed));
+        let heard_share = 1.0 - (-self.since.elapsed().div_duration_f64(HEAT_FADES_OVER)).exp();
         Health {
             usable: topology.nodes.iter().filter(is_usable).map(|(id, _)| *id).collect(),
             lost: topology.nodes.keys().copied().filter(is_lost).collect(),
             unsettled: unsettled.map(|(group, _)| *group).collect(),
             // A new leader's first few seconds of traffic are too few to judge by.
             heat: (self.heat.keys().filter(|_| self.since.elapsed() >= HEAT_FADES_OVER / 4))
-                .map(|&group| (group, self.heat_of(group) as u64))
+                .map(|&group| (group, (self.heat_of(group) / heard_share) as u64))
                 .collect(),
         }
     }
@@ -273,7 +298,7 @@ mod tests {
     async fn a_late_node_is_down_unless_most_are_late() {
         let record = |n| NodeRecord::new(format!("host:{n}"), "");
         let topology = Topology::found((0..5).map(record).collect(), 1, 1);
-        let mut roster = Roster::new(1);
+        let mut roster = Roster::new(1, BTreeSet::new());
         let mut down_after = async |seconds, heard: &[u32]| {
             tokio::time::advance(Duration::from_secs(seconds)).await;
             heard.iter().for_each(|node| roster.hear(NodeId(*node), Report::default()));
@@ -286,11 +311,32 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_group_is_not_leaderless_between_the_reports_of_a_handover() {
+        let record = |n| NodeRecord::new(format!("host:{n}"), "");
+        let topology = Topology::found((0..3).map(record).collect(), 1, 1);
+        let mut roster = Roster::new(1, [NodeId(3)].into());
+        assert_eq!(roster.down(&topology), [NodeId(3)].into());
+        assert_eq!(roster.unheard(&topology), [NodeId(1), NodeId(2)].into());
+        let mut leader_after = async |millis, node, term: Option<u64>| {
+            tokio::time::advance(Duration::from_millis(millis)).await;
+            let led = term.map(|term| Led { group: GroupId::Meta, term, members: Vec::new() });
+            roster.hear(NodeId(node), Report { led: Vec::from_iter(led), ..Report::default() });
+            let groups = roster.groups(&topology);
+            groups.iter().find(|it| it.group == GroupId::Meta)?.leader.map(|node| node.0)
+        };
+        assert_eq!(leader_after(0, 1, Some(1)).await, Some(1));
+        assert_eq!(leader_after(200, 1, None).await, Some(1));
+        assert_eq!(leader_after(200, 2, Some(2)).await, Some(2));
+        assert_eq!(leader_after(200, 2, None).await, Some(2));
+        assert_eq!(leader_after(2000, 2, None).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn one_clock_that_jumps_is_outvoted() {
         const HOUR: i64 = 3_600_000_000;
         let agreed = |own: i64, others: &[i64]| {
             env::simulate(Timestamp(own));
-            let mut roster = Roster::new(1);
+            let mut roster = Roster::new(1, BTreeSet::new());
             for (node, clock) in (1..).zip(others.iter().chain([&own])) {
                 roster.hear(
                     NodeId(node),

@@ -28,9 +28,7 @@ const ESTRANGED_FOR: Duration = Duration::from_secs(15);
 
 pub async fn run(cluster: Arc<Cluster>) {
     loop {
-        if let Ok(term) = cluster.meta_term() {
-            Coordinator::new(&cluster, term).lead().await;
-        }
+        Coordinator::new(&cluster, cluster.until_meta_leader().await).lead().await;
         sleep(POLL).await;
     }
 }
@@ -56,7 +54,9 @@ impl<'a> Coordinator<'a> {
 
     async fn lead(mut self) {
         tracing::info!(term = self.term, "coordinating epochs");
-        let _ = timeout(FIRST_REPORTS_WITHIN, self.hear_from_owners()).await;
+        if timeout(FIRST_REPORTS_WITHIN, self.hear_from_owners()).await.is_err() {
+            self.cluster.hear_from_all().await;
+        }
         let mut backoff = Duration::ZERO;
         while self.leads() {
             let started = Instant::now();

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::frame::{self, Frame, Kind};
 use crate::handshake::{self, Hello};
 use crate::link::{Expecting, Link};
+use crate::liveness::{Liveness, LivenessCell};
 use crate::router::{self, Router, Target};
 use crate::transport::{Listener, Stream};
 use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service, traffic};
@@ -25,6 +26,8 @@ use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service, traffic};
 const TICK: Duration = Duration::from_millis(250);
 /// A peer that is silent for this many ticks fails its calls.
 const SILENT_TICKS_FOR_CALLS: u32 = 7;
+/// A peer that keeps a call waiting, or is in doubt, is pinged from this tick on.
+const TICKS_BEFORE_PING: u32 = 2;
 /// With only messages at stake there is less hurry, and closing loses them.
 const SILENT_TICKS_FOR_MESSAGES: u32 = 12;
 /// The listener volunteers a pong once it has answered nothing for this long.
@@ -46,6 +49,7 @@ pub struct Outgoing {
     pub link: Arc<Link>,
     pub to: Target,
     pub lane: Lane,
+    pub peer: Arc<LivenessCell>,
 }
 
 impl Outgoing {
@@ -94,11 +98,17 @@ impl Outgoing {
         if dialed.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
         {
             self.router.refused.lock().extend(wanted);
+            self.peer.set(Liveness::Suspected);
         }
         let mut stream = dialed.map_err(frame::broken)?;
         handshake::dial(&self.router, &mut stream, wanted, self.lane, || self.link.progressed())
             .await?;
-        pump(stream, &self.link, || _ = self.link.heard(), |frame| self.handle(frame)).await
+        let on_bytes = || {
+            self.link.heard();
+            self.peer.set(Liveness::Presumed);
+        };
+        self.peer.set(Liveness::Presumed);
+        pump(stream, &self.link, on_bytes, |frame| self.handle(frame)).await
     }
 
     fn handle(&self, frame: Frame) -> Result<()> {
@@ -128,18 +138,35 @@ impl Outgoing {
             }
             let into_tick = self.router.started.elapsed().as_nanos() % TICK.as_nanos();
             sleep(TICK - Duration::from_nanos(into_tick as u64)).await;
-            let limit = match self.link.expecting() {
+            let is_in_doubt = self.peer.get() != Liveness::Presumed;
+            let (ping_from, limit) = match self.link.expecting() {
                 Expecting::Nothing => continue,
-                Expecting::SignOfLife => SILENT_TICKS_FOR_MESSAGES,
-                Expecting::Replies => SILENT_TICKS_FOR_CALLS,
+                Expecting::SignOfLife if !is_in_doubt => {
+                    (SILENT_TICKS_FOR_MESSAGES / 2, SILENT_TICKS_FOR_MESSAGES)
+                }
+                _ => (TICKS_BEFORE_PING, SILENT_TICKS_FOR_CALLS),
             };
-            match self.link.tick() {
-                ticks if ticks >= limit => return Code::CONNECTION_FAILURE.error("it is silent"),
-                ticks if ticks < limit / 2 => {}
-                _ => drop(self.link.try_send(Frame::bare(Kind::Ping, Vec::new()))),
+            let ticks = self.link.tick();
+            if ticks >= limit {
+                if let Target::Node(node) = self.to {
+                    self.router.doubt(node, Liveness::Silent);
+                }
+                return Code::CONNECTION_FAILURE.error("it is silent");
+            }
+            if is_in_doubt {
+                give_up_calls(&self.link, &self.to);
+            }
+            if ticks >= ping_from {
+                self.link.ping();
             }
         }
     }
+}
+
+/// Fails the calls to a peer that is in doubt, once it has had a whole tick to answer a ping.
+pub fn give_up_calls(link: &Link, to: &Target) {
+    let cause = || Code::CONNECTION_FAILURE.error(format!("cannot reach {to}: it is silent"));
+    link.give_up_calls(TICKS_BEFORE_PING + 1, cause);
 }
 
 impl Drop for Outgoing {
@@ -198,7 +225,9 @@ async fn incoming(router: Arc<Router>, stream: Stream, hello: Hello) {
         }
         let from = hello.identity.map_or(NodeId(0), |(_, node)| node);
         let server = Server::new(router.clone(), link.clone(), from);
+        let peer = router.liveness(from);
         let on_bytes = || {
+            peer.set(Liveness::Presumed);
             if link.heard() >= PONG_AFTER {
                 server.pong();
             }

@@ -8,7 +8,8 @@
 //! - A message is delivered at most once and in its connection's order over TCP, or is lost. The
 //!   simulated network also repeats and reorders messages, so protocols may rely on neither.
 //! - A call's handler runs at most once, and runs to its end even if the caller goes away. The
-//!   call fails with `08006` when its connection breaks or the peer falls silent.
+//!   call fails with `08006` when its connection breaks or the peer falls silent. A peer that is
+//!   already in doubt ([`Liveness`]) has less time to give a sign of life.
 //! - Both ends prove the cluster's secret. Traffic is checksummed, and encrypted off loopback.
 
 mod connection;
@@ -16,6 +17,7 @@ mod frame;
 mod gather;
 mod handshake;
 mod link;
+mod liveness;
 mod router;
 pub mod sim;
 mod tls;
@@ -32,6 +34,7 @@ use tokio::runtime::Handle;
 
 use frame::{Frame, Kind};
 pub use gather::{Gather, Pace};
+pub use liveness::Liveness;
 use router::{Router, Target};
 pub use traffic::Traffic;
 use transport::{Dialer, Listener};
@@ -121,6 +124,26 @@ impl Net {
     /// Whether a peer has lately sent anything on a connection that this node dialed.
     pub fn has_heard(&self, node: NodeId, within: std::time::Duration) -> bool {
         self.router().has_heard(node, within)
+    }
+
+    pub fn liveness(&self, node: NodeId) -> Liveness {
+        self.router().liveness(node).get()
+    }
+
+    /// Passes on that a peer has been found gone. If it is there, it proves so at once.
+    pub fn suspect(&self, node: NodeId) {
+        self.router().doubt(node, Liveness::Suspected);
+    }
+
+    /// Pings a peer, so that its [`Liveness`] is brought up to date.
+    pub fn probe(&self, node: NodeId) {
+        _ = self.router().link(Target::Node(node), Lane::Control).map(|link| link.probe());
+    }
+
+    /// Pings over every connection that this node has dialed. Those that a partition has left
+    /// half-open are thus closed, and fail no call after it.
+    pub fn probe_connections(&self) {
+        self.router().probe_connections();
     }
 
     /// The peers whose hosts have said, since the last call, that nothing listens at their address.

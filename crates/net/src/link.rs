@@ -85,6 +85,19 @@ impl Link {
         self.queue.push([queued], pace);
     }
 
+    /// Sends a ping and has the answer watched for, unless something is watched for already.
+    pub fn probe(&self) {
+        if self.expecting() == Expecting::Nothing {
+            self.state.lock().has_sent = true;
+            self.used.notify_one();
+            self.ping();
+        }
+    }
+
+    pub fn ping(&self) {
+        self.try_send(Frame::bare(Kind::Ping, Vec::new()));
+    }
+
     /// Waits for room. Fails only if the frame is too large: if the link closes, it is just lost.
     pub async fn send(&self, frame: Frame, pace: Pace) -> Result<()> {
         if let Ok(room) = self.room.clone().acquire_many_owned(cost(&frame)?).await {
@@ -155,6 +168,18 @@ impl Link {
         let mut state = self.state.lock();
         state.silent_ticks += 1;
         state.silent_ticks
+    }
+
+    /// Fails the calls that wait, if the peer has been silent for this many ticks. The link stays
+    /// open and watched.
+    pub fn give_up_calls(&self, silent_ticks: u32, cause: impl Fn() -> Error) {
+        let mut state = self.state.lock();
+        if state.silent_ticks >= silent_ticks {
+            state.has_sent = true;
+            let calls = std::mem::take(&mut state.calls);
+            drop(state);
+            calls.into_values().for_each(|caller| _ = caller.send(Err(cause())));
+        }
     }
 
     pub fn closed_at(&self) -> Option<Instant> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::frame::Frame;
 use crate::link::Link;
+use crate::liveness::{Liveness, LivenessCell};
 use crate::transport::Dialer;
 use crate::{Lane, Service, connection};
 
@@ -66,6 +68,7 @@ struct Routes {
     links: BTreeMap<(Target, Lane), Arc<Link>>,
     /// The Raft connections that peers with lower ids have dialed.
     shared: BTreeMap<NodeId, Arc<Link>>,
+    liveness: BTreeMap<NodeId, Arc<LivenessCell>>,
 }
 
 #[derive(Default)]
@@ -125,8 +128,7 @@ impl Router {
         let mut routes = self.routes.write();
         let moved = routes.peers.insert(node, address.to_owned()).is_some_and(|old| old != address);
         if moved && routes.identity.is_none_or(|(_, own)| own != node) {
-            let to_node = (Target::Node(node), Lane::Raft)..=(Target::Node(node), Lane::Bulk);
-            for (_, link) in routes.links.extract_if(to_node, |_, _| true) {
+            for (_, link) in routes.links.extract_if(lanes_to(node), |_, _| true) {
                 link.close(Code::CONNECTION_FAILURE.error(format!("node {node} has moved")));
             }
         }
@@ -176,14 +178,36 @@ impl Router {
         let ended = routes.links.insert(key, link.clone()).and_then(|old| old.closed_at());
         drop(routes);
         let not_before = ended.map(|ended| ended + REDIAL_PAUSE);
-        let task = connection::Outgoing { router: self.clone(), link: link.clone(), to, lane };
+        let peer = if let Target::Node(node) = to { self.liveness(node) } else { Arc::default() };
+        let task =
+            connection::Outgoing { router: self.clone(), link: link.clone(), to, lane, peer };
         self.runtime(lane).spawn(task.run(address, not_before));
         Ok(link)
     }
 
     pub fn has_heard(&self, node: NodeId, within: Duration) -> bool {
-        let lanes = (Target::Node(node), Lane::Raft)..=(Target::Node(node), Lane::Bulk);
-        self.routes.read().links.range(lanes).any(|(_, link)| link.is_heard_within(within))
+        self.routes.read().links.range(lanes_to(node)).any(|(_, it)| it.is_heard_within(within))
+    }
+
+    pub fn liveness(&self, node: NodeId) -> Arc<LivenessCell> {
+        let known = self.routes.read().liveness.get(&node).cloned();
+        known.unwrap_or_else(|| self.routes.write().liveness.entry(node).or_default().clone())
+    }
+
+    /// Fails the calls that a peer has kept waiting, and has its idle connections prove themselves.
+    pub fn doubt(&self, node: NodeId, liveness: Liveness) {
+        if self.identity().is_some_and(|(_, own)| own == node) {
+            return;
+        }
+        self.liveness(node).worsen(liveness);
+        for (_, link) in self.routes.read().links.range(lanes_to(node)) {
+            connection::give_up_calls(link, &Target::Node(node));
+            link.probe();
+        }
+    }
+
+    pub fn probe_connections(&self) {
+        self.routes.read().links.values().for_each(|link| link.probe());
     }
 
     /// Takes an idle link out of use.
@@ -235,6 +259,10 @@ impl Routes {
             }),
         }
     }
+}
+
+fn lanes_to(node: NodeId) -> RangeInclusive<(Target, Lane)> {
+    (Target::Node(node), Lane::Raft)..=(Target::Node(node), Lane::Bulk)
 }
 
 pub fn stopped() -> Error {

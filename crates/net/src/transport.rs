@@ -3,16 +3,19 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use tidemark_base::{Code, Result};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
 use crate::{sim, tls};
 
 /// Every peer may dial at once when a node starts.
 const BACKLOG: u32 = 4096;
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
 pub type Reader<'a> = Box<dyn AsyncRead + Send + Unpin + 'a>;
 pub type Writer<'a> = Box<dyn AsyncWrite + Send + Unpin + 'a>;
@@ -69,12 +72,31 @@ impl Stream {
     }
 }
 
+/// The kernel repeats a lost request to connect after 1 s, and then after 3. So that a partition's
+/// end is seen sooner, fresh tries run beside the first, which stays in case the peer is just far.
+async fn connect(to: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = tokio::net::lookup_host(to).await?.collect();
+    let fresh = async {
+        sleep(CONNECT_AGAIN_AFTER).await;
+        loop {
+            let tried = timeout(CONNECT_AGAIN_AFTER, TcpStream::connect(&addresses[..])).await;
+            if let Ok(ended) = tried {
+                return ended;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        first = TcpStream::connect(&addresses[..]) => first,
+        later = fresh => later,
+    }
+}
+
 fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     // Bytes that a partition swallowed are sent again at ever longer pauses, and hold up all that
     // follow long after it has healed. Neither end may be watching then, so the kernel must.
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&stream)
-        .set_tcp_user_timeout(Some(std::time::Duration::from_secs(5)))?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(Duration::from_secs(5)))?;
     stream.set_nodelay(true).map(|()| stream)
 }
 
@@ -101,7 +123,7 @@ impl Dialer {
             Self::Tcp { is_local } => *is_local,
             Self::Simulated(network) => return network.dial(from, to).await,
         };
-        let stream = tuned(TcpStream::connect(to).await?)?;
+        let stream = tuned(connect(to).await?)?;
         match is_local && is_loopback(stream.peer_addr()?) {
             true => Ok(Stream::Tcp(stream)),
             false => Ok(Stream::Tls(tls::connect(stream).await?.into())),

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ClusterId, Code, NodeId, Result};
 use tidemark_net::sim::{Faults, Network};
-use tidemark_net::{Lane, MAX_PAYLOAD_BYTES, Net, Request, Service};
+use tidemark_net::{Lane, Liveness, MAX_PAYLOAD_BYTES, Net, Request, Service};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -193,6 +193,31 @@ async fn a_call_outlasts_slowness_and_pauses_but_not_silence() {
     assert!((1400..2000).contains(&start.elapsed().as_millis()));
     network.heal();
     one.call(TWO, hello()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspected_peer_fails_its_calls_only_if_it_is_silent_too() {
+    let network = Network::new(0);
+    let (one, two) = (network.node(ONE), network.node(TWO));
+    two.serve(answer);
+    let call_and_suspect = async || {
+        let (start, suspicion) = (Instant::now(), async {
+            sleep(Duration::from_millis(900)).await;
+            one.suspect(TWO);
+        });
+        let (reply, ()) =
+            tokio::join!(one.call(TWO, Ask::Sleep(Duration::from_secs(5))), suspicion);
+        (reply.is_ok(), start.elapsed().as_millis() / 100, one.liveness(TWO))
+    };
+    assert_eq!(call_and_suspect().await, (true, 50, Liveness::Presumed));
+    network.cut(two.address(), one.address());
+    assert_eq!(call_and_suspect().await, (false, 9, Liveness::Suspected));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(one.liveness(TWO), Liveness::Silent);
+    network.heal();
+    one.probe(TWO);
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(one.liveness(TWO), Liveness::Presumed);
 }
 
 /// Returns what node two saw, and when.

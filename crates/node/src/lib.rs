@@ -24,6 +24,7 @@ mod recovery;
 mod repair;
 mod replicas;
 mod shipping;
+mod slow;
 mod status;
 mod system;
 mod transactions;

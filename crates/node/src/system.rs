@@ -23,6 +23,8 @@ pub enum SystemTable {
     EpochPins,
     Views,
     Exchange,
+    SlowWrites,
+    SlowEpochs,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,8 +35,16 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 6] =
-        [Self::Nodes, Self::Regions, Self::Epochs, Self::EpochPins, Self::Views, Self::Exchange];
+    pub const ALL: [Self; 8] = [
+        Self::Nodes,
+        Self::Regions,
+        Self::Epochs,
+        Self::EpochPins,
+        Self::Views,
+        Self::Exchange,
+        Self::SlowWrites,
+        Self::SlowEpochs,
+    ];
 
     /// Its name within the schema `system`.
     pub fn name(self) -> &'static str {
@@ -45,12 +55,25 @@ impl SystemTable {
             Self::EpochPins => "epoch_pins",
             Self::Views => "views",
             Self::Exchange => "exchange",
+            Self::SlowWrites => "slow_writes",
+            Self::SlowEpochs => "slow_epochs",
         }
     }
 
-    fn columns(self) -> &'static [(&'static str, ColumnType)] {
+    fn columns(self) -> Vec<(&'static str, ColumnType)> {
         use ColumnType::{BigInt, Int, Text, TimestampTz};
-        match self {
+        let steps = [
+            ("node_id", Int),
+            ("began_at", TimestampTz),
+            ("total_ms", ColumnType::Double),
+            ("error", Text),
+            ("step", Text),
+            ("step_node_id", Int),
+            ("step_ms", ColumnType::Double),
+        ];
+        let columns: &[_] = match self {
+            Self::SlowWrites => &[&[("region_id", Int), ("position", BigInt)], &steps[..]].concat(),
+            Self::SlowEpochs => &[&[("epoch", BigInt)], &steps[..]].concat(),
             Self::Nodes => &[
                 ("node_id", Int),
                 ("address", Text),
@@ -107,12 +130,13 @@ impl SystemTable {
                 ("blocks_resent", BigInt),
                 ("duplicates_dropped", BigInt),
             ],
-        }
+        };
+        columns.to_vec()
     }
 
     pub fn schema(self) -> SchemaRef {
         let fields =
-            self.columns().iter().map(|&(name, kind)| Column::new(name, kind, true).field());
+            self.columns().into_iter().map(|(name, kind)| Column::new(name, kind, true).field());
         Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
 }
@@ -142,6 +166,7 @@ impl Node {
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::Exchange => self.exchanges().await,
+            SystemTable::SlowWrites | SystemTable::SlowEpochs => self.slow_steps(table).await?,
         };
         let schema = table.schema();
         let typed =

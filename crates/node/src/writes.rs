@@ -9,7 +9,7 @@ use tidemark_base::{
     CatalogVersion, Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env,
 };
 use tidemark_catalog::{Catalog, TransactionId};
-use tidemark_cluster::{Need, Unanswered};
+use tidemark_cluster::{Need, Subject, Trace, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
 use tidemark_storage::{
@@ -23,6 +23,9 @@ use crate::reads::EPOCH_PATIENCE;
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
 const UNDECIDED_PAUSE: Duration = Duration::from_millis(50);
 const UNDECIDED_PATIENCE: Duration = Duration::from_secs(60);
+/// A write that takes this long is listed in `system.slow_writes`. Some wait for an epoch, too.
+const SLOW_FROM: Duration = Duration::from_millis(250);
+const SLOW_WITH_EPOCH_FROM: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Saved {
@@ -87,6 +90,10 @@ pub(crate) fn in_doubt(cause: Error) -> Error {
     Unanswered { cause, in_doubt: true }.of_write()
 }
 
+fn awaits_epoch(write: &Write) -> bool {
+    write.is_guarded() || write.touches_keyed()
+}
+
 fn table_dropped() -> Error {
     Code::RETRY.error("the table was dropped during the write")
 }
@@ -132,10 +139,29 @@ impl Node {
     pub(crate) async fn save_for(
         &self,
         region: RegionId,
+        write: Write,
+        name: Option<String>,
+        connection_producer: &str,
+        name_retention: Duration,
+    ) -> Result<Saved> {
+        let slow_from = if awaits_epoch(&write) { SLOW_WITH_EPOCH_FROM } else { SLOW_FROM };
+        let mut trace = self.cluster()?.trace(Subject::Write(region, None), "catalog", slow_from);
+        let saving =
+            self.save_traced(region, write, name, connection_producer, name_retention, &mut trace);
+        let saved = saving.await;
+        trace.subject = Subject::Write(region, saved.as_ref().ok().map(|it| it.at.position));
+        trace.error = saved.as_ref().err().map(|error| error.code);
+        saved
+    }
+
+    async fn save_traced(
+        &self,
+        region: RegionId,
         mut write: Write,
         name: Option<String>,
         connection_producer: &str,
         name_retention: Duration,
+        trace: &mut Trace<'_>,
     ) -> Result<Saved> {
         let (cluster, bindings) = (self.cluster()?, std::mem::take(&mut write.bindings));
         let terms = Terms { bindings: &bindings, transaction: write.transaction() };
@@ -150,16 +176,18 @@ impl Node {
             logged_at: self.log_time()?,
             name_retention,
         };
+        trace.begin("encoding", Some(cluster.id()));
         let (entries, is_guarded) = (write.entries(&header), write.is_guarded());
-        let awaits_epoch = is_guarded || write.touches_keyed();
+        let awaits_epoch = awaits_epoch(&write);
         // The entries are a copy, and a write's memory is reserved only once.
         drop(write);
         let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer) };
-        let saved = self.append(region, entries, pace, terms).await?;
+        let saved = self.append(region, entries, pace, terms, Some(trace)).await?;
         drop(open);
         let saved = saved.ok_or_else(|| Error::internal("a write got the answer to a question"))?;
         self.paces.end(&producer);
         if awaits_epoch {
+            trace.begin("epoch", None);
             self.await_covering(saved.at).await.map_err(in_doubt)?;
         }
         if !is_guarded || saved.is_repeat {
@@ -180,7 +208,7 @@ impl Node {
         let question = find_name_entry(name, bindings.keys().copied().collect());
         let (region, terms) =
             (self.region_of(producer_of(name))?, Terms { bindings, transaction: None });
-        let repeat = self.append(region, vec![question], Pace::Prompt, terms).await?;
+        let repeat = self.append(region, vec![question], Pace::Prompt, terms, None).await?;
         if let Some(repeat) = repeat {
             self.await_covering(repeat.at).await?;
         }
@@ -226,15 +254,17 @@ impl Node {
         mut entries: Vec<Bytes>,
         pace: Pace,
         terms: Terms<'_>,
+        mut trace: Option<&mut Trace<'_>>,
     ) -> Result<Option<Saved>> {
         let cluster = self.cluster()?;
         let started = Instant::now();
         let mut is_retry = false;
         loop {
-            let applied =
-                cluster.propose_at(pace, GroupId::Region(region), &entries).await.map_err(
-                    |why| Unanswered { in_doubt: why.in_doubt || is_retry, ..why }.of_write(),
-                )?;
+            let group = GroupId::Region(region);
+            let applied = cluster.propose_at(pace, group, &entries, trace.as_deref_mut()).await;
+            let applied = applied.map_err(|why| {
+                Unanswered { in_doubt: why.in_doubt || is_retry, ..why }.of_write()
+            })?;
             let saved = |position, is_repeat| {
                 Ok(Some(Saved { at: WriteAt { region, position }, is_repeat }))
             };
@@ -258,6 +288,7 @@ impl Node {
                     return Err(table_dropped());
                 }
                 Outcome::Outdated => {
+                    trace.iter_mut().for_each(|trace| trace.begin("catalog", Some(cluster.id())));
                     cluster.current().await?;
                     let (catalog, last) = (self.check_terms(terms).await?, entries.len() - 1);
                     entries[last] = rechecked_entry(&entries[last], catalog)?;
@@ -267,7 +298,10 @@ impl Node {
                         Code::RETRY.error("a write of the same name is undecided"),
                     ));
                 }
-                Outcome::Undecided => sleep(UNDECIDED_PAUSE).await,
+                Outcome::Undecided => {
+                    trace.iter_mut().for_each(|trace| trace.begin("epoch", None));
+                    sleep(UNDECIDED_PAUSE).await;
+                }
             }
             is_retry = true;
         }

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::Entry;
@@ -33,6 +34,8 @@ const UPKEEP_TICKS: u64 = 10;
 const MOVES_PER_TICK: usize = 2;
 /// A node with many replicas makes one more move a tick for each so many.
 const REPLICAS_PER_MOVE: usize = 32;
+/// A node that drains makes this many times as many. Handovers of one tick share their syncs.
+const DRAINING_HASTE: usize = 8;
 
 enum Slot {
     Running(Box<Replica>),
@@ -215,7 +218,8 @@ impl Core {
         self.ticks += 1;
         let is_upkeep = self.ticks.is_multiple_of(UPKEEP_TICKS);
         let has_died = self.context.links.tick();
-        self.context.moves_left = MOVES_PER_TICK + self.slots.len() / REPLICAS_PER_MOVE;
+        let haste = if self.context.links.own.is_draining { DRAINING_HASTE } else { 1 };
+        self.context.moves_left = (MOVES_PER_TICK + self.slots.len() / REPLICAS_PER_MOVE) * haste;
         if is_upkeep {
             self.context.links.want_none();
             self.save_a_replay();
@@ -262,10 +266,11 @@ impl Core {
         group: GroupId,
         entries: Vec<Bytes>,
         pace: Pace,
+        queued: Duration,
         answer: Answer<Applied>,
     ) {
         match self.touch(group) {
-            Some((replica, context)) => replica.propose(entries, pace, answer, context),
+            Some((replica, context)) => replica.propose(entries, pace, queued, answer, context),
             None => _ = answer.send(Err(Refusal::NotLeader { hint: None })),
         }
     }

@@ -200,6 +200,7 @@ impl Driver {
     fn tick(&mut self) {
         self.net.take_refusals().for_each(|node| self.core.context.links.note_exit(node));
         self.core.tick();
+        self.core.context.links.fallen_silent().for_each(|node| self.net.suspect(node));
         let unsynced_ticks = self.core.context.links.own.unsynced_ticks;
         if unsynced_ticks == PROBE_TICKS {
             self.lifecycle.writer.submit(std::iter::empty(), Pace::Prompt);

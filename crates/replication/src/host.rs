@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result, codec, env};
 use tidemark_net::{Net, Pace};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::core::Core;
 use crate::courier::Courier;
@@ -152,16 +153,21 @@ impl Host {
             ))));
         }
         let (answer, answered) = oneshot::channel();
-        let propose = move |driver: &mut Driver| driver.core.propose(group, entries, pace, answer);
+        let posted = Instant::now();
+        let propose = move |driver: &mut Driver| {
+            driver.core.propose(group, entries, pace, posted.elapsed(), answer);
+        };
         match pace {
             Pace::Prompt => self.0.inbox.post(propose),
             Pace::Patient => self.0.inbox.post_patiently(propose),
         }
-        tokio::select! {
+        let mut applied = tokio::select! {
             biased;
-            answer = answered => answer.unwrap_or(Err(Refusal::Unknown)),
-            () = self.0.inbox.closed(), if pace == Pace::Patient => Err(Refusal::Unknown),
-        }
+            answer = answered => answer.unwrap_or(Err(Refusal::Unknown))?,
+            () = self.0.inbox.closed(), if pace == Pace::Patient => return Err(Refusal::Unknown),
+        };
+        applied.timing.total = posted.elapsed();
+        Ok(applied)
     }
 
     /// On the leader, returns a position that covers everything committed before this call, once
@@ -185,6 +191,13 @@ impl Host {
         status.wait_for(|status| status.applied >= position).await.map(drop).map_err(|_| absent())
     }
 
+    /// Waits until this node leads a group, and returns the term. `None` if it has no replica.
+    pub async fn wait_leads(&self, group: GroupId) -> Option<u64> {
+        let mut status = self.0.board.statuses.read().get(&group)?.subscribe();
+        // A leader is such only once it has applied an entry of its term, which wakes this.
+        status.wait_for(|status| status.leads).await.ok().map(|status| status.term)
+    }
+
     /// Copies files between nodes, onto the machines' file system.
     pub fn courier(&self) -> &Courier {
         &self.0.courier
@@ -199,9 +212,9 @@ impl Host {
         statuses.iter().map(|(&group, status)| (group, status.borrow().clone())).collect()
     }
 
-    /// Tells where a group should be. Whoever leads it moves the membership there, and the
-    /// leadership to the first node. Every node that has or should have a replica must be told,
-    /// and again after a restart.
+    /// Tells where a group should be. Whoever leads it moves the membership there and, but for the
+    /// meta group's, the leadership to the first node. Every node that has or should have a replica
+    /// must be told, and again after a restart.
     pub fn set_target(&self, group: GroupId, mut nodes: Vec<NodeId>) {
         let mut seen = BTreeSet::from([NodeId(0)]);
         nodes.retain(|&node| seen.insert(node));

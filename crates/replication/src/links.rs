@@ -161,6 +161,12 @@ impl Links {
         }
     }
 
+    /// The peers whose pulses have stopped for long enough, as of this very tick.
+    pub fn fallen_silent(&self) -> impl Iterator<Item = NodeId> {
+        let has_fallen = |link: &Link| link.is_wanted_here && link.unheard_ticks == DEAD_TICKS;
+        self.peers.iter().filter(move |(_, link)| has_fallen(link)).map(|(node, _)| *node)
+    }
+
     /// Returns whether some peer has just died.
     pub fn tick(&mut self) -> bool {
         self.own.unsynced_ticks = self.own.unsynced_ticks.saturating_add(1);

@@ -1,6 +1,7 @@
 //! What callers give to a host and get from it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,18 @@ pub struct Applied {
     pub position: Position,
     /// The machine's reply to its last entry.
     pub reply: Bytes,
+    pub timing: Timing,
+}
+
+/// Where a proposal's time on its leader went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    /// Until the replica took it.
+    pub queued: Duration,
+    /// Until it was applied, from the same start.
+    pub total: Duration,
+    /// The node whose sync completed its majority. It may be the leader.
+    pub waited_for: NodeId,
 }
 
 /// Why a proposal or a read did not succeed.

@@ -35,6 +35,8 @@ pub enum Check {
     QueryIsWhole,
     /// While partitions and pauses move about, a group serves wherever it has a majority.
     MajorityServes,
+    /// A node that is cut off turns its clients away, and does not keep them waiting.
+    MinorityRefuses,
     /// Once faults stop, everything works again.
     Recovers,
 }

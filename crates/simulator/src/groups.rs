@@ -223,6 +223,15 @@ impl Scenario for Groups {
         let shared = self.shared.lock();
         let status = |node: usize, group| shared.hosts[node].as_ref().map(|it| it.status(group));
         let is_whole = |&(&group, target): &(&GroupId, &Vec<NodeId>)| {
+            // The meta group's lead may stay on any of its nodes, but all must agree on which.
+            let lead = match status(target[0].0 as usize - 1, group).flatten() {
+                Some(Status { leader: Some(node), .. })
+                    if group == GroupId::Meta && target.contains(&node) =>
+                {
+                    node
+                }
+                _ => target[0],
+            };
             let is_in_place = |node: usize| match (status(node, group), NodeId(node as u32 + 1)) {
                 (None, _) => false,
                 (Some(None), id) => !target.contains(&id),
@@ -231,7 +240,7 @@ impl Scenario for Groups {
                         it.voter && target.contains(&it.node) && (it.caught_up || !leads)
                     };
                     target.contains(&id)
-                        && (leader, on_probation) == (Some(target[0]), false)
+                        && (leader, on_probation) == (Some(lead), false)
                         && members.len() == target.len()
                         && members.iter().all(is_right)
                 }

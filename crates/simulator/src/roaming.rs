@@ -19,6 +19,7 @@ use crate::{one_in, random_time};
 const SERVES_WITHIN: Duration = Duration::from_secs(3);
 /// After the elections, the coordinator must find who is gone, and try an epoch without them.
 const COMMITS_WITHIN: Duration = Duration::from_secs(6);
+const REFUSES_WITHIN: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// With the last fault, this is less than the default `replace_after`.
 const RUN_FOR: Duration = Duration::from_secs(35);
@@ -39,6 +40,7 @@ pub fn run<S: Scenario>(world: &mut World<S>) {
     while world.now < end && !check::has_failed() {
         let side = divide(world);
         let until = world.now + random_time(500, 16_000);
+        demand_refusal(world, &side, until);
         demand_service(world, &side, until);
         world.run_until(until);
     }
@@ -74,12 +76,32 @@ fn divide<S: Scenario>(world: &mut World<S>) -> Vec<usize> {
     side
 }
 
+fn has_majority<S: Scenario>(world: &World<S>, side: &[usize], group: GroupId) -> bool {
+    let placed = world.scenario.placed(group);
+    2 * placed.iter().filter(|node| side.contains(node)).count() > placed.len()
+}
+
+/// Reads on the nodes that the fault parts from the meta group must end, one way or the other.
+fn demand_refusal<S: Scenario>(world: &mut World<S>, side: &[usize], until: Duration) {
+    let is_owed = S::HAS_EPOCHS && until > world.now + REFUSES_WITHIN;
+    if !is_owed || !has_majority(world, side, GroupId::Meta) {
+        return;
+    }
+    for node in (0..world.nodes.len()).filter(|node| !side.contains(node)) {
+        if world.nodes[node].paused_at.is_none() {
+            let read = world.scenario.probe(node, Service::Group(GroupId::Meta));
+            world.spawn(node, async move {
+                let has_ended = tokio::time::timeout(REFUSES_WITHIN, read).await.is_ok();
+                ensure!(MinorityRefuses, has_ended, "a read has waited for {REFUSES_WITHIN:?}");
+                check::note("refused while cut off", ());
+            });
+        }
+    }
+}
+
 fn demand_service<S: Scenario>(world: &mut World<S>, side: &[usize], until: Duration) {
     let groups = world.scenario.groups();
-    let has_majority = |group: &&GroupId| {
-        let placed = world.scenario.placed(**group);
-        2 * placed.iter().filter(|node| side.contains(node)).count() > placed.len()
-    };
+    let has_majority = |group: &&GroupId| has_majority(world, side, **group);
     let mut owed: BTreeSet<_> =
         groups.iter().filter(has_majority).copied().map(Service::Group).collect();
     if owed.len() == groups.len() && S::HAS_EPOCHS {

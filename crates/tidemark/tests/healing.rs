@@ -4,6 +4,7 @@ mod harness;
 
 use harness::load::Load;
 use harness::{Cluster, eventually, rows};
+use nix::sys::signal::Signal;
 
 /// Waits until a query on the first node gives one row with this text.
 async fn await_answer(cluster: &Cluster, sql: &str, expected: &str) {
@@ -52,6 +53,52 @@ async fn a_node_is_drained_and_removed_under_load() {
     cluster.kill(&[1, 3]).await;
     load.advance("without the removed node and one more").await;
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_cut_off_turns_writes_away_and_lists_whom_they_waited_for() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (x int)").await.unwrap();
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    eventually("a write is turned away", async || {
+        let refusal = client.batch_execute("INSERT INTO t VALUES (1)").await.unwrap_err();
+        let code = refusal.code().unwrap().code();
+        assert!(["40003", "57P03"].contains(&code), "{refusal:?}");
+        (code == "57P03").then_some(())
+    })
+    .await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    let explained = "SELECT bool_and(abs(steps - total_ms) < 50) FROM (
+        SELECT total_ms, sum(step_ms) AS steps FROM system.slow_writes
+        WHERE node_id = 1 AND error IS NOT NULL AND position IS NULL GROUP BY began_at, total_ms
+        HAVING bool_or(step IN ('no answer', 'finding the leader'))) AS writes";
+    await_answer(&cluster, explained, "t").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_coordinator_raises_no_false_alarm_and_stays() {
+    let mut cluster = Cluster::start(&[]).await;
+    let old = cluster.coordinator().await;
+    let client = cluster.connect((old + 1) % 3).await;
+    cluster.nodes[old].signal(Signal::SIGTERM);
+    let coordinator = "SELECT node_id FROM system.nodes WHERE role = 'coordinator'";
+    let new = eventually("another node coordinates", async || {
+        let leaderless = "SELECT count(*) FROM system.regions WHERE leader_id IS NULL";
+        assert_eq!(rows(&client, leaderless).await.unwrap(), ["0"]);
+        let id = rows(&client, coordinator).await.unwrap();
+        (id != [cluster.nodes[old].id.to_string()]).then_some(id)
+    })
+    .await;
+    cluster.await_exit(old).await;
+    cluster.restart(old);
+    cluster.await_ready().await;
+    let id = cluster.nodes[old].id;
+    let leads = format!(
+        "SELECT count(*) * 3 >= (SELECT count(*) FROM system.regions) FROM system.regions WHERE leader_id = {id}"
+    );
+    await_answer(&cluster, &leads, "t").await;
+    assert_eq!(rows(&client, coordinator).await.unwrap(), new);
 }
 
 const AGREE: &str = "SELECT (SELECT count(*) FROM t), n FROM v";

@@ -3,6 +3,8 @@
 //! A proposal succeeds only when its last entry is applied with the term that it was given, since
 //! a later leader may overwrite it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use tidemark_base::{Code, Error, GroupId, Position, env};
@@ -15,7 +17,7 @@ use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
 use crate::store::weight;
 use crate::wire::{Mark, is_membership, new_entry};
-use crate::{Applied, Refusal};
+use crate::{Applied, Refusal, Timing};
 
 /// How long a proposal outlives its leadership, in case the next leader commits it.
 const ORPHAN_TICKS: u32 = 5;
@@ -27,6 +29,7 @@ const LIVE_RETENTION_FACTOR: usize = 8;
 pub(super) struct Proposal {
     last: Mark,
     bytes: usize,
+    queued: Duration,
     orphaned_ticks: u32,
     answer: Answer<Applied>,
 }
@@ -36,6 +39,7 @@ impl Replica {
         &mut self,
         payloads: Vec<Bytes>,
         pace: Pace,
+        queued: Duration,
         answer: Answer<Applied>,
         context: &mut Context,
     ) {
@@ -55,7 +59,7 @@ impl Replica {
         }
         self.append(&mut entries, pace);
         let last = Mark { position: self.last_position(), term: self.term() };
-        self.proposals.push_back(Proposal { last, bytes, orphaned_ticks: 0, answer });
+        self.proposals.push_back(Proposal { last, bytes, queued, orphaned_ticks: 0, answer });
         self.proposed_bytes += bytes;
         context.proposed_bytes += bytes;
     }
@@ -152,10 +156,12 @@ impl Replica {
             }
             let position = Position(at.position);
             let reply = self.machine.apply(position, payload);
-            while let Some(last) = self.proposals.front().map(|first| first.last)
+            while let Some(&Proposal { last, queued, .. }) = self.proposals.front()
                 && (last.position <= at.position || last.term < at.term)
             {
-                let applied = (last == at).then(|| Applied { position, reply: reply.clone() });
+                let timing = Timing { queued, total: queued, waited_for: self.last_synced };
+                let applied =
+                    (last == at).then(|| Applied { position, reply: reply.clone(), timing });
                 self.resolve_first_proposal(applied, context);
             }
         }

@@ -244,7 +244,8 @@ impl Replica {
         match envelope.body {
             // Position zero is the answer to a message of an earlier term.
             Body::Accepted { position, commit } if (1..=last_position).contains(&position) => {
-                if position > follower.acknowledged {
+                let is_news = position > follower.acknowledged;
+                if is_news {
                     (follower.acknowledged, follower.stalled_ticks) = (position, 0);
                 }
                 follower.commit = follower.commit.max(commit);
@@ -252,6 +253,9 @@ impl Replica {
                 let matched = progress.matched;
                 if progress.state == ProgressState::Probe && (1..=position).contains(&matched) {
                     progress.become_replicate();
+                }
+                if is_news {
+                    self.last_synced = from.node;
                 }
             }
             Body::Confirmed { round, commit } => {

@@ -69,6 +69,8 @@ pub(crate) struct Replica {
     floor: u64,
     unsynced: VecDeque<Unsynced>,
     synced_term: u64,
+    /// The node that has most lately told of a sync of this group's entries.
+    last_synced: NodeId,
     /// That of the latest entries, or of the most pressing if they came in one turn.
     pace: Pace,
     has_new_membership: bool,
@@ -133,6 +135,7 @@ impl Replica {
             floor: 0,
             unsynced: VecDeque::new(),
             synced_term: record.term,
+            last_synced: record.id.node,
             pace: Pace::Prompt,
             has_new_membership: false,
             is_truncation_due: false,
@@ -266,7 +269,7 @@ impl Replica {
 
     pub fn on_synced(&mut self, ticket: Ticket, context: &mut Context) {
         while let Some(synced) = self.unsynced.pop_front_if(|first| first.ticket <= ticket) {
-            self.synced_term = synced.term;
+            (self.synced_term, self.last_synced) = (synced.term, self.id.node);
             self.node.on_persist_ready(synced.ready_number);
             synced.messages.into_iter().for_each(|envelope| context.links.send(envelope));
         }

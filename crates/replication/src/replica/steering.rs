@@ -7,9 +7,10 @@
 //! would be left to face the next partition. A leader never removes itself: it hands over first.
 //!
 //! The lead goes to the target's first node, but away from any that is draining, damaged, or shorter
-//! of space than another.
+//! of space than another. The meta group's lead moves only away: a new coordinator loses the running
+//! epoch and all that the old one had heard, and there is no load to even out.
 
-use tidemark_base::{NodeId, codec};
+use tidemark_base::{GroupId, NodeId, codec};
 use tidemark_net::Pace;
 
 use super::Replica;
@@ -106,7 +107,8 @@ impl Replica {
         let is_urgent = shuns_lead || space != Space::Plenty;
         let is_unwanted = !self.is_wanted(self.id.node);
         let must_leave = is_urgent || is_unwanted;
-        if !must_leave && self.target.first().is_none_or(|&first| first == self.id.node) {
+        let is_home = self.target.first().is_none_or(|&first| first == self.id.node);
+        if !must_leave && (is_home || self.group == GroupId::Meta) {
             return None;
         }
         let since_last = leader.age_ticks.wrapping_sub(leader.handover_began);
