@@ -11,6 +11,7 @@ use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare}
 
 use crate::byte_rows::{ByteRows, append};
 use crate::correct::Corrections;
+use crate::deferral::{Owed, Resident};
 use crate::order::Order;
 
 pub(crate) const CHUNK_BYTES: usize = 4 << 20;
@@ -109,6 +110,39 @@ impl Edits {
         merged
     }
 
+    /// Weaves these edits into a scan of some `ranges`.
+    pub(crate) fn scan_over(
+        &self,
+        stored: impl FnOnce(&mut Visit) -> Result<()>,
+        ranges: &[KeyRange],
+        visit: &mut Visit,
+    ) -> Result<()> {
+        if self.is_empty() {
+            return stored(visit);
+        }
+        let (mut scan, mut stopped) =
+            (MergedScan { edits: self, ranges, visit, range: 0, at: None }, false);
+        stored(&mut |range, key, value| {
+            let next = scan.stored(range, key, value);
+            stopped = next == Next::Stop;
+            next
+        })?;
+        if !stopped {
+            scan.advance_to(ranges.len());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn keys(&self) -> &ByteRows {
+        &self.keys
+    }
+
+    /// The edit of a key, if there is one.
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let (at, is_edited) = self.seek(0, key);
+        is_edited.then(|| self.value(at))
+    }
+
     /// Gallops from `from` to the first key at or after `key`, and says whether it is `key`.
     fn seek(&self, from: usize, key: &[u8]) -> (usize, bool) {
         let (mut low, mut high, mut stride) = (from, self.len(), 1);
@@ -129,6 +163,8 @@ pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
     written: Mutex<BTreeMap<ArrangementId, Arc<Written>>>,
     pub corrections: Corrections,
+    pub owed: Owed,
+    pub resident: Resident,
 }
 
 /// An arrangement's edits in this epoch. Most are written once, in order, and never read back, so
@@ -157,7 +193,13 @@ impl Written {
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        Self { state, written: Mutex::default(), corrections: Corrections::default() }
+        let (written, corrections, owed, resident) = Default::default();
+        Self { state, written, corrections, owed, resident }
+    }
+
+    /// The state without this epoch's edits.
+    pub(crate) fn committed(&self) -> &dyn StateRead {
+        &*self.state
     }
 
     pub(crate) fn arrangement(&self, id: ArrangementId) -> Arrangement<'_> {
@@ -180,6 +222,44 @@ impl Overlay {
     pub(crate) fn finish(self) -> BTreeMap<ArrangementId, Run> {
         self.written.into_inner().into_iter().map(|(id, written)| (id, written.to_run())).collect()
     }
+}
+
+impl StateRead for Overlay {
+    fn get_many(
+        &self,
+        id: ArrangementId,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        self.arrangement(id).get_many(keys, found)
+    }
+
+    fn scan(&self, id: ArrangementId, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        self.arrangement(id).scan(ranges, visit)
+    }
+
+    fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64 {
+        self.state.stored_bytes(arrangements)
+    }
+
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        let mut all = self.state.arrangements()?;
+        all.extend(self.written.lock().keys());
+        all.sort();
+        all.dedup();
+        Ok(all)
+    }
+}
+
+/// The ascending edits that `change` makes to an arrangement. The state stays as it is.
+pub(crate) fn edits_of(
+    state: &dyn StateRead,
+    id: ArrangementId,
+    change: impl FnOnce(&mut Arrangement) -> Result<()>,
+) -> Result<Edits> {
+    let mut arrangement = Arrangement { id, state, all_written: &Mutex::default(), written: None };
+    change(&mut arrangement)?;
+    Ok(arrangement.written.map(|written| written.edits().clone()).unwrap_or_default())
 }
 
 /// Sorted keys and values. Reads see the edits that were written earlier in this epoch.
@@ -212,6 +292,11 @@ impl Arrangement<'_> {
         }
         let written = self.written.insert(Arc::new(newer));
         self.all_written.lock().insert(self.id, Arc::clone(written));
+    }
+
+    /// Whether this epoch has changed it.
+    pub(crate) fn is_edited(&self) -> bool {
+        self.written.is_some()
     }
 
     /// Looks up ascending `keys`, and calls `found` with the index and value of each one that is
@@ -260,18 +345,11 @@ impl Arrangement<'_> {
         let Some(written) = &self.written else {
             return self.state.scan(self.id, ranges, &mut visit);
         };
-        let mut scan =
-            MergedScan { edits: written.edits(), ranges, visit: &mut visit, range: 0, at: None };
-        let mut stopped = false;
-        self.state.scan(self.id, ranges, &mut |range, key, value| {
-            let next = scan.stored(range, key, value);
-            stopped = next == Next::Stop;
-            next
-        })?;
-        if !stopped {
-            scan.advance_to(ranges.len());
-        }
-        Ok(())
+        written.edits().scan_over(
+            |visit| self.state.scan(self.id, ranges, visit),
+            ranges,
+            &mut visit,
+        )
     }
 }
 

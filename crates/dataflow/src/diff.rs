@@ -3,31 +3,56 @@
 //! Most views are never made as rows in their epoch, because a read finishes them. So a subscriber
 //! costs the epoch nothing, and pays for reading the changed entries twice.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Code, RelationId, Result};
-use tidemark_state::StateRead;
+use tidemark_state::{KeyRange, StateRead};
 
 use crate::arrangement::Chunk;
+use crate::deferral::Deferred;
 use crate::read::Stored;
-use crate::{Batch, ByteRows, Errors, Plan};
+use crate::{Batch, ByteRows, Edits, Errors, Plan};
 
 /// Compares the stored rows of one view or keyed table.
-pub struct Diff(Arc<Stored>);
+pub struct Diff {
+    stored: Arc<Stored>,
+    deferred: Option<Deferred>,
+}
+
+/// One partition's version of them.
+pub struct Side {
+    state: Arc<dyn StateRead>,
+    /// What its deferred rows make of the stored entries.
+    edits: Edits,
+}
 
 impl Diff {
     pub fn new(plan: &Plan, relation: RelationId) -> Result<Self> {
         let missing = || Code::UNDEFINED_TABLE.error(format!("relation {relation} is not stored"));
-        Ok(Self(Arc::clone(&plan.relations.get(&relation).ok_or_else(missing)?.1)))
+        let stored = Arc::clone(&plan.relations.get(&relation).ok_or_else(missing)?.1);
+        Ok(Self { deferred: plan.deferred.get(&stored.state).cloned(), stored })
+    }
+
+    /// Opens a version of one of so many partitions.
+    pub fn open(&self, state: Arc<dyn StateRead>, partitions: u32) -> Result<Side> {
+        let edits =
+            self.deferred.as_ref().map(|it| it.edits((&*state, partitions), &[KeyRange::all()]));
+        Ok(Side { edits: edits.transpose()?.unwrap_or_default(), state })
+    }
+
+    /// Whether opening a version may have to combine rows that wait in one of these queues.
+    pub fn is_deferred(&self, queues: &BTreeSet<ArrangementId>) -> bool {
+        self.deferred.as_ref().is_some_and(|it| it.is_whole(&[KeyRange::all()], queues))
     }
 
     /// Where the rows are stored. Two versions can be compared only if that is the same in both.
     pub fn arrangement(&self) -> ArrangementId {
-        self.0.state
+        self.stored.state
     }
 
     /// The rows that went and came under these ascending keys. An absent version has no rows.
-    pub fn changes(&self, versions: [Option<&dyn StateRead>; 2], keys: &ByteRows) -> Result<Batch> {
+    pub fn changes(&self, versions: [Option<&Side>; 2], keys: &ByteRows) -> Result<Batch> {
         let [before, after] = versions.map(|state| self.values(state, keys));
         let (before, after) = (before?, after?);
         let rows = |own: &[Option<Vec<u8>>], other: &[Option<Vec<u8>>]| {
@@ -39,24 +64,34 @@ impl Diff {
                 }
             }
             let mut errors = Errors::new();
-            let rows = self.0.decode(chunk, &self.0.mapper.all_columns(), &mut errors)?;
+            let rows = self.stored.decode(chunk, &self.stored.mapper.all_columns(), &mut errors)?;
             errors.pop_first().map_or(Ok(rows), |(error, _)| Err(error))
         };
         let both = vec![rows(&before, &after)?.negated(), rows(&after, &before)?];
-        Ok(Batch::concat(&self.0.mapper.types(), both).consolidated())
+        Ok(Batch::concat(&self.stored.mapper.types(), both).consolidated())
     }
 
-    fn values(
-        &self,
-        state: Option<&dyn StateRead>,
-        keys: &ByteRows,
-    ) -> Result<Vec<Option<Vec<u8>>>> {
+    fn values(&self, side: Option<&Side>, keys: &ByteRows) -> Result<Vec<Option<Vec<u8>>>> {
         let mut values = vec![None; keys.len()];
-        if let Some(state) = state {
-            state.get_many(self.0.state, &keys.slices(), &mut |at, value| {
+        if let Some(Side { state, edits }) = side {
+            state.get_many(self.stored.state, &keys.slices(), &mut |at, value| {
                 values[at] = Some(value.to_vec())
             })?;
+            for (key, value) in keys.iter().zip(&mut values) {
+                edits.get(key).into_iter().for_each(|edit| *value = edit.map(Vec::from));
+            }
         }
         Ok(values)
+    }
+}
+
+impl Side {
+    pub fn state(&self) -> &dyn StateRead {
+        &*self.state
+    }
+
+    /// The keys from `start` on that deferred rows change, ascending.
+    pub fn deferred_keys<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.edits.keys().iter().skip_while(move |key| *key < start)
     }
 }

@@ -5,14 +5,16 @@
 //! looks at its first rows, and if that is the case it *forwards* them all. Each owner combines
 //! what it was forwarded, in its first stage and exactly as a reader would.
 //!
+//! Rows whose key's aggregates can be [deferred](crate::deferral) are forwarded far more readily.
+//!
 //! No result depends on where a row is combined, so each reader chooses for itself, and may keep any
 //! row. Rows of guarded writes are never forwarded.
 //!
 //! A letter's value is an Arrow IPC stream of the columns that the plan reads. Its rows are sorted
-//! into *clusters* by their key, and its key lists the clusters' sizes. An owner takes one cluster
+//! into *clusters* by their key, and its key lists that key's columns and the clusters' sizes. An owner takes one cluster
 //! at a time, so that the groups that it touches stay in cache.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, new_null_array};
@@ -20,7 +22,7 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
-use tidemark_base::{Error, PartitionId, Result};
+use tidemark_base::{Error, PartitionId, Result, codec as stored};
 use tidemark_sql::batch::columns_bytes;
 
 use crate::aggregate::Combine;
@@ -28,16 +30,18 @@ use crate::grouper::Grouper;
 use crate::mail::{Address, Letters, Outbox};
 use crate::order::sort_by_number;
 use crate::task::{Sender, TaskId, Work};
-use crate::{Batch, Plan, codec, schema_of, take_rows};
+use crate::{Batch, Plan, Step, codec, schema_of, take_rows};
 
 /// The choice is made from this many rows, and rows are forwarded this many at a time.
 const CHUNK_ROWS: usize = 32 << 10;
 /// Wide rows make a chunk at this size instead.
 const CHUNK_BYTES: usize = 4 << 20;
 /// Fewer rows are not worth starting a combiner at every owner.
-const MIN_ROWS: usize = 2048;
+const MIN_ROWS: usize = 1024;
 /// Rows are forwarded if their partial results would be this many times their size.
 const MIN_GAIN: f64 = 3.0;
+/// The same where their owners may defer them, which saves most of what those results cost.
+const MIN_DEFERRED_GAIN: f64 = 0.25;
 const CLUSTERS: usize = 16;
 /// A reader keeps the rows of a partition that has this many times its share, so that one hot key
 /// does not leave most of the work to one owner.
@@ -58,6 +62,9 @@ impl<'a> Needs<'a> {
         let types = &plan.tasks[route[0]].types;
         let is_stream = |&input: &TaskId| matches!(plan.tasks[input].work, Work::Stream(_));
         let (mut reads, mut combines) = (BTreeSet::new(), Vec::new());
+        // An owner defers no row that is about to expire.
+        let deferrals = plan.deferrals.iter().filter(|it| route.binary_search(&it.task).is_ok());
+        reads.extend(deferrals.filter_map(|it| it.stream.retention.and(it.stream.time_column)));
         for (id, task) in route.iter().map(|&id| (id, &plan.tasks[id])) {
             match &task.work {
                 _ if task.cohort.is_some_and(|it| plan.unplanned.contains_key(&it)) => {
@@ -79,7 +86,17 @@ impl<'a> Needs<'a> {
     }
 
     /// The columns by which to forward rows like these, if any are worth it.
-    fn choose_key(&self, sample: &Batch) -> Option<Vec<usize>> {
+    fn choose_key(&self, (step, route): (&Step, &[TaskId]), sample: &Batch) -> Option<Vec<usize>> {
+        let deferrals =
+            step.plan.deferrals.iter().filter(|it| route.binary_search(&it.task).is_ok());
+        let is_selective = step.duties.limits.deferral.is_selective;
+        let is_active =
+            deferrals.clone().any(|it| !is_selective || step.duties.queues.contains(&it.queue));
+        let deferrable: BTreeSet<&[usize]> = deferrals.flat_map(|it| it.keys()).collect();
+        // Owners judge for themselves whether it still pays.
+        if is_active && deferrable.len() == 1 {
+            return deferrable.first().map(|key| key.to_vec());
+        }
         let keys: BTreeSet<_> =
             self.combines.iter().flat_map(|it| it.partition_columns()).collect();
         let saved_bytes = |key: Vec<usize>| {
@@ -91,7 +108,12 @@ impl<'a> Needs<'a> {
         };
         let (bytes, key) = keys.into_iter().map(saved_bytes).max()?;
         let raw_bytes = columns_bytes(&sample.select(&self.reads));
-        (bytes as f64 > MIN_GAIN * raw_bytes as f64).then_some(key)
+        let gain = match deferrable.contains(&key[..]) {
+            true if is_active => return Some(key),
+            true => MIN_DEFERRED_GAIN,
+            false => MIN_GAIN,
+        };
+        (bytes as f64 > gain * raw_bytes as f64).then_some(key)
     }
 }
 
@@ -116,7 +138,7 @@ impl Forwarder {
     /// Takes rows of the stream with this route, and gives back any that are to be combined here.
     pub fn push(
         &mut self,
-        plan: &Plan,
+        step: &Step,
         route: &[TaskId],
         rows: Batch,
         outbox: &mut Outbox,
@@ -128,22 +150,24 @@ impl Forwarder {
         self.chunk_bytes += columns_bytes(&rows.columns);
         self.chunk.push(rows);
         match self.chunk_rows >= CHUNK_ROWS || self.chunk_bytes >= CHUNK_BYTES {
-            true => self.flush(plan, route, outbox),
+            true => self.flush(step, route, outbox),
             false => Vec::new(),
         }
     }
 
-    pub fn flush(&mut self, plan: &Plan, route: &[TaskId], outbox: &mut Outbox) -> Vec<Batch> {
+    pub fn flush(&mut self, step: &Step, route: &[TaskId], outbox: &mut Outbox) -> Vec<Batch> {
         let (chunk, rows) = (std::mem::take(&mut self.chunk), std::mem::take(&mut self.chunk_rows));
         self.chunk_bytes = 0;
         let is_unmade = matches!(self.choice, Choice::Unmade);
-        if rows == 0 || is_unmade && (rows < MIN_ROWS || outbox.partitions() == 1) {
+        let is_selective = step.duties.limits.deferral.is_selective;
+        if rows == 0 || is_unmade && is_selective && rows < MIN_ROWS {
             return chunk;
         }
-        let needs = Needs::of(plan, route);
+        let needs = Needs::of(&step.plan, route);
         let rows = Batch::concat(needs.types, chunk);
         if is_unmade {
-            self.choice = needs.choose_key(&rows).map_or(Choice::Keep, Choice::Forward);
+            self.choice =
+                needs.choose_key((step, route), &rows).map_or(Choice::Keep, Choice::Forward);
         }
         match &self.choice {
             // A few very wide rows could make a letter that no block of the exchange holds.
@@ -177,10 +201,10 @@ fn post(
     for partition in 0..partitions {
         let starts = &starts[partition * CLUSTERS..][..=CLUSTERS];
         let order = &order[starts[0]..starts[CLUSTERS]];
-        if order.len() * partitions > rows.len() * MAX_SKEW {
+        if order.len() * partitions > rows.len().max(MIN_ROWS) * MAX_SKEW {
             kept.push(rows.take(order));
         } else if !order.is_empty() {
-            let mut sizes = Vec::new();
+            let mut sizes = stored::to_vec(&key);
             starts
                 .windows(2)
                 .for_each(|ends| codec::put_varint(&mut sizes, (ends[1] - ends[0]) as i64));
@@ -197,40 +221,61 @@ fn post(
     kept
 }
 
-/// Gives `combine` the rows that were forwarded. The columns that the plan does not read are NULL.
-pub(crate) fn receive(
-    plan: &Plan,
-    route: &[TaskId],
-    letters: &Letters,
-    mut combine: impl FnMut(Batch),
-) -> Result<()> {
-    if letters.is_empty() {
-        return Ok(());
+/// The letters of the rows that were forwarded by one key.
+#[derive(Default)]
+pub(crate) struct Forwarded<'a> {
+    pub rows: usize,
+    letters: Vec<(&'a [u8], &'a [u8])>,
+}
+
+/// By their key's columns.
+pub(crate) fn open(letters: &Letters) -> Result<BTreeMap<Vec<usize>, Forwarded<'_>>> {
+    let mut all = BTreeMap::<_, Forwarded>::new();
+    for (key, value) in letters.open()? {
+        let (key, sizes) = stored::split(key)?;
+        let (own, mut rest) = (all.entry(key).or_default(), sizes);
+        while !rest.is_empty() {
+            own.rows += codec::take_varint(&mut rest)? as usize;
+        }
+        own.letters.push((sizes, value));
     }
-    let needs = Needs::of(plan, route);
-    let types: Vec<_> = needs.reads.iter().map(|&column| needs.types[column].clone()).collect();
-    for letters in letters.open()?.chunks(OPEN_LETTERS) {
-        let mut clusters = vec![Vec::new(); CLUSTERS];
-        for &(mut sizes, value) in letters {
-            let mut rest = decode(value, &types)?;
-            for cluster in &mut clusters {
-                let size = usize::try_from(codec::take_varint(&mut sizes)?).ok();
-                let size =
-                    size.filter(|&size| size <= rest.num_rows()).ok_or_else(codec::malformed)?;
-                cluster.push(Batch::inserting(&rest.slice(0, size)));
-                rest = rest.slice(size, rest.num_rows() - size);
+    Ok(all)
+}
+
+impl Forwarded<'_> {
+    /// Gives `combine` the rows. The columns that the plan does not read are NULL.
+    pub fn receive(
+        &self,
+        plan: &Plan,
+        route: &[TaskId],
+        mut combine: impl FnMut(Batch),
+    ) -> Result<()> {
+        let needs = Needs::of(plan, route);
+        let types: Vec<_> = needs.reads.iter().map(|&column| needs.types[column].clone()).collect();
+        for letters in self.letters.chunks(OPEN_LETTERS) {
+            let mut clusters = vec![Vec::new(); CLUSTERS];
+            for &(mut sizes, value) in letters {
+                let mut rest = decode(value, &types)?;
+                for cluster in &mut clusters {
+                    let size = usize::try_from(codec::take_varint(&mut sizes)?).ok();
+                    let size = size
+                        .filter(|&size| size <= rest.num_rows())
+                        .ok_or_else(codec::malformed)?;
+                    cluster.push(Batch::inserting(&rest.slice(0, size)));
+                    rest = rest.slice(size, rest.num_rows() - size);
+                }
+            }
+            for cluster in clusters {
+                let Batch { columns, weights } = Batch::concat(&types, cluster);
+                let column = |(column, data_type)| match needs.reads.binary_search(&column) {
+                    Ok(read) => Arc::clone(&columns[read]),
+                    Err(_) => new_null_array(data_type, weights.len()),
+                };
+                combine(Batch::new(needs.types.iter().enumerate().map(column).collect(), weights));
             }
         }
-        for cluster in clusters {
-            let Batch { columns, weights } = Batch::concat(&types, cluster);
-            let column = |(column, data_type)| match needs.reads.binary_search(&column) {
-                Ok(read) => Arc::clone(&columns[read]),
-                Err(_) => new_null_array(data_type, weights.len()),
-            };
-            combine(Batch::new(needs.types.iter().enumerate().map(column).collect(), weights));
-        }
+        Ok(())
     }
-    Ok(())
 }
 
 fn decode(value: &[u8], types: &[DataType]) -> Result<RecordBatch> {

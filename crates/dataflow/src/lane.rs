@@ -11,6 +11,7 @@ use tidemark_sql::batch::columns_bytes;
 
 use crate::backlog::{Combining, GateId, Mode, Queued};
 use crate::cpu::Stopwatch;
+use crate::deferral::Splitter;
 use crate::forward::Forwarder;
 use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::mail::{Address, Outbox, Port};
@@ -46,6 +47,19 @@ impl Bill {
 
     pub fn meter(&self, task: TaskId) -> &Meter {
         &self.0[&task].meter
+    }
+
+    /// What a task's expressions have taken.
+    pub fn spent_on_expressions(&self, task: TaskId) -> Duration {
+        let charges = self.0.get(&task).map(|it| it.meter.charges(task, it.spent));
+        charges.iter().flatten().filter(|it| it.expr.is_some()).map(|it| it.spent).sum()
+    }
+
+    /// Charges a task for more work.
+    pub fn charge<T>(&mut self, step: &Step, task: TaskId, work: impl FnOnce() -> T) -> T {
+        let (started, outcome) = (Stopwatch::start(), work());
+        self.account(step, task).spent += started.elapsed();
+        outcome
     }
 
     fn account(&mut self, step: &Step, task: TaskId) -> &mut Account {
@@ -98,12 +112,19 @@ pub(crate) struct Lane {
     forwarders: BTreeMap<RelationId, Forwarder>,
     combinings: BTreeMap<TaskId, Combining>,
     errors: BTreeMap<TaskId, Errors>,
+    /// By combine, until it has rows.
+    splitters: BTreeMap<TaskId, Splitter>,
 }
 
 impl Lane {
     /// For one part of a guarded write.
     pub fn guarded(deletes: bool) -> Self {
         Self { deletes, ..Self::default() }
+    }
+
+    /// For forwarded rows, which these may defer.
+    pub fn deferring(splitters: BTreeMap<TaskId, Splitter>) -> Self {
+        Self { splitters, ..Self::default() }
     }
 
     /// For rows that only one cohort sees.
@@ -130,7 +151,7 @@ impl Lane {
         let kept = match self.only.is_some() || desk.outbox.is_guarded() || self.is_in_huge_write {
             true => vec![rows],
             false => {
-                self.forwarders.entry(stream).or_default().push(plan, route, rows, desk.outbox)
+                self.forwarders.entry(stream).or_default().push(desk.step, route, rows, desk.outbox)
             }
         };
         kept.into_iter().for_each(|rows| self.keep(desk, stream, rows));
@@ -308,7 +329,11 @@ impl Lane {
         let only = self.entry.map(|entry| entry.gate).filter(|&gate| gates[gate].task == id);
         let held = gates.of(id).filter(|&gate| only.is_none() && self.must_queue(step, gate));
         let (held, can_stop) = (held.collect(), self.may_stop(work, rows));
-        let start = || Combining::new(combine, id, gates, only);
+        let start = || {
+            let mut combining = Combining::new(combine, id, gates, only);
+            combining.splitter = self.splitters.remove(&id);
+            combining
+        };
         let combining = self.combinings.entry(id).or_insert_with(start);
         let before_bytes = combining.made_bytes();
         let held = combining.push(
@@ -328,23 +353,24 @@ impl Lane {
         held.into_iter().for_each(|gate| self.queue(step, gate, rows, outbox));
     }
 
-    pub fn finish(mut self, desk: &mut Desk) {
+    /// Gives back its splitters.
+    pub fn finish(mut self, desk: &mut Desk) -> BTreeMap<TaskId, Splitter> {
         let plan = &desk.step.plan;
         for (stream, mut forwarder) in std::mem::take(&mut self.forwarders) {
-            let kept = forwarder.flush(plan, &plan.routes[&stream], desk.outbox);
+            let kept = forwarder.flush(desk.step, &plan.routes[&stream], desk.outbox);
             kept.into_iter().for_each(|rows| self.keep(desk, stream, rows));
         }
         while let Some(&stream) = self.waiting.keys().next() {
             self.flush(desk, stream);
         }
         for (task, combining) in self.combinings {
-            let started = Stopwatch::start();
-            combining.finish(desk.outbox);
-            desk.bill.account(desk.step, task).spent += started.elapsed();
+            let splitter = desk.bill.charge(desk.step, task, || combining.finish(desk.outbox));
+            self.splitters.extend(splitter.map(|splitter| (task, splitter)));
         }
         for (task, raised) in self.errors {
             errors::post(&raised, Address::new(task, FAILURES), desk.outbox);
         }
+        self.splitters
     }
 }
 

@@ -11,6 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, Reservation};
 
+use crate::DeferralPolicy;
+
 /// What a row takes in memory besides its values.
 pub(crate) const ROW_OVERHEAD_BYTES: usize = 32;
 /// What a task makes is held about this many times over, until its epoch is staged: as rows, as
@@ -41,6 +43,7 @@ pub struct Limits {
     pub write_bytes: usize,
     /// A task whose one backlog has made this much in one partition suspends its views.
     pub runaway_bytes: u64,
+    pub deferral: DeferralPolicy,
 }
 
 impl Limits {
@@ -55,6 +58,7 @@ impl Limits {
             bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 2 / partitions.max(1)),
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
             write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),
+            deferral: DeferralPolicy::within(memory.limit_bytes() / partitions.max(1)),
             memory,
             runaway_bytes: 16 << 30,
         }

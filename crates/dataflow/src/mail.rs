@@ -48,6 +48,8 @@ pub(crate) enum Port {
     Delayed,
     /// The gates whose work has killed a node. Partition 0 gets them.
     Fatal,
+    /// The stripes of deferred rows from which a write deletes.
+    Retractions,
     // The rest belong to corrections.
     Submissions,
     Intents,

@@ -91,6 +91,14 @@ impl Mapper {
         interest.add_errors(schema, &self.reads);
     }
 
+    /// As [`Self::declare`], for one who must also know which rows make a group come.
+    pub fn follow_groups(&self, wanted: &[usize], schema: &Schema, interest: &mut Interest) {
+        self.declare(wanted, schema, interest);
+        if schema.slots_of(&self.signs).is_empty() {
+            interest.add_existence(schema);
+        }
+    }
+
     /// The input's columns of which more matters than the sign.
     fn reads_whole(&self, wanted: &[ExprId]) -> Vec<usize> {
         self.program.reads(&[&self.other_filter[..], wanted].concat())

@@ -81,6 +81,7 @@ pub enum Need {
 /// One vertex's view of one partition during one epoch.
 pub struct Context<'a> {
     pub(crate) overlay: &'a Overlay,
+    pub(crate) plan: &'a crate::Plan,
     /// The vertex's groups that corrections watch or mend.
     pub(crate) mending: Option<Mending>,
     pub(crate) meter: &'a Meter,

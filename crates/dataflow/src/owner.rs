@@ -19,6 +19,7 @@ use tidemark_state::{Changes, StateRead};
 use crate::arrangement::Overlay;
 use crate::backlog::{Clocks, Ledger};
 use crate::correct::{Corrections, Effects};
+use crate::deferral::{Deferring, Resident};
 use crate::mail::{Address, Inbox, Outbox, Port};
 use crate::reader::{combine_forwarded, store_queued, work_off_backlogs};
 use crate::report::Tally;
@@ -27,7 +28,7 @@ use crate::turn::{Shared, Tasks, store_errors};
 use crate::{Errors, Step, errors};
 
 /// What an epoch did to one partition.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Outcome {
     pub changes: Changes,
     /// All of the epoch's rejected writes in partition 0, and none in the others.
@@ -36,11 +37,14 @@ pub struct Outcome {
     pub views: Vec<ViewReport>,
     /// All partitions' together are the views that are now in error.
     pub errors: Vec<(RelationId, Error)>,
-    /// The queues in which rows wait for a reader's task. The next epoch's readers must know them.
+    /// The queues in which rows wait for a reader's task, or are deferred. The next epoch's readers
+    /// must know them.
     pub queues: Vec<ArrangementId>,
+    /// For the next epoch, if this one commits.
+    pub resident: Resident,
 }
 
-/// Runs one partition's epochs. It keeps nothing between them, so any replica can take over.
+/// Runs one partition's epochs. It needs nothing but the stored state, so any replica can take over.
 pub struct Owner {
     partition: PartitionId,
     threads: Threads,
@@ -60,12 +64,16 @@ impl Owner {
         Self { partition, threads, run: None }
     }
 
-    /// Starts an epoch over the partition's last committed state.
-    pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>) {
-        let tasks = step.plan.tasks.len();
+    /// Starts an epoch over the partition's last committed state. `resident` is empty, or what the
+    /// very attempt that committed it left.
+    pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, resident: Resident) {
+        let (tasks, mut overlay) = (step.plan.tasks.len(), Overlay::new(state));
+        if step.keeps_plan() {
+            overlay.resident = resident;
+        }
         self.run = Some(Run {
             partition: self.partition,
-            overlay: Overlay::new(state),
+            overlay,
             inbox: Inbox::default(),
             outbox: Outbox::new(step.partitions),
             flows: vec![None; tasks],
@@ -89,8 +97,13 @@ impl Owner {
         inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
         let mut parcels = Vec::new();
         if stage == READERS {
-            run.judge()?;
-            combine_forwarded(&run.step, &mut run.inbox, &mut run.outbox)?;
+            let deferring = Deferring::open(&run.step, &mut run.overlay, &mut run.inbox)?;
+            run.judge(&deferring.early)?;
+            let (place, state) = ((&*run.step, run.partition), (&mut run.overlay, deferring));
+            combine_forwarded(place, state, &mut run.inbox, &mut run.outbox)?;
+            for (task, fault) in std::mem::take(&mut run.overlay.owed.faults) {
+                run.tally.suspend(task, fault);
+            }
             run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
             Clocks::announce(&run.step, &run.ledger, &mut run.outbox);
             work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
@@ -115,10 +128,15 @@ impl Owner {
         run.ledger.save(plan, &run.overlay, run.step.now);
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
         let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
-        let queues = queues.chain(run.ledger.unknown.iter().copied()).collect();
-        let (views, errors) = run.tally.reports(plan, &mut run.overlay, &run.ledger)?;
+        let queues = queues
+            .chain(run.ledger.unknown.iter().chain(&run.overlay.owed.active).copied())
+            .collect();
+        let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;
         let effects = Corrections::finish(&mut run.overlay);
+        let mut resident = std::mem::take(&mut run.overlay.resident);
         let mut runs = run.overlay.finish();
+        resident.partners.get_mut().retain(|_, (dimension, _)| !runs.contains_key(dimension));
+        resident.settle(&run.step.duties.limits.memory);
         let internal = run.step.internal(runs.keys());
         runs.extend(crate::transplant::receive(&mut run.inbox)?);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
@@ -129,6 +147,7 @@ impl Owner {
             views,
             errors,
             queues,
+            resident,
         })
     }
 }
@@ -153,14 +172,15 @@ struct Run {
 }
 
 impl Run {
-    fn judge(&mut self) -> Result<()> {
+    /// The corrections that are `early` must wait for deferred rows.
+    fn judge(&mut self, early: &BTreeSet<WriteAt>) -> Result<()> {
         for (id, task) in self.step.plan.tasks.iter().enumerate() {
             let Work::Table(table) = &task.work else { break };
             let letters = self.inbox.peek(Address::new(id, 0));
             table.judge(&self.overlay.arrangement(task.state), &letters, &mut self.rejected)?;
         }
         let mail = (&mut self.inbox, &mut self.outbox);
-        Corrections::judge(&self.step, &mut self.overlay, mail, &mut self.rejected)?;
+        Corrections::judge(&self.step, &mut self.overlay, mail, (early, &mut self.rejected))?;
         // Tables come first in a plan, so any rejection can be sent in the name of the first task.
         for at in &self.rejected {
             self.outbox.broadcast(Port::Rejections.into(), &stored::to_vec(at), &[]);

@@ -7,9 +7,11 @@ use std::sync::{Arc, OnceLock};
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
+use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::backlog::{Gate, GateId, Gates, Mode, Unplanned};
 use crate::correct::Site;
+use crate::deferral::{Deferral, Deferred};
 use crate::frame::ExprId;
 use crate::limits::Allowance;
 use crate::lower::Lowering;
@@ -80,6 +82,9 @@ pub struct Plan {
     pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
     /// Those of them whose view is on hold, because a view that reads it fails.
     pub(crate) held: BTreeSet<TaskId>,
+    pub(crate) deferrals: Vec<Arc<Deferral>>,
+    /// By the first arrangement of each of their targets.
+    pub(crate) deferred: BTreeMap<ArrangementId, Deferred>,
 }
 
 impl Plan {
@@ -107,6 +112,7 @@ impl Plan {
         narrow_merges(&mut plan.tasks);
         plan.index();
         plan.index_gates(catalog);
+        plan.index_deferrals(catalog);
         Ok(plan)
     }
 
@@ -238,8 +244,23 @@ impl Plan {
             .iter()
             .map(|task| task.state)
             .chain(self.gates.iter().map(|gate| gate.queue))
+            .chain(self.deferrals.iter().map(|it| it.queue))
             .chain(self.cohorts.iter().copied().map(errors_of))
             .collect()
+    }
+
+    /// As [`StateRead::scan`] in one of so many partitions, with the rows that are deferred.
+    pub(crate) fn scan(
+        &self,
+        state: (&dyn StateRead, u32),
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        visit: &mut Visit,
+    ) -> Result<()> {
+        match self.deferred.get(&id) {
+            Some(deferred) => deferred.scan(state, ranges, visit),
+            None => state.0.scan(id, ranges, visit),
+        }
     }
 
     /// Prepares to read a view or keyed table at an epoch pinned at `now`. `filters` name its columns; they prune partitions
@@ -255,8 +276,9 @@ impl Plan {
         let missing = || {
             Code::UNDEFINED_TABLE.error(format!("relation {relation} is not a view or keyed table"))
         };
+        let stored = &self.relations.get(&relation).ok_or_else(missing)?.1;
         Read::new(
-            &self.relations.get(&relation).ok_or_else(missing)?.1,
+            (stored, self.deferred.get(&stored.state)),
             projection,
             filters,
             partitions,
@@ -277,6 +299,8 @@ pub struct Duties {
     pub witness: Option<Arc<dyn Witness>>,
     /// The queues whose work has killed this node. It is not done, and its views are suspended.
     pub fatal: BTreeSet<ArrangementId>,
+    /// The stored vertices that are often read whole, so that deferring their rows would not pay.
+    pub read_whole: BTreeSet<ArrangementId>,
 }
 
 /// One epoch's work.
@@ -368,6 +392,10 @@ impl Step {
         (old.0 != new.0).then(|| [&*old.1, &*new.1])
     }
 
+    pub(crate) fn keeps_plan(&self) -> bool {
+        Arc::ptr_eq(&self.plan, &self.previous)
+    }
+
     pub(crate) fn is_new(&self, task: TaskId) -> bool {
         self.plan.tasks[task].cohort.is_some_and(|cohort| !self.previous.cohorts.contains(&cohort))
     }
@@ -383,13 +411,13 @@ impl Step {
             Work::View { stored, .. } => stored.arrangements(),
             _ => Vec::new(),
         });
-        let read: BTreeSet<_> = read.collect();
+        let read: BTreeSet<_> = read.chain(self.plan.deferrals.iter().map(|it| it.queue)).collect();
         changed.filter(|id| !read.contains(id)).copied().collect()
     }
 
     pub(crate) fn dropped(&self) -> Vec<Range<ArrangementId>> {
         let mut dropped: Vec<Range<ArrangementId>> = Vec::new();
-        if Arc::ptr_eq(&self.plan, &self.previous) {
+        if self.keeps_plan() {
             return dropped;
         }
         let kept = self.plan.states();

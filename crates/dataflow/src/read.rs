@@ -1,5 +1,6 @@
 //! Reading a view or a keyed table from one version of state.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -14,6 +15,7 @@ use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::{Groups, Schema};
 use crate::arrangement::{CHUNK_BYTES, Chunk, scan_chunks};
+use crate::deferral::Deferred;
 use crate::map::Mapper;
 use crate::table::Table;
 use crate::task::{BATCH_ROWS, Flow};
@@ -71,6 +73,16 @@ impl Stored {
         self.scan(|visit| arrangement.scan(&[KeyRange::all()], visit))
     }
 
+    /// The least error that a scan's entries raise.
+    pub fn first_error(
+        &self,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+    ) -> Result<Option<Error>> {
+        let (columns, mut errors) = (self.mapper.computed_columns(), Errors::new());
+        scan_chunks(scan, |chunk| self.decode(chunk, &columns, &mut errors).map(|_| true))?;
+        Ok(errors.into_keys().next())
+    }
+
     /// The rows of a scan's entries, without those that fail.
     pub fn scan(&self, scan: impl FnOnce(&mut Visit) -> Result<()>) -> Result<Batch> {
         let (columns, mut batches) = (self.mapper.all_columns(), Vec::new());
@@ -93,11 +105,13 @@ pub struct Read {
     /// Ascending and disjoint.
     ranges: Vec<KeyRange>,
     partitions: Vec<PartitionId>,
+    /// With the number of all partitions.
+    deferred: Option<(Deferred, u32)>,
 }
 
 impl Read {
     pub(crate) fn new(
-        stored: &Arc<Stored>,
+        (stored, deferred): (&Arc<Stored>, Option<&Deferred>),
         projection: &[usize],
         filters: &[Expr],
         partitions: u32,
@@ -146,12 +160,19 @@ impl Read {
             schema: Arc::new(stored.schema.project(projection).map_err(Error::internal)?),
             ranges: ranges.filter(|range| range.reaches(&range.start)).collect(),
             partitions: owners,
+            deferred: deferred.map(|it| (it.clone(), partitions)),
         })
     }
 
     /// The partitions that may hold wanted rows.
     pub fn partitions(&self) -> Vec<PartitionId> {
         self.partitions.clone()
+    }
+
+    /// Where the rows are stored, if this read has to combine all that waits in one of these queues.
+    pub fn whole_deferred(&self, queues: &BTreeSet<ArrangementId>) -> Option<ArrangementId> {
+        let is_whole = self.deferred.as_ref().is_some_and(|it| it.0.is_whole(&self.ranges, queues));
+        is_whole.then_some(self.stored.state)
     }
 
     /// Gives one partition's rows to `emit`, until it returns false.
@@ -161,7 +182,10 @@ impl Read {
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
         scan_chunks(
-            |visit| state.scan(self.stored.index.unwrap_or(self.stored.state), &self.ranges, visit),
+            |visit| match (self.stored.index, &self.deferred) {
+                (None, Some((deferred, all))) => deferred.scan((state, *all), &self.ranges, visit),
+                (index, _) => state.scan(index.unwrap_or(self.stored.state), &self.ranges, visit),
+            },
             |mut chunk| {
                 if self.stored.index.is_some() {
                     chunk = Chunk::of_keys(&chunk.keys.slices(), |keys, found| {

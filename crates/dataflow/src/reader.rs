@@ -14,11 +14,12 @@ use tidemark_sql::batch::columns_bytes;
 
 use crate::arrangement::Overlay;
 use crate::backlog::{GateId, Header, Ledger, Mode, Queued};
+use crate::deferral::{Deferring, post_retractions};
 use crate::lane::{Bill, Desk, Lane, checked};
 use crate::mail::{Address, Inbox, Outbox, Port};
 use crate::meter::Meter;
 use crate::task::{BATCH_ROWS, READERS, Work};
-use crate::{Step, codec, forward};
+use crate::{Batch, Step, codec, forward};
 
 /// Takes whole writes, each write's parts in order, and gives parcels for the owners' first stage.
 pub struct Reader {
@@ -64,6 +65,9 @@ impl Reader {
             self.live.is_in_huge_write = earlier > self.step.duties.limits.write_bytes;
             return self.live.push(desk, table, rows);
         }
+        if op != Op::Insert {
+            post_retractions(desk.step, (at, table), &Batch::inserting(rows), desk.outbox);
+        }
         // The write may yet be rejected, so its rows are combined with no others.
         let mut alone = Lane::guarded(op != Op::Insert);
         desk.outbox.set_guard(Some(at));
@@ -88,22 +92,39 @@ impl Reader {
     pub fn finish(mut self) -> Result<Vec<Parcel>> {
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         self.live.finish(desk);
-        self.history.into_values().for_each(|lane| lane.finish(desk));
+        self.history.into_values().for_each(|lane| drop(lane.finish(desk)));
         self.bill.post(&mut self.outbox);
         post_fatal(&self.step, &mut self.outbox);
         Ok(self.outbox.take_all())
     }
 }
 
-/// Does a reader's work, at an owner, on the rows that readers forwarded to it.
-pub(crate) fn combine_forwarded(step: &Step, inbox: &mut Inbox, outbox: &mut Outbox) -> Result<()> {
-    let (mut lane, mut bill) = (Lane::default(), Bill::default());
-    let desk = &mut Desk { step, outbox, bill: &mut bill };
+/// Does a reader's work, at an owner, on the rows that readers forwarded to it, and on those that
+/// it has deferred.
+pub(crate) fn combine_forwarded(
+    (step, partition): (&Step, PartitionId),
+    (overlay, mut deferring): (&mut Overlay, Deferring),
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+) -> Result<()> {
+    let mut bill = Bill::default();
     for (&stream, route) in &step.plan.routes {
         let letters = inbox.take(Address::new(route[0], 0));
-        forward::receive(&step.plan, route, &letters, |rows| lane.keep(desk, stream, rows))?;
+        for (key, forwarded) in forward::open(&letters)? {
+            let mut lane =
+                Lane::deferring(deferring.splitters(step, (stream, &key), forwarded.rows));
+            let desk = &mut Desk { step, outbox, bill: &mut bill };
+            forwarded.receive(&step.plan, route, |rows| lane.keep(desk, stream, rows))?;
+            for (task, splitter) in lane.finish(desk) {
+                let spent = bill.spent_on_expressions(task);
+                bill.charge(step, task, || deferring.absorb(step, (task, splitter), spent, outbox));
+            }
+        }
     }
-    lane.finish(desk);
+    let mut resident = std::mem::take(&mut overlay.resident);
+    overlay.owed =
+        deferring.finish((step, partition), overlay, &mut resident, (&mut bill, outbox))?;
+    overlay.resident = resident;
     bill.post(outbox);
     post_fatal(step, outbox);
     Ok(())

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{Error, RelationId, Result, Set, Timestamp};
+use tidemark_base::{CohortId, Error, RelationId, Result, Set, Timestamp};
 use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
+use tidemark_state::KeyRange;
 
 use crate::arrangement::Overlay;
 use crate::backlog::{Ledger, Unplanned};
@@ -12,7 +13,7 @@ use crate::import::Import;
 use crate::meter::Charge;
 use crate::plan::errors_of;
 use crate::task::{Task, TaskId, Work};
-use crate::{Plan, errors};
+use crate::{Plan, Step, errors};
 
 type ViewErrors = Vec<(RelationId, Error)>;
 
@@ -70,10 +71,11 @@ impl Tally {
     /// earliest such task's.
     pub fn reports(
         mut self,
-        plan: &Plan,
+        step: &Step,
         overlay: &mut Overlay,
         ledger: &Ledger,
     ) -> Result<(Vec<ViewReport>, ViewErrors)> {
+        let plan = &*step.plan;
         for (gate, why) in &ledger.faults {
             plan.gates[*gate].delays.iter().for_each(|&task| self.suspend(task, why.clone()));
         }
@@ -81,6 +83,9 @@ impl Tally {
         for &cohort in &plan.cohorts {
             let errors = errors::first_of_each_site(&overlay.arrangement(errors_of(cohort)))?;
             sites.extend(errors.into_iter().map(|(site, it)| ((Some(cohort), Some(site)), it)));
+        }
+        if !sites.is_empty() {
+            verify_deferred(step, overlay, &mut sites)?;
         }
         let mut importing = Vec::new();
         for task in plan.tasks.iter().filter(|task| matches!(task.work, Work::SlicedImport(_))) {
@@ -159,6 +164,27 @@ impl Tally {
         }
         Ok((reports, view_errors))
     }
+}
+
+/// Groups that lack deferred rows may raise errors that they would not with them.
+fn verify_deferred(
+    step: &Step,
+    overlay: &Overlay,
+    sites: &mut BTreeMap<(Option<CohortId>, Option<u64>), Error>,
+) -> Result<()> {
+    for task in step.plan.views.keys().map(|&id| &step.plan.tasks[id]) {
+        if let Work::View { stored, .. } = &task.work
+            && overlay.owed.targets.contains(&stored.state)
+            && sites.remove(&(task.cohort, task.site)).is_some()
+        {
+            let all = [KeyRange::all()];
+            let error = stored.first_error(|it| {
+                step.plan.scan((overlay, step.partitions), stored.state, &all, it)
+            })?;
+            sites.extend(error.map(|error| ((task.cohort, task.site), error)));
+        }
+    }
+    Ok(())
 }
 
 /// All that waits for some ascending tasks.

@@ -33,7 +33,7 @@ impl FilteredTop {
 
 pub(crate) struct Shortlist {
     top: FilteredTop,
-    key: KeyId,
+    pub key: KeyId,
     /// The first words of ranks, which weed out most rows for less.
     firsts: Leaders<u64>,
     ranks: Leaders<u128>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use tidemark_base::{ArrangementId, CohortId, RelationId, Result};
 
-use crate::aggregate::{Combine, Gathered, Groups, Interest, Layout, Merge, Rollups};
+use crate::aggregate::{Combine, Gathering, Groups, Interest, Layout, Merge, Rollups};
 use crate::import::Import;
 use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
@@ -141,7 +141,7 @@ pub(crate) fn narrow_merges(tasks: &mut [Task]) {
 pub(crate) enum Flow {
     Rows(Batch),
     Groups(Box<Groups>),
-    Gathered(Box<Gathered>),
+    Gathered(Box<Gathering>),
 }
 
 /// One for each input of a task, unless it is empty.

@@ -9,7 +9,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::SUSPENDED;
 
-use crate::aggregate::{Combine, Gathered, Groups, rollup};
+use crate::aggregate::{Audience, Combine, Gathering, Groups, rollup};
 use crate::arrangement::Overlay;
 use crate::backlog::{Clocks, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner};
 use crate::correct::{Mending, mend_top};
@@ -180,6 +180,7 @@ impl Tasks<'_> {
         let (step, task) = (self.step, &self.step.plan.tasks[id]);
         let expiry_clock = self.clocks.of(step, task.state);
         let context = Context {
+            plan: &step.plan,
             overlay: self.overlay,
             meter: &terms.meter,
             bookmark: &mut terms.bookmark,
@@ -342,9 +343,11 @@ impl Turn<'_, '_> {
         let flow = |input: usize| self.flows.get(input).and_then(Option::as_deref);
         let groups: Groups = match (work, flow(0)) {
             (Work::Gather { family, layout }, _) => {
-                let letters = self.tasks.letters(inputs[0], *family);
-                let gather = || Ok(Flow::Gathered(Box::new(Gathered::new(layout, &letters)?)));
-                return (is_new || !letters.is_empty()).then(gather).transpose();
+                let letters =
+                    |audience: Audience| self.tasks.letters(inputs[0], audience.port(*family));
+                return Ok(
+                    Gathering::new(layout, letters, is_new)?.map(|it| Flow::Gathered(Box::new(it)))
+                );
             }
             (Work::Merge(merge), Some(Flow::Gathered(family))) => {
                 merge.run(context, family, self.tasks.is_any_behind(&merge.followers))?
@@ -354,9 +357,14 @@ impl Turn<'_, '_> {
                     .reprobe(context, changes.rows(), self.id, self.outbox)
                     .map(|()| None);
             }
-            (Work::Probe(rollups), Some(facts)) => {
+            (Work::Probe(rollups), facts) => {
                 let untaken = self.tasks.untaken(inputs[1]);
-                rollups.probe(context, (facts.groups(), untaken.as_ref()), self.id, self.outbox)?;
+                rollups.probe(
+                    context,
+                    (facts.map(Flow::groups), untaken.as_ref()),
+                    self.id,
+                    self.outbox,
+                )?;
                 return Ok(None);
             }
             (Work::RollupMerge { rollups, member }, _) => {

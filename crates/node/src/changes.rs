@@ -10,13 +10,16 @@ use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, Error, GroupId, PartitionId, RelationId, Reservation, Result};
+use tidemark_base::{
+    Attempt, Code, Epoch, Error, GroupId, PartitionId, RelationId, Reservation, Result,
+};
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
-use tidemark_dataflow::{Batch, ByteRows, Diff, Expiry, codec};
+use tidemark_dataflow::{Batch, ByteRows, Diff, Expiry, Side, codec};
 use tidemark_epoch::compute_off_thread;
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::{KeyRange, Next, Store};
 
 use crate::{Node, Snapshot};
 
@@ -180,13 +183,26 @@ impl Node {
         }
         let Some((newest, view)) = snapshots.iter().flatten().next_back() else { return Ok(page) };
         let diff = Arc::new(Diff::new(&*self.plan(newest)?, *view)?);
+        if diff.is_deferred(&newest.record().queues) {
+            self.note_whole_read(diff.arrangement(), starts.iter().map(|start| start.0));
+        }
         let mut room_bytes = PAGE_BYTES;
         for (partition, start) in starts {
-            let mut start = Some(start);
+            if room_bytes == 0 {
+                page.unfinished.push((partition, start));
+                continue;
+            }
+            let Some(comparison) = self.comparison(&snapshots, (&diff, window), partition).await?
+            else {
+                continue;
+            };
+            let (shared, mut start) = (Arc::new(comparison), Some(start));
             while let Some(key) = start.take_if(|_| room_bytes > 0) {
                 let (rows, next_time);
+                let comparison = Arc::clone(&shared);
+                let compared = compute_off_thread(move || comparison.from(key)).await;
                 (rows, next_time, start) =
-                    self.compare_from(&snapshots, (&diff, window), partition, key).await?;
+                    self.replicas.watch_for_damage(GroupId::State(partition), compared)?;
                 page.next_time = page.next_time.into_iter().chain(next_time).min();
                 room_bytes = room_bytes.saturating_sub(rows.len());
                 page.rows.extend(Some(rows).filter(|rows| !rows.is_empty()));
@@ -196,54 +212,82 @@ impl Node {
         Ok(page)
     }
 
-    /// The changes under some keys from `start` on, the least time after the window, and the key to
-    /// go on from if there are more.
-    async fn compare_from(
+    /// Opens both sides in one partition, unless they are the same there.
+    async fn comparison(
         &self,
-        sides: &[Option<(Arc<Snapshot>, RelationId)>; 2],
+        snapshots: &[Option<(Arc<Snapshot>, RelationId)>; 2],
         (diff, window): (&Arc<Diff>, Option<Window>),
         partition: PartitionId,
-        start: Vec<u8>,
-    ) -> Result<(Bytes, Option<i64>, Option<Vec<u8>>)> {
-        let versions = sides
+    ) -> Result<Option<Comparison>> {
+        let versions = snapshots
             .each_ref()
             .map(|side| Some(side.as_ref()?.0.record().staged[partition.index()].version));
         if versions[0] == versions[1] {
-            return Ok(Default::default());
+            return Ok(None);
         }
-        let mut states = [None, None];
-        for (state, side) in states.iter_mut().zip(sides) {
-            if let Some((snapshot, _)) = side {
-                *state = Some(self.read_partition(snapshot, partition).await?);
-            }
+        let mut sides = [None, None];
+        for (side, snapshot) in sides.iter_mut().zip(snapshots) {
+            let Some((snapshot, _)) = snapshot else { continue };
+            let (state, partitions) =
+                (self.read_partition(snapshot, partition).await?, snapshot.partitions());
+            let diff = diff.clone();
+            let opened = compute_off_thread(move || diff.open(state, partitions)).await;
+            *side = Some(self.replicas.watch_for_damage(GroupId::State(partition), opened)?);
         }
         let (store, diff) = (self.replicas.store(partition)?, diff.clone());
-        let compared = compute_off_thread(move || {
-            let (mut keys, mut next) = (ByteRows::default(), None);
-            let mut take = |key: &[u8]| {
-                match keys.len() < KEYS_AT_ONCE && keys.size_bytes() < PAGE_BYTES {
-                    true => keys.push(key),
-                    false => next = Some(key.to_vec()),
-                }
-                next.is_none()
-            };
-            match (versions, states.iter().flatten().next()) {
-                ([Some(base), Some(version)], _) => {
-                    store.changed_keys([base, version], diff.arrangement(), &start, &mut take)?
-                }
-                (_, Some(only)) => {
-                    let visit = &mut |_, key: &[u8], _: &[u8]| {
-                        if take(key) { Next::Continue } else { Next::Stop }
-                    };
-                    only.scan(diff.arrangement(), &[KeyRange { start, end: None }], visit)?
-                }
-                _ => {}
+        Ok(Some(Comparison { store, diff, window, versions, sides }))
+    }
+}
+
+/// Two versions of a view in one partition.
+struct Comparison {
+    store: Arc<Store>,
+    diff: Arc<Diff>,
+    window: Option<Window>,
+    versions: [Option<Attempt>; 2],
+    sides: [Option<Side>; 2],
+}
+
+impl Comparison {
+    /// The changes under some keys from `start` on, the least time after the window, and the key to
+    /// go on from if there are more.
+    fn from(&self, start: Vec<u8>) -> Result<(Bytes, Option<i64>, Option<Vec<u8>>)> {
+        let (mut stored, arrangement) = (ByteRows::default(), self.diff.arrangement());
+        // One more than are compared, so that it is known where to go on.
+        let mut is_cut = false;
+        let mut take = |key: &[u8]| {
+            stored.push(key);
+            is_cut = stored.len() > KEYS_AT_ONCE
+                || stored.len() > 1 && stored.size_bytes() >= PAGE_BYTES;
+            !is_cut
+        };
+        match (self.versions, self.sides.iter().flatten().next()) {
+            ([Some(base), Some(version)], _) => {
+                self.store.changed_keys([base, version], arrangement, &start, &mut take)?
             }
-            let rows = diff.changes(states.each_ref().map(Option::as_deref), &keys)?;
-            let (rows, next_time) = window.map(|it| it.apply(&rows)).unwrap_or(Ok((rows, None)))?;
-            Ok((encode(&rows), next_time, next))
-        });
-        self.replicas.watch_for_damage(GroupId::State(partition), compared.await)
+            (_, Some(only)) => {
+                let visit = &mut |_, key: &[u8], _: &[u8]| {
+                    if take(key) { Next::Continue } else { Next::Stop }
+                };
+                only.state().scan(
+                    arrangement,
+                    &[KeyRange { start: start.clone(), end: None }],
+                    visit,
+                )?
+            }
+            _ => {}
+        }
+        let end = stored.iter().next_back().filter(|_| is_cut);
+        let [before, after] =
+            self.sides.each_ref().map(|side| side.iter().flat_map(|it| it.deferred_keys(&start)));
+        let mut all = stored.iter().merge(before.merge(after)).dedup().peekable();
+        let keys: ByteRows =
+            all.peeking_take_while(|key| Some(*key) != end).take(KEYS_AT_ONCE).collect();
+        let next = all.next().map(Vec::from);
+        let rows = self.diff.changes(self.sides.each_ref().map(Option::as_ref), &keys)?;
+        let (rows, next_time) =
+            self.window.map(|it| it.apply(&rows)).unwrap_or(Ok((rows, None)))?;
+        Ok((encode(&rows), next_time, next))
     }
 }
 

@@ -1,21 +1,25 @@
 //! The dataflow as the computation of an epoch.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result};
 use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
-use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
+use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Resident, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
+use tokio::time::Instant;
 
 use crate::crashes::Crashes;
 use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
+use crate::whole_reads::WholeReads;
 
 /// Views are suspended for a bug only once this many attempts in a row have failed.
 const BUGS_ISOLATED_AFTER: u64 = 8;
@@ -30,8 +34,13 @@ pub(crate) struct Dataflow {
     pub plans: Arc<Plans>,
     pub budgets: Budgets,
     crashes: Arc<Crashes>,
+    whole_reads: Arc<WholeReads>,
     last_step: tokio::sync::Mutex<Option<(Attempt, Planned)>>,
+    residents: Arc<Residents>,
 }
+
+/// What this node remembers of the partitions that it owns, and the attempt that left it.
+type Residents = Mutex<BTreeMap<PartitionId, (Attempt, Resident)>>;
 
 #[derive(Clone)]
 pub(crate) struct Planned {
@@ -45,9 +54,10 @@ impl Dataflow {
         replicas: Arc<Replicas>,
         plans: Arc<Plans>,
         budgets: Budgets,
-        crashes: Arc<Crashes>,
+        (crashes, whole_reads): (Arc<Crashes>, Arc<WholeReads>),
     ) -> Self {
-        Self { cluster, replicas, plans, budgets, crashes, last_step: Default::default() }
+        let (last_step, residents) = Default::default();
+        Self { cluster, replicas, plans, budgets, crashes, whole_reads, last_step, residents }
     }
 
     /// How many partitions this node owns, and at least one.
@@ -63,7 +73,9 @@ impl Dataflow {
         let previous = self.cluster.catalog_at(job.previous.catalog).await?;
         let catalog = self.cluster.catalog_at(job.open.catalog).await?;
         let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
-        let crashes = self.crashes.clone();
+        let (crashes, read_whole) =
+            (self.crashes.clone(), self.whole_reads.frequent(Instant::now()));
+        self.residents.lock().retain(|_, (attempt, _)| *attempt == job.previous.attempt);
         let limits = Limits::within(self.budgets.changes.clone(), self.owned(&job));
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
@@ -86,6 +98,7 @@ impl Dataflow {
                 queues,
                 witness,
                 fatal,
+                read_whole,
             };
             let step = Step::new(
                 plan,
@@ -130,10 +143,21 @@ impl Compute for Dataflow {
         let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
         let mut owner = Owner::new(partition, Threads { most, bytes_each: STAGE_THREAD_BYTES });
         let stages = step.stages();
-        owner.begin(step, state);
+        let resident =
+            self.residents.lock().remove(&partition).filter(|it| it.0 == job.previous.attempt);
+        owner.begin(step, state, resident.map(|it| it.1).unwrap_or_default());
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());
         let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
-        Ok(Box::new(Partition { id: partition, attempt, base, stages, owner, replicas, planned }))
+        Ok(Box::new(Partition {
+            id: partition,
+            attempt,
+            base,
+            stages,
+            owner,
+            replicas,
+            residents: self.residents.clone(),
+            planned,
+        }))
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
@@ -151,6 +175,7 @@ struct Partition {
     stages: usize,
     owner: Owner,
     replicas: Arc<Replicas>,
+    residents: Arc<Residents>,
     /// Present in the one partition that reports what the planner has found out.
     planned: Option<(Arc<Plans>, Arc<Catalog>)>,
 }
@@ -167,7 +192,8 @@ impl Fragment for Partition {
 
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
-        let Outcome { changes, rejected, effects, views, errors, queues } = outcome?;
+        let Outcome { changes, rejected, effects, views, errors, queues, resident } = outcome?;
+        self.residents.lock().insert(self.id, (self.attempt, resident));
         let entries = match changes.is_empty() {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),

@@ -32,6 +32,7 @@ mod turns;
 mod upkeep;
 mod usage;
 mod view_list;
+mod whole_reads;
 mod writes;
 
 use std::path::{Path, PathBuf};
@@ -115,6 +116,7 @@ pub struct Node {
     scratch_dir: PathBuf,
     replicas: Arc<Replicas>,
     plans: Arc<Plans>,
+    whole_reads: Arc<whole_reads::WholeReads>,
     tokens: Tokens,
     moved_rows: AtomicU64,
     paces: Paces,
@@ -156,6 +158,7 @@ impl Node {
             crashes: crashes::Crashes::open(&dir)?,
             scratch_dir,
             plans: Arc::default(),
+            whole_reads: Arc::default(),
             tokens: Tokens::new(),
             moved_rows: AtomicU64::new(0),
             paces: Paces::default(),
@@ -169,6 +172,7 @@ impl Node {
         node.serve_rescans();
         node.serve_turns();
         node.serve_changes();
+        node.serve_whole_reads();
         node.serve_backups();
         node.serve_exchange_stats();
         let is_member = dir.join(IDENTITY).exists();
@@ -205,7 +209,7 @@ impl Node {
             replicas.clone(),
             self.plans.clone(),
             budgets,
-            self.crashes.clone(),
+            (self.crashes.clone(), self.whole_reads.clone()),
         );
         let dataflow = Arc::new(dataflow);
         self.participant.get_or_init(|| {

@@ -205,6 +205,11 @@ pub(crate) fn plan_read(
 pub(crate) fn read_state(context: Arc<Context>, read: Arc<Read>, partitions: Vec<u32>) -> Rows {
     let opened = async move {
         let mut states = Vec::new();
+        context.engine.node.note_read(
+            context.snapshot()?,
+            &read,
+            partitions.iter().copied().map(PartitionId),
+        );
         for partition in partitions.into_iter().map(PartitionId) {
             let state = context.engine.node.read_partition(context.snapshot()?, partition).await;
             let group = GroupId::State(partition);

@@ -1,7 +1,7 @@
 //! Times the view engine alone, on one thread, under Halvard's views and data.
 //!
-//! Arguments are `name=value`: `rate`, `epochs`, `partitions`, `readers`, `producers`, `writes` (a
-//! second, of each producer), `mixed=1`, `views` (parts of their names, with commas between), and
+//! Arguments are `name=value`: `rate` (a second), `ms` (of an epoch), `epochs`, `partitions`, `readers`, `producers`, `writes` (a
+//! second, of each producer), `mixed=1`, `substations`, `views` and `without` (parts of their names, with commas between), and
 //! `rereads`, which times only the readers' work, that many times over one epoch's rows. It ends with
 //! the last epoch's largest arrangements, and its costliest views.
 
@@ -27,7 +27,6 @@ use tidemark_state::Store;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SUBSTATIONS: usize = 48_000;
 const DISTRICTS: i32 = 240;
 const BATCH_ROWS: usize = 8192;
 const KINDS: [&str; 4] = ["urban", "rural", "industrial", "solar"];
@@ -40,6 +39,10 @@ fn number(name: &str, usual: usize) -> usize {
     argument(name).map_or(usual, |value| value.parse().unwrap())
 }
 
+fn substation_count() -> usize {
+    number("substations", 48_000)
+}
+
 fn main() {
     let mut engine = Engine::new(
         0,
@@ -48,6 +51,7 @@ fn main() {
         Timestamp(1_772_409_010_000_000),
     );
     (engine.is_unruly, engine.history) = (false, None);
+    engine.limits = Default::default();
     let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("state", 8 << 30));
     let open =
         |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();
@@ -55,7 +59,8 @@ fn main() {
     schema::tables(schema::HALVARD_TABLES).into_iter().for_each(|table| engine.create(table));
     let started = Instant::now();
     for (name, query) in schema::views(schema::HALVARD_VIEWS) {
-        if argument("views").is_none_or(|parts| parts.split(',').any(|part| name.contains(part))) {
+        let is_among = |parts: String| parts.split(',').any(|part| name.contains(part));
+        if argument("views").is_none_or(is_among) && !argument("without").is_some_and(is_among) {
             engine.create_view(name, query).unwrap();
             engine.planner.plan(&engine.catalog).unwrap();
         }
@@ -73,11 +78,11 @@ fn main() {
     }
     for epoch in 0..number("epochs", 8) {
         write_readings(&mut engine, &mut random, &shares);
-        if epoch % 5 == 4 {
-            let id = random.i32(0..SUBSTATIONS as i32);
+        if (epoch + 1) % (5000 / number("ms", 1000)).max(1) == 0 {
+            let id = random.i32(0..substation_count() as i32);
             write(&mut engine, "substations", substations(&mut random, id..id + 1));
         }
-        engine.commit(Duration::from_secs(1));
+        engine.commit(Duration::from_millis(number("ms", 1000) as u64));
         let costs = &engine.costs;
         let total = costs.readers + costs.stages.iter().sum::<Duration>() + costs.finish;
         println!(
@@ -121,7 +126,7 @@ fn load_dimensions(engine: &mut Engine, random: &mut Rng) {
         Arc::new(StringArray::from(named("Area", 12))),
     ];
     write(engine, "districts", districts);
-    write(engine, "substations", substations(random, 0..SUBSTATIONS as i32));
+    write(engine, "substations", substations(random, 0..substation_count() as i32));
     engine.commit(Duration::from_secs(1));
 }
 
@@ -138,10 +143,10 @@ fn substations(random: &mut Rng, ids: std::ops::Range<i32>) -> Vec<ArrayRef> {
 
 /// Each producer's substations, with their shares of all traffic: Zipf 0.8 over shuffled ids.
 fn traffic_shares(random: &mut Rng) -> Vec<Vec<(i32, f64)>> {
-    let mut ids: Vec<i32> = (0..SUBSTATIONS as i32).collect();
+    let mut ids: Vec<i32> = (0..substation_count() as i32).collect();
     random.shuffle(&mut ids);
     let weight = |rank: usize| ((rank + 1) as f64).powf(-0.8);
-    let total: f64 = (0..SUBSTATIONS).map(weight).sum();
+    let total: f64 = (0..substation_count()).map(weight).sum();
     let producers = number("producers", 480);
     let mut shares = vec![Vec::new(); producers];
     for (rank, id) in ids.into_iter().enumerate() {
@@ -153,20 +158,29 @@ fn traffic_shares(random: &mut Rng) -> Vec<Vec<(i32, f64)>> {
 /// Each reader gets its own producers' writes, a producer at a time.
 fn write_readings(engine: &mut Engine, random: &mut Rng, shares: &[Vec<(i32, f64)>]) {
     let (readers, writes) = (number("readers", 12), number("writes", 5));
-    let rows_per_round = (number("rate", 3_000_000) / writes) as f64;
-    let period_micros = 1_000_000 / writes as i64;
+    let (period_micros, epoch_micros) =
+        (1_000_000 / writes as i64, number("ms", 1000) as i64 * 1000);
+    let (rows_per_round, now) = ((number("rate", 3_000_000) / writes) as f64, engine.now.0);
+    // Each producer has its own moment of the period.
+    let due_times = |producer: usize| {
+        let phase = (producer as i64).wrapping_mul(7919) * 997 % period_micros;
+        let first = now + period_micros - (now - phase).rem_euclid(period_micros);
+        (first..=now + epoch_micros).step_by(period_micros as usize)
+    };
     let (mut times, mut ids) = (Vec::new(), Vec::new());
     let mut ends = vec![0];
     for reader in 0..readers {
-        let producers = shares.iter().skip(reader).step_by(readers);
-        for (producer, round) in producers.cartesian_product(1..=writes as i64) {
+        let producers = shares.iter().enumerate().skip(reader).step_by(readers);
+        for (producer, due) in
+            producers.flat_map(|(at, own)| due_times(at).map(move |due| (own, due)))
+        {
             let first = ids.len();
             for &(id, share) in producer {
                 ids.resize(ids.len() + (share * rows_per_round + random.f64()) as usize, id);
             }
             random.shuffle(&mut ids[first..]);
             let span_micros = if random.u8(..200) == 0 { 6 * 3_600_000_000 } else { period_micros };
-            let due = engine.now.0 + round * period_micros;
+
             times.resize_with(ids.len(), || due - random.i64(0..span_micros));
             times[first..].sort_unstable();
         }

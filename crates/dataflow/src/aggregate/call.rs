@@ -101,6 +101,12 @@ impl Finisher {
         (self.function == Function::Count).then(|| self.slots[1])
     }
 
+    /// The count of values and the best of them, if the call is a minimum or maximum.
+    pub fn extreme(&self) -> Option<(Slot, Slot)> {
+        matches!(self.function, Function::Min | Function::Max)
+            .then(|| (self.slots[1], self.slots[2]))
+    }
+
     /// Whether some group's result could be out of its type's range.
     pub fn may_overflow(&self, states: &States) -> bool {
         self.is_narrow() || self.adds_up() && states.has_rare()

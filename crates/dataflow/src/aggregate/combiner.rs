@@ -17,6 +17,7 @@ use super::accumulate::route_groups;
 use super::combine::{Combine, Family, Keys, Mask};
 use super::feeds::{Feeds, Memory};
 use super::layout::{Layout, Mapping, Part, Slot};
+use super::merge::Audience;
 use super::states::States;
 use super::tally::{Candidates, Tally};
 use crate::codec;
@@ -37,6 +38,47 @@ const MAX_BYTES: usize = 128 << 20;
 /// A group's candidates are cut into letters of about this size, so that parcels stay small.
 const LETTER_BYTES: usize = 64 << 10;
 
+/// A part of a combine's work.
+pub(crate) struct Scope {
+    /// For each family: the parts that are sent, if any are, and who takes them.
+    pub families: Vec<Option<(Arc<Layout>, Audience)>>,
+    pub tops: Vec<bool>,
+    /// The members whose partial results are [kept](Combiner::take_kept).
+    pub kept: Vec<usize>,
+}
+
+impl Scope {
+    pub fn none(combine: &Combine) -> Self {
+        Self {
+            families: vec![None; combine.families.len()],
+            tops: vec![false; combine.tops.len()],
+            kept: Vec::new(),
+        }
+    }
+
+    fn all(combine: &Combine) -> Self {
+        let whole = |family: &Family| Some((Arc::clone(&family.layout), Audience::All));
+        let families = combine.families.iter().map(whole).collect();
+        Self { families, tops: vec![true; combine.tops.len()], kept: Vec::new() }
+    }
+
+    /// The families that it sends, each with its parts.
+    fn families<'a>(
+        &'a self,
+        combine: &'a Combine,
+    ) -> impl Iterator<Item = (usize, &'a Family, &'a Arc<Layout>)> {
+        let both = combine.families.iter().zip(&self.families).enumerate();
+        both.filter_map(|(index, (family, own))| Some((index, family, &own.as_ref()?.0)))
+    }
+}
+
+/// One member's partial results, in its own layout and in no order.
+pub(crate) struct Kept {
+    pub member: usize,
+    pub columns: Vec<ArrayRef>,
+    pub states: States,
+}
+
 pub(crate) struct Combiner {
     combine: Arc<Combine>,
     task: usize,
@@ -48,6 +90,8 @@ pub(crate) struct Combiner {
     /// The size of what is pending, and of all that has been before.
     pending_bytes: usize,
     sent_bytes: usize,
+    scope: Scope,
+    kept: Vec<Kept>,
 }
 
 /// What has been combined and not yet sent.
@@ -55,17 +99,26 @@ struct Pending {
     memory: Memory,
     /// Finer ones first.
     tables: Vec<(Table, Tally)>,
-    shortlists: Vec<Shortlist>,
+    /// Each with its top.
+    shortlists: Vec<(usize, Shortlist)>,
 }
 
 struct Table {
     keys: Keys,
     key: KeyId,
     layout: Arc<Layout>,
-    /// Absent in a hub.
-    family: Option<usize>,
+    /// The parts of `layout` that are worked out.
+    parts: Arc<Layout>,
+    purpose: Purpose,
     /// The earlier tables that have all of its keys.
     finer: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Hub,
+    Family(usize),
+    Kept(usize),
 }
 
 /// A table's groups, with all of their parts.
@@ -77,12 +130,40 @@ struct Finished {
 
 impl Combiner {
     pub fn new(combine: &Arc<Combine>, task: usize) -> Self {
-        let (combine, (pending, mask)) = (Arc::clone(combine), Default::default());
-        Self { combine, task, is_sharing: true, pending, mask, pending_bytes: 0, sent_bytes: 0 }
+        Self::within(combine, task, Scope::all(combine))
+    }
+
+    pub fn within(combine: &Arc<Combine>, task: usize, scope: Scope) -> Self {
+        let (combine, kept) = (Arc::clone(combine), Vec::new());
+        let (pending, mask, pending_bytes, sent_bytes) = Default::default();
+        Self {
+            combine,
+            task,
+            is_sharing: true,
+            pending,
+            mask,
+            pending_bytes,
+            sent_bytes,
+            scope,
+            kept,
+        }
     }
 
     pub fn made_bytes(&self) -> usize {
         self.sent_bytes + self.pending_bytes
+    }
+
+    /// The results that flushes have kept.
+    pub fn take_kept(&mut self) -> Vec<Kept> {
+        std::mem::take(&mut self.kept)
+    }
+
+    /// How many groups the pending rows have, as the mean of all tables and tops.
+    pub fn mean_groups(&self) -> usize {
+        let Some(Pending { memory, tables, shortlists }) = &self.pending else { return 0 };
+        let keys = tables.iter().map(|it| it.0.key).chain(shortlists.iter().map(|it| it.1.key));
+        let groups = keys.map(|key| memory.numbering.len(key)).collect_vec();
+        groups.iter().sum::<usize>() / groups.len().max(1)
     }
 
     /// Sends only some of what is pushed from now on. Nothing may be pending.
@@ -93,17 +174,19 @@ impl Combiner {
     /// Takes rows, as a frame of the combine's program.
     pub fn push(&mut self, frame: &Frame, weights: &[i64], outbox: &mut Outbox) {
         let combine = Arc::clone(&self.combine);
-        let mut leading = combine.families.iter().flat_map(|family| &family.keys.leading);
-        if self.is_sharing && leading.any(|&key| frame.whole(key).is_none()) {
+        let mut leading = self.scope.families(&combine).flat_map(|it| &it.1.keys.leading);
+        let has_failed = self.is_sharing && leading.any(|&key| frame.whole(key).is_none());
+        drop(leading);
+        if has_failed {
             self.flush(outbox);
             self.is_sharing = false;
         }
-        let start = || Pending::new(&combine, frame, self.is_sharing);
+        let start = || Pending::new((&combine, &self.scope), frame, self.is_sharing);
         let pending = self.pending.get_or_insert_with(start);
         let mut feeds = Feeds::new(frame, weights, &mut pending.memory);
         pending.tables.iter_mut().for_each(|(_, tally)| tally.push(&mut feeds));
         if self.mask.as_ref().is_none_or(|mask| mask.has_tops) {
-            pending.shortlists.iter_mut().for_each(|shortlist| shortlist.push(&mut feeds));
+            pending.shortlists.iter_mut().for_each(|(_, shortlist)| shortlist.push(&mut feeds));
         }
         self.pending_bytes = pending.size_bytes();
         if self.pending_bytes >= MAX_BYTES {
@@ -118,14 +201,20 @@ impl Combiner {
         let (mut numbering, mut finished) = (memory.numbering, Vec::new());
         for (table, tally) in tables {
             let (table, candidates) = table.finish(tally, &finished, &mut numbering);
-            if let Some(port) = table.table.family {
-                let from = Address::new(self.task, port);
+            if let Purpose::Family(port) = table.table.purpose {
+                let audience = self.scope.families[port].as_ref().expect("it is in scope").1;
+                let from = Address::new(self.task, audience.port(port));
                 let mask = self.mask.as_ref().map(|mask| &mask.families[port]);
                 table.send((&self.combine.families[port], mask), &candidates, from, outbox);
             }
             finished.push(table);
         }
-        for (top, shortlist) in shortlists.into_iter().enumerate() {
+        for Finished { table, columns, states } in finished {
+            if let Purpose::Kept(member) = table.purpose {
+                self.kept.push(Kept { member, columns, states });
+            }
+        }
+        for (top, shortlist) in shortlists {
             let from = Address::new(self.task, self.combine.port_of_top(top));
             shortlist.send(&mut numbering, from, outbox);
         }
@@ -133,38 +222,55 @@ impl Combiner {
 }
 
 impl Pending {
-    fn new(combine: &Combine, frame: &Frame, is_sharing: bool) -> Self {
-        let own = |(index, family): (usize, &Family)| {
-            (family.keys.clone(), Arc::clone(&family.layout), Some(index))
+    fn new((combine, scope): (&Combine, &Scope), frame: &Frame, is_sharing: bool) -> Self {
+        let own = |(index, family, parts): (usize, &Family, &Arc<Layout>)| {
+            (
+                family.keys.clone(),
+                Arc::clone(&family.layout),
+                Arc::clone(parts),
+                Purpose::Family(index),
+            )
         };
-        let hubs = if is_sharing { hubs(&combine.families, frame) } else { Vec::new() };
-        let hubs = hubs.into_iter().map(|(keys, layout)| (keys, Arc::new(layout), None));
-        let all = hubs.chain(combine.families.iter().enumerate().map(own));
+        let whole =
+            |keys, layout: Arc<Layout>, purpose| (keys, Arc::clone(&layout), layout, purpose);
+        let kept = scope.kept.iter().map(|&index| {
+            let member = &combine.members[index];
+            whole(member.keys.clone(), Arc::clone(&member.schema.layout), Purpose::Kept(index))
+        });
+        let families =
+            scope.families(combine).map(|(_, family, parts)| (family, &**parts)).collect_vec();
+        let hubs = if is_sharing { hubs(&families, frame) } else { Vec::new() };
+        let hubs =
+            hubs.into_iter().map(|(keys, layout)| whole(keys, Arc::new(layout), Purpose::Hub));
+        let all = hubs.chain(kept).chain(scope.families(combine).map(own));
         let coarseness = |keys: &Keys| {
             (Reverse(keys.leading.len()), keys.time.map_or(i64::MAX, |time| time.1.width_micros))
         };
         let is_ordered =
-            |family: Option<usize>| family.is_some_and(|f| combine.families[f].is_ordered);
+            |it: Purpose| matches!(it, Purpose::Family(f) if combine.families[f].is_ordered);
         let (mut memory, mut tables) = (Memory::default(), Vec::<(Table, Tally)>::new());
-        for (keys, layout, family) in all.sorted_by_key(|table| coarseness(&table.0)) {
+        for (keys, layout, parts, purpose) in all.sorted_by_key(|table| coarseness(&table.0)) {
             let is_finer = |&other: &usize| {
                 let other = &tables[other].0;
                 is_sharing
-                    && !is_ordered(family)
-                    && !is_ordered(other.family)
+                    && !is_ordered(purpose)
+                    && !is_ordered(other.purpose)
                     && other.keys.covers(&keys)
             };
             let finer: Vec<usize> = (0..tables.len()).filter(is_finer).collect();
             let is_own = |(part, _): &&(Part, Slot)| {
-                finer.iter().all(|&other| tables[other].0.layout.slot(part).is_none())
+                parts.slot(part).is_some()
+                    && finer.iter().all(|&other| tables[other].0.parts.slot(part).is_none())
             };
             let key = memory.numbering.key(&keys.all(), &combine.program.types_of(&keys.all()));
-            let parts = layout.parts.iter().filter(is_own).cloned();
-            let tally = Tally::new(key, &layout, parts, is_ordered(family));
-            tables.push((Table { keys, key, layout, family, finer }, tally));
+            let own = layout.parts.iter().filter(is_own).cloned();
+            let tally = Tally::new(key, &layout, own, is_ordered(purpose));
+            tables.push((Table { keys, key, layout, parts, purpose, finer }, tally));
         }
-        let shortlist = |top| Shortlist::new(top, &combine.program, &mut memory.numbering);
-        Self { shortlists: combine.tops.iter().map(shortlist).collect(), memory, tables }
+        let shortlist =
+            |(index, top)| (index, Shortlist::new(top, &combine.program, &mut memory.numbering));
+        let tops = combine.tops.iter().enumerate().filter(|(index, _)| scope.tops[*index]);
+        Self { shortlists: tops.map(shortlist).collect(), memory, tables }
     }
 
     fn size_bytes(&self) -> usize {
@@ -172,13 +278,13 @@ impl Pending {
         let tables =
             self.tables.iter().map(|(table, tally)| tally.size_bytes(numbering.len(table.key)));
         numbering.size_bytes()
-            + tables.chain(self.shortlists.iter().map(Shortlist::size_bytes)).sum::<usize>()
+            + tables.chain(self.shortlists.iter().map(|it| it.1.size_bytes())).sum::<usize>()
     }
 }
 
 /// Keys with few combinations in the batch, each of which covers several families, with all of
 /// those families' parts.
-fn hubs(families: &[Family], frame: &Frame) -> Vec<(Keys, Layout)> {
+fn hubs(families: &[(&Family, &Layout)], frame: &Frame) -> Vec<(Keys, Layout)> {
     if frame.rows < SAMPLE_ROWS || families.len() < 2 {
         return Vec::new();
     }
@@ -198,7 +304,7 @@ fn hubs(families: &[Family], frame: &Frame) -> Vec<(Keys, Layout)> {
         a.times_nest(b) && values.fold(1, usize::saturating_mul) <= FEW_GROUPS
     };
     let mut hubs: Vec<(Keys, Layout, usize)> = Vec::new();
-    for Family { keys, layout, .. } in families.iter().filter(|family| !family.is_ordered) {
+    for (Family { keys, .. }, layout) in families.iter().filter(|it| !it.0.is_ordered) {
         match hubs.iter_mut().find(|hub| is_few(&hub.0, keys)) {
             Some(hub) => {
                 hub.0.cover(keys);
@@ -219,13 +325,15 @@ impl Table {
         earlier: &[Finished],
         numbering: &mut Numbering,
     ) -> (Finished, Candidates) {
-        let mut missing: Vec<&(Part, Slot)> = self.layout.parts.iter().collect();
+        let wanted = self.layout.parts.iter().filter(|(part, _)| self.parts.slot(part).is_some());
+        let mut missing: Vec<&(Part, Slot)> = wanted.collect();
         let mut sources = Vec::new();
         for fine in self.finer.iter().map(|&fine| &earlier[fine]).sorted_by_key(|f| f.states.len())
         {
             let mut pairs = Vec::new();
             missing.retain(|(part, to)| {
-                fine.table.layout.slot(part).inspect(|&from| pairs.push((from, *to))).is_none()
+                let from = fine.table.parts.slot(part).and(fine.table.layout.slot(part));
+                from.inspect(|&from| pairs.push((from, *to))).is_none()
             });
             if !pairs.is_empty() {
                 let (keys, count) = (fine.coarsened(&self.keys), fine.states.len());

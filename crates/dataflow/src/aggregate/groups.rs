@@ -55,8 +55,8 @@ pub(crate) struct Groups {
     /// Ascending.
     pub keys: ByteRows,
     pub versions: States,
-    /// Present if a rollup needs them.
-    pub facts: Option<Facts>,
+    /// Empty unless a rollup needs them.
+    pub facts: Vec<Facts>,
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
     key_columns: OnceLock<Vec<ArrayRef>>,
@@ -66,12 +66,10 @@ pub(crate) struct Groups {
 
 /// What an epoch did to the groups below a rollup.
 pub(crate) struct Facts {
-    /// Those of all that it touched, ascending.
-    pub keys: ByteRows,
     pub key_columns: Vec<ArrayRef>,
-    pub added: Added,
-    /// What the groups that lost an extreme to a correction were.
-    pub mended: Option<Added>,
+    pub states: Added,
+    /// The states are what groups were before they lost an extreme to a correction, and not additions.
+    pub are_mended: bool,
 }
 
 /// The partial results that an epoch added to some groups.
@@ -104,7 +102,7 @@ impl Groups {
             schema,
             keys,
             versions,
-            facts: None,
+            facts: Vec::new(),
             exists,
             key_columns: OnceLock::new(),
             frozen: None,
@@ -283,12 +281,11 @@ impl Groups {
 
     /// Drops both versions of each group in which these columns are the same.
     pub fn drop_unchanged(&self, versions: &mut Vec<u32>, columns: &[usize]) {
-        let slots = self.schema.slots_of(columns);
-        let (mut kept, mut next) = (0, 0);
+        let (mut interest, mut kept, mut next) = (Interest::default(), 0, 0);
+        interest.add(&self.schema, columns, &[]);
         while let Some(&version) = versions.get(next) {
             let is_pair = version % 2 == 0 && versions.get(next + 1) == Some(&(version + 1));
-            if is_pair && self.versions.are_equal_in(version as usize, version as usize + 1, &slots)
-            {
+            if is_pair && !interest.sees_change(&self.versions, version as usize / 2) {
                 next += 2;
             } else {
                 versions[kept] = version;

@@ -3,22 +3,32 @@
 //! Most stored groups are finished only when a view is read. All that an epoch asks of those is
 //! whether they came or went, so their owner need not keep them once they are written.
 
+use serde::{Deserialize, Serialize};
+
 use super::groups::{Schema, new, old};
 use super::layout::Slot;
 use super::states::States;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Interest {
     /// The accumulators whose every change shows.
-    slots: Vec<Slot>,
+    pub slots: Vec<Slot>,
     /// The counts of which it shows only whether they are above zero.
-    signs: Vec<Slot>,
+    pub signs: Vec<Slot>,
 }
 
 impl Interest {
     /// Adds a task that reads the columns `whole`, and whether those of `signs` are above zero.
     pub fn add(&mut self, schema: &Schema, whole: &[usize], signs: &[usize]) {
-        self.slots.extend(schema.slots_of(whole));
+        for call in schema.calls_in(whole) {
+            match call.extreme() {
+                Some((count, slot)) => {
+                    self.signs.push(count);
+                    self.slots.push(slot);
+                }
+                None => self.slots.extend(&call.slots),
+            }
+        }
         for call in schema.calls_in(signs) {
             match call.plain_count() {
                 Some(slot) => self.signs.push(slot),
@@ -29,6 +39,18 @@ impl Interest {
             slots.sort_unstable();
             slots.dedup();
         }
+    }
+
+    /// Adds a task that sees groups come and go.
+    pub fn add_existence(&mut self, schema: &Schema) {
+        let counts = schema.layout.parts.iter().filter(|(part, _)| part.argument.is_none());
+        self.signs.extend(counts.map(|(_, slot)| slot));
+        self.add(schema, &[], &[]);
+    }
+
+    /// Whether it sees every row that is added to a slot.
+    pub fn adds_up(&self, slot: Slot) -> bool {
+        matches!(slot, Slot::Count(_) | Slot::Sum(_)) && self.slots.contains(&slot)
     }
 
     /// Adds a task that raises the errors of these columns. Other errors than an overflow of a

@@ -56,6 +56,52 @@ impl Gathered {
     }
 }
 
+/// Which members of a family take a letter. They differ where rows are [deferred](crate::deferral).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Audience {
+    All,
+    /// Those that are owed the partition's queue. Their rollups have had these rows.
+    Owed,
+    Others,
+}
+
+impl Audience {
+    pub fn port(self, family: usize) -> usize {
+        family + ((self as usize) << 24)
+    }
+}
+
+/// One family's partial results, for each audience that has letters of its own.
+pub(crate) struct Gathering {
+    all: Gathered,
+    owed: Option<Gathered>,
+    others: Option<Gathered>,
+}
+
+impl Gathering {
+    /// Absent if there are no letters, unless it is `needed`.
+    pub fn new(
+        layout: &Arc<Layout>,
+        letters: impl Fn(Audience) -> Letters,
+        is_needed: bool,
+    ) -> Result<Option<Self>> {
+        let [all, owed, others] = [Audience::All, Audience::Owed, Audience::Others].map(letters);
+        if !is_needed && all.is_empty() && owed.is_empty() && others.is_empty() {
+            return Ok(None);
+        }
+        let with_all = |own: Letters| {
+            (!own.is_empty())
+                .then(|| Gathered::new(layout, &[own, all.clone()].into_iter().collect()))
+                .transpose()
+        };
+        Ok(Some(Self {
+            owed: with_all(owed)?,
+            others: with_all(others)?,
+            all: Gathered::new(layout, &all)?,
+        }))
+    }
+}
+
 /// What becomes of the family's last key.
 #[derive(Debug)]
 enum Time {
@@ -100,11 +146,19 @@ impl Merge {
 
     /// With `is_queued`, the flow joins a backlog. There each old version must cancel the last new
     /// one, so no change is left out.
-    pub fn run(&self, context: &mut Context, family: &Gathered, is_queued: bool) -> Result<Groups> {
+    pub fn run(
+        &self,
+        context: &mut Context,
+        gathering: &Gathering,
+        is_queued: bool,
+    ) -> Result<Groups> {
         let needs_all = self.is_ordered || context.is_mending();
-        let (mut keys, targets) = self.coarsen(family, needs_all)?;
-        let (states, mapping) = (Arc::clone(&family.states), Arc::clone(&self.mapping));
-        let added = Added { states, mapping, targets };
+        let is_owed = context.overlay.owed.targets.contains(&context.first_arrangement);
+        let own = if is_owed { &gathering.owed } else { &gathering.others };
+        let family = own.as_ref().unwrap_or(&gathering.all);
+        let (mut keys, added) = self.coarsen(family, needs_all)?;
+        let key_columns =
+            |keys: &ByteRows| codec::decode_keys(&self.schema.key_types, &mut keys.slices());
         let (mut groups, mended) = if needs_all {
             let (groups, mended) = self.update_all(context, family, keys, &added)?;
             keys = if self.is_facts { groups.keys.clone() } else { ByteRows::default() };
@@ -114,8 +168,20 @@ impl Merge {
             (Groups::update(context, (&self.schema, interest), &mut keys, &added)?, None)
         };
         if self.is_facts {
-            let key_columns = codec::decode_keys(&self.schema.key_types, &mut keys.slices())?;
-            groups.facts = Some(Facts { keys, key_columns, added, mended });
+            if let Some(states) = mended {
+                groups.facts.push(Facts {
+                    key_columns: key_columns(&keys)?,
+                    states,
+                    are_mended: true,
+                });
+            }
+            let (keys, states) =
+                if is_owed { self.coarsen(&gathering.all, false)? } else { (keys, added) };
+            groups.facts.push(Facts {
+                key_columns: key_columns(&keys)?,
+                states,
+                are_mended: false,
+            });
         }
         Ok(groups)
     }
@@ -145,7 +211,7 @@ impl Merge {
 
     /// This aggregate's keys, and which of them each of the family's groups feeds. Coarsening the
     /// last key keeps the order, so equal keys are neighbours.
-    fn coarsen(&self, family: &Gathered, keeps_all: bool) -> Result<(ByteRows, Vec<(u32, u32)>)> {
+    fn coarsen(&self, family: &Gathered, keeps_all: bool) -> Result<(ByteRows, Added)> {
         let mut keys = ByteRows::with_capacity(family.keys.len(), family.keys.size_bytes());
         let mut targets = Vec::with_capacity(family.keys.len());
         // Most groups are of the same moment.
@@ -175,6 +241,7 @@ impl Merge {
             }
             targets.push((from as u32, keys.len() as u32 - 1));
         }
-        Ok((keys, targets))
+        let (states, mapping) = (Arc::clone(&family.states), Arc::clone(&self.mapping));
+        Ok((keys, Added { states, mapping, targets }))
     }
 }

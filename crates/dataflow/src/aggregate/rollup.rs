@@ -11,6 +11,7 @@
 //! 3. *Rescan* reads the facts of the groups that lost one, and sends their extremes.
 //! 4. *Repair* puts those in place.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
@@ -20,14 +21,15 @@ use tidemark_base::{ArrangementId, Map, Result, Set};
 use tidemark_state::KeyRange;
 
 use super::accumulate::{Partial, route_groups};
-use super::blend::{Blend, Joined, Pair};
+use super::blend::{Blend, Dimension, Joined, Pair};
 use super::call::compile_filter;
-use super::groups::{self, Added, Facts, Groups, Schema};
+use super::groups::{self, Added, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
 use super::merge::Gathered;
+use super::partners::Partners;
 use super::reprobe::{as_met, within};
 use super::states::States;
-use crate::arrangement::{Chunk, scan_chunks};
+use crate::arrangement::{Chunk, Overlay, scan_chunks};
 use crate::backlog::Untaken;
 use crate::bucket::Bucket;
 use crate::frame::{ExprId, Frame, Program, Selection};
@@ -36,16 +38,18 @@ use crate::{Batch, ByteRows, Context, Multiset, Rollup, codec, position_of};
 
 /// A rescan holds about this many ranges, and this many groups.
 const RESCAN_ENTRIES: usize = 64 << 10;
+/// An owner remembers no more than this of one dimension.
+const MAX_PARTNERS_BYTES: usize = 16 << 20;
 
 /// Every rollup of one aggregate and one dimension.
 #[derive(Debug)]
 pub(crate) struct Rollups {
     pub(super) facts: (ArrangementId, Arc<Schema>),
-    dimension: (ArrangementId, Multiset),
+    pub(super) dimension: (ArrangementId, Multiset),
     /// Over the facts' keys, then the dimension's columns.
     program: Program,
     pub members: Vec<Member>,
-    blends: Vec<Blend>,
+    pub(super) blends: Vec<Blend>,
 }
 
 #[derive(Debug)]
@@ -79,7 +83,7 @@ impl Rollups {
             .iter()
             .map(|rollup| Member::new(rollup, &facts.1, &mut program))
             .collect::<Result<_>>()?;
-        let blends = Blend::all(&members, &program);
+        let blends = Blend::all(&members, (&program, facts.1.key_types.len()));
         Ok(Self { facts, dimension, program, members, blends })
     }
 
@@ -87,18 +91,30 @@ impl Rollups {
     pub fn probe(
         &self,
         context: &mut Context,
-        (facts, untaken): (&Groups, Option<&Untaken>),
+        (merged, untaken): (Option<&Groups>, Option<&Untaken>),
         task: usize,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let facts = facts.facts.as_ref().expect("a rollup's facts keep what was added");
-        let mended = facts.mended.iter().map(|it| (2, it));
-        for (port, states) in [(0, &facts.added)].into_iter().chain(mended) {
-            let mut partials = self.partials();
-            for joined in self.join_added(context, facts, states, untaken)? {
-                self.add_to(&mut partials, &joined);
+        let (overlay, mut partials) = (context.overlay, [None, None]);
+        let deferred = overlay.owed.facts.get(&self.facts.0).into_iter().flatten();
+        let deferred = deferred.map(|it| (false, &it.columns, &it.states, None, None));
+        let merged = merged.into_iter().flat_map(|groups| &groups.facts).map(|it| {
+            let Added { states, mapping, targets } = &it.states;
+            (it.are_mended, &it.key_columns, &**states, Some(&**mapping), Some(&targets[..]))
+        });
+        for (are_mended, keys, states, mapping, targets) in merged.chain(deferred) {
+            let all = || (0..states.len() as u32).map(|it| (it, it)).collect();
+            let targets: Cow<[(u32, u32)]> = targets.map_or_else(all, Cow::Borrowed);
+            if targets.is_empty() {
+                continue;
             }
-            self.send_all(partials, task, port, outbox);
+            let partials = partials[usize::from(are_mended)].get_or_insert_with(|| self.partials());
+            self.join_new((overlay, task), (keys, &targets), untaken, &mut |dimension, pairs| {
+                self.add_to(partials, &Joined { keys, states, mapping, dimension, pairs });
+            })?;
+        }
+        for (partials, port) in partials.into_iter().zip([0, 2]) {
+            partials.into_iter().for_each(|partials| self.send_all(partials, task, port, outbox));
         }
         Ok(())
     }
@@ -108,7 +124,7 @@ impl Rollups {
     }
 
     pub(super) fn add_to(&self, partials: &mut [Partial], joined: &Joined) {
-        for blend in &self.blends {
+        for blend in self.blends.iter().enumerate() {
             self.add(blend, joined, |member, frame, cells| {
                 self.members[member].add(frame, cells, &mut partials[member]);
             });
@@ -129,8 +145,13 @@ impl Rollups {
     }
 
     /// Blends the joined rows, and gives the cells to each of the blend's members.
-    fn add(&self, blend: &Blend, joined: &Joined, mut add: impl FnMut(usize, &Frame, &States)) {
-        let (columns, cells) = blend.cells(joined, &self.facts.1.layout);
+    fn add(
+        &self,
+        (number, blend): (usize, &Blend),
+        joined: &Joined,
+        mut add: impl FnMut(usize, &Frame, &States),
+    ) {
+        let (columns, cells) = blend.cells((number, joined), &self.facts.1.layout);
         let frame = Frame::new(&self.program, &columns, cells.len());
         blend.members.iter().for_each(|&member| add(member, &frame, &cells));
     }
@@ -144,48 +165,50 @@ impl Rollups {
         (rows.collect(), codec::encode_keys(&keys, dimension.len()))
     }
 
-    /// `ΔF ⋈ D(new)`.
-    fn join_added<'a>(
+    /// `ΔF ⋈ D(new)`, for facts with these keys, of which each `(state, fact)` is paired.
+    fn join_new(
         &self,
-        context: &mut Context,
-        facts: &Facts,
-        added: &'a Added,
+        (overlay, task): (&Overlay, usize),
+        (keys, targets): (&[ArrayRef], &[(u32, u32)]),
         untaken: Option<&Untaken>,
-    ) -> Result<Vec<Joined<'a>>> {
-        let key_columns = &facts.key_columns;
-        let join_keys =
-            codec::encode_keys(&key_columns[..self.facts.1.partition_keys], facts.keys.len());
-        let (join_keys, places) = join_keys.distinct();
-        let arrangement = context.overlay.arrangement(self.dimension.0);
-        let (dimension, owners) = self.dimension.1.lookup(&arrangement, &join_keys)?;
-        // `owners` has the place of each row's join key, ascending.
-        let pair_up = |dimension: Batch, owners: Vec<u32>, range: KeyRange| {
-            let (rows, is_all) = (self.joinable(&dimension).0, range == KeyRange::all());
-            let is_within = |key: &[u8]| *key >= *range.start && range.reaches(key);
-            let (mut pairs, mut first) = (Vec::with_capacity(added.targets.len()), 0);
-            for &(state, fact) in &added.targets {
-                if !is_all && !is_within(facts.keys.get(fact as usize)) {
-                    continue;
-                }
-                let owner = |row: &u32| owners[*row as usize].cmp(&places[fact as usize]);
-                first += rows[first..].iter().take_while(|row| owner(row).is_lt()).count();
-                let partners = rows[first..].iter().take_while(|row| owner(row).is_eq());
-                pairs.extend(partners.map(|&partner| Pair { fact, state, partner }));
-            }
-            let (keys, mapping) = (key_columns.to_vec(), Some(&*added.mapping));
-            Joined { keys, states: &added.states, mapping, dimension, pairs }
-        };
+        emit: &mut dyn FnMut(Dimension, Vec<Pair>),
+    ) -> Result<()> {
+        let (arrangement, width) =
+            (overlay.arrangement(self.dimension.0), self.facts.1.partition_keys);
+        let facts = keys.first().map_or(1, |column| column.len());
         if untaken.is_none() {
-            return Ok(vec![pair_up(dimension, owners, KeyRange::all())]);
+            let known =
+                overlay.resident.partners.lock().remove(&task).filter(|_| !arrangement.is_edited());
+            let new = || Partners::new(&self.facts.1.key_types[..width], self.blends.len());
+            let mut partners = known.map_or_else(new, |known| known.1);
+            let pairs = partners.pairs((self, &arrangement), &keys[..width], (facts, targets))?;
+            emit(Dimension::Known(&partners), pairs);
+            if partners.size_bytes() <= MAX_PARTNERS_BYTES {
+                overlay.resident.partners.lock().insert(task, (self.dimension.0, partners));
+            }
+            return Ok(());
         }
-        let wanted = join_keys.slices();
-        let in_order = |(dimension, range): (Batch, KeyRange)| {
-            let keys = self.joinable(&dimension).1;
-            let owners = keys.iter().map(|key| wanted.partition_point(|it| *it < key) as u32);
-            let (owners, rows): (Vec<u32>, Vec<u32>) = owners.zip(0..).sorted_unstable().unzip();
-            pair_up(dimension.take(&rows), owners, range)
-        };
-        Ok(as_met(dimension, &join_keys, untaken)?.into_iter().map(in_order).collect())
+        let (own, whole) =
+            (codec::encode_keys(&keys[..width], facts), codec::encode_keys(keys, facts));
+        let wanted = own.distinct().0;
+        let stored = self.dimension.1.lookup(&arrangement, &wanted)?.0;
+        for (dimension, range) in as_met(stored, &wanted, untaken)? {
+            let (rows, join_keys) = self.joinable(&dimension);
+            let partners = rows.into_iter().into_group_map_by(|&row| join_keys.get(row as usize));
+            let mut pairs = Vec::new();
+            for &(state, fact) in targets {
+                let key = whole.get(fact as usize);
+                let partners = partners.get(own.get(fact as usize));
+                let partners = partners.filter(|_| *key >= *range.start && range.reaches(key));
+                pairs.extend(partners.into_iter().flatten().map(|&partner| Pair {
+                    fact,
+                    state,
+                    partner,
+                }));
+            }
+            emit(Dimension::Rows(dimension), pairs);
+        }
+        Ok(())
     }
 
     /// Joins each range of stored facts with one row of `dimension`.
@@ -200,15 +223,10 @@ impl Rollups {
         ranges.sort_unstable();
         ranges.dedup();
         let (ranges, rows): (Vec<KeyRange>, Vec<u32>) = ranges.into_iter().unzip();
-        let (schema, facts) = (&self.facts.1, context.overlay.arrangement(self.facts.0));
+        let (schema, overlay) = (&self.facts.1, context.overlay);
+        let state = if as_committed { overlay.committed() } else { overlay };
         scan_chunks(
-            |visit| {
-                if as_committed {
-                    facts.scan_committed(&ranges, visit)
-                } else {
-                    facts.scan(&ranges, visit)
-                }
-            },
+            |visit| context.plan.scan((state, context.partitions), self.facts.0, &ranges, visit),
             |Chunk { keys, values, ranges }| {
                 let mut states = States::new(&schema.layout, keys.len());
                 for (group, mut value) in values.iter().enumerate() {
@@ -221,8 +239,8 @@ impl Rollups {
                     met.extend(Some(rows[range as usize]).filter(|row| met.last() != Some(row)));
                     pairs.push(Pair { fact, state: fact, partner: met.len() as u32 - 1 });
                 }
-                let dimension = dimension.take(&met);
-                emit(&Joined { keys, states: &states, mapping: None, dimension, pairs });
+                let dimension = Dimension::Rows(dimension.take(&met));
+                emit(&Joined { keys: &keys, states: &states, mapping: None, dimension, pairs });
                 Ok(true)
             },
         )
@@ -280,14 +298,19 @@ impl Rollups {
             if lost.is_empty() {
                 continue;
             }
-            let (mut partial, blend) = (member.partial(), Blend::of(index, member, &self.program));
+            let (mut partial, blend) = (
+                member.partial(),
+                Blend::of(index, member, (&self.program, self.facts.1.key_types.len())),
+            );
             let wanted: Set<&[u8]> = lost.iter().copied().collect();
             let mut send = |partial| {
                 member.send(partial, Address::new(task, index), outbox, |key| wanted.contains(key))
             };
             member.ranges_of(&lost, &frame, (&rows, &join_keys), &mut |ranges| {
                 self.join_stored(context, dimension, within(ranges, facts), false, &mut |joined| {
-                    self.add(&blend, joined, |_, at, cells| member.add(at, cells, &mut partial));
+                    self.add((0, &blend), joined, |_, at, cells| {
+                        member.add(at, cells, &mut partial)
+                    });
                     if partial.states.len() >= RESCAN_ENTRIES {
                         send(std::mem::replace(&mut partial, member.partial()));
                     }

@@ -8,6 +8,7 @@ use tidemark_base::Result;
 use super::{GateId, Gates, Header, Mode, Queued, Unit};
 use crate::aggregate::{Combine, Combiner};
 use crate::arrangement::Overlay;
+use crate::deferral::Splitter;
 use crate::frame::{ExprId, Frame};
 use crate::mail::Outbox;
 use crate::meter::Meter;
@@ -22,13 +23,16 @@ pub(crate) struct Combining {
     only: Option<GateId>,
     /// The units that the combiner's pending results are without.
     left_out: BTreeSet<GateId>,
+    /// Takes the rows that every unit gets, if they can be deferred.
+    pub splitter: Option<Splitter>,
 }
 
 impl Combining {
     pub fn new(combine: &Arc<Combine>, task: TaskId, gates: &Gates, only: Option<GateId>) -> Self {
         let units = gates.of(task).filter_map(|id| Some((id, gates[id].unit.clone()?))).collect();
         let (combiner, combine) = (Combiner::new(combine, task), Arc::clone(combine));
-        let mut this = Self { combine, combiner, units, only, left_out: BTreeSet::new() };
+        let mut this =
+            Self { combine, combiner, units, only, left_out: BTreeSet::new(), splitter: None };
         if only.is_some() {
             this.leave_out(BTreeSet::new());
         }
@@ -74,7 +78,10 @@ impl Combining {
         spared.extend(exprs.filter(|&&expr| program.scalar(expr).is_lazy()));
         for (frame, rows) in frames.iter().zip(batches) {
             spared.iter().for_each(|&expr| frame.freeze(expr));
-            self.combiner.push(frame, &rows.weights, outbox);
+            let splitter = self.splitter.as_mut().filter(|_| held.is_empty());
+            if !splitter.is_some_and(|splitter| splitter.push(frame, rows, outbox)) {
+                self.combiner.push(frame, &rows.weights, outbox);
+            }
         }
         held
     }
@@ -83,8 +90,9 @@ impl Combining {
         self.combiner.made_bytes()
     }
 
-    pub fn finish(mut self, outbox: &mut Outbox) {
+    pub fn finish(mut self, outbox: &mut Outbox) -> Option<Splitter> {
         self.combiner.flush(outbox);
+        self.splitter
     }
 
     /// The units that need an expression, and take the rows.

@@ -31,6 +31,8 @@ pub(crate) enum Name {
     Spool(VertexId),
     /// It has no rows, and only a cohort without a graph has it.
     Clock,
+    /// The [deferred](crate::deferral) rows of a stream's vertex. They have no gate.
+    Deferred(VertexId),
 }
 
 impl Name {
@@ -42,6 +44,7 @@ impl Name {
             Self::Unit(number) => (3, number as u64),
             Self::Spool(id) => (4, id.0 as u64),
             Self::Clock => (5, 0),
+            Self::Deferred(id) => (6, id.0 as u64),
         };
         let offset = number * u64::from(Context::ARRANGEMENTS);
         assert!(offset < 1 << KIND_SHIFT, "a queue's number is out of range");

@@ -87,11 +87,12 @@ fn values<T: DeserializeOwned>(inbox: &mut Inbox, port: Port) -> Result<Vec<T>> 
 
 impl Corrections {
     /// Adds the corrections that are in conflict to `rejected`, and broadcasts the postponed ones.
+    /// Those that are `early` cannot be judged yet, because the stored groups lack deferred rows.
     pub fn judge(
         step: &Step,
         overlay: &mut Overlay,
         (inbox, outbox): (&mut Inbox, &mut Outbox),
-        rejected: &mut BTreeSet<WriteAt>,
+        (early, rejected): (&BTreeSet<WriteAt>, &mut BTreeSet<WriteAt>),
     ) -> Result<()> {
         let (mut this, mut postponed) = (Self::default(), BTreeSet::new());
         this.load_watches(step, overlay)?;
@@ -100,7 +101,7 @@ impl Corrections {
             match objection {
                 Some(Objection::Conflict) => _ = rejected.insert(at),
                 Some(Objection::NotNow) => _ = postponed.insert(at),
-                None => {}
+                None => postponed.extend(early.get(&at)),
             }
         }
         this.claims = Claims::open(&inbox.take(Port::Claims.into()))?;
@@ -108,6 +109,9 @@ impl Corrections {
         let mut losses = BTreeMap::<_, BTreeMap<Vec<u8>, Vec<Loss>>>::new();
         for (key, value) in inbox.take(Port::Losses.into()).open()? {
             let loss: Loss = stored::from_slice(value)?;
+            if early.contains(&loss.at) {
+                continue;
+            }
             losses.entry(loss.vertex).or_default().entry(key.to_vec()).or_default().push(loss);
         }
         for (vertex, groups) in losses {
@@ -119,6 +123,11 @@ impl Corrections {
         }
         overlay.corrections = this;
         Ok(())
+    }
+
+    /// Whether any group of this partition is watched.
+    pub fn is_watching(&self) -> bool {
+        !self.sites.is_empty()
     }
 
     fn mending(&mut self, site: &Arc<Site>) -> &mut Mending {

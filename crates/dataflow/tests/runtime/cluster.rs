@@ -130,7 +130,7 @@ impl Cluster {
         );
         let mut parcels = self.read_writes(&step, writes);
         for (owner, state) in self.owners.iter_mut().zip(&self.states) {
-            owner.begin(Arc::clone(&step), Arc::new(state.clone()));
+            owner.begin(Arc::clone(&step), Arc::new(state.clone()), Default::default());
         }
         for stage in 0..step.stages() {
             assert!(parcels.iter().all(|parcel| parcel.bytes.len() <= 8 << 20));

@@ -42,6 +42,7 @@ fn row(world: &mut World, keys: u32, scale: f64) -> Row {
 fn views_are_right_whether_rows_are_combined_at_once_or_forwarded() {
     let mut world = World::new(0);
     world.engine = Engine::new(0, 1, 16, START);
+    world.engine.limits = Default::default();
     let table = schema::tables(SCRIPT.split_once(';').unwrap().0).remove(0);
     world.create_table(table);
     schema::views(SCRIPT).into_iter().for_each(|(name, query)| world.create_view(name, query));

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
+use datafusion::logical_expr::Expr;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{
     ArrangementId, Attempt, CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId,
     RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, SUSPENDED, Slice};
-use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Plan, Reader, Step, Threads, Witness};
+use tidemark_dataflow::{
+    DeferralPolicy, Duties, Limits, Outcome, Owner, Plan, Reader, Resident, Step, Threads, Witness,
+};
 use tidemark_sql::Zone;
 use tidemark_state::{Changes, MemoryState, StateRead, Store};
 use tidemark_views::Planner;
@@ -29,6 +32,7 @@ pub struct Engine {
     pub witness: Option<Arc<dyn Witness>>,
     /// The queues whose work the next epoch takes to have killed its node.
     pub fatal: BTreeSet<ArrangementId>,
+    pub read_whole: BTreeSet<ArrangementId>,
     /// Whether some epochs have next to no room or time, and views are suspended now and then.
     pub is_strained: bool,
     /// The views that the last epoch left with a backlog, and its rows.
@@ -52,6 +56,7 @@ pub struct Engine {
     is_importing: bool,
     plan: Arc<Plan>,
     partitions: Vec<(Owner, Arc<MemoryState>)>,
+    residents: BTreeMap<usize, Resident>,
     /// If there are any, each partition's state is kept here instead, and views cannot be read.
     pub stores: Vec<Store>,
     writes: Vec<(RelationId, Op, RecordBatch)>,
@@ -84,6 +89,14 @@ impl Engine {
         // Every other partition runs its tasks side by side, unless there are many, as in a profile.
         let threads =
             |p| Threads { most: 1 + 2 * usize::from(p % 2 == 0 && partitions < 12), bytes_each: 1 };
+        // Most seeds defer whatever can be, for a long or a short while.
+        let mut random = fastrand::Rng::with_seed(!seed);
+        let deferral = DeferralPolicy {
+            cycle: Duration::from_secs([3000, 300, 20][seed as usize % 3]),
+            stripe_rows: 1 << random.u32(4..12),
+            bytes: 1 << random.u32(12..24),
+            is_selective: seed % 5 == 4,
+        };
         Self {
             catalog: Catalog::default(),
             planner: Planner::default(),
@@ -91,9 +104,10 @@ impl Engine {
             now,
             shares_cohort: true,
             zone: Zone::UTC,
-            limits: Limits::default(),
+            limits: Limits { deferral, ..Limits::default() },
             witness: None,
             fatal: BTreeSet::new(),
+            read_whole: BTreeSet::new(),
             is_strained: false,
             backlogs: BTreeMap::new(),
             queues: BTreeSet::new(),
@@ -112,6 +126,7 @@ impl Engine {
             partitions: (0..partitions as u32)
                 .map(|p| (Owner::new(PartitionId(p), threads(p)), Arc::default()))
                 .collect(),
+            residents: BTreeMap::new(),
             stores: Vec::new(),
             writes: Vec::new(),
             history: Some(Vec::new()),
@@ -206,7 +221,9 @@ impl Engine {
         let limits = if self.is_strained { self.strain() } else { self.limits.clone() };
         let (slice, queues) = (self.next_slice(), std::mem::take(&mut self.queues));
         let (witness, fatal) = (self.witness.clone(), std::mem::take(&mut self.fatal));
-        let duties = Duties { slice, limits, queues, witness, fatal, ..Duties::default() };
+        let read_whole = self.read_whole.clone();
+        let duties =
+            Duties { slice, limits, queues, witness, fatal, read_whole, ..Duties::default() };
         let plan = self.planner.plan(&self.catalog).unwrap();
         let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let (then, partitions) = (self.now, self.partitions.len() as u32);
@@ -247,8 +264,15 @@ impl Engine {
     fn begin(&mut self, step: &Arc<Step>) {
         for (partition, (owner, state)) in self.partitions.iter_mut().enumerate() {
             let stored = self.stores.get(partition).map(|it| it.at(it.tip().highest_seen).unwrap());
-            owner
-                .begin(Arc::clone(step), stored.unwrap_or(Arc::clone(state) as Arc<dyn StateRead>));
+            // Now and then a partition has a new owner.
+            let is_new = self.is_unruly && self.random.u8(..8) == 0;
+            let resident =
+                self.residents.remove(&partition).filter(|_| !is_new).unwrap_or_default();
+            owner.begin(
+                Arc::clone(step),
+                stored.unwrap_or(Arc::clone(state) as Arc<dyn StateRead>),
+                resident,
+            );
         }
     }
 
@@ -343,6 +367,7 @@ impl Engine {
 
     fn apply(&mut self, partition: usize, outcome: Outcome) {
         self.rejected.extend(outcome.rejected);
+        self.residents.insert(partition, outcome.resident);
         self.costs.change_bytes += outcome.changes.encoded_bytes();
         for (&id, run) in &outcome.changes.runs {
             let (entries, bytes) = self.costs.changes.entry(id).or_default();
@@ -371,6 +396,11 @@ impl Engine {
 
     /// A view's rows, or the error that its readers get.
     pub fn rows(&self, name: &str) -> Result<Vec<RecordBatch>> {
+        self.rows_within(name, &[])
+    }
+
+    /// At least those of them that pass some filters.
+    pub fn rows_within(&self, name: &str, filters: &[Expr]) -> Result<Vec<RecordBatch>> {
         let relation = self.catalog.find(name)?;
         let behind = self.backlogs.contains_key(&relation.id).then(|| Backlog::error(name));
         let (suspension, error) =
@@ -381,7 +411,7 @@ impl Engine {
         }
         let all: Vec<_> = (0..relation.columns.len()).collect();
         let read =
-            self.plan.read(relation.id, &all, &[], self.partitions.len() as u32, self.now)?;
+            self.plan.read(relation.id, &all, filters, self.partitions.len() as u32, self.now)?;
         let mut batches = Vec::new();
         for partition in read.partitions() {
             read.rows(&*self.partitions[partition.index()].1, &mut |batch| {
@@ -395,6 +425,12 @@ impl Engine {
     /// The last epoch's plan, and each partition's state.
     pub fn state(&self) -> (Arc<Plan>, Vec<Arc<MemoryState>>) {
         (self.plan.clone(), self.partitions.iter().map(|(_, state)| state.clone()).collect())
+    }
+
+    /// Whether the last epoch may have left rows deferred, so that its counts of rows lag.
+    #[allow(dead_code, reason = "the profile does not use it")]
+    pub fn is_deferring(&self) -> bool {
+        !self.queues.is_subset(&self.plan.queues())
     }
 
     /// How many entries all partitions store.

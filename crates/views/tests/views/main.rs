@@ -9,6 +9,7 @@ mod bulk;
 mod cases;
 mod copies;
 mod corrections;
+mod deferral;
 mod engine;
 mod generator;
 mod halvard;

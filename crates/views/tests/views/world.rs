@@ -234,9 +234,10 @@ impl World {
         };
         assert!(agree, "{}\n{}", context(), difference(&actual, &expected));
         if let (Ok(rows), true) = (actual, relation.is_view()) {
-            // Expired rows count until they are deleted.
+            // Expired rows count until they are deleted, and deferred ones once they are drained.
             let hidden = self.engine.row_counts[&relation.id] - rows.len() as i64;
-            assert!(hidden == 0 || hidden > 0 && relation.retention.is_some(), "{}", context());
+            let is_exact = hidden == 0 || hidden > 0 && relation.retention.is_some();
+            assert!(is_exact || self.engine.is_deferring(), "{}", context());
             let most = self.most_rows.entry(relation.name.clone()).or_default();
             *most = rows.len().max(*most);
         }
@@ -283,7 +284,7 @@ pub fn batch_of(relation: &Relation, rows: &[Row]) -> RecordBatch {
     .unwrap()
 }
 
-fn rows_of(batches: &[RecordBatch]) -> Vec<Row> {
+pub fn rows_of(batches: &[RecordBatch]) -> Vec<Row> {
     let row = |batch: &RecordBatch, row| {
         batch
             .columns()
@@ -295,7 +296,7 @@ fn rows_of(batches: &[RecordBatch]) -> Vec<Row> {
 }
 
 /// Floats decide last, since they are only nearly equal.
-fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
+pub fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
     let rough = |cell: &ScalarValue| match cell {
         ScalarValue::Float64(Some(value)) => {
             (true, format!("{:.5e}", value * 1.000_000_123 + 0.001))

@@ -1,0 +1,202 @@
+//! Reading a target's state together with the rows that it is still owed.
+//!
+//! The rows are combined as a drain would, and merged with the stored entries into edits that only
+//! this read sees. A read of some keys decodes their stripes alone, and one of past times none.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use itertools::Itertools;
+use tidemark_base::{ArrangementId, PartitionId, Result};
+use tidemark_state::{KeyRange, StateRead, Visit};
+
+use super::queue::{Chunks, Header, Terms};
+use super::{Deferral, Kind, STRIPES, Target, stripes_of};
+use crate::aggregate::{Combiner, Kept, Schema, Scope, States};
+use crate::arrangement::edits_of;
+use crate::frame::{Frame, take_columns};
+use crate::grouper::Grouper;
+use crate::mail::{Address, Inbox, Outbox};
+use crate::order::Order;
+use crate::{Arrangement, Batch, ByteRows, Edits, codec};
+
+/// One target of a deferral.
+#[derive(Clone, Debug)]
+pub(crate) struct Deferred(Arc<Deferral>, usize);
+
+/// The waiting rows that some ranges of a target's keys can have.
+struct Wanted {
+    /// As bits.
+    stripes: u64,
+    /// The values of the queue's key have the numbers below this, unless all are wanted.
+    keys: Option<(Grouper, usize)>,
+}
+
+impl Deferred {
+    pub(super) fn new(deferral: &Arc<Deferral>, target: usize) -> Self {
+        Self(Arc::clone(deferral), target)
+    }
+
+    fn target(&self) -> &Target {
+        &self.0.targets[self.1]
+    }
+
+    /// Whether it may be owed one of these queues, and these ranges are not of single values of its key.
+    pub fn is_whole(&self, ranges: &[KeyRange], queues: &BTreeSet<ArrangementId>) -> bool {
+        self.target().key.as_ref().filter(|_| queues.contains(&self.0.queue)).is_some_and(|key| {
+            let types =
+                key.iter().map(|&it| self.0.stream.columns[it].data_type.arrow()).collect_vec();
+            fixed_columns(&ranges.iter().collect_vec(), &types).is_none()
+        })
+    }
+
+    /// As [`StateRead::scan`], with the rows that wait. There are so many `partitions` in all.
+    pub fn scan(
+        &self,
+        (state, partitions): (&dyn StateRead, u32),
+        ranges: &[KeyRange],
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let edits = self.edits((state, partitions), ranges)?;
+        edits.scan_over(|visit| state.scan(self.target().state, ranges, visit), ranges, visit)
+    }
+
+    /// What the rows that wait make of the entries in some ranges, and perhaps of others. They ascend.
+    pub fn edits(
+        &self,
+        (state, partitions): (&dyn StateRead, u32),
+        ranges: &[KeyRange],
+    ) -> Result<Edits> {
+        let (deferral, target) = (&*self.0, self.target());
+        let header = Header::load(state, deferral.queue)?;
+        let Some(terms) = header.terms.as_ref().filter(|it| it.owes(target.state)) else {
+            return Ok(Edits::default());
+        };
+        let Wanted { stripes, mut keys } = self.wanted((&header, terms), ranges, partitions);
+        let (combine, mut scope) = (&deferral.combine, Scope::none(&deferral.combine));
+        match target.kind {
+            Kind::Member(member) => scope.kept.push(member),
+            Kind::Top(top) => scope.tops[top] = true,
+        }
+        let (mut combiner, mut outbox) =
+            (Combiner::within(combine, deferral.task, scope), Outbox::new(1));
+        let reads = combine.program.reads(&target.exprs);
+        for number in (0..STRIPES).filter(|number| (stripes & header.waiting()) >> number & 1 == 1)
+        {
+            let chunks = Chunks::load(state, deferral.queue, (number, &header.stripes[number]))?;
+            chunks.for_each(terms, |packed| {
+                let (mut columns, mut rows) = (packed.columns(&reads)?, packed.rows);
+                if let Some((keys, count)) = &mut keys {
+                    let key = terms.key.iter().map(|&it| Arc::clone(&columns[it])).collect_vec();
+                    let numbers = (0..).zip(keys.assign(&key, rows));
+                    let chosen =
+                        numbers.filter(|it| (it.1 as usize) < *count).map(|it| it.0).collect_vec();
+                    (columns, rows) = (take_columns(&columns, &reads, &chosen), chosen.len());
+                }
+                if rows > 0 {
+                    combiner.push(
+                        &Frame::new(&combine.program, &columns, rows),
+                        &vec![1; rows],
+                        &mut outbox,
+                    );
+                }
+                Ok(())
+            })?;
+        }
+        combiner.flush(&mut outbox);
+        edits_of(state, target.state, |arrangement| match target.kind {
+            Kind::Member(member) => {
+                merge(arrangement, &combine.members[member].schema, &combiner.take_kept())
+            }
+            Kind::Top(top) => {
+                let mut inbox = Inbox::default();
+                inbox.receive_own(&mut outbox, PartitionId(0))?;
+                let letters = inbox.take(Address::new(deferral.task, combine.port_of_top(top)));
+                combine.tops[top].ranking.update(arrangement, &letters).map(drop)
+            }
+        })
+    }
+
+    fn wanted(
+        &self,
+        (header, terms): (&Header, &Terms),
+        ranges: &[KeyRange],
+        partitions: u32,
+    ) -> Wanted {
+        let (combine, all) = (&self.0.combine, Wanted { stripes: u64::MAX, keys: None });
+        let (keys, bucket) = match self.target().kind {
+            Kind::Member(member) => {
+                (combine.members[member].keys.all(), combine.members[member].keys.time)
+            }
+            Kind::Top(top) => (combine.tops[top].keys(), None),
+        };
+        let (types, mut ranges) = (combine.program.types_of(&keys), ranges.iter().collect_vec());
+        if let Some((_, bucket)) = bucket.filter(|(_, it)| Some(it.column) == terms.time)
+            && let Some((_, prefixes)) = fixed_columns(&ranges, &types[..types.len() - 1])
+        {
+            let waiting = header.stripes.iter().filter(|it| it.rows > 0);
+            let least = bucket.start(waiting.map(|it| it.least_time).min().unwrap_or(i64::MAX));
+            let (least, mut prefixes) =
+                (codec::map_time_key([codec::PRESENT; 9], |_| least), prefixes.into_iter());
+            ranges.retain(|range| {
+                range.reaches(&[prefixes.next().unwrap_or_default(), &least].concat())
+            });
+        }
+        let types = &types[..terms.key.len()];
+        let Some((columns, _)) = fixed_columns(&ranges, types) else { return all };
+        let (keys, mut numbers) = (Batch::new(columns, vec![1; ranges.len()]), Grouper::new(types));
+        numbers.assign(&keys.columns, keys.len());
+        let (stripes, count) =
+            (stripes_of(&keys, partitions).fold(0, |bits, it| bits | 1 << it.1), numbers.len());
+        Wanted { stripes, keys: Some((numbers, count)) }
+    }
+}
+
+/// The first columns of keys and their bytes, if each range has one value of them.
+fn fixed_columns<'a>(
+    ranges: &[&'a KeyRange],
+    types: &[DataType],
+) -> Option<(Vec<ArrayRef>, Vec<&'a [u8]>)> {
+    let mut rests = ranges.iter().map(|range| &range.start[..]).collect_vec();
+    let columns = codec::decode_keys(types, &mut rests).ok()?;
+    let prefix = |(range, rest): (&&'a KeyRange, &[u8])| {
+        let prefix = &range.start[..range.start.len() - rest.len()];
+        let is_within = |end: &Vec<u8>| {
+            end.starts_with(prefix) || Some(end) == KeyRange::prefix(prefix).end.as_ref()
+        };
+        range.end.as_ref().is_some_and(is_within).then_some(prefix)
+    };
+    Some((columns, ranges.iter().zip(rests).map(prefix).collect::<Option<_>>()?))
+}
+
+/// Adds partial results to an aggregate's stored groups.
+fn merge(arrangement: &mut Arrangement, schema: &Schema, partials: &[Kept]) -> Result<()> {
+    let (mut keys, mut places) = (ByteRows::default(), Vec::new());
+    let whole = schema.layout.mapping_from(&schema.layout);
+    for Kept { columns, states, .. } in partials {
+        let own = codec::encode_keys(columns, states.len());
+        for (group, key) in own.iter().enumerate().filter(|it| states.contributes(it.0, &whole)) {
+            keys.push(key);
+            places.push((states, group));
+        }
+    }
+    let order = Order::of(&keys);
+    let keys = order.firsts(&keys);
+    let stored = arrangement.values_of(&keys.slices())?;
+    let (mut edits, mut sum) = (Edits::default(), States::new(&schema.layout, 0));
+    for (index, equal) in order.groups().enumerate() {
+        sum.resize(0);
+        sum.resize(1);
+        if let Some(mut value) = stored.get(index) {
+            sum.add_encoded(0, &mut value)?;
+        }
+        for &(states, group) in equal.iter().map(|&it| &places[it as usize]) {
+            sum.merge(0, states, group, &whole, 1);
+        }
+        edits.put_with(keys.get(index), |value| sum.encode(0, value));
+    }
+    arrangement.write(edits);
+    Ok(())
+}

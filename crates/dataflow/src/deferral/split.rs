@@ -1,0 +1,263 @@
+//! Splits one epoch's forwarded rows between the targets that get them now and the queue.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::TimestampMicrosecondType;
+use itertools::Itertools;
+use tidemark_base::{ArrangementId, Timestamp};
+
+use super::prefilter::{PROMPT, Prefilter};
+use super::queue::Terms;
+use super::{Deferral, Kind, STRIPES, Target};
+use crate::aggregate::{Audience, Combiner, Kept, Layout, Scope};
+use crate::batch::joined;
+use crate::frame::{ExprId, Frame, Selection};
+use crate::mail::Outbox;
+use crate::order::sort_by_number;
+use crate::{Batch, Expiry, Step, take_rows};
+
+/// A target is worth deferring if one row in this many reaches it, and fewer than that are always prompt.
+const FEW_ROWS: usize = 64;
+/// Rows this much older than most are prompt. They seldom share groups, and without them a read of
+/// past times can pass the queue by.
+const LATE: Duration = Duration::from_secs(30);
+/// Rows that expire this soon are prompt, so that a view which they make fail can still hold them.
+const EXPIRING: Duration = Duration::from_secs(120);
+const TIME_SAMPLE_ROWS: usize = 31;
+
+pub(crate) struct Splitter {
+    deferral: Arc<Deferral>,
+    partitions: u32,
+    is_selective: bool,
+    expiring: Option<Expiry>,
+    plan: Intent,
+    prefilter: Option<Prefilter>,
+    /// Present once the first rows have chosen the terms.
+    started: Option<Started>,
+    has_declined: bool,
+}
+
+/// What an epoch's rows are to be deferred under.
+pub(super) struct Intent {
+    pub key: Vec<usize>,
+    /// Absent if the queue is empty.
+    pub terms: Option<Terms>,
+    pub excluded: BTreeSet<ArrangementId>,
+    /// The stripes whose rows are prompt, as bits.
+    pub held: u64,
+}
+
+struct Started {
+    /// For the targets that are not owed, and for the rollups of those that are.
+    eager: Combiner,
+    /// The owed targets' expressions that can fail.
+    exprs: Vec<ExprId>,
+    least_time: i64,
+    batches: Vec<Batch>,
+    stripes: Vec<u8>,
+}
+
+/// An epoch's rows, as the owed targets are to get them.
+pub(super) struct Split {
+    pub terms: Terms,
+    /// How many values of the key they have.
+    pub keys: usize,
+    /// The terms' columns, sorted by stripe. The prompt rows come last.
+    pub columns: Vec<ArrayRef>,
+    /// Where each stripe starts, then the prompt rows, and then the end.
+    pub starts: Vec<usize>,
+    pub least_time: i64,
+    pub facts: Vec<Kept>,
+}
+
+impl Splitter {
+    pub(super) fn new(
+        step: &Step,
+        deferral: &Arc<Deferral>,
+        plan: Intent,
+        prefilter: Option<Prefilter>,
+    ) -> Self {
+        let soon = Timestamp(step.now.0.saturating_add(EXPIRING.as_micros() as i64));
+        Self {
+            deferral: Arc::clone(deferral),
+            partitions: step.partitions,
+            is_selective: step.duties.limits.deferral.is_selective,
+            expiring: Expiry::of(&deferral.stream, soon),
+            plan,
+            prefilter,
+            started: None,
+            has_declined: false,
+        }
+    }
+
+    /// Takes new rows, unless they are to be combined in the usual way.
+    pub fn push(&mut self, frame: &Frame, rows: &Batch, outbox: &mut Outbox) -> bool {
+        if self.started.is_none() && !self.has_declined {
+            self.start(frame, rows);
+        }
+        let (Some(started), Some(prefilter)) = (&mut self.started, &mut self.prefilter) else {
+            return false;
+        };
+        if started.exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
+            return false;
+        }
+        let mut stripes = prefilter.screen(frame, &rows.weights, self.partitions);
+        if let held @ 1.. = self.plan.held {
+            let is_held = |stripe: &&mut u8| **stripe != PROMPT && held >> **stripe & 1 == 1;
+            stripes.iter_mut().filter(is_held).for_each(|stripe| *stripe = PROMPT);
+        }
+        let late =
+            prefilter.terms.time.map(|column| Expiry { column, oldest_kept: started.least_time });
+        // One pass serves both where the later bound is of the same column.
+        let is_covered = |it: &Expiry| {
+            late.is_some_and(|late| late.column == it.column && late.oldest_kept >= it.oldest_kept)
+        };
+        let expiring = self.expiring.filter(|it| !is_covered(it) && it.column < rows.columns.len());
+        for bound in late.into_iter().chain(expiring) {
+            let times = &rows.columns[bound.column];
+            let old = bound.expired(times).expect("they are times");
+            let old = times.nulls().map_or(old.clone(), |nulls| &old | &!nulls.inner());
+            old.set_indices().for_each(|row| stripes[row] = PROMPT);
+        }
+        started.eager.push(frame, &rows.weights, outbox);
+        let columns = prefilter.terms.columns.iter().map(|it| Arc::clone(&rows.columns[it.0]));
+        started.batches.push(Batch { columns: columns.collect(), weights: Vec::new() });
+        started.stripes.extend(stripes);
+        true
+    }
+
+    fn start(&mut self, frame: &Frame, rows: &Batch) {
+        let Some(terms) = self.plan.terms.take().or_else(|| self.choose(frame)) else {
+            self.has_declined = true;
+            return;
+        };
+        let Self { deferral, .. } = self;
+        let known = self.prefilter.take().filter(|it| it.terms == terms);
+        let prefilter =
+            self.prefilter.insert(known.unwrap_or_else(|| Prefilter::new(deferral, &terms)));
+        prefilter.start_epoch(deferral);
+        let is_owed = |target: &Target| terms.owes(target.state);
+        let exprs = deferral.targets.iter().filter(|it| is_owed(it)).flat_map(|it| &it.exprs);
+        let mut scope = deferral.scope(Audience::Others, |it| !is_owed(it));
+        let facts = deferral.targets.iter().filter(|it| is_owed(it) && it.is_facts);
+        scope.kept = facts.filter_map(Target::member).collect();
+        self.started = Some(Started {
+            eager: Combiner::within(&deferral.combine, deferral.task, scope),
+            exprs: exprs.copied().unique().collect(),
+            least_time: terms.time.map_or(i64::MIN, |column| least_usual(&rows.columns[column])),
+            batches: Vec::new(),
+            stripes: Vec::new(),
+        });
+    }
+
+    /// The terms under which rows like these are worth deferring, if any are.
+    fn choose(&self, frame: &Frame) -> Option<Terms> {
+        let (Deferral { targets, combine, stream, .. }, Intent { key, excluded, .. }) =
+            (&*self.deferral, &self.plan);
+        let (left_out, able): (Vec<&Target>, Vec<&Target>) = targets
+            .iter()
+            .filter(|it| {
+                it.key.as_ref() == Some(key) && (!self.is_selective || self.pays(it, frame))
+            })
+            .partition(|it| excluded.contains(&it.state));
+        let exprs = able.iter().flat_map(|it| &it.exprs).copied().collect_vec();
+        let column = |column: usize| (column, stream.columns[column].data_type);
+        let mut buckets = able.iter().filter_map(|it| combine.members[it.member()?].keys.time);
+        (!able.is_empty()).then(|| Terms {
+            key: key.clone(),
+            columns: combine.program.reads(&exprs).into_iter().map(column).collect(),
+            time: buckets.next().map(|(_, bucket)| bucket.column),
+            owed: able.iter().map(|it| (it.state, it.followed.clone())).collect(),
+            excluded: left_out.iter().map(|it| it.state).collect(),
+        })
+    }
+
+    fn pays(&self, target: &Target, frame: &Frame) -> bool {
+        let combine = &self.deferral.combine;
+        let is_common = |filters: Vec<&Vec<ExprId>>| {
+            let passed = filters.into_iter().unique().map(|it| frame.select(it)).collect_vec();
+            Selection::union(frame.rows, passed.iter()).count() * FEW_ROWS >= frame.rows
+        };
+        match target.kind {
+            Kind::Top(top) => is_common(vec![&combine.tops[top].filter]),
+            Kind::Member(member) => {
+                let parts = &combine.members[member].schema.layout.parts;
+                let always = parts.iter().filter(|it| target.followed.adds_up(it.1));
+                is_common(parts.iter().map(|it| &it.0.filter).collect())
+                    && !is_common(always.map(|it| &it.0.filter).collect())
+            }
+        }
+    }
+
+    /// Sends what the eager targets get. Gives back its prefilter, and the rows if it took any.
+    pub(super) fn finish(self, outbox: &mut Outbox) -> (Option<Prefilter>, Option<Split>) {
+        let (mut started, prefilter) = match (self.started, self.prefilter) {
+            (Some(started), Some(prefilter)) if !started.batches.is_empty() => (started, prefilter),
+            (_, prefilter) => return (prefilter, None),
+        };
+        started.eager.flush(outbox);
+        let stripes = started.stripes.iter().map(|&stripe| usize::from(stripe));
+        let (order, starts) = sort_by_number(stripes, STRIPES + 1);
+        let whole = |column| {
+            joined(&started.batches.iter().map(|it| Arc::clone(&it.columns[column])).collect_vec())
+        };
+        let columns = (0..prefilter.terms.columns.len()).map(whole).collect_vec();
+        let split = Split {
+            terms: prefilter.terms.clone(),
+            keys: prefilter.epoch_keys,
+            columns: take_rows(&columns, &order),
+            starts,
+            least_time: started.least_time,
+            facts: started.eager.take_kept(),
+        };
+        (Some(prefilter), Some(split))
+    }
+}
+
+/// A time that most of these are well after.
+fn least_usual(times: &dyn Array) -> i64 {
+    let times = times.as_primitive::<TimestampMicrosecondType>();
+    let rows = (0..times.len()).step_by(times.len().div_ceil(TIME_SAMPLE_ROWS).max(1));
+    let sample =
+        rows.filter(|&row| times.is_valid(row)).map(|row| times.value(row)).sorted_unstable();
+    let median = sample.as_slice().get(sample.len() / 2).copied().unwrap_or(i64::MAX);
+    median.saturating_sub(LATE.as_micros() as i64)
+}
+
+impl Target {
+    pub(super) fn member(&self) -> Option<usize> {
+        if let Kind::Member(member) = self.kind { Some(member) } else { None }
+    }
+}
+
+impl Deferral {
+    /// The work for some of the targets. Letters that only they may take are for `audience`.
+    pub(super) fn scope(&self, audience: Audience, is_in: impl Fn(&Target) -> bool) -> Scope {
+        let combine = &self.combine;
+        let mut scope = Scope::none(combine);
+        let mut layouts = vec![(Layout::default(), false); combine.families.len()];
+        for target in &self.targets {
+            match target.kind {
+                Kind::Top(top) => scope.tops[top] = is_in(target),
+                Kind::Member(member) => {
+                    let member = &combine.members[member];
+                    let (layout, is_divided) = &mut layouts[member.family];
+                    match is_in(target) {
+                        true => layout.add_all(&member.schema.layout),
+                        false => *is_divided = true,
+                    }
+                }
+            }
+        }
+        for (family, (layout, is_divided)) in scope.families.iter_mut().zip(layouts) {
+            // A whole family's letters may go to another partition, which defers other targets.
+            let is_for_all = audience == Audience::Others && !is_divided;
+            let audience = if is_for_all { Audience::All } else { audience };
+            *family = (!layout.parts.is_empty()).then(|| (Arc::new(layout), audience));
+        }
+        scope
+    }
+}

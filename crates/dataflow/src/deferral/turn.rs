@@ -1,0 +1,461 @@
+//! An owner's work on its queues, all in the first stage of an epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, NullArray};
+use itertools::Itertools;
+use tidemark_base::{
+    ArrangementId, Code, Error, PartitionId, RelationId, Result, Timestamp, WriteAt,
+    codec as stored, env,
+};
+use tidemark_catalog::SUSPENDED;
+
+use super::queue::{Chunks, Header, Hold, Stripe, Terms};
+use super::split::{Intent, Split};
+use super::{Deferral, Remembered, Resident, STRIPES, Splitter, stripes_of};
+use crate::aggregate::{Audience, Combiner, Kept};
+use crate::arrangement::Overlay;
+use crate::backlog::Mode;
+use crate::frame::Frame;
+use crate::lane::Bill;
+use crate::mail::{Inbox, Outbox, Port};
+use crate::plan::{cohort_of, errors_of};
+use crate::task::{BATCH_ROWS, TaskId, Work};
+use crate::{Batch, Edits, Step, errors};
+
+/// A stripe is held for about this long after a retraction, and while any group is watched.
+const HOLD: Duration = Duration::from_secs(30);
+const HOLD_STEP_MICROS: i64 = 5_000_000;
+/// A queue is started by so many rows in each of so many epochs in a row, and not by one large write.
+const MIN_ROWS: usize = 256;
+const MIN_EPOCHS: u32 = 4;
+/// Deferring is given up for this long after so many epochs in which it did not pay.
+const PAUSE: Duration = Duration::from_secs(60);
+const MAX_STRIKES: u32 = 8;
+/// Rewriting a group costs about as much as deferring this many rows.
+const ROWS_PER_GROUP: usize = 16;
+/// A drain of a whole cycle's rows must leave at most this share of them as groups.
+const MAX_GROUPS_PER_ROW: f64 = 0.6;
+/// Expressions that take longer for a row would make drains and reads too slow.
+const MAX_EXPRESSIONS_PER_ROW: Duration = Duration::from_micros(1);
+/// After a gap, an epoch drains no more than it would after one this long, and a little more.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+
+/// What the later stages of an epoch need to know of its deferrals.
+#[derive(Default)]
+pub(crate) struct Owed {
+    /// The targets that take the letters for [`Audience::Owed`].
+    pub targets: BTreeSet<ArrangementId>,
+    /// The partial results of the epoch's rows, for the rollups of those targets.
+    pub facts: BTreeMap<ArrangementId, Vec<Kept>>,
+    /// The queues that readers should forward rows to.
+    pub active: Vec<ArrangementId>,
+    /// The tasks whose rows could not be drained, because of a bug.
+    pub faults: Vec<(TaskId, Error)>,
+}
+
+/// Tells the owners of a guarded write's deleted rows which stripes those are in.
+pub(crate) fn post_retractions(
+    step: &Step,
+    (at, stream): (WriteAt, RelationId),
+    rows: &Batch,
+    outbox: &mut Outbox,
+) {
+    let own = step.plan.deferrals.iter().filter(|it| it.stream.id == stream);
+    for key in own.flat_map(|it| it.keys()).unique() {
+        let mut stripes = BTreeMap::<PartitionId, u64>::new();
+        let keys = Batch::new(rows.select(key), rows.weights.clone());
+        for (partition, stripe) in stripes_of(&keys, step.partitions) {
+            *stripes.entry(partition).or_default() |= 1 << stripe;
+        }
+        for (partition, stripes) in stripes {
+            let retraction = stored::to_vec(&(at, stream, key, stripes));
+            outbox.post(Port::Retractions.into(), partition, &[], |it| it.extend(retraction));
+        }
+    }
+}
+
+/// One partition's queues during the first stage.
+pub(crate) struct Deferring {
+    queues: Vec<Queue>,
+    /// The writes that delete rows of a stripe in which rows wait.
+    pub early: BTreeSet<WriteAt>,
+}
+
+struct Queue {
+    deferral: Arc<Deferral>,
+    before: Header,
+    header: Header,
+    remembered: Remembered,
+    excluded: BTreeSet<ArrangementId>,
+    /// No row may go on waiting, because the terms no longer hold or a retraction may come unseen.
+    is_closed: bool,
+    has_rows: bool,
+    is_claimed: bool,
+    split: Option<Split>,
+}
+
+fn after(time: Timestamp, wait: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(wait.as_micros() as i64))
+}
+
+impl Deferring {
+    pub fn open(step: &Step, overlay: &mut Overlay, inbox: &mut Inbox) -> Result<Self> {
+        let letters = inbox.take(Port::Retractions.into());
+        let retractions = letters.open()?.into_iter().map(|(_, value)| stored::from_slice(value));
+        let retractions: Vec<(WriteAt, RelationId, Vec<usize>, u64)> = retractions.try_collect()?;
+        let (mut this, mut remembered) = (
+            Self { queues: Vec::new(), early: BTreeSet::new() },
+            std::mem::take(&mut overlay.resident.queues),
+        );
+        for deferral in &step.plan.deferrals {
+            let remembered = remembered.remove(&deferral.queue).unwrap_or_default();
+            let mut queue = Queue::open(step, overlay, deferral, remembered)?;
+            for (at, stream, key, stripes) in &retractions {
+                if *stream == deferral.stream.id && queue.hold(key, *stripes, step.now) {
+                    this.early.insert(*at);
+                }
+            }
+            this.queues.push(queue);
+        }
+        Ok(this)
+    }
+
+    /// The splitters for so many rows of a stream that were forwarded by `key`, by their tasks.
+    pub fn splitters(
+        &mut self,
+        step: &Step,
+        (stream, key): (RelationId, &[usize]),
+        rows: usize,
+    ) -> BTreeMap<TaskId, Splitter> {
+        let own = self.queues.iter_mut().filter(|it| it.deferral.stream.id == stream);
+        own.filter_map(|it| Some((it.deferral.task, it.splitter(step, key, rows)?))).collect()
+    }
+
+    /// Takes a splitter back. Its rows' expressions took `spent`.
+    pub fn absorb(
+        &mut self,
+        step: &Step,
+        (task, splitter): (TaskId, Splitter),
+        spent: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let queue = self.queues.iter_mut().find(|it| it.deferral.task == task).expect("it gave it");
+        (queue.remembered.prefilter, queue.split) = splitter.finish(outbox);
+        queue.judge(step, spent);
+    }
+
+    /// Drains what is due, and appends the epoch's rows.
+    pub fn finish(
+        self,
+        (step, partition): (&Step, PartitionId),
+        overlay: &Overlay,
+        resident: &mut Resident,
+        (bill, outbox): (&mut Bill, &mut Outbox),
+    ) -> Result<Owed> {
+        let mut owed = Owed::default();
+        for mut queue in self.queues {
+            if overlay.corrections.is_watching() {
+                queue.extend_holds(step.now);
+            }
+            if queue.split.is_some()
+                || queue.header != Header::default()
+                || queue.header != queue.before
+            {
+                let task = queue.deferral.task;
+                bill.charge(step, task, || {
+                    queue.finish((step, partition), overlay, &mut owed, outbox)
+                })?;
+            }
+            queue.remembered.streak =
+                if queue.has_rows { queue.remembered.streak.saturating_add(1) } else { 0 };
+            resident.queues.insert(queue.deferral.queue, queue.remembered);
+        }
+        Ok(owed)
+    }
+}
+
+impl Queue {
+    fn open(
+        step: &Step,
+        overlay: &Overlay,
+        deferral: &Arc<Deferral>,
+        mut remembered: Remembered,
+    ) -> Result<Self> {
+        let before = Header::load(overlay.committed(), deferral.queue)?;
+        let mut header = before.clone();
+        header.holds.retain(|hold| hold.until > step.now);
+        remembered.failing.retain(|_, until| *until > step.now);
+        if header.terms.is_some() {
+            let stored = overlay.arrangement(errors_of(cohort_of(deferral.queue)));
+            let sites = errors::first_of_each_site(&stored)?;
+            let fails = |&view: &TaskId| {
+                step.plan.tasks[view].site.is_some_and(|it| sites.contains_key(&it))
+            };
+            let failing = deferral.targets.iter().filter(|it| it.views.iter().any(fails));
+            remembered.failing.extend(failing.map(|it| (it.state, after(step.now, PAUSE))));
+        }
+        let excluded = remembered.failing.keys().chain(&step.duties.read_whole).copied().collect();
+        let is_closed = is_blocked(step, deferral)
+            || header.terms.as_ref().is_some_and(|terms| !deferral.allows(terms, &excluded));
+        remembered.prefilter.take_if(|_| is_closed);
+        let deferral = Arc::clone(deferral);
+        Ok(Self {
+            deferral,
+            before,
+            header,
+            remembered,
+            excluded,
+            is_closed,
+            has_rows: false,
+            is_claimed: false,
+            split: None,
+        })
+    }
+
+    /// Holds stripes for a retraction, and says whether rows wait in any of them.
+    fn hold(&mut self, key: &[usize], stripes: u64, now: Timestamp) -> bool {
+        let is_waiting = |terms: &Terms| terms.key == key && self.header.waiting() & stripes != 0;
+        let is_early = self.header.terms.as_ref().is_some_and(is_waiting);
+        self.remembered.prefilter.take_if(|it| it.terms.key == key);
+        if self.deferral.keys().contains(key) {
+            let until = Timestamp((after(now, HOLD).0 / HOLD_STEP_MICROS + 1) * HOLD_STEP_MICROS);
+            match self.header.holds.iter_mut().find(|it| it.key == key && it.until == until) {
+                Some(hold) => hold.stripes |= stripes,
+                None => self.header.holds.push(Hold { key: key.to_vec(), stripes, until }),
+            }
+        }
+        is_early
+    }
+
+    fn extend_holds(&mut self, now: Timestamp) {
+        let prefilter = self.remembered.prefilter.take();
+        for hold in std::mem::take(&mut self.header.holds) {
+            self.hold(&hold.key, hold.stripes, now);
+        }
+        self.remembered.prefilter = prefilter;
+    }
+
+    fn splitter(&mut self, step: &Step, key: &[usize], rows: usize) -> Option<Splitter> {
+        let (terms, held) = (&self.header.terms, self.header.held(key));
+        self.has_rows |= rows >= MIN_ROWS;
+        let is_enough = self.has_rows && self.remembered.streak + 1 >= MIN_EPOCHS
+            || !step.duties.limits.deferral.is_selective;
+        let is_wanted = match terms {
+            Some(terms) => terms.key == key,
+            None => is_enough && self.deferral.keys().contains(key),
+        };
+        let is_paused =
+            self.is_closed || step.now < self.remembered.paused_until || held == u64::MAX;
+        if !is_wanted || is_paused || std::mem::replace(&mut self.is_claimed, true) {
+            return None;
+        }
+        let intent = Intent {
+            key: key.to_vec(),
+            terms: terms.clone(),
+            excluded: self.excluded.clone(),
+            held,
+        };
+        Some(Splitter::new(step, &self.deferral, intent, self.remembered.prefilter.take()))
+    }
+
+    /// Counts an epoch in which deferring cost more than it saved.
+    fn judge(&mut self, step: &Step, spent: Duration) {
+        let Some(split) = &self.split else { return };
+        let (waiting, rows) = (split.starts[STRIPES], split.starts[STRIPES + 1]);
+        let groups = split.keys * split.terms.owed.len();
+        let pays = waiting * 2 >= rows
+            && rows <= groups * ROWS_PER_GROUP
+            && spent <= MAX_EXPRESSIONS_PER_ROW * rows.max(BATCH_ROWS) as u32;
+        self.remembered.strikes = if pays { 0 } else { self.remembered.strikes + 1 };
+        if self.remembered.strikes >= MAX_STRIKES {
+            self.pause(step);
+        }
+    }
+
+    /// The rows that wait are drained as they come due.
+    fn pause(&mut self, step: &Step) {
+        if step.duties.limits.deferral.is_selective {
+            (self.remembered.paused_until, self.remembered.strikes) = (after(step.now, PAUSE), 0);
+        }
+    }
+
+    /// The stripes to drain in this epoch.
+    fn due(&self, step: &Step, partition: PartitionId) -> Vec<usize> {
+        let (policy, stripes) = (&step.duties.limits.deferral, &self.header.stripes);
+        let Some(terms) = &self.header.terms else { return Vec::new() };
+        let held = if self.is_closed { u64::MAX } else { self.header.held(&terms.key) };
+        let (cycle, mut bytes) = (
+            (policy.cycle.as_micros() as i64).max(1),
+            stripes.iter().map(|it| it.bytes).sum::<u64>(),
+        );
+        // Each stripe has its moment of the cycle, and partitions take theirs in between.
+        let due_at = |&number: &usize| {
+            let place = number as i64 * i64::from(step.partitions) + i64::from(partition.0);
+            let phase = cycle * place / (STRIPES as i64 * i64::from(step.partitions));
+            let since = stripes[number].since.0;
+            since + cycle - (since - phase).rem_euclid(cycle)
+        };
+        // An epoch that defers nothing has time for more.
+        let mut spare_rows =
+            if policy.is_selective && !self.is_claimed { policy.stripe_rows } else { 0 };
+        let gap = step.now.since(step.previous_now).min(LONGEST_GAP).as_micros() as i64;
+        let (mut allowed, mut due) = (2 + STRIPES as i64 * gap * 5 / 4 / cycle, Vec::new());
+        for number in (0..STRIPES).filter(|&it| stripes[it].rows > 0).sorted_by_key(due_at) {
+            let Stripe { rows, bytes: own_bytes, .. } = stripes[number];
+            let must =
+                held >> number & 1 == 1 || rows >= policy.stripe_rows || bytes > policy.bytes;
+            if must || rows <= spare_rows || allowed > 0 && due_at(&number) <= step.now.0 {
+                spare_rows = spare_rows.saturating_sub(rows);
+                (allowed, bytes) = (allowed - 1, bytes - own_bytes);
+                due.push(number);
+            }
+        }
+        due
+    }
+
+    fn finish(
+        &mut self,
+        (step, partition): (&Step, PartitionId),
+        overlay: &Overlay,
+        owed: &mut Owed,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        let (split, mut edits) = (self.split.take(), Edits::default());
+        let terms = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()).cloned();
+        if let Some(terms) = terms {
+            let deferral = Arc::clone(&self.deferral);
+            let targets = || deferral.targets.iter().filter(|it| terms.owes(it.state));
+            owed.targets.extend(targets().map(|it| it.state));
+            let due = self.due(step, partition);
+            match self.drain_guarded(
+                step,
+                overlay,
+                (&terms, &due, split.as_ref()),
+                &mut edits,
+                outbox,
+            ) {
+                Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
+                    owed.faults
+                        .extend(targets().map(|it| (it.task, SUSPENDED.error(&bug.message))));
+                }
+                outcome => outcome?,
+            }
+            if let Some(Split { columns, starts, least_time, facts, .. }) = split {
+                let rows = (&columns[..], &starts[..=STRIPES]);
+                self.header.append(&terms, rows, (step.now, least_time), &mut edits);
+                for kept in facts {
+                    let target = targets().find(|it| it.member() == Some(kept.member));
+                    owed.facts.entry(target.expect("it is owed").state).or_default().push(kept);
+                }
+            }
+            match step.now < self.remembered.paused_until {
+                true => self.remembered.prefilter = None,
+                false => owed.active.extend(
+                    (self.header.waiting() != 0 || self.is_claimed).then_some(deferral.queue),
+                ),
+            }
+        }
+        self.header.save(&self.before, &mut edits);
+        overlay.arrangement(self.deferral.queue).write(edits);
+        Ok(())
+    }
+
+    /// Where bugs are isolated no rows are new, and a drain that fails leaves its rows waiting.
+    fn drain_guarded(
+        &mut self,
+        step: &Step,
+        overlay: &Overlay,
+        work: (&Terms, &[usize], Option<&Split>),
+        edits: &mut Edits,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        let keys = match step.duties.isolates_bugs {
+            true => {
+                let rehearsal = &mut Outbox::new(step.partitions);
+                env::contain(|| self.drain(step, overlay, work, rehearsal))?;
+                self.drain(step, overlay, work, outbox)?
+            }
+            false => self.drain(step, overlay, work, outbox)?,
+        };
+        keys.iter().flat_map(|chunks| chunks.iter()).for_each(|key| edits.delete(key));
+        work.1.iter().for_each(|&number| self.header.stripes[number] = Stripe::default());
+        Ok(())
+    }
+
+    /// Gives the owed targets the prompt rows and those of some stripes. Returns their chunks' keys.
+    fn drain(
+        &mut self,
+        step: &Step,
+        overlay: &Overlay,
+        (terms, due, split): (&Terms, &[usize], Option<&Split>),
+        outbox: &mut Outbox,
+    ) -> Result<Vec<crate::ByteRows>> {
+        let deferral = Arc::clone(&self.deferral);
+        let scope = deferral.scope(Audience::Owed, |it| terms.owes(it.state));
+        let mut combiner = Combiner::within(&deferral.combine, deferral.task, scope);
+        let push = |combiner: &mut Combiner, columns: &[ArrayRef], rows, outbox: &mut Outbox| {
+            let frame = Frame::new(&deferral.combine.program, columns, rows);
+            combiner.push(&frame, &vec![1; rows], outbox);
+        };
+        let (reads, mut keys) = (terms.columns.iter().map(|it| it.0).collect_vec(), Vec::new());
+        for &number in due {
+            let stripe = self.header.stripes[number];
+            let chunks = Chunks::load(overlay.committed(), deferral.queue, (number, &stripe))?;
+            chunks.for_each(terms, |packed| {
+                push(&mut combiner, &packed.columns(&reads)?, packed.rows, outbox);
+                Ok(())
+            })?;
+            keys.push(chunks.keys);
+            let is_ripe = step.now.since(stripe.since) * 2 >= step.duties.limits.deferral.cycle;
+            let is_sparse = combiner.mean_groups() as f64 > MAX_GROUPS_PER_ROW * stripe.rows as f64;
+            if is_ripe && is_sparse && stripe.rows >= MIN_ROWS as u64 {
+                self.pause(step);
+            }
+            if Some(&number) != due.last() {
+                combiner.flush(outbox);
+            }
+        }
+        if let Some(Split { columns, starts, .. }) = split {
+            let placeholder: ArrayRef = Arc::new(NullArray::new(0));
+            let mut all = vec![placeholder; reads.last().map_or(0, |last| last + 1)];
+            for start in (starts[STRIPES]..starts[STRIPES + 1]).step_by(BATCH_ROWS) {
+                let rows = BATCH_ROWS.min(starts[STRIPES + 1] - start);
+                reads
+                    .iter()
+                    .zip(columns)
+                    .for_each(|(&at, column)| all[at] = column.slice(start, rows));
+                push(&mut combiner, &all, rows, outbox);
+            }
+        }
+        combiner.flush(outbox);
+        Ok(keys)
+    }
+}
+
+/// Whether the stream's rows may be queued at a gate on their way, and retractions with them.
+fn is_blocked(step: &Step, deferral: &Deferral) -> bool {
+    let (plan, cohort) = (&step.plan, cohort_of(deferral.queue));
+    let route = &plan.routes[&deferral.stream.id];
+    let is_source = |&&task: &&TaskId| {
+        matches!(plan.tasks[task].work, Work::Stream(_)) && plan.tasks[task].cohort == Some(cohort)
+    };
+    let tasks = route.iter().filter(is_source).chain([&deferral.task]);
+    let mut gates = tasks.flat_map(|&task| plan.gates.of(task));
+    step.duties.isolates_bugs
+        || gates.any(|id| step.backlogs.contains(&id) || step.mode(&plan.gates[id]) == Mode::Paused)
+}
+
+impl Deferral {
+    /// Whether rows that were deferred under these terms may go on waiting.
+    fn allows(&self, terms: &Terms, excluded: &BTreeSet<ArrangementId>) -> bool {
+        let holds = |(state, followed): &(ArrangementId, _)| {
+            let target = self.targets.iter().find(|it| it.state == *state);
+            target.is_some_and(|it| it.key.as_ref() == Some(&terms.key) && it.followed == *followed)
+                && !excluded.contains(state)
+        };
+        terms.owed.iter().all(holds) && terms.excluded.iter().all(|it| excluded.contains(it))
+    }
+}

@@ -1,0 +1,224 @@
+//! Rows that wait at their owners, and all that must be the same as if they did not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{col, lit};
+use tidemark_base::Code;
+use tidemark_dataflow::{Batch, ByteRows, DeferralPolicy, Diff, Limits};
+use tidemark_state::{KeyRange, Next};
+
+use crate::engine::Engine;
+use crate::halvard::time;
+use crate::schema;
+use crate::world::{Row, START, World, rows_of, sorted};
+
+const TABLES: &str = "CREATE TABLE s (ts timestamptz NOT NULL, k int, g smallint, x int, f float8);
+                      CREATE TABLE t (k int PRIMARY KEY, team int, cap int)";
+/// Views that are only read, and views of every kind that follows a deferred aggregate.
+const VIEWS: &str = "
+CREATE MATERIALIZED VIEW by_minute AS SELECT k, date_trunc('minute', ts) AS m, count(*) AS n, sum(f) AS s, max(x) AS hi FROM s GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW by_hour AS SELECT k, g, date_trunc('hour', ts) AS m, avg(f) AS mean, min(x) AS lo FROM s WHERE g <> 1 GROUP BY 1, 2, 3;
+CREATE MATERIALIZED VIEW latest AS SELECT DISTINCT ON (k, g) k, g, ts, x FROM s ORDER BY k, g, ts DESC, x;
+CREATE MATERIALIZED VIEW reporting AS SELECT date_trunc('minute', ts) AS m, count(DISTINCT k) AS keys FROM s WHERE x > 900 GROUP BY 1;
+CREATE MATERIALIZED VIEW low AS SELECT k, date_trunc('hour', ts) AS m, min(f) AS lo FROM s GROUP BY 1, 2 HAVING min(f) < 3;
+CREATE MATERIALIZED VIEW often AS SELECT k, date_trunc('hour', ts) AS m, count(*) AS n FROM s WHERE x < 5 GROUP BY 1, 2 HAVING count(*) > 1;
+CREATE MATERIALIZED VIEW over AS SELECT s.k, t.cap, max(x) AS hi FROM s JOIN t ON t.k = s.k GROUP BY 1, 2 HAVING max(x) > t.cap;
+CREATE MATERIALIZED VIEW teams AS SELECT team, date_trunc('minute', ts) AS m, sum(f) AS s, max(x) AS hi, min(f) AS lo FROM s JOIN t ON t.k = s.k GROUP BY 1, 2;";
+const KEYS: i32 = 40;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn world(seed: u64, views: &str, is_selective: bool) -> World {
+    let mut world = World::new(seed);
+    world.engine = Engine::new(seed, 1, 2, START);
+    let (cycle, limits) = (40 * SECOND, Limits::default());
+    let deferral = DeferralPolicy { cycle, is_selective, ..limits.deferral.clone() };
+    world.engine.limits = Limits { deferral, ..limits };
+    schema::tables(TABLES).into_iter().for_each(|table| world.create_table(table));
+    schema::views(views).into_iter().for_each(|(name, query)| world.create_view(name, query));
+    world
+}
+
+fn write(world: &mut World, keys: i32, rows: usize) {
+    let (now, mut random) = (world.engine.now.0, world.random.fork());
+    let mut row = |_| {
+        let age_s = if random.u8(..50) == 0 { random.i64(0..7200) } else { random.i64(0..3) };
+        let mut row: Row = vec![
+            time(now - age_s * 1_000_000),
+            random.i32(0..keys).into(),
+            random.i16(0..3).into(),
+            random.i32(0..1000).into(),
+            (f64::from(random.i32(0..4000)) / 8.0).into(),
+        ];
+        row[1..].iter_mut().filter(|_| random.u8(..30) == 0).for_each(|it| *it = ScalarValue::Null);
+        row
+    };
+    world.insert("s", (0..rows).map(&mut row).collect());
+}
+
+fn move_keys(world: &mut World, one_in: u8) {
+    let mut random = world.random.fork();
+    let keys: Vec<i32> = (0..KEYS).filter(|_| random.u8(..one_in) == 0).collect();
+    let row = |key: i32| vec![key.into(), random.i32(0..4).into(), random.i32(990..1000).into()];
+    world.insert("t", keys.into_iter().map(row).collect());
+}
+
+/// How many of a view's stored entries the last epoch changed.
+fn entries_changed(world: &World, view: &str) -> usize {
+    let diff = Diff::new(&world.engine.state().0, world.engine.id(view)).unwrap();
+    world.engine.costs.changes.get(&diff.arrangement()).map_or(0, |changed| changed.0)
+}
+
+fn drain(world: &mut World) {
+    for _ in 0..40 {
+        world.engine.commit(40 * SECOND);
+    }
+    assert!(!world.engine.is_deferring());
+    world.check();
+}
+
+#[test]
+fn views_are_right_in_every_epoch_while_few_of_their_groups_are_rewritten() {
+    for seed in crate::seeds(1) {
+        let (mut world, mut changed) = (world(seed, VIEWS, false), 0);
+        world.engine.is_unruly = false;
+        move_keys(&mut world, 1);
+        for epoch in 0..30 {
+            write(&mut world, KEYS, 600);
+            move_keys(&mut world, if epoch % 3 == 0 { 8 } else { 255 });
+            world.commit_and_check(3 * SECOND);
+            changed += if epoch >= 10 { entries_changed(&world, "latest") } else { 0 };
+        }
+        assert!(changed < 20 * 3 * KEYS as usize / 2, "{changed} entries changed");
+        assert_eq!(world.always_empty(), [""; 0]);
+        drain(&mut world);
+    }
+}
+
+#[test]
+fn a_read_of_some_keys_or_times_has_their_rows() {
+    let mut world = world(1, VIEWS, false);
+    for _ in 0..8 {
+        write(&mut world, KEYS, 400);
+        world.engine.commit(11 * SECOND);
+        let minute = |ago: i64| time((world.engine.now.0 / 60_000_000 - ago) * 60_000_000);
+        for (keys, ago) in [(&[3][..], 0), (&[3], 1), (&[0, 7, 39, 77], 2), (&[5], 30), (&[], 0)] {
+            let (one, is_wanted) = (
+                |key: &i32| lit(*key),
+                |row: &Row| {
+                    (keys.is_empty() || keys.iter().any(|&key| row[0] == key.into()))
+                        && row[1] <= minute(ago)
+                },
+            );
+            let of_keys =
+                (!keys.is_empty()).then(|| col("k").in_list(keys.iter().map(one).collect(), false));
+            let filters =
+                Vec::from_iter(of_keys.into_iter().chain([col("m").lt_eq(lit(minute(ago)))]));
+            let [some, all] = [&filters[..], &[]].map(|filters| {
+                let rows = rows_of(&world.engine.rows_within("by_minute", filters).unwrap());
+                sorted(rows.into_iter().filter(is_wanted).collect())
+            });
+            assert_eq!(some, all, "keys {keys:?}, until {ago} minutes ago");
+        }
+    }
+    world.check();
+}
+
+#[test]
+fn the_changes_between_epochs_add_up_to_the_view() {
+    let (mut world, mut rows) = (world(2, VIEWS, false), BTreeMap::<_, Vec<Batch>>::new());
+    for _ in 0..8 {
+        let before = world.engine.state().1;
+        write(&mut world, KEYS, 300);
+        world.engine.commit(7 * SECOND);
+        let (plan, after) = world.engine.state();
+        for view in ["by_minute", "latest"] {
+            let (diff, rows) =
+                (Diff::new(&plan, world.engine.id(view)).unwrap(), rows.entry(view).or_default());
+            for states in before.iter().zip(&after) {
+                let (sides, mut keys) = (
+                    [states.0, states.1].map(|it| diff.open(it.clone(), 2).unwrap()),
+                    ByteRows::default(),
+                );
+                sides[1].deferred_keys(&[]).for_each(|key| keys.push(key));
+                let list = &mut |_, key: &[u8], _: &[u8]| (keys.push(key), Next::Continue).1;
+                sides[1].state().scan(diff.arrangement(), &[KeyRange::all()], list).unwrap();
+                rows.push(diff.changes(sides.each_ref().map(Some), &keys.distinct().0).unwrap());
+            }
+            let read = world.engine.rows(view).unwrap();
+            let all =
+                rows.iter().cloned().chain(read.iter().map(|it| Batch::inserting(it).negated()));
+            assert!(Batch::concat(&rows[0].types(), all.collect()).consolidated().is_empty());
+        }
+    }
+}
+
+#[test]
+fn new_views_over_deferred_ones_and_whole_reads_end_the_waiting() {
+    let mut world = world(3, VIEWS, false);
+    world.engine.shares_cohort = false;
+    let epochs = |world: &mut World| {
+        for _ in 0..3 {
+            write(world, KEYS, 400);
+            world.commit_and_check(SECOND);
+        }
+    };
+    epochs(&mut world);
+    world.create_view("highest", "SELECT m, max(hi) AS hi FROM by_minute GROUP BY 1");
+    epochs(&mut world);
+    world.create_view("total", "SELECT g, sum(x) AS xs FROM latest GROUP BY 1");
+    epochs(&mut world);
+    let diff = Diff::new(&world.engine.state().0, world.engine.id("by_hour")).unwrap();
+    world.engine.read_whole.insert(diff.arrangement());
+    epochs(&mut world);
+    assert!(entries_changed(&world, "by_hour") > KEYS as usize);
+    world.engine.read_whole.clear();
+    world.engine.drop("low");
+    world.engine.drop("latest");
+    epochs(&mut world);
+    drain(&mut world);
+}
+
+#[test]
+fn a_view_fails_by_all_of_its_rows_and_not_by_those_that_are_merged() {
+    let views = "CREATE MATERIALIZED VIEW ratio AS SELECT k, 6 / sum(x) AS r, sum(6 / g) AS s FROM s GROUP BY 1;
+                 CREATE MATERIALIZED VIEW keys AS SELECT count(DISTINCT k) AS n FROM s;";
+    let mut world = world(4, views, false);
+    let row =
+        |k: i32, g: i16, x: i32| vec![time(START.0), k.into(), g.into(), x.into(), 0.0.into()];
+    let fault =
+        |world: &World| world.engine.errors.get(&world.engine.id("ratio")).map(|it| it.code);
+    // Only the first row is merged at once, and by itself it divides by zero.
+    world.insert("s", vec![row(1, 1, 0), row(1, 1, 2)]);
+    world.commit_and_check(SECOND);
+    assert!(world.engine.is_deferring() && fault(&world).is_none());
+    drain(&mut world);
+    // Now it is the row that waits which makes the sum zero.
+    world.insert("s", vec![row(1, 1, 1), row(1, 1, -3)]);
+    world.commit_and_check(SECOND);
+    assert_eq!(world.engine.rows("ratio").unwrap_err().code, Code::DIVISION_BY_ZERO);
+    drain(&mut world);
+    assert_eq!(fault(&world), Some(Code::DIVISION_BY_ZERO));
+    world.insert("s", vec![row(1, 1, 5)]);
+    drain(&mut world);
+    // A row's own error never waits.
+    world.insert("s", vec![row(1, 1, 1), row(1, 0, 1)]);
+    world.commit_and_check(SECOND);
+    assert_eq!(fault(&world), Some(Code::DIVISION_BY_ZERO));
+}
+
+#[test]
+fn rows_are_deferred_only_while_their_keys_repeat_and_are_many() {
+    let views = VIEWS.split_inclusive(';').take(3).collect::<String>();
+    for (keys, pays) in [(1000, true), (2, false), (i32::MAX, false)] {
+        let mut world = world(5, &views, true);
+        world.engine.limits.deferral.cycle = 20 * SECOND;
+        world.engine.is_unruly = false;
+        for _ in 0..24 {
+            write(&mut world, keys, 5000);
+            world.engine.commit(SECOND);
+        }
+        assert_eq!(world.engine.is_deferring(), pays, "{keys} keys");
+    }
+}
