@@ -10,30 +10,31 @@
 //! No result depends on where a row is combined, so each reader chooses for itself, and may keep any
 //! row. Rows of guarded writes are never forwarded.
 //!
-//! A letter's value is an Arrow IPC stream of the columns that the plan reads. Its rows are sorted
-//! into *clusters* by their key, and its key lists that key's columns and the clusters' sizes. An owner takes one cluster
-//! at a time, so that the groups that it touches stay in cache.
+//! A letter's value is a [packed](crate::packed) chunk of the columns that the plan reads. Its key
+//! says by which columns the rows were placed, how many there are and what they take when decoded.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
-use arrow::buffer::Buffer;
+use arrow::array::new_null_array;
+use tidemark_catalog::Relation;
+
 use arrow::datatypes::DataType;
-use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
-use tidemark_base::{Error, PartitionId, Result, codec as stored};
+
+use tidemark_base::{PartitionId, Result, codec as stored};
 use tidemark_sql::batch::columns_bytes;
 
 use crate::aggregate::Combine;
 use crate::grouper::Grouper;
 use crate::mail::{Address, Letters, Outbox};
 use crate::order::sort_by_number;
-use crate::task::{Sender, TaskId, Work};
-use crate::{Batch, Plan, Step, codec, schema_of, take_rows};
+use crate::packed::{Packed, pack};
+use crate::task::{BATCH_ROWS, Sender, TaskId, Work};
+use crate::{Batch, Plan, Step, codec, take_rows};
 
-/// The choice is made from this many rows, and rows are forwarded this many at a time.
-const CHUNK_ROWS: usize = 32 << 10;
+/// The choice is made from this many rows.
+const SAMPLE_ROWS: usize = 32 << 10;
+/// After that, rows are forwarded once there are this many for each partition.
+const LETTER_ROWS: usize = 512;
 /// Wide rows make a chunk at this size instead.
 const CHUNK_BYTES: usize = 4 << 20;
 /// Fewer rows are not worth starting a combiner at every owner.
@@ -42,16 +43,15 @@ const MIN_ROWS: usize = 1024;
 const MIN_GAIN: f64 = 3.0;
 /// The same where their owners may defer them, which saves most of what those results cost.
 const MIN_DEFERRED_GAIN: f64 = 0.25;
-const CLUSTERS: usize = 16;
+
 /// A reader keeps the rows of a partition that has this many times its share, so that one hot key
 /// does not leave most of the work to one owner.
 const MAX_SKEW: usize = 4;
-/// An owner decodes this many letters at a time.
-const OPEN_LETTERS: usize = 128;
 
 /// What the readers' tasks need of a stream.
 struct Needs<'a> {
     types: &'a [DataType],
+    stream: &'a Relation,
     /// Ascending.
     reads: Vec<usize>,
     combines: Vec<&'a Combine>,
@@ -82,7 +82,10 @@ impl<'a> Needs<'a> {
                 _ => reads.extend(0..types.len()),
             }
         }
-        Self { types, reads: reads.into_iter().collect(), combines }
+        let Work::Stream(stream) = &plan.tasks[route[0]].work else {
+            unreachable!("a route starts at its stream")
+        };
+        Self { types, stream: &plan.streams[stream], reads: reads.into_iter().collect(), combines }
     }
 
     /// The columns by which to forward rows like these, if any are worth it.
@@ -149,7 +152,11 @@ impl Forwarder {
         self.chunk_rows += rows.len();
         self.chunk_bytes += columns_bytes(&rows.columns);
         self.chunk.push(rows);
-        match self.chunk_rows >= CHUNK_ROWS || self.chunk_bytes >= CHUNK_BYTES {
+        let full_rows = match self.choice {
+            Choice::Unmade => SAMPLE_ROWS,
+            _ => SAMPLE_ROWS.min(LETTER_ROWS * outbox.partitions() as usize),
+        };
+        match self.chunk_rows >= full_rows || self.chunk_bytes >= CHUNK_BYTES {
             true => self.flush(step, route, outbox),
             false => Vec::new(),
         }
@@ -189,97 +196,71 @@ fn post(
     from: Address,
     outbox: &mut Outbox,
 ) -> Vec<Batch> {
-    // Partitions are ranges of a hash, so narrower ranges nest in them.
     let partitions = outbox.partitions() as usize;
-    let clusters =
-        codec::partitions_of(&rows.select(key), rows.len(), (partitions * CLUSTERS) as u32);
-    let (order, starts) =
-        sort_by_number(clusters.iter().map(|it| it.index()), partitions * CLUSTERS);
-    let columns = rows.select(&needs.reads);
-    let types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
-    let (schema, mut kept) = (Arc::clone(schema_of(&types).inner()), Vec::new());
-    for partition in 0..partitions {
-        let starts = &starts[partition * CLUSTERS..][..=CLUSTERS];
-        let order = &order[starts[0]..starts[CLUSTERS]];
-        if order.len() * partitions > rows.len().max(MIN_ROWS) * MAX_SKEW {
-            kept.push(rows.take(order));
-        } else if !order.is_empty() {
-            let mut sizes = stored::to_vec(&key);
-            starts
-                .windows(2)
-                .for_each(|ends| codec::put_varint(&mut sizes, (ends[1] - ends[0]) as i64));
-            outbox.post(from, PartitionId(partition as u32), &sizes, |value| {
-                let batch = RecordBatch::try_new(Arc::clone(&schema), take_rows(&columns, order));
-                let mut writer =
-                    StreamWriter::try_new(value, &schema).expect("a stream's types can be sent");
-                batch
-                    .and_then(|batch| writer.write(&batch))
-                    .expect("the columns suit their schema");
-            });
+    let owners = codec::partitions_of(&rows.select(key), rows.len(), partitions as u32);
+    let (order, starts) = sort_by_number(owners.iter().map(|it| it.index()), partitions);
+    let (sorted, mut kept) = (take_rows(&rows.select(&needs.reads), &order), Vec::new());
+    for (ends, partition) in starts.windows(2).zip(0..).filter(|(ends, _)| ends[0] < ends[1]) {
+        let count = ends[1] - ends[0];
+        if count * partitions > rows.len().max(MIN_ROWS) * MAX_SKEW {
+            kept.push(rows.take(&order[ends[0]..ends[1]]));
+            continue;
         }
+        let columns: Vec<_> = sorted.iter().map(|column| column.slice(ends[0], count)).collect();
+        let label = stored::to_vec(&(key, count, columns_bytes(&columns)));
+        let types = needs.reads.iter().map(|&read| needs.stream.columns[read].data_type);
+        outbox.post(from, PartitionId(partition), &label, |it| {
+            pack(count, columns.into_iter().zip(types), it)
+        });
     }
     kept
 }
 
-/// The letters of the rows that were forwarded by one key.
+/// The rows that were forwarded by one key.
 #[derive(Default)]
 pub(crate) struct Forwarded<'a> {
     pub rows: usize,
-    letters: Vec<(&'a [u8], &'a [u8])>,
+    /// Each with what it takes when decoded.
+    chunks: Vec<(&'a [u8], usize)>,
 }
 
 /// By their key's columns.
 pub(crate) fn open(letters: &Letters) -> Result<BTreeMap<Vec<usize>, Forwarded<'_>>> {
     let mut all = BTreeMap::<_, Forwarded>::new();
-    for (key, value) in letters.open()? {
-        let (key, sizes) = stored::split(key)?;
-        let (own, mut rest) = (all.entry(key).or_default(), sizes);
-        while !rest.is_empty() {
-            own.rows += codec::take_varint(&mut rest)? as usize;
-        }
-        own.letters.push((sizes, value));
+    for (label, chunk) in letters.open()? {
+        let (key, rows, bytes): (Vec<usize>, usize, usize) = stored::from_slice(label)?;
+        let own = all.entry(key).or_default();
+        own.rows += rows;
+        own.chunks.push((chunk, bytes));
     }
     Ok(all)
 }
 
 impl Forwarded<'_> {
-    /// Gives `combine` the rows. The columns that the plan does not read are NULL.
+    /// Gives `combine` about a batch at a time. The columns that the plan does not read are NULL.
     pub fn receive(
         &self,
         plan: &Plan,
         route: &[TaskId],
         mut combine: impl FnMut(Batch),
     ) -> Result<()> {
-        let needs = Needs::of(plan, route);
-        let types: Vec<_> = needs.reads.iter().map(|&column| needs.types[column].clone()).collect();
-        for letters in self.letters.chunks(OPEN_LETTERS) {
-            let mut clusters = vec![Vec::new(); CLUSTERS];
-            for &(mut sizes, value) in letters {
-                let mut rest = decode(value, &types)?;
-                for cluster in &mut clusters {
-                    let size = usize::try_from(codec::take_varint(&mut sizes)?).ok();
-                    let size = size
-                        .filter(|&size| size <= rest.num_rows())
-                        .ok_or_else(codec::malformed)?;
-                    cluster.push(Batch::inserting(&rest.slice(0, size)));
-                    rest = rest.slice(size, rest.num_rows() - size);
-                }
+        let (needs, mut packed, mut bytes) = (Needs::of(plan, route), Packed::default(), 0);
+        let batch_rows = self.rows.div_ceil(self.rows.div_ceil(BATCH_ROWS).max(1));
+        for (index, &(chunk, plain_bytes)) in self.chunks.iter().enumerate() {
+            packed.push(chunk)?;
+            bytes += plain_bytes;
+            if packed.rows < batch_rows && bytes < CHUNK_BYTES && index + 1 < self.chunks.len() {
+                continue;
             }
-            for cluster in clusters {
-                let Batch { columns, weights } = Batch::concat(&types, cluster);
-                let column = |(column, data_type)| match needs.reads.binary_search(&column) {
-                    Ok(read) => Arc::clone(&columns[read]),
-                    Err(_) => new_null_array(data_type, weights.len()),
-                };
-                combine(Batch::new(needs.types.iter().enumerate().map(column).collect(), weights));
-            }
+            let column = |(column, data_type)| match needs.reads.binary_search(&column) {
+                Ok(place) => packed.column(place, needs.stream.columns[column].data_type),
+                Err(_) => Ok(new_null_array(data_type, packed.rows)),
+            };
+            let columns = needs.types.iter().enumerate().map(column).collect::<Result<_>>()?;
+            combine(Batch::new(columns, vec![1; packed.rows]));
+            packed.clear();
+            bytes = 0;
         }
         Ok(())
     }
-}
-
-fn decode(value: &[u8], types: &[DataType]) -> Result<RecordBatch> {
-    let batch = StreamDecoder::new().decode(&mut Buffer::from(value));
-    let fits = |batch: &RecordBatch| batch.columns().iter().map(|it| it.data_type()).eq(types);
-    batch.map_err(Error::internal)?.filter(fits).ok_or_else(codec::malformed)
 }

@@ -41,6 +41,7 @@ mod operator;
 pub mod operators;
 mod order;
 mod owner;
+mod packed;
 mod plan;
 mod read;
 mod reader;

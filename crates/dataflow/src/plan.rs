@@ -82,6 +82,7 @@ pub struct Plan {
     pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
     /// Those of them whose view is on hold, because a view that reads it fails.
     pub(crate) held: BTreeSet<TaskId>,
+    pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Vec<Arc<Deferral>>,
     /// By the first arrangement of each of their targets.
     pub(crate) deferred: BTreeMap<ArrangementId, Deferred>,
@@ -112,7 +113,9 @@ impl Plan {
         narrow_merges(&mut plan.tasks);
         plan.index();
         plan.index_gates(catalog);
-        plan.index_deferrals(catalog);
+        plan.streams =
+            plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
+        plan.index_deferrals();
         Ok(plan)
     }
 

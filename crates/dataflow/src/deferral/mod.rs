@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Timestamp};
-use tidemark_catalog::{Catalog, Relation};
+use tidemark_catalog::Relation;
 
 use crate::aggregate::{Combine, Interest, Partners, Slot};
 use crate::backlog::Name;
@@ -128,7 +128,7 @@ fn stripes_of(keys: &Batch, partitions: u32) -> impl Iterator<Item = (PartitionI
 
 impl Plan {
     /// Gives each combine over a stream its deferral, once all tasks are known.
-    pub(crate) fn index_deferrals(&mut self, catalog: &Catalog) {
+    pub(crate) fn index_deferrals(&mut self) {
         let mut followers = vec![Vec::new(); self.tasks.len()];
         for (id, task) in self.tasks.iter().enumerate() {
             task.inputs.iter().for_each(|&input| followers[input].push(id));
@@ -145,7 +145,7 @@ impl Plan {
                 followers[task].iter().flat_map(|it| [it].into_iter().chain(&followers[*it]));
             let deferral = Arc::new(Deferral {
                 queue: Name::Deferred(VertexId(vertex as usize)).queue(cohort),
-                stream: Arc::clone(&catalog.relations[stream]),
+                stream: Arc::clone(&self.streams[stream]),
                 task,
                 combine: Arc::clone(combine),
                 targets: takers

@@ -2,23 +2,25 @@
 //!
 //! ```text
 //! HEADER               -> header
-//! stripe | chunk number -> rows (varint) | each of the terms' columns, with its length
+//! stripe | chunk number -> chunk
 //! ```
-//! A *chunk* is what one epoch added to one stripe. Its columns are packed as in a region's log.
+//! A *chunk* is what one epoch added to one stripe. It has the terms' columns, [packed](crate::packed).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, NullArray};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 use tidemark_catalog::ColumnType;
-use tidemark_state::{KeyRange, Next, StateRead};
-use tidemark_storage::column;
+use tidemark_state::{KeyRange, Next, RunBuilder, StateRead};
 
 use super::STRIPES;
+use super::split::Split;
 use crate::aggregate::Interest;
+use crate::packed::{Packed, pack};
 use crate::task::BATCH_ROWS;
-use crate::{ByteRows, Edits, codec};
+use crate::{ByteRows, codec};
 
 const HEADER: &[u8] = &[u8::MAX];
 
@@ -65,7 +67,7 @@ pub(super) struct Header {
     /// Present while any row waits. Then there are `STRIPES` stripes, and else none.
     pub terms: Option<Terms>,
     pub stripes: Vec<Stripe>,
-    next_chunk: u32,
+    next_chunk: u64,
     pub holds: Vec<Hold>,
 }
 
@@ -76,17 +78,40 @@ impl Header {
         header
     }
 
-    /// Adds itself to `edits` unless it is as it was.
-    pub fn save(&mut self, before: &Self, edits: &mut Edits) {
+    /// Takes stripes' chunks away and appends the epoch's rows. Returns those edits, and the header's
+    /// own unless it is as it was `before`.
+    pub fn update(
+        &mut self,
+        before: &Self,
+        drained: &BTreeMap<usize, ByteRows>,
+        (split, now): (Option<&Split>, Timestamp),
+    ) -> RunBuilder {
+        let mut run =
+            RunBuilder::transient(split.map_or(0, |it| it.starts[STRIPES] * 2 * it.columns.len()));
+        if let Some(split) = split {
+            self.terms.get_or_insert_with(|| split.terms.clone());
+            self.stripes.resize(STRIPES, Stripe::default());
+        }
+        for (number, stripe) in self.stripes.iter_mut().enumerate() {
+            if let Some(keys) = drained.get(&number) {
+                keys.iter().for_each(|key| run.delete(key));
+                *stripe = Stripe::default();
+            }
+            if let Some(split) = split.filter(|it| it.starts[number] < it.starts[number + 1]) {
+                let key = [&[number as u8][..], &self.next_chunk.to_be_bytes()].concat();
+                run.put_with(&key, |value| stripe.append((split, number), now, value));
+            }
+        }
+        self.next_chunk += u64::from(split.is_some());
         if self.waiting() == 0 {
-            (self.terms, self.stripes) = (None, Vec::new());
-            self.next_chunk = 0;
+            *self = Self { holds: std::mem::take(&mut self.holds), ..Self::default() };
         }
         match self {
             _ if self == before => {}
-            _ if *self == Self::default() => edits.delete(HEADER),
-            _ => edits.put(HEADER, &stored::to_vec(self)),
+            _ if *self == Self::default() => run.delete(HEADER),
+            _ => run.push(HEADER, Some(&stored::to_vec(self))),
         }
+        run
     }
 
     /// The stripes that have rows, as bits.
@@ -97,42 +122,21 @@ impl Header {
     pub fn held(&self, key: &[usize]) -> u64 {
         self.holds.iter().filter(|it| it.key == key).fold(0, |bits, it| bits | it.stripes)
     }
+}
 
-    /// Appends one epoch's rows. `columns` are the terms', and stripe `s` has the rows from
-    /// `starts[s]` to `starts[s + 1]`.
-    pub fn append(
-        &mut self,
-        terms: &Terms,
-        (columns, starts): (&[ArrayRef], &[usize]),
-        (now, least_time): (Timestamp, i64),
-        edits: &mut Edits,
-    ) {
-        self.terms.get_or_insert_with(|| terms.clone());
-        self.stripes.resize(STRIPES, Stripe::default());
-        let mut packed = Vec::new();
-        for ((stripe, ends), number) in self.stripes.iter_mut().zip(starts.windows(2)).zip(0u8..) {
-            let rows = ends[1] - ends[0];
-            if rows == 0 {
-                continue;
-            }
-            if stripe.rows == 0 {
-                *stripe = Stripe { since: now, least_time, ..Stripe::default() };
-            }
-            stripe.rows += rows as u64;
-            stripe.least_time = stripe.least_time.min(least_time);
-            edits.put_with(&[&[number][..], &self.next_chunk.to_be_bytes()].concat(), |value| {
-                let start = value.len();
-                codec::put_varint(value, rows as i64);
-                for (column, &(_, data_type)) in columns.iter().zip(&terms.columns) {
-                    packed.clear();
-                    column::encode(&column.slice(ends[0], rows), data_type, &mut packed);
-                    codec::put_bytes(value, &packed);
-                }
-                stripe.bytes += (value.len() - start) as u64;
-            });
+impl Stripe {
+    /// Takes its part of an epoch's rows, and writes their chunk.
+    fn append(&mut self, (split, number): (&Split, usize), now: Timestamp, out: &mut Vec<u8>) {
+        let (first, least_time, start) = (split.starts[number], split.least_time, out.len());
+        let rows = split.starts[number + 1] - first;
+        if self.rows == 0 {
+            *self = Self { since: now, least_time, ..Self::default() };
         }
-        // No stripe waits for so long that its numbers come round again.
-        self.next_chunk = self.next_chunk.wrapping_add(1);
+        let columns = split.columns.iter().zip(&split.terms.columns);
+        pack(rows, columns.map(|(values, column)| (values.slice(first, rows), column.1)), out);
+        self.rows += rows as u64;
+        self.bytes += (out.len() - start) as u64;
+        self.least_time = self.least_time.min(least_time);
     }
 }
 
@@ -141,14 +145,6 @@ impl Header {
 pub(super) struct Chunks {
     pub keys: ByteRows,
     values: ByteRows,
-}
-
-/// Some chunks whose columns can be decoded one at a time.
-pub(super) struct Packed<'a> {
-    terms: &'a Terms,
-    pub rows: usize,
-    /// For each of the terms' columns, its part of each chunk.
-    columns: Vec<Vec<(&'a [u8], usize)>>,
 }
 
 impl Chunks {
@@ -167,47 +163,41 @@ impl Chunks {
         Ok(chunks)
     }
 
-    /// Gives `visit` about a batch of rows at a time.
+    /// Gives `visit` about a batch of rows at a time, and their number. It gets the stream's columns
+    /// up to the last of the ascending `reads`. The others are placeholders.
     pub fn for_each(
         &self,
-        terms: &Terms,
-        mut visit: impl FnMut(&Packed) -> Result<()>,
+        (terms, reads): (&Terms, &[usize]),
+        mut visit: impl FnMut(Vec<ArrayRef>, usize),
     ) -> Result<()> {
-        let mut packed = Packed { terms, rows: 0, columns: vec![Vec::new(); terms.columns.len()] };
-        for (index, mut value) in self.values.iter().enumerate() {
-            let rows = usize::try_from(codec::take_varint(&mut value)?);
-            let rows = rows.map_err(|_| codec::malformed())?;
-            for column in &mut packed.columns {
-                column.push((codec::take_bytes(&mut value)?, rows));
+        let mut packed = Packed::default();
+        for (index, value) in self.values.iter().enumerate() {
+            packed.push(value)?;
+            if packed.rows < BATCH_ROWS * 3 / 4 && index + 1 < self.values.len() {
+                continue;
             }
-            packed.rows += rows;
-            if packed.rows >= BATCH_ROWS * 3 / 4 || index + 1 == self.values.len() {
-                visit(&packed)?;
-                packed.rows = 0;
-                packed.columns.iter_mut().for_each(Vec::clear);
-            }
+            let decode = |&read: &usize| {
+                let place = terms.columns.binary_search_by_key(&read, |it| it.0);
+                let place = place.map_err(|_| codec::malformed())?;
+                packed.column(place, terms.columns[place].1)
+            };
+            visit(
+                in_place(reads, reads.iter().map(decode).collect::<Result<Vec<_>>>()?),
+                packed.rows,
+            );
+            packed.clear();
         }
         Ok(())
     }
 }
 
-impl Packed<'_> {
-    /// One of the stream's columns.
-    pub fn column(&self, column: usize) -> Result<ArrayRef> {
-        let place = self.terms.columns.binary_search_by_key(&column, |it| it.0);
-        let place = place.map_err(|_| codec::malformed())?;
-        let parse = |&(bytes, rows)| column::Encoded::parse(bytes, rows);
-        let parts = self.columns[place].iter().map(parse).collect::<Result<Vec<_>>>()?;
-        column::decode(&parts, self.terms.columns[place].1)
-    }
-
-    /// The stream's columns up to the last of the ascending `reads`. The others are placeholders.
-    pub fn columns(&self, reads: &[usize]) -> Result<Vec<ArrayRef>> {
-        let placeholder: ArrayRef = Arc::new(NullArray::new(0));
-        let mut columns = vec![placeholder; reads.last().map_or(0, |last| last + 1)];
-        for &read in reads {
-            columns[read] = self.column(read)?;
-        }
-        Ok(columns)
-    }
+/// Puts the columns `reads` of a stream at their positions, among placeholders.
+pub(super) fn in_place(
+    reads: &[usize],
+    columns: impl IntoIterator<Item = ArrayRef>,
+) -> Vec<ArrayRef> {
+    let placeholder: ArrayRef = Arc::new(NullArray::new(0));
+    let mut all = vec![placeholder; reads.last().map_or(0, |last| last + 1)];
+    reads.iter().zip(columns).for_each(|(&read, column)| all[read] = column);
+    all
 }

@@ -86,8 +86,7 @@ impl Deferred {
         for number in (0..STRIPES).filter(|number| (stripes & header.waiting()) >> number & 1 == 1)
         {
             let chunks = Chunks::load(state, deferral.queue, (number, &header.stripes[number]))?;
-            chunks.for_each(terms, |packed| {
-                let (mut columns, mut rows) = (packed.columns(&reads)?, packed.rows);
+            chunks.for_each((terms, &reads), |mut columns, mut rows| {
                 if let Some((keys, count)) = &mut keys {
                     let key = terms.key.iter().map(|&it| Arc::clone(&columns[it])).collect_vec();
                     let numbers = (0..).zip(keys.assign(&key, rows));
@@ -102,7 +101,6 @@ impl Deferred {
                         &mut outbox,
                     );
                 }
-                Ok(())
             })?;
         }
         combiner.flush(&mut outbox);

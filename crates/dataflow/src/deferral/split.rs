@@ -8,6 +8,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use itertools::Itertools;
 use tidemark_base::{ArrangementId, Timestamp};
+use tidemark_sql::batch::columns_bytes;
 
 use super::prefilter::{PROMPT, Prefilter};
 use super::queue::Terms;
@@ -26,6 +27,8 @@ const FEW_ROWS: usize = 64;
 const LATE: Duration = Duration::from_secs(30);
 /// Rows that expire this soon are prompt, so that a view which they make fail can still hold them.
 const EXPIRING: Duration = Duration::from_secs(120);
+/// Wider rows do not wait, so that a number of rows bounds what a drain or a read decodes.
+const MAX_ROW_BYTES: usize = 256;
 const TIME_SAMPLE_ROWS: usize = 31;
 
 pub(crate) struct Splitter {
@@ -56,7 +59,8 @@ struct Started {
     /// The owed targets' expressions that can fail.
     exprs: Vec<ExprId>,
     least_time: i64,
-    batches: Vec<Batch>,
+    /// The terms' columns of each batch.
+    batches: Vec<Vec<ArrayRef>>,
     stripes: Vec<u8>,
 }
 
@@ -101,7 +105,10 @@ impl Splitter {
         let (Some(started), Some(prefilter)) = (&mut self.started, &mut self.prefilter) else {
             return false;
         };
-        if started.exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
+        let columns =
+            prefilter.terms.columns.iter().map(|it| Arc::clone(&rows.columns[it.0])).collect_vec();
+        let is_wide = columns_bytes(&columns) > MAX_ROW_BYTES * rows.len();
+        if is_wide || started.exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
             return false;
         }
         let mut stripes = prefilter.screen(frame, &rows.weights, self.partitions);
@@ -123,8 +130,7 @@ impl Splitter {
             old.set_indices().for_each(|row| stripes[row] = PROMPT);
         }
         started.eager.push(frame, &rows.weights, outbox);
-        let columns = prefilter.terms.columns.iter().map(|it| Arc::clone(&rows.columns[it.0]));
-        started.batches.push(Batch { columns: columns.collect(), weights: Vec::new() });
+        started.batches.push(columns);
         started.stripes.extend(stripes);
         true
     }
@@ -202,7 +208,7 @@ impl Splitter {
         let stripes = started.stripes.iter().map(|&stripe| usize::from(stripe));
         let (order, starts) = sort_by_number(stripes, STRIPES + 1);
         let whole = |column| {
-            joined(&started.batches.iter().map(|it| Arc::clone(&it.columns[column])).collect_vec())
+            joined(&started.batches.iter().map(|it| Arc::clone(&it[column])).collect_vec())
         };
         let columns = (0..prefilter.terms.columns.len()).map(whole).collect_vec();
         let split = Split {

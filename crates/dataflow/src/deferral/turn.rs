@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, NullArray};
+use arrow::array::ArrayRef;
 use itertools::Itertools;
 use tidemark_base::{
     ArrangementId, Code, Error, PartitionId, RelationId, Result, Timestamp, WriteAt,
@@ -12,7 +12,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::SUSPENDED;
 
-use super::queue::{Chunks, Header, Hold, Stripe, Terms};
+use super::queue::{Chunks, Header, Hold, Stripe, Terms, in_place};
 use super::split::{Intent, Split};
 use super::{Deferral, Remembered, Resident, STRIPES, Splitter, stripes_of};
 use crate::aggregate::{Audience, Combiner, Kept};
@@ -23,7 +23,7 @@ use crate::lane::Bill;
 use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{cohort_of, errors_of};
 use crate::task::{BATCH_ROWS, TaskId, Work};
-use crate::{Batch, Edits, Step, errors};
+use crate::{Batch, ByteRows, Step, errors};
 
 /// A stripe is held for about this long after a retraction, and while any group is watched.
 const HOLD: Duration = Duration::from_secs(30);
@@ -323,65 +323,37 @@ impl Queue {
         owed: &mut Owed,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let (split, mut edits) = (self.split.take(), Edits::default());
+        let (split, deferral, mut drained) =
+            (self.split.take(), Arc::clone(&self.deferral), BTreeMap::new());
         let terms = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()).cloned();
-        if let Some(terms) = terms {
-            let deferral = Arc::clone(&self.deferral);
+        if let Some(terms) = &terms {
             let targets = || deferral.targets.iter().filter(|it| terms.owes(it.state));
             owed.targets.extend(targets().map(|it| it.state));
             let due = self.due(step, partition);
-            match self.drain_guarded(
-                step,
-                overlay,
-                (&terms, &due, split.as_ref()),
-                &mut edits,
-                outbox,
-            ) {
-                Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
+            let mut drain = |outbox: &mut Outbox| {
+                self.drain(step, overlay, (terms, &due, split.as_ref()), outbox)
+            };
+            // Where bugs are isolated no rows are new, and a drain that fails leaves its rows waiting.
+            let rehearse = || env::contain(|| drain(&mut Outbox::new(step.partitions)));
+            match step.duties.isolates_bugs.then(rehearse) {
+                Some(Err(bug)) if bug.code == Code::INTERNAL => {
                     owed.faults
                         .extend(targets().map(|it| (it.task, SUSPENDED.error(&bug.message))));
                 }
-                outcome => outcome?,
-            }
-            if let Some(Split { columns, starts, least_time, facts, .. }) = split {
-                let rows = (&columns[..], &starts[..=STRIPES]);
-                self.header.append(&terms, rows, (step.now, least_time), &mut edits);
-                for kept in facts {
-                    let target = targets().find(|it| it.member() == Some(kept.member));
-                    owed.facts.entry(target.expect("it is owed").state).or_default().push(kept);
-                }
-            }
-            match step.now < self.remembered.paused_until {
-                true => self.remembered.prefilter = None,
-                false => owed.active.extend(
-                    (self.header.waiting() != 0 || self.is_claimed).then_some(deferral.queue),
-                ),
+                _ => drained = drain(outbox)?,
             }
         }
-        self.header.save(&self.before, &mut edits);
-        overlay.arrangement(self.deferral.queue).write(edits);
-        Ok(())
-    }
-
-    /// Where bugs are isolated no rows are new, and a drain that fails leaves its rows waiting.
-    fn drain_guarded(
-        &mut self,
-        step: &Step,
-        overlay: &Overlay,
-        work: (&Terms, &[usize], Option<&Split>),
-        edits: &mut Edits,
-        outbox: &mut Outbox,
-    ) -> Result<()> {
-        let keys = match step.duties.isolates_bugs {
-            true => {
-                let rehearsal = &mut Outbox::new(step.partitions);
-                env::contain(|| self.drain(step, overlay, work, rehearsal))?;
-                self.drain(step, overlay, work, outbox)?
-            }
-            false => self.drain(step, overlay, work, outbox)?,
-        };
-        keys.iter().flat_map(|chunks| chunks.iter()).for_each(|key| edits.delete(key));
-        work.1.iter().for_each(|&number| self.header.stripes[number] = Stripe::default());
+        let run = self.header.update(&self.before, &drained, (split.as_ref(), step.now));
+        overlay.arrangement(deferral.queue).write_run(run);
+        for kept in split.into_iter().flat_map(|split| split.facts) {
+            let target = deferral.targets.iter().find(|it| it.member() == Some(kept.member));
+            owed.facts.entry(target.expect("it is owed").state).or_default().push(kept);
+        }
+        if step.now < self.remembered.paused_until {
+            self.remembered.prefilter = None;
+        } else if terms.is_some() && (self.is_claimed || self.header.terms.is_some()) {
+            owed.active.push(deferral.queue);
+        }
         Ok(())
     }
 
@@ -392,7 +364,7 @@ impl Queue {
         overlay: &Overlay,
         (terms, due, split): (&Terms, &[usize], Option<&Split>),
         outbox: &mut Outbox,
-    ) -> Result<Vec<crate::ByteRows>> {
+    ) -> Result<BTreeMap<usize, ByteRows>> {
         let deferral = Arc::clone(&self.deferral);
         let scope = deferral.scope(Audience::Owed, |it| terms.owes(it.state));
         let mut combiner = Combiner::within(&deferral.combine, deferral.task, scope);
@@ -400,15 +372,15 @@ impl Queue {
             let frame = Frame::new(&deferral.combine.program, columns, rows);
             combiner.push(&frame, &vec![1; rows], outbox);
         };
-        let (reads, mut keys) = (terms.columns.iter().map(|it| it.0).collect_vec(), Vec::new());
+        let (reads, mut keys) =
+            (terms.columns.iter().map(|it| it.0).collect_vec(), BTreeMap::new());
         for &number in due {
             let stripe = self.header.stripes[number];
             let chunks = Chunks::load(overlay.committed(), deferral.queue, (number, &stripe))?;
-            chunks.for_each(terms, |packed| {
-                push(&mut combiner, &packed.columns(&reads)?, packed.rows, outbox);
-                Ok(())
+            chunks.for_each((terms, &reads), |columns, rows| {
+                push(&mut combiner, &columns, rows, outbox)
             })?;
-            keys.push(chunks.keys);
+            keys.insert(number, chunks.keys);
             let is_ripe = step.now.since(stripe.since) * 2 >= step.duties.limits.deferral.cycle;
             let is_sparse = combiner.mean_groups() as f64 > MAX_GROUPS_PER_ROW * stripe.rows as f64;
             if is_ripe && is_sparse && stripe.rows >= MIN_ROWS as u64 {
@@ -419,15 +391,11 @@ impl Queue {
             }
         }
         if let Some(Split { columns, starts, .. }) = split {
-            let placeholder: ArrayRef = Arc::new(NullArray::new(0));
-            let mut all = vec![placeholder; reads.last().map_or(0, |last| last + 1)];
             for start in (starts[STRIPES]..starts[STRIPES + 1]).step_by(BATCH_ROWS) {
                 let rows = BATCH_ROWS.min(starts[STRIPES + 1] - start);
-                reads
-                    .iter()
-                    .zip(columns)
-                    .for_each(|(&at, column)| all[at] = column.slice(start, rows));
-                push(&mut combiner, &all, rows, outbox);
+                let columns =
+                    in_place(&reads, columns.iter().map(|column| column.slice(start, rows)));
+                push(&mut combiner, &columns, rows, outbox);
             }
         }
         combiner.flush(outbox);
