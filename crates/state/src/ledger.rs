@@ -66,8 +66,8 @@ pub struct Ledger {
     versions: BTreeMap<Attempt, Arc<Version>>,
     chunks: Vec<Bytes>,
     chunks_charge: Reservation,
-    /// Every layer, oldest first, including those that only a reader still holds.
-    layers: Vec<Weak<Layer>>,
+    /// Every layer and its size, oldest first, including those that only a reader still holds.
+    layers: Vec<(Weak<Layer>, u64)>,
     budget: Budget,
     /// Totals since this ledger was made.
     pub logged_bytes: usize,
@@ -80,7 +80,7 @@ impl Ledger {
     pub fn new(image: Image, budget: &Budget) -> Self {
         let Image { progress, versions, chunks } = image;
         let layers =
-            crate::version::distinct_layers(versions.values()).iter().map(Arc::downgrade).collect();
+            crate::version::distinct_layers(versions.values()).iter().map(listing).collect();
         let chunks_charge = budget.charge(chunks.iter().map(Bytes::len).sum());
         let budget = budget.clone();
         Self {
@@ -205,7 +205,7 @@ impl Ledger {
         for (arrangement, run) in &changes.runs {
             let origin = if run.is_transient { Origin::Transient } else { Origin::Log };
             let layer = Layer::in_memory(run, origin, &self.budget);
-            self.layers.push(Arc::downgrade(&layer));
+            self.layers.push(listing(&layer));
             version.push(*arrangement, layer);
         }
         self.versions.insert(header.attempt, Arc::new(version));
@@ -215,7 +215,7 @@ impl Ledger {
 
     /// Puts a merge's result in place of its inputs, in the versions that have its shadows.
     pub fn install(&mut self, merge: &Merge, output: Option<Arc<Layer>>) {
-        self.layers.extend(output.as_ref().map(Arc::downgrade));
+        self.layers.extend(output.as_ref().map(listing));
         for (_, version) in self.versions.range_mut(merge.since..) {
             if let Some(start) = version.locate(merge.arrangement, &merge.inputs) {
                 Arc::make_mut(version).replace(
@@ -232,7 +232,7 @@ impl Ledger {
     pub fn expire(&mut self, oldest: Attempt) -> BTreeMap<Attempt, Arc<Version>> {
         // Looking at every layer is dear, so the dead go only when they would make the list grow.
         if self.layers.len() > self.layers.capacity() / 4 * 3 {
-            self.layers.retain(|layer| layer.strong_count() > 0);
+            self.layers.retain(|(layer, _)| layer.strong_count() > 0);
             self.layers.reserve(self.layers.len());
         }
         let reachable = self.versions.range(..=oldest.min(self.progress.committed));
@@ -243,8 +243,13 @@ impl Ledger {
         std::mem::replace(&mut self.versions, kept)
     }
 
-    /// Every layer that is alive, oldest first.
-    pub fn layers(&self) -> Vec<Arc<Layer>> {
-        self.layers.iter().filter_map(Weak::upgrade).collect()
+    /// Every layer of at least this size that is alive, oldest first.
+    pub fn layers(&self, min_bytes: u64) -> Vec<Arc<Layer>> {
+        let large = self.layers.iter().filter(|(_, bytes)| *bytes >= min_bytes);
+        large.filter_map(|(layer, _)| layer.upgrade()).collect()
     }
+}
+
+fn listing(layer: &Arc<Layer>) -> (Weak<Layer>, u64) {
+    (Arc::downgrade(layer), layer.bytes)
 }

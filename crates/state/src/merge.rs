@@ -19,6 +19,8 @@ use crate::writer::RunWriter;
 
 /// The work of passing an entry, beside that of copying its bytes.
 const ENTRY_WORK_BYTES: usize = 32;
+/// A result starts with room for its inputs, up to this, so that a small one is not copied to grow.
+const FIRST_ROOM_BYTES: u64 = 64 << 10;
 
 pub struct Merge {
     pub arrangement: ArrangementId,
@@ -26,7 +28,9 @@ pub struct Merge {
     /// The committed version that it was planned on.
     pub since: Attempt,
     heads: Heads,
+    /// Oldest first. The one that shadowed the last key is asked first, and then the newer ones.
     shadows: Vec<Cursor<Arc<Layer>>>,
+    last_shadow: usize,
     /// With nothing below them, deletes have no more to hide.
     drops_deletes: bool,
     output: RunWriter,
@@ -40,15 +44,19 @@ impl Merge {
         stack: &[Arc<Layer>],
         inputs: std::ops::Range<usize>,
     ) -> Result<Self> {
-        let shadows = stack[inputs.end..].iter().rev().filter(|layer| layer.is_from_log());
+        let shadows = stack[inputs.end..].iter().filter(|layer| layer.is_from_log());
+        let input_bytes: u64 = stack[inputs.clone()].iter().map(|layer| layer.bytes).sum();
         Ok(Self {
             arrangement,
             since,
             heads: Heads::new(&stack[inputs.clone()])?,
             shadows: shadows.cloned().map(Cursor::new).collect::<Result<_>>()?,
+            last_shadow: 0,
             drops_deletes: inputs.start == 0,
             inputs: stack[inputs].to_vec(),
-            output: RunWriter::new(RunBuilder::with_filters()),
+            output: RunWriter::new(RunBuilder::with_filters(
+                input_bytes.min(FIRST_ROOM_BYTES) as usize
+            )),
         })
     }
 
@@ -135,8 +143,9 @@ impl Merge {
 
     fn is_shadowed(&mut self) -> Result<bool> {
         let key = self.heads.key().expect("there is an entry");
-        for shadow in &mut self.shadows {
-            if shadow.catch_up(key)?.is_some_and(|found| same(found, key)) {
+        for shadow in (self.last_shadow..self.shadows.len()).chain(0..self.last_shadow) {
+            if self.shadows[shadow].catch_up(key)?.is_some_and(|found| same(found, key)) {
+                self.last_shadow = shadow;
                 return Ok(true);
             }
         }

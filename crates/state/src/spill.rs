@@ -23,6 +23,10 @@ const HISTORY_EIGHTHS: usize = 6;
 const NEWEST_EIGHTHS: usize = 7;
 const FILTER_EIGHTHS: usize = 8;
 
+/// History is seldom read, so however large the budget is, its large layers go to disk above this.
+const AMPLE_BYTES: usize = if cfg!(test) { 100_000 } else { 2 << 30 };
+const LARGE_LAYER_BYTES: u64 = if cfg!(test) { 300 } else { 32 << 10 };
+
 fn room_below(budget: &Budget, eighths: usize) -> Option<usize> {
     (budget.limit_bytes() / 8 * eighths).checked_sub(budget.used_bytes())
 }
@@ -43,11 +47,15 @@ impl Spill {
         self.file = None;
     }
 
-    pub fn is_due(budget: &Budget) -> bool {
-        budget.used_bytes() > budget.limit_bytes() / 8 * HISTORY_EIGHTHS
+    /// The size from which layers are worth spilling now, if any are.
+    pub fn least_bytes(budget: &Budget) -> Option<u64> {
+        match room_below(budget, HISTORY_EIGHTHS) {
+            None => Some(0),
+            Some(_) => (budget.used_bytes() > AMPLE_BYTES).then_some(LARGE_LAYER_BYTES),
+        }
     }
 
-    /// `layers` are all of the store's, oldest first, if a spill is due. `newest` are those of its newest versions.
+    /// `layers` are those of [`Self::least_bytes`], oldest first. `newest` are those of the newest versions.
     pub fn relieve(
         &mut self,
         files: &mut Files,
@@ -56,7 +64,8 @@ impl Spill {
         newest: &[Arc<Layer>],
     ) -> Result<()> {
         let is_over = |eighths| room_below(budget, eighths).is_none();
-        if is_over(HISTORY_EIGHTHS) {
+        let is_due = || Self::least_bytes(budget).is_some();
+        if is_due() {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
             let (newest, history): (Vec<_>, Vec<_>) =
                 layers.iter().partition(|layer| is_newest.contains(&Arc::as_ptr(layer)));
@@ -67,7 +76,7 @@ impl Spill {
             let cold =
                 newest.iter().filter(|layer| layer.origin == Origin::Merge && is_saved(layer));
             cold.take_while(|_| is_over(HISTORY_EIGHTHS)).for_each(|layer| layer.evict(true));
-            for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {
+            for layer in history.iter().rev().take_while(|_| is_due()) {
                 self.evict(files, layer, false)?;
             }
             for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {

@@ -197,7 +197,7 @@ impl Store {
     /// reads. Blocks. Fails with `XX001` at the first damage.
     pub fn scrub(&self, pace: &dyn Fn(u64)) -> Result<()> {
         let saved = self.upkeep.lock().saved_runs()?;
-        let layers = self.ledger.lock().layers();
+        let layers = self.ledger.lock().layers(0);
         let scrub = Scrub::new(layers.into_iter().filter_map(|layer| layer.extent()).chain(saved));
         scrub.run(pace)
     }
@@ -224,7 +224,7 @@ impl Store {
 
     fn relieve(&self, upkeep: &mut Upkeep) -> Result<()> {
         let ledger = self.ledger.lock();
-        let layers = if Spill::is_due(&self.budget) { ledger.layers() } else { Vec::new() };
+        let layers = Spill::least_bytes(&self.budget).map_or(Vec::new(), |it| ledger.layers(it));
         let (image, versions) = (ledger.image(), ledger.version_count());
         drop(ledger);
         let newest = distinct_layers(image.versions.values());

@@ -459,6 +459,27 @@ fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
 }
 
 #[test]
+fn a_long_history_goes_to_disk_however_large_the_budget_is() {
+    let (dir, budget) = (TempDir::new().unwrap(), Budget::new("tests", 1 << 30));
+    let (store, mut log) = (Store::open(dir.path(), budget.clone()).unwrap(), Vec::new());
+    let value = |attempt| Vec::from_iter(std::iter::repeat_n(attempt, 9000));
+    for attempt in 1..40u8 {
+        let mut run = RunBuilder::transient(0);
+        run.push(b"key", Some(&value(attempt)));
+        let runs = [(ArrangementId(0), run.finish())].into();
+        let (changes, version) = (Changes { runs, ..Changes::default() }, Attempt(attempt.into()));
+        apply_all(&store, &mut log, &changes.entries(version, Attempt(version.0 - 1)));
+        store.maintain(Attempt(0)).unwrap();
+        assert!(budget.used_bytes() < 150_000, "{} bytes", budget.used_bytes());
+    }
+    for attempt in 1..40u8 {
+        let (state, mut seen) = (store.at(Attempt(attempt.into())).unwrap(), Vec::new());
+        state.get_many(ArrangementId(0), &[b"key"], &mut |_, it| seen = it.to_vec()).unwrap();
+        assert_eq!(seen, value(attempt));
+    }
+}
+
+#[test]
 fn a_damaged_file_is_an_error_and_never_another_answer() {
     let dir = TempDir::new().unwrap();
     let (store, mut log) = (roomy_store(dir.path()).unwrap(), Vec::new());

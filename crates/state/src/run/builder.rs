@@ -54,9 +54,9 @@ impl RunBuilder {
     }
 
     /// For a run that may live long enough to go to disk, where a filter saves a read.
-    pub(crate) fn with_filters() -> Self {
+    pub(crate) fn with_filters(bytes: usize) -> Self {
         let open = OpenBlock { hashes: Some(Vec::new()), ..OpenBlock::default() };
-        Self { open, ..Self::default() }
+        Self { open, ..Self::with_capacity(bytes) }
     }
 
     pub fn delete(&mut self, key: &[u8]) {

@@ -18,6 +18,8 @@ const MIN_RATIO: usize = 2;
 const SKIPS_AFTER_FAILURE: u32 = 63;
 /// Entries shorter than this have too little to give up.
 const MIN_ENTRY_BYTES: usize = 32;
+/// A smaller section costs more to try than it can save.
+const MIN_SECTION_BYTES: usize = if cfg!(test) { 0 } else { 2 << 10 };
 
 /// A section is compressed exactly when its two sizes differ.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,7 +69,7 @@ impl Packer {
     /// Makes a section of `encoded[start..]`, in place.
     pub fn pack(&mut self, encoded: &mut Vec<u8>, start: usize, entries: usize) -> Section {
         let raw_bytes = encoded.len() - start;
-        if raw_bytes >= entries * MIN_ENTRY_BYTES
+        if raw_bytes >= MIN_SECTION_BYTES.max(entries * MIN_ENTRY_BYTES)
             && let Some(compressed) = self.compress(&encoded[start..])
         {
             encoded.truncate(start);
