@@ -17,6 +17,7 @@ use tidemark_net::{Lane, Net, Service};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::task::coop::cooperative;
+use tokio::time::{Instant, timeout};
 
 use crate::hub::{Channel, Hub, InputId};
 use crate::message::{self, Body, Incarnation, Message, ToReceiver, ToSender};
@@ -25,6 +26,8 @@ use crate::{Event, ExchangeId, Flow, Limits, MAX_BLOCK_BYTES, MAX_TRAILER_BYTES,
 
 const SERVICE: Service = Service(200);
 const TICK: Duration = Duration::from_millis(50);
+/// With no channel open, what is known of closed ones is aged at least this often.
+const LONGEST_IDLE: Duration = Duration::from_secs(5);
 const MAX_MESSAGES_PER_PACKET: usize = 256;
 /// An End with a longer trailer closes its packet, which bounds a packet's size.
 const MAX_BATCHED_TRAILER_BYTES: usize = 16 << 10;
@@ -39,7 +42,7 @@ struct Driver {
     net: Net,
     limits: Limits,
     state: Mutex<State>,
-    /// Wakes the ticker, which sleeps while the hub knows no channel.
+    /// Wakes the ticker, which sleeps while no channel is open.
     busy: Arc<Notify>,
     ticker: AbortHandle,
 }
@@ -106,7 +109,7 @@ impl Driver {
         }
         let result = act(&mut state.hub);
         self.flush(&mut state);
-        if !state.is_ticking && state.hub.known_channels() > 0 {
+        if !state.is_ticking && state.hub.has_open_channels() {
             state.is_ticking = true;
             self.busy.notify_one();
         }
@@ -179,12 +182,18 @@ async fn keep_time(driver: Weak<Driver>, busy: Arc<Notify>, stopped: impl Future
     let tick = |driver: Arc<Driver>| {
         driver.with_hub(Hub::tick);
         let mut state = driver.state.lock();
-        state.is_ticking = state.hub.known_channels() > 0;
+        state.is_ticking = state.hub.has_open_channels();
         state.is_ticking
     };
     let ticks = async {
         loop {
-            busy.notified().await;
+            let idle_since = Instant::now();
+            let is_busy = timeout(LONGEST_IDLE, busy.notified()).await.is_ok();
+            let ticks = idle_since.elapsed().min(LONGEST_IDLE).div_duration_f32(TICK) as u32;
+            driver.upgrade().inspect(|driver| driver.state.lock().hub.age(ticks));
+            if !is_busy {
+                continue;
+            }
             tokio::time::sleep(TICK).await;
             while driver.upgrade().is_some_and(tick) {
                 tokio::time::sleep(TICK).await;

@@ -90,7 +90,12 @@ impl Hub {
         }
     }
 
-    /// The channels of which anything is kept. While there are none, ticks do nothing.
+    pub fn has_open_channels(&self) -> bool {
+        !(self.outputs.is_empty() && self.input_of.is_empty())
+    }
+
+    /// The channels of which anything is kept.
+    #[cfg(test)]
     pub fn known_channels(&self) -> usize {
         let closed = self.early_words.len() + self.failed_outputs.len() + self.ended_inputs.len();
         closed + self.outputs.len() + self.input_of.len()
@@ -224,9 +229,14 @@ impl Hub {
         for input in self.inputs.keys().copied().collect::<Vec<_>>() {
             self.with_input(input, None, |intake, _| intake.tick(own));
         }
-        self.early_words.tick();
-        self.failed_outputs.tick();
-        self.ended_inputs.tick();
+        self.age(1);
+    }
+
+    /// Counts ticks that were left out because no channel was open.
+    pub fn age(&mut self, ticks: u32) {
+        self.early_words.age(ticks);
+        self.failed_outputs.age(ticks);
+        self.ended_inputs.age(ticks);
     }
 
     /// Fails everything, now and from now on.

@@ -35,13 +35,14 @@ impl<K: Ord, V> Recent<K, V> {
         self.young.remove(key).or_else(|| self.old.remove(key))
     }
 
+    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.young.len() + self.old.len()
     }
 
-    pub fn tick(&mut self) {
-        self.age_ticks += 1;
-        if self.age_ticks == GENERATION_TICKS {
+    pub fn age(&mut self, ticks: u32) {
+        self.age_ticks = self.age_ticks.saturating_add(ticks);
+        if self.age_ticks >= GENERATION_TICKS {
             self.turn();
         }
     }
