@@ -20,8 +20,22 @@ use crate::{Finished, Fragment, Job, compute_off_thread};
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 /// Longer than an election. An owner that finds no leader for this long leaves its work to another.
 const LEADERLESS_FOR: Duration = Duration::from_secs(2);
+/// A stage that takes less than this, in all of a node's partitions, is not worth waking a thread for each.
+const BRIEF_STAGE: Duration = Duration::from_millis(1);
 
-type Fragments = Vec<(PartitionId, Box<dyn Fragment>)>;
+type Numbered = (PartitionId, Box<dyn Fragment>);
+/// Ascending.
+type Fragments = Vec<Numbered>;
+/// Fragments with their inputs.
+type Waiting = Vec<(Numbered, Vec<Bytes>)>;
+
+/// What one thread did of a stage.
+struct Turn {
+    ran: Fragments,
+    parcels: Vec<Parcel>,
+    waiting: Waiting,
+    took: Duration,
+}
 
 impl Participant {
     pub(crate) async fn own(&self, own: Own) -> Result<OwnReply, Failure> {
@@ -73,11 +87,12 @@ impl Participant {
     ) -> Result<(Fragments, Received, Duration)> {
         let stages = fragments.first().map_or(1, |(_, fragment)| fragment.stages());
         let open = |stage| {
-            Shuffle::open(&self.exchange, (job, self.cluster.id()), stage, background.clone())
+            let (ours, place) = ((job, self.cluster.id()), (stage, stage + 2 == stages));
+            Shuffle::open(&self.exchange, ours, place, background.clone())
         };
         let (shuffles, mut waited) = (Vec::from_iter((0..stages - 1).map(open)), Duration::ZERO);
         for (stage, shuffle) in shuffles.into_iter().enumerate() {
-            let running = run_stage(stage, fragments, received);
+            let running = self.run_stage(stage, fragments, received);
             let running = running.map_ok(|(ran, parcels)| ((ran, Instant::now()), parcels));
             let ran_at;
             ((fragments, ran_at), received) = shuffle.run(running).await?;
@@ -86,10 +101,40 @@ impl Participant {
         Ok((fragments, received, waited))
     }
 
+    /// Runs one stage of every fragment: side by side, unless it was brief in the last attempt.
+    async fn run_stage(
+        &self,
+        stage: usize,
+        fragments: Fragments,
+        mut received: Received,
+    ) -> Result<(Fragments, Vec<Parcel>)> {
+        let inputs = inputs_of(&fragments, &mut received)?;
+        let (mut waiting, mut turns) =
+            (Vec::from_iter(fragments.into_iter().zip(inputs)), Vec::new());
+        let run = |waiting| compute_off_thread(move || run_in_turn(stage, waiting));
+        if self.brief_stages.lock().remove(&stage) {
+            turns.push(run(waiting).await?);
+            waiting = std::mem::take(&mut turns[0].waiting);
+        }
+        turns.extend(
+            try_join_all(Vec::from_iter(waiting.into_iter().map(|it| run(vec![it])))).await?,
+        );
+        if turns.iter().map(|turn| turn.took).sum::<Duration>() < BRIEF_STAGE {
+            self.brief_stages.lock().insert(stage);
+        }
+        let (mut fragments, mut parcels) = (Fragments::new(), Vec::new());
+        for turn in turns {
+            fragments.extend(turn.ran);
+            parcels.extend(turn.parcels);
+        }
+        fragments.sort_by_key(|(partition, _)| *partition);
+        Ok((fragments, parcels))
+    }
+
     /// Runs a partition's last stage, and saves its changes. Also returns when it began to save.
     async fn stage(
         &self,
-        (partition, mut fragment): (PartitionId, Box<dyn Fragment>),
+        (partition, mut fragment): Numbered,
         inputs: Vec<Bytes>,
         consumed: u64,
     ) -> Result<(OwnerReport, Instant), Failure> {
@@ -129,22 +174,16 @@ impl Participant {
     }
 }
 
-/// Runs one stage of every fragment, side by side.
-async fn run_stage(
-    stage: usize,
-    fragments: Fragments,
-    mut received: Received,
-) -> Result<(Fragments, Vec<Parcel>)> {
-    let inputs = inputs_of(&fragments, &mut received)?;
-    let run = |((partition, mut fragment), inputs): ((_, Box<dyn Fragment>), _)| {
-        compute_off_thread(move || {
-            let parcels = fragment.run_stage(stage, inputs)?;
-            Ok(((partition, fragment), parcels))
-        })
-    };
-    let runs: Vec<_> = fragments.into_iter().zip(inputs).map(run).collect();
-    let (fragments, parcels): (_, Vec<_>) = try_join_all(runs).await?.into_iter().unzip();
-    Ok((fragments, parcels.into_iter().flatten().collect()))
+/// Runs one stage of some fragments in turn, until its time is up.
+fn run_in_turn(stage: usize, mut waiting: Waiting) -> Result<Turn> {
+    let (started, mut ran, mut parcels) = (Instant::now(), Fragments::new(), Vec::new());
+    while let Some(((partition, mut fragment), inputs)) =
+        waiting.pop_if(|_| ran.is_empty() || started.elapsed() < BRIEF_STAGE)
+    {
+        parcels.extend(fragment.run_stage(stage, inputs)?);
+        ran.push((partition, fragment));
+    }
+    Ok(Turn { ran, parcels, waiting, took: started.elapsed() })
 }
 
 /// One list for each fragment.

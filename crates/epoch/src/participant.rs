@@ -1,6 +1,6 @@
 //! A node's part in attempts, which it gives up as soon as it hears of a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct Participant {
     newest: watch::Sender<Attempt>,
     /// A collector that is being waited for has been taken out of its entry.
     collectors: Mutex<BTreeMap<(Attempt, TaskId), Option<Collector>>>,
+    /// The stages that this node ran in next to no time, when it last owned partitions.
+    pub(crate) brief_stages: Mutex<BTreeSet<usize>>,
 }
 
 impl Participant {
@@ -39,8 +41,9 @@ impl Participant {
         compute: Arc<dyn Compute>,
     ) -> Arc<Self> {
         let (net, mut known) = (cluster.net().clone(), cluster.known());
-        let (newest, collectors) = Default::default();
-        let participant = Arc::new(Self { cluster, exchange, compute, newest, collectors });
+        let (newest, collectors, brief_stages) = Default::default();
+        let participant =
+            Arc::new(Self { cluster, exchange, compute, newest, collectors, brief_stages });
         net.serve(|_, _: Ping| ready(Ok(())));
         net.serve_with(&participant, |this, _, Collect { attempt, tasks }| {
             this.collect(attempt, tasks);

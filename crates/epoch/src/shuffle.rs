@@ -8,7 +8,8 @@
 //! owner ◄─ small parcels; End names who sends to it directly ──── forwarder
 //! owner ◄─ large parcels ── those owners
 //! ```
-//! The forwarder holds a bounded amount for each pair, and another owner has the job in each stage.
+//! The forwarder holds a bounded amount for each pair. Each End is acknowledged in the packet that
+//! goes back next, so a stage costs a pair of nodes one packet each way.
 
 use std::collections::BTreeMap;
 
@@ -48,21 +49,23 @@ impl<'a> Shuffle<'a> {
     pub fn open(
         exchange: &'a Exchange,
         (job, me): (&'a Job, NodeId),
-        stage: usize,
+        (stage, is_last): (usize, bool),
         background: Background<'a>,
     ) -> Self {
         let (owners, attempt) = (job.owner_nodes(), job.attempt());
-        let forwarder = job.forwards.then(|| owners[stage % owners.len()]);
+        // The owner of the first partition has more to do than the others.
+        let forwarder = job.owners.last().copied().filter(|_| job.forwards);
         let input = match forwarder {
             Some(forwarder) => Edge::FromForwarder(stage).input(exchange, attempt, &[forwarder]),
             None => Edge::Stage(stage).input(exchange, attempt, &owners),
         };
-        let shuffle = Self { exchange, job, me, stage, forwarder, input, background };
+        let input = if is_last { input } else { input.with_delayed_closes() };
         if forwarder == Some(me) {
             let input = Edge::ToForwarder(stage).input(exchange, attempt, &owners);
-            shuffle.start(forward(exchange, job, stage, input));
+            let forwarding = forward(exchange, job, stage, input.with_delayed_closes());
+            _ = background.unbounded_send(forwarding.boxed());
         }
-        shuffle
+        Self { exchange, job, me, stage, forwarder, input, background }
     }
 
     /// Sends the parcels that `running` gives, and takes in the other owners' from the start.
@@ -99,10 +102,6 @@ impl<'a> Shuffle<'a> {
             Ok(received)
         };
         futures::try_join!(sending, receiving)
-    }
-
-    fn start(&self, work: impl Future<Output = Result<()>> + Send + 'a) {
-        _ = self.background.unbounded_send(work.boxed());
     }
 }
 

@@ -109,7 +109,7 @@ impl Driver {
         }
         let result = act(&mut state.hub);
         self.flush(&mut state);
-        if !state.is_ticking && state.hub.has_open_channels() {
+        if !state.is_ticking && state.hub.needs_ticks() {
             state.is_ticking = true;
             self.busy.notify_one();
         }
@@ -132,18 +132,23 @@ impl Driver {
             self.net.send(to, lane, SERVICE, message::encode(incarnation, batch))
         };
         let mut batches = BTreeMap::<_, Vec<Message>>::new();
-        while let Some((to, message)) = state.hub.poll_message() {
-            let is_ack = matches!(message.body, Body::ToSender(ToSender::Ack(_) | ToSender::Close));
-            if is_ack
+        let is_lost = |message: &Message| {
+            matches!(message.body, Body::ToSender(ToSender::Ack(_) | ToSender::Close))
                 && state.ack_loss > 0.0
                 && (env::random() as f64) < state.ack_loss * u64::MAX as f64
-            {
+        };
+        while let Some((to, message)) = state.hub.poll_message() {
+            if is_lost(&message) {
                 continue;
             }
             let (route, is_large) = ((to, lane_of(&message)), is_large(&message));
             let batch = batches.entry(route).or_default();
+            // A query's lane may be long, and would keep an epoch waiting.
+            if route.1 != Lane::Bulk {
+                batch.extend(state.hub.take_delayed(to).into_iter().filter(|it| !is_lost(it)));
+            }
             batch.push(message);
-            if is_large || batch.len() == MAX_MESSAGES_PER_PACKET {
+            if is_large || batch.len() >= MAX_MESSAGES_PER_PACKET {
                 send(route, batch);
                 batches.remove(&route);
             }
@@ -182,7 +187,7 @@ async fn keep_time(driver: Weak<Driver>, busy: Arc<Notify>, stopped: impl Future
     let tick = |driver: Arc<Driver>| {
         driver.with_hub(Hub::tick);
         let mut state = driver.state.lock();
-        state.is_ticking = state.hub.has_open_channels();
+        state.is_ticking = state.hub.needs_ticks();
         state.is_ticking
     };
     let ticks = async {
@@ -299,6 +304,15 @@ pub struct Input {
 }
 
 impl Input {
+    /// Lets each End's acknowledgement wait for the next message to its sender, for up to a tick.
+    /// That saves a packet where another is sure to follow, and nothing waits for this one.
+    pub fn with_delayed_closes(self) -> Self {
+        if let Ok(id) = self.id {
+            self.driver.state.lock().hub.delay_closes(id);
+        }
+        self
+    }
+
     /// The next event of any sender, or `None` after every End. After a failure it keeps giving
     /// the first cause. If cancelled, it takes nothing.
     pub async fn next(&mut self) -> Result<Option<Event>> {

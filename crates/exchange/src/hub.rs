@@ -37,6 +37,7 @@ struct OpenInput {
     id: ExchangeId,
     intake: Intake,
     waker: Option<Waker>,
+    delays_closes: bool,
 }
 
 pub struct Hub {
@@ -56,6 +57,8 @@ pub struct Hub {
     failed_outputs: Recent<Channel, Error>,
     ended_inputs: Recent<Channel, ToSender>,
     outbox: VecDeque<(NodeId, Message)>,
+    /// Closes that wait for another message to their node, or else for the next tick.
+    delayed: BTreeMap<NodeId, Vec<Message>>,
     stopped: Option<Error>,
 }
 
@@ -77,6 +80,7 @@ impl Hub {
             failed_outputs: Recent::default(),
             ended_inputs: Recent::default(),
             outbox: VecDeque::new(),
+            delayed: BTreeMap::new(),
             stopped: None,
         }
     }
@@ -90,8 +94,9 @@ impl Hub {
         }
     }
 
-    pub fn has_open_channels(&self) -> bool {
-        !(self.outputs.is_empty() && self.input_of.is_empty())
+    /// Otherwise a tick would only age what is known of closed channels.
+    pub fn needs_ticks(&self) -> bool {
+        !(self.outputs.is_empty() && self.input_of.is_empty() && self.delayed.is_empty())
     }
 
     /// The channels of which anything is kept.
@@ -159,9 +164,19 @@ impl Hub {
         let input = InputId(self.inputs_opened);
         self.input_of.extend(channels().map(|channel| (channel, input)));
         let intake = Intake::new(&from, &self.buffered[pool as usize], self.limits.input_bytes);
-        self.inputs.insert(input, OpenInput { pool, id, intake, waker: None });
+        self.inputs
+            .insert(input, OpenInput { pool, id, intake, waker: None, delays_closes: false });
         self.with_input(input, None, |_, _| ());
         Ok(input)
+    }
+
+    pub fn delay_closes(&mut self, input: InputId) {
+        self.inputs.get_mut(&input).expect("the input is open").delays_closes = true;
+    }
+
+    /// The messages that should go along with one to this node.
+    pub fn take_delayed(&mut self, to: NodeId) -> Vec<Message> {
+        self.delayed.remove(&to).unwrap_or_default()
     }
 
     /// Acts on an open input. `waker` replaces the one that is woken when it becomes ready.
@@ -178,10 +193,14 @@ impl Hub {
             None if open.intake.is_ready() => open.waker.take().into_iter().for_each(Waker::wake),
             None => {}
         }
-        let (pool, id) = (open.pool, open.id);
+        let OpenInput { pool, id, delays_closes, .. } = *open;
         open.intake.drain(|peer, has_met, body| {
-            self.outbox
-                .push_back(Channel { pool, id, peer }.message(has_met, Body::ToSender(body)));
+            let waits = delays_closes && peer != self.node && body == ToSender::Close;
+            let (to, message) = Channel { pool, id, peer }.message(has_met, Body::ToSender(body));
+            match waits {
+                true => self.delayed.entry(to).or_default().push(message),
+                false => self.outbox.push_back((to, message)),
+            }
         });
         self.stats.peak_buffered_bytes =
             self.stats.peak_buffered_bytes.max(used_bytes(&self.buffered));
@@ -228,6 +247,9 @@ impl Hub {
         }
         for input in self.inputs.keys().copied().collect::<Vec<_>>() {
             self.with_input(input, None, |intake, _| intake.tick(own));
+        }
+        for (to, messages) in std::mem::take(&mut self.delayed) {
+            self.outbox.extend(messages.into_iter().map(|message| (to, message)));
         }
         self.age(1);
     }
