@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
-use tidemark_cluster::{Cluster, Outlook};
+use tidemark_cluster::{Cluster, Outlook, Subject, Trace};
 use tidemark_meta::{Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Reply, Topology};
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
@@ -89,6 +89,10 @@ struct Timing {
 }
 
 impl Timing {
+    fn add_to(&self, trace: &mut Trace) {
+        self.steps.iter().for_each(|&(step, node, took)| trace.split_off(step, node, took));
+    }
+
     fn note(&mut self, step: &'static str, node: NodeId, took: Duration) {
         match self.steps.iter_mut().find(|(name, ..)| *name == step) {
             Some(longest) if longest.2 < took => *longest = (step, node, took),
@@ -152,8 +156,11 @@ impl<'a> Attempt<'a> {
         &self,
         suspects: &mut Suspects,
         last_commit: Instant,
+        trace: &mut Trace<'_>,
     ) -> Result<(Summary, Vec<Stint>), Setback> {
         let (started, me) = (Instant::now(), self.cluster.id());
+        // What the nodes do not account for is spent between them.
+        trace.begin("calls", None);
         let (choose, chosen) = oneshot::channel();
         let reading = async {
             let readings = tokio::select! {
@@ -161,6 +168,7 @@ impl<'a> Attempt<'a> {
                 readings = self.read(suspects, choose) => readings?,
                 setback = self.until_down(self.owner_nodes()) => return Err(setback),
             };
+            readings.timing.add_to(trace);
             Ok((readings, started.elapsed()))
         };
         let owning = async {
@@ -173,7 +181,8 @@ impl<'a> Attempt<'a> {
         let ((readings, read), owned) = try_join(reading, owning).await?;
         let Readings { all, lagging, timing: reading, failed, .. } = readings;
         let (owners, owning) = owned?;
-        tracing::trace!(reading = ?reading.steps, owning = ?owning.steps);
+        owning.add_to(trace);
+        trace.begin("commit", Some(me));
         let staged = started.elapsed();
         let Reading { mut pins, settled, intake, fed, has_backlog, due } = all;
         pins.sort();
@@ -194,6 +203,7 @@ impl<'a> Attempt<'a> {
             elapsed: last_commit.elapsed(),
         };
         self.cluster.command_as_leader(&Command::Commit(commit)).await?;
+        trace.subject = Subject::Epoch(Some(epoch));
         let (begun, total) = (started - self.began, started.elapsed());
         tracing::debug!(%epoch, rows, ?begun, ?read, ?staged, ?total, "committed");
         let took =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_base::{GroupId, NodeId};
-use tidemark_cluster::Cluster;
+use tidemark_cluster::{Cluster, Subject};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
@@ -90,12 +90,20 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn attempt(&mut self) -> Result<Summary, ()> {
-        let (outcome, owners) = match Attempt::begin(self.cluster, &self.suspects).await {
+        let cluster = self.cluster;
+        let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
+        let (outcome, owners) = match Attempt::begin(cluster, &self.suspects).await {
             Ok(attempt) => {
-                (attempt.run(&mut self.suspects, self.last_commit).await, attempt.owner_nodes())
+                let outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace).await;
+                (outcome, attempt.owner_nodes())
             }
             Err(error) => (Err(error.into()), Vec::new()),
         };
+        if let Err(Setback { failure, node }) = &outcome {
+            trace.error = Some(failure.error.code);
+            failure.unreachable.or(*node).inspect(|&node| trace.rename("failure", Some(node)));
+        }
+        drop(trace);
         let failure = outcome.as_ref().err().map(|setback| setback.failure.error.clone());
         self.cluster.leader().conclude(failure);
         match outcome {

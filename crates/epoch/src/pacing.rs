@@ -22,6 +22,8 @@ const BUSY_PERCENT: u32 = 70;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(100);
 /// The usual length is the median of this many epochs, so that one stall delays no later epoch.
 const RECENT_EPOCHS: usize = 9;
+const NEVER_SLOW_UNDER: Duration = Duration::from_millis(50);
+const ALWAYS_SLOW_FROM: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Pacer {
@@ -57,6 +59,11 @@ impl Pacer {
             Urgency::Client => took * EARLY_PERIODS,
         };
         early.min(longest)
+    }
+
+    /// The length from which an attempt is listed as slow.
+    pub fn slow_from(&self) -> Duration {
+        (self.usual() * 2).clamp(NEVER_SLOW_UNDER, ALWAYS_SLOW_FROM)
     }
 
     fn usual(&self) -> Duration {

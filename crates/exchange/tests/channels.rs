@@ -54,6 +54,22 @@ async fn consume(mut input: Input) -> Result<usize> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delayed_close_goes_with_the_next_message_or_else_alone() {
+    let network = Network::new(0);
+    let [one, two] = pair(&network, Limits::default());
+    for (edge, has_reply) in [(1, true), (2, false)] {
+        let input = two.input(Pool::Epoch, id(edge), &[ONE]).with_delayed_closes();
+        let producing = tokio::spawn(produce(one.output(Pool::Epoch, id(edge), TWO), 0));
+        assert_eq!(consume(input).await, Ok(0));
+        let consumed_at = Instant::now();
+        let _pulling = has_reply.then(|| two.input(Pool::Epoch, id(9), &[ONE]));
+        assert_eq!(producing.await.unwrap(), Ok(Flow::Open));
+        let expected_ms = if has_reply { 0..10 } else { 10..60 };
+        assert!(expected_ms.contains(&consumed_at.elapsed().as_millis()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_channel_survives_loss_and_a_long_partition() {
     for seed in 0..20 {
         let network = Network::new(seed);

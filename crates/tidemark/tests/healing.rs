@@ -77,6 +77,26 @@ async fn a_node_that_is_cut_off_turns_writes_away_and_lists_whom_they_waited_for
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_epoch_is_listed_with_the_node_that_it_waited_for() {
+    let cluster = Cluster::start(&[]).await;
+    let coordinator = cluster.coordinator().await;
+    let (client, frozen) =
+        (cluster.connect(coordinator).await, &cluster.nodes[(coordinator + 1) % 3]);
+    let blamed = format!(
+        "SELECT count(*) > 0 FROM system.slow_epochs WHERE epoch IS NULL AND error IS NOT NULL
+        AND step = 'failure' AND step_node_id = {} AND step_ms > total_ms / 2",
+        frozen.id
+    );
+    eventually("an attempt waits for the frozen node", async || {
+        frozen.signal(Signal::SIGSTOP);
+        let flushed = client.batch_execute("FLUSH").await;
+        frozen.signal(Signal::SIGCONT);
+        (flushed.is_ok() && rows(&client, &blamed).await.ok()? == ["t"]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_coordinator_raises_no_false_alarm_and_stays() {
     let mut cluster = Cluster::start(&[]).await;
     let old = cluster.coordinator().await;
