@@ -59,13 +59,16 @@ async fn a_delayed_close_goes_with_the_next_message_or_else_alone() {
     let [one, two] = pair(&network, Limits::default());
     for (edge, has_reply) in [(1, true), (2, false)] {
         let input = two.input(Pool::Epoch, id(edge), &[ONE]).with_delayed_closes();
+        // A sender that has yet to get the first Pull is sent another, which takes the Close along.
+        sleep(Duration::from_millis(1)).await;
         let producing = tokio::spawn(produce(one.output(Pool::Epoch, id(edge), TWO), 0));
         assert_eq!(consume(input).await, Ok(0));
         let consumed_at = Instant::now();
         let _pulling = has_reply.then(|| two.input(Pool::Epoch, id(9), &[ONE]));
         assert_eq!(producing.await.unwrap(), Ok(Flow::Open));
         let expected_ms = if has_reply { 0..10 } else { 10..60 };
-        assert!(expected_ms.contains(&consumed_at.elapsed().as_millis()));
+        let waited = consumed_at.elapsed();
+        assert!(expected_ms.contains(&waited.as_millis()), "{waited:?} on edge {edge}");
     }
 }
 

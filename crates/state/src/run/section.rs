@@ -19,7 +19,7 @@ const SKIPS_AFTER_FAILURE: u32 = 63;
 /// Entries shorter than this have too little to give up.
 const MIN_ENTRY_BYTES: usize = 32;
 /// A smaller section costs more to try than it can save.
-const MIN_SECTION_BYTES: usize = if cfg!(test) { 0 } else { 2 << 10 };
+const MIN_SECTION_BYTES: usize = if cfg!(test) { 40 } else { 2 << 10 };
 
 /// A section is compressed exactly when its two sizes differ.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
