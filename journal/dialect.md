@@ -11,28 +11,28 @@ went to PostgreSQL only if we had taken them, so both held the same rows. Statem
 
 | of about 35,800 statements | 0.1.0 | now |
 |---|---|---|
-| The same rows, or a write that both take | 5,302 | 5,727 |
-| Other rows | 114 | 15 |
+| The same rows, or a write that both take | 5,302 | 5,751 |
+| Other rows | 114 | 9 |
 | `XX000` | 0 | 0 |
 | `42601` for valid SQL | 795 | 0 |
-| `42883` where PostgreSQL answers | 1,011 | 5 |
-| Another error where PostgreSQL answers | 703 | 483 |
-| An answer where PostgreSQL fails | 288 | 268 |
-| Both fail | 2,129 | 1,481 |
-| `0A000` | 15,720 | 18,025 |
-| Not judged: a table was never made, or the rows describe the server | 9,785 | 9,784 |
+| `42883` where PostgreSQL answers | 1,011 | 0 |
+| Another error where PostgreSQL answers | 703 | 64 |
+| An answer where PostgreSQL fails | 288 | 183 |
+| Both fail | 2,129 | 1,396 |
+| `0A000` | 15,720 | 18,470 |
+| Not judged: a table was never made, or the rows describe the server | 9,785 | 9,916 |
 
 "Now" includes the new numerics and the one planner of subqueries, which account for most of the rows
-that became the same. One `CREATE TABLE AS` met the run's timeout of 5 s on a loaded machine (not again when its file ran alone), and
-two inserts into its table rightly gave `42601`; they are not counted.
+that became the same.
 
-Of the 15, seven are windows over ties, whose order is open. Four are powers of numerics, where we show
-more digits than PostgreSQL 15 does. Two are cube roots, where its C library differs in the last digits
-(it gives 3.0000000000000004 for 27). Two gave NULL for a type that we lack, which is now refused. The five
-`42883` are four queries of the catalog's `reg*` columns and `width_bucket` of an array. Most of the other errors are
-columns that our catalog lacks, storage options, and dates such as `1/8/1999`, which we refuse on purpose.
-Most of the answers where PostgreSQL fails cast a name that is not there to `regclass`, which gave NULL
-in that run and is now an error. So is a `date_bin` before 4714 BC.
+Of the 9, seven are windows over ties, whose order is open, and two are [cube roots](#cube-roots). Of the 64 errors, 62 are
+values beyond our stated ranges of intervals, dates and numerics, which get the code that PostgreSQL gives beyond its own. Two
+are `ANALYZE` of a catalog table. Most of the answers where PostgreSQL fails name an object that was never made, in a query of
+the catalog that reads no row.
+
+About 400 more were reported as mistakes, and are now `0A000`: system columns, whole rows, columns that our catalog lacks,
+storage parameters and dates such as `1/8/1999`. That turned 68 real mistakes into `0A000` too. Only a constant date gets the new code.
+One in a row keeps `22007`, since a view stores that error and must get the same one when the row leaves.
 
 ## The parser
 

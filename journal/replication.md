@@ -104,6 +104,10 @@ Stopping flushes early would keep the very log files that they free. Instead a n
 filling sets a file aside, and deletes it when a write to the log finds no room. We did not catch the
 same state again to see it recover.
 
+The same test still failed about one run in forty, when flushes exhausted the disks before its `DROP`. The meta group
+took the drop, but each region then refused the few bytes that fence the table, so the client got `40003`.
+Regions now take such bookkeeping however full they are, and a drop of many tables is fenced ten at a time to stay that small.
+
 ## A node that keeps restarting
 
 In [a rolling restart](assumptions.md#the-log-library) that came round every 40 s, a node's log grew to

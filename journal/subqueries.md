@@ -111,3 +111,8 @@ steps. Nesting within one expression cannot be fenced, and is refused past a wei
 - `> ALL` and the like copy their subquery up to five times, so three nested ones can pass the limit on operators.
 - Eight statements of that run were refused because DataFusion could not plan an order, a window or a name.
 - A condition inside a subquery can still fail on a row that no outer row asks for.
+
+## A difference that is PostgreSQL's
+
+Seed 500033 groups a subquery by `CUBE (coalesce(a1.c0, max(a0.c8)))`, where the aggregate is the outer query's. In the
+grand total PostgreSQL 15 gives that key the aggregate's value. A key that is left out of a grouping set is NULL, as ours is.

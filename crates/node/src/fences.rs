@@ -12,12 +12,16 @@ use tidemark_storage::{drop_tables_entry, outdate_entry};
 use crate::Node;
 
 const REGIONS_AT_ONCE: usize = 256;
+/// So few make an entry that a region takes even when its disks are full.
+const TABLES_AT_ONCE: usize = 10;
 
 impl Node {
     /// Has every region refuse writes to dropped tables, which a gateway that has not heard of
     /// the drop would otherwise confirm as saved.
     pub(crate) async fn fence(&self, tables: Vec<RelationId>) -> Result<()> {
-        self.tell_regions(drop_tables_entry(&tables)).await?;
+        for tables in tables.chunks(TABLES_AT_ONCE) {
+            self.tell_regions(drop_tables_entry(tables)).await?;
+        }
         self.cluster()?.command(&Command::Fenced(tables)).await.map(drop)
     }
 

@@ -21,7 +21,7 @@ use crate::{Applied, Refusal, Timing};
 
 /// How long a proposal outlives its leadership, in case the next leader commits it.
 const ORPHAN_TICKS: u32 = 5;
-/// A proposal of at most this size is bookkeeping, and is taken even when space is low.
+/// A proposal of at most this size is bookkeeping, which a region takes however little space is left.
 const BOOKKEEPING_BYTES: usize = 64;
 /// How much more log is kept for a live follower than for a dead one.
 const LIVE_RETENTION_FACTOR: usize = 8;
@@ -94,11 +94,9 @@ impl Replica {
     fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {
         let tolerated = match self.group {
             GroupId::Region(_) if payload_bytes > BOOKKEEPING_BYTES => Space::Plenty,
-            // Flushes can exhaust a disk after writes are refused. Only a DROP and the epoch that
-            // commits it can then make room, and the log's reserve is kept for them.
-            GroupId::Meta | GroupId::State(_) if payload_bytes <= ESSENTIAL_APPEND_BYTES => {
-                Space::Exhausted
-            }
+            // Flushes can exhaust a disk after writes are refused. Only a DROP, the epoch that commits
+            // it and its fences in the regions can then make room. The log's reserve is kept for them.
+            _ if payload_bytes <= ESSENTIAL_APPEND_BYTES => Space::Exhausted,
             _ => Space::Low,
         };
         let has_room = |id: ReplicaId| match id == self.id {

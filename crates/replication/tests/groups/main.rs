@@ -214,6 +214,9 @@ async fn exhausted_disks_still_take_the_small_entries_that_make_room() {
     let leader = rig.hosts.values().find(|host| host.status(meta).unwrap().leads).unwrap();
     leader.propose(meta, vec![vec![1; 4096].into()]).await.unwrap();
     assert_eq!(busy_code(leader.propose(meta, vec![vec![1; 4097].into()]).await), Code::DISK_FULL);
+    let leader = &rig.hosts[&rig.leader().await];
+    leader.propose(GROUP, vec![vec![1; 64].into()]).await.unwrap();
+    assert_eq!(busy_code(leader.propose(GROUP, vec![vec![1; 65].into()]).await), Code::DISK_FULL);
 }
 
 #[tokio::test(start_paused = true)]
@@ -225,8 +228,8 @@ async fn full_disks_are_named_when_they_leave_no_leader() {
     }
     rig.until("nobody leads", |rig| (1..=3).all(|node| rig.status(node).leader.is_none())).await;
     for host in rig.hosts.values() {
-        assert_eq!(busy_code(host.propose(GROUP, vec!["entry".into()]).await), Code::DISK_FULL);
-        assert!(host.full_disks(GROUP, 5).await.is_some());
+        assert_eq!(busy_code(host.propose(GROUP, vec![vec![1; 65].into()]).await), Code::DISK_FULL);
+        assert!(host.full_disks(GROUP, 65).await.is_some());
     }
     for disk in rig.disks.values() {
         disk.log.set_space(Space::Plenty);
