@@ -1,5 +1,7 @@
 //! A partition's state during an epoch: the committed version, under this epoch's edits.
 
+mod chunk;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,12 +11,11 @@ use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
 
-use crate::byte_rows::{ByteRows, append};
+pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
+use crate::byte_rows::ByteRows;
 use crate::correct::Corrections;
 use crate::deferral::{Owed, Resident};
 use crate::order::Order;
-
-pub(crate) const CHUNK_BYTES: usize = 4 << 20;
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -204,7 +205,13 @@ impl Overlay {
 
     pub(crate) fn arrangement(&self, id: ArrangementId) -> Arrangement<'_> {
         let written = self.written.lock().get(&id).cloned();
-        Arrangement { id, state: &*self.state, all_written: &self.written, written }
+        Arrangement {
+            id,
+            state: &*self.state,
+            all_written: &self.written,
+            written,
+            is_committed: false,
+        }
     }
 
     /// Forgets this epoch's edits of the vertex whose first arrangement this is.
@@ -257,7 +264,13 @@ pub(crate) fn edits_of(
     id: ArrangementId,
     change: impl FnOnce(&mut Arrangement) -> Result<()>,
 ) -> Result<Edits> {
-    let mut arrangement = Arrangement { id, state, all_written: &Mutex::default(), written: None };
+    let mut arrangement = Arrangement {
+        id,
+        state,
+        all_written: &Mutex::default(),
+        written: None,
+        is_committed: false,
+    };
     change(&mut arrangement)?;
     Ok(arrangement.written.map(|written| written.edits().clone()).unwrap_or_default())
 }
@@ -268,6 +281,7 @@ pub struct Arrangement<'a> {
     state: &'a dyn StateRead,
     all_written: &'a Mutex<BTreeMap<ArrangementId, Arc<Written>>>,
     written: Option<Arc<Written>>,
+    is_committed: bool,
 }
 
 impl Arrangement<'_> {
@@ -328,7 +342,13 @@ impl Arrangement<'_> {
 
     /// What was there before this epoch, for reading.
     pub(crate) fn committed(self) -> Self {
-        Self { written: None, ..self }
+        Self { written: None, is_committed: true, ..self }
+    }
+
+    /// Another arrangement, as of the same moment.
+    pub(crate) fn beside(&self, id: ArrangementId) -> Self {
+        let written = self.all_written.lock().get(&id).filter(|_| !self.is_committed).cloned();
+        Self { id, written, ..*self }
     }
 
     /// Scans what was there before this epoch.
@@ -353,41 +373,6 @@ impl Arrangement<'_> {
     }
 }
 
-/// What is stored under each of some keys.
-pub(crate) struct Values {
-    bytes: Vec<u8>,
-    places: Vec<Option<Range<usize>>>,
-}
-
-impl Values {
-    fn of(keys: usize) -> Self {
-        Self { bytes: Vec::new(), places: vec![None; keys] }
-    }
-
-    #[inline]
-    fn set(&mut self, index: usize, value: &[u8]) {
-        let start = self.bytes.len();
-        if start == 0 {
-            self.bytes.reserve((self.places.len() * (value.len() + 8)).min(CHUNK_BYTES));
-        }
-        append(&mut self.bytes, value);
-        self.places[index] = Some(start..self.bytes.len());
-    }
-
-    #[inline]
-    pub fn get(&self, index: usize) -> Option<&[u8]> {
-        Some(&self.bytes[self.places[index].clone()?])
-    }
-}
-
-/// Entries of a scan, each with its range's index.
-#[derive(Clone, Default)]
-pub(crate) struct Chunk {
-    pub keys: ByteRows,
-    pub values: ByteRows,
-    pub ranges: Vec<u32>,
-}
-
 impl Arrangement<'_> {
     /// Visits a bounded number of entries from `start` on, and returns the key after them.
     pub(crate) fn scan_chunk(
@@ -407,48 +392,6 @@ impl Arrangement<'_> {
         })?;
         Ok(next)
     }
-}
-
-impl Chunk {
-    pub const ENTRIES: usize = 4096;
-
-    /// The entries that `get_many` finds for ascending keys, in order. They have no ranges.
-    pub fn of_keys(
-        keys: &[&[u8]],
-        get_many: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<()>,
-    ) -> Result<Self> {
-        let (mut values, mut chunk) = (Values::of(keys.len()), Self::default());
-        get_many(keys, &mut |index, value| values.set(index, value))?;
-        for (index, key) in keys.iter().enumerate() {
-            if let Some(value) = values.get(index) {
-                chunk.keys.push(key);
-                chunk.values.push(value);
-            }
-        }
-        Ok(chunk)
-    }
-}
-
-/// Gives the entries of a scan to `take` in chunks, until it returns false.
-pub(crate) fn scan_chunks(
-    scan: impl FnOnce(&mut Visit) -> Result<()>,
-    mut take: impl FnMut(Chunk) -> Result<bool>,
-) -> Result<()> {
-    let (mut chunk, mut wants_more) = (Chunk::default(), Ok(true));
-    scan(&mut |range, key, value| {
-        chunk.keys.push(key);
-        chunk.values.push(value);
-        chunk.ranges.push(range as u32);
-        let bytes = chunk.keys.size_bytes() + chunk.values.size_bytes();
-        if chunk.ranges.len() == Chunk::ENTRIES || bytes >= CHUNK_BYTES {
-            wants_more = take(std::mem::take(&mut chunk));
-        }
-        if wants_more == Ok(true) { Next::Continue } else { Next::Stop }
-    })?;
-    if wants_more? && !chunk.ranges.is_empty() {
-        take(chunk)?;
-    }
-    Ok(())
 }
 
 /// Weaves edits into a scan of the committed state.

@@ -11,6 +11,7 @@ use tidemark_state::{KeyRange, StateRead};
 
 use crate::arrangement::Chunk;
 use crate::deferral::Deferred;
+use crate::pairs::GetMany;
 use crate::read::Stored;
 use crate::{Batch, ByteRows, Edits, Errors, Plan};
 
@@ -51,6 +52,18 @@ impl Diff {
         self.stored.state
     }
 
+    /// Visits in order, from `start` on and while `visit` is true, the keys whose rows may differ in
+    /// `after` although their entries do not. `changed` does so for the entries of an arrangement.
+    pub fn keys_changed_elsewhere(
+        &self,
+        changed: impl FnOnce(ArrangementId, &[u8], &mut dyn FnMut(&[u8]) -> bool) -> Result<()>,
+        (after, start): (&Side, &[u8]),
+        visit: &mut dyn FnMut(&[u8]) -> bool,
+    ) -> Result<()> {
+        let Some(pairs) = &self.stored.pairs else { return Ok(()) };
+        pairs.keys_of_changed(changed, (after.state(), start), visit)
+    }
+
     /// The rows that went and came under these ascending keys. An absent version has no rows.
     pub fn changes(&self, versions: [Option<&Side>; 2], keys: &ByteRows) -> Result<Batch> {
         let [before, after] = versions.map(|state| self.values(state, keys));
@@ -79,6 +92,13 @@ impl Diff {
             })?;
             for (key, value) in keys.iter().zip(&mut values) {
                 edits.get(key).into_iter().for_each(|edit| *value = edit.map(Vec::from));
+            }
+            if let Some(pairs) = &self.stored.pairs {
+                let mut left = std::mem::replace(&mut values, vec![None; keys.len()]);
+                let get: &GetMany = &|id, keys, found| state.get_many(id, keys, found);
+                pairs.right_rows(keys, (get, true), |at, [key, value]| {
+                    values[at] = left[at].take().map(|left| [&left, key, value].concat());
+                })?;
             }
         }
         Ok(values)

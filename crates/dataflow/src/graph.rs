@@ -153,6 +153,7 @@ impl Top {
 }
 
 /// A view: `columns` of the rows of a stored vertex that pass `filter`, worked out when it is read.
+/// A join that has [`Operator::sides`] counts as stored.
 ///
 /// Reads are pruned by conditions on those `columns` that are plainly the vertex's keys. A view
 /// that would return few of the stored rows is better given an index, or a map and an
@@ -205,7 +206,11 @@ impl Graph {
 
     /// Says how a view is read. Within the graph, other views use it through a map of their own.
     pub fn publish(&mut self, view: RelationId, output: Output) -> Result<()> {
-        require(self.vertex(output.vertex).is_stored(), "a view is read from a stored vertex")?;
+        let is_readable = match self.vertex(output.vertex) {
+            Vertex::Operator { operator, .. } => operator.sides().is_some(),
+            vertex => vertex.is_stored(),
+        };
+        require(is_readable, "a view is read from a stored vertex")?;
         let types = &self.rows(output.vertex).types;
         types_of(&output.filter, types).and(types_of(&output.columns, types))?;
         self.outputs.insert(view, output);

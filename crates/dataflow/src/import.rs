@@ -11,7 +11,6 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
-use crate::arrangement::scan_chunks;
 use crate::map::Mapper;
 use crate::read::{Store, Stored};
 use crate::task::Flow;
@@ -27,8 +26,7 @@ const DONE: &[u8] = b"done";
 /// The changes that take the reader of one view to its successor, in this partition.
 pub(crate) fn exchange(context: &Context, [old, new]: [&Stored; 2]) -> Result<Batch> {
     // Other views may go on changing the vertex that the old one was read from.
-    let stored = context.overlay.arrangement(old.state);
-    let lost = old.scan(|visit| stored.scan_committed(&[KeyRange::all()], visit))?.negated();
+    let lost = old.all_rows(&context.overlay.arrangement(old.state).committed())?.negated();
     let gained = new.all_rows(&context.overlay.arrangement(new.state))?;
     Ok(Batch::concat(&new.mapper.types(), vec![lost, gained]).consolidated())
 }
@@ -55,8 +53,8 @@ impl Import {
                 (stored.mapper.types(), &[][..], all)
             }
         };
-        let keys = match stored.store {
-            Store::Rows(_) => (0..types.len()).collect(),
+        let keys = match &stored.store {
+            Store::Rows(rows) => (0..rows.layout().types().len()).collect(),
             _ => stored.keys.clone(),
         };
         let columns: Vec<Expr> = columns.into_iter().chain(keys.into_iter().map(col)).collect();
@@ -125,25 +123,18 @@ impl Import {
         mut entries: u64,
         batches: &mut Vec<Batch>,
     ) -> Result<Option<Vec<u8>>> {
-        let (source, columns) =
-            (context.overlay.arrangement(self.stored.state), self.stored.mapper.all_columns());
-        let (mut next, mut bytes) = (None, 0);
-        scan_chunks(
-            |visit| {
-                source.scan(&[KeyRange { start, end: None }], |range, key, value| {
-                    if entries == 0 || bytes >= MAX_SLICE_BYTES {
-                        next = Some(key.to_vec());
-                        return Next::Stop;
-                    }
-                    (entries, bytes) = (entries - 1, bytes + key.len() + value.len());
-                    visit(range, key, value)
-                })
-            },
-            |chunk| {
-                batches.push(self.stored.decode(chunk, &columns, &mut Errors::new())?);
-                Ok(true)
-            },
-        )?;
+        let (source, mut next, mut bytes) =
+            (context.overlay.arrangement(self.stored.state), None, 0);
+        batches.push(self.stored.scan(&source, |visit| {
+            source.scan(&[KeyRange { start, end: None }], |range, key, value| {
+                if entries == 0 || bytes >= MAX_SLICE_BYTES {
+                    next = Some(key.to_vec());
+                    return Next::Stop;
+                }
+                (entries, bytes) = (entries - 1, bytes + key.len() + value.len());
+                visit(range, key, value)
+            })
+        })?);
         Ok(next)
     }
 }

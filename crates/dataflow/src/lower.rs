@@ -20,6 +20,7 @@ use crate::demand::{Consumer, Consumers, Demand};
 use crate::frame::ExprId;
 use crate::import::Import;
 use crate::map::Mapper;
+use crate::pairs::Pairs;
 use crate::plan::{Plan, errors_of, state_of};
 use crate::read::{Store, Stored};
 use crate::retention::{Lifetime, Sweep, lifetimes};
@@ -540,6 +541,9 @@ impl<'a> Lowering<'a> {
             Vertex::Arrange { keys, partition_keys, is_unique, .. } => {
                 (Store::Rows(Multiset::new(types, keys, *is_unique)), keys.clone(), *partition_keys)
             }
+            Vertex::Operator { operator, .. } if let Some(sides) = operator.sides() => {
+                (Store::Rows(sides.left.clone()), sides.sorted_by(), 1)
+            }
             Vertex::Top(top) => {
                 (Store::Top(Ranking::new(top, types)), top.keys.clone(), top.partition_keys)
             }
@@ -563,7 +567,16 @@ impl<'a> Lowering<'a> {
         let state = state_of(self.graph.cohort, output.vertex);
         let (index, schema) =
             (output.index.map(|id| state_of(self.graph.cohort, id)), view.schema());
-        let stored = Arc::new(Stored { state, index, store, keys, partition_keys, mapper, schema });
+        let stored = Arc::new(Stored {
+            state,
+            index,
+            pairs: Pairs::of(self.graph.vertex(output.vertex), state),
+            store,
+            keys,
+            partition_keys,
+            mapper,
+            schema,
+        });
         let work = Work::View {
             id: view.id,
             name: view.name.clone(),

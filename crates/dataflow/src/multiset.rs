@@ -146,8 +146,8 @@ impl Multiset {
         // Each layer's finds are already in order.
         found.sort();
         let (indexes, rows): (Vec<u32>, Vec<u32>) = found.into_iter().unzip();
-        let rows = rows.into_iter().map(|row| entries.0.get(row as usize)).collect();
-        Ok((self.decode_rows(rows)?, indexes))
+        let rows = rows.into_iter().map(|row| entries.0.get(row as usize));
+        Ok((self.decode_front(&mut rows.collect::<Vec<_>>())?, indexes))
     }
 
     /// The rows in each range, in order, and for each row its range's index.
@@ -177,11 +177,12 @@ impl Multiset {
     }
 
     pub fn decode(&self, entries: &Entries) -> Result<Batch> {
-        self.decode_rows(entries.0.slices())
+        self.decode_front(&mut entries.0.slices())
     }
 
-    fn decode_rows(&self, mut rows: Vec<&[u8]>) -> Result<Batch> {
-        let columns = self.layout.decode(&mut rows)?;
+    /// Reads a key and its value from the front of each row, and leaves the rest there.
+    pub(crate) fn decode_front(&self, rows: &mut [&[u8]]) -> Result<Batch> {
+        let columns = self.layout.decode(rows)?;
         let weights = rows.iter_mut().map(codec::take_varint).collect::<Result<_>>()?;
         Ok(Batch::new(columns, weights))
     }

@@ -10,7 +10,7 @@ use crate::arrangement::{Arrangement, Overlay};
 use crate::correct::Mending;
 use crate::meter::Meter;
 use crate::operators::Origin;
-use crate::{Batch, Expiry, Lifetime, Rows, codec};
+use crate::{Batch, Expiry, Lifetime, Rows, Sides, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
 pub trait Operator: Debug + Send + Sync {
@@ -42,6 +42,11 @@ pub trait Operator: Debug + Send + Sync {
     /// Whether it has work to do when `now()` moves.
     fn follows_clock(&self) -> bool {
         false
+    }
+
+    /// How its inputs are stored, if it is a join from whose state a view can be read.
+    fn sides(&self) -> Option<Sides> {
+        None
     }
 
     /// Whether it looks rows up in its inputs' [origins](Origin). Then it has no backlog.

@@ -127,6 +127,7 @@ impl Plan {
         let stored = Stored {
             state,
             index: None,
+            pairs: None,
             store: Store::Table(table.clone()),
             keys: keys.to_vec(),
             partition_keys: keys.len(),

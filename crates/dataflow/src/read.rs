@@ -14,9 +14,11 @@ use tidemark_sql::batch::batch_of;
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::{Groups, Schema};
-use crate::arrangement::{CHUNK_BYTES, Chunk, scan_chunks};
+use crate::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
 use crate::deferral::Deferred;
 use crate::map::Mapper;
+use crate::pairs::{GetMany, Pairs};
+use crate::skip::SkipScan;
 use crate::table::Table;
 use crate::task::{BATCH_ROWS, Flow};
 use crate::top::Ranking;
@@ -31,6 +33,8 @@ pub(crate) struct Stored {
     pub state: ArrangementId,
     /// Where the keys of just the entries that give rows are listed.
     pub index: Option<ArrangementId>,
+    /// Present if the entries are a join's left side. They are decoded once they are completed.
+    pub pairs: Option<Pairs>,
     pub store: Store,
     /// The columns of the stored vertex that its keys begin with.
     pub keys: Vec<usize>,
@@ -60,17 +64,25 @@ impl Store {
 
 impl Stored {
     pub fn decode(&self, chunk: Chunk, columns: &[usize], errors: &mut Errors) -> Result<Batch> {
-        self.store.decode(chunk)?.map(&self.mapper, columns, errors, None)
+        let flow = match &self.pairs {
+            Some(pairs) => Flow::Rows(pairs.decode(chunk)?),
+            None => self.store.decode(chunk)?,
+        };
+        flow.map(&self.mapper, columns, errors, None)
     }
 
     /// All that a read needs.
     pub fn arrangements(&self) -> Vec<ArrangementId> {
-        [self.state].into_iter().chain(self.index).collect()
+        [self.state]
+            .into_iter()
+            .chain(self.index)
+            .chain(self.pairs.as_ref().map(Pairs::right_state))
+            .collect()
     }
 
     /// All of a partition's rows, without those that fail.
     pub fn all_rows(&self, arrangement: &Arrangement) -> Result<Batch> {
-        self.scan(|visit| arrangement.scan(&[KeyRange::all()], visit))
+        self.scan(arrangement, |visit| arrangement.scan(&[KeyRange::all()], visit))
     }
 
     /// The least error that a scan's entries raise.
@@ -83,14 +95,53 @@ impl Stored {
         Ok(errors.into_keys().next())
     }
 
-    /// The rows of a scan's entries, without those that fail.
-    pub fn scan(&self, scan: impl FnOnce(&mut Visit) -> Result<()>) -> Result<Batch> {
+    /// The rows of a scan of its arrangement in an epoch, without those that fail.
+    pub fn scan(
+        &self,
+        arrangement: &Arrangement,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+    ) -> Result<Batch> {
         let (columns, mut batches) = (self.mapper.all_columns(), Vec::new());
-        scan_chunks(scan, |chunk| {
+        scan_chunks(scan, |mut chunk| {
+            if let Some(pairs) = &self.pairs {
+                let get: &GetMany = &|id, keys, found| arrangement.beside(id).get_many(keys, found);
+                chunk = pairs.complete(&chunk, (get, false))?;
+            }
             batches.push(self.decode(chunk, &columns, &mut Errors::new())?);
             Ok(true)
         })?;
         Ok(Batch::concat(&self.mapper.types(), batches))
+    }
+
+    /// Gives `take` the entries that a read decodes, for those that it has scanned.
+    fn resolve(
+        &self,
+        state: &dyn StateRead,
+        scanned: Chunk,
+        take: &mut dyn FnMut(Chunk) -> Result<bool>,
+    ) -> Result<bool> {
+        let get: &GetMany = &|id, keys, found| state.get_many(id, keys, found);
+        match (&self.pairs, self.index) {
+            (Some(pairs), _) => take(pairs.complete(&scanned, (get, true))?),
+            (_, Some(_)) => {
+                get_chunks(&scanned.keys.slices(), |keys, found| get(self.state, keys, found), take)
+            }
+            _ => take(scanned),
+        }
+    }
+
+    /// The view's column that is this one of its keys.
+    fn key_column(&self, place: usize) -> Option<KeyColumn<'_>> {
+        let field = self.schema.field(self.mapper.follow(&[*self.keys.get(place)?])?[0]);
+        Some(KeyColumn { name: field.name(), data_type: field.data_type() })
+    }
+
+    /// For conditions that name a few values of the second key, and not of the first.
+    fn skip_scan(&self, conditions: &[&Expr]) -> Option<SkipScan> {
+        let Store::Rows(rows) = &self.store else { return None };
+        let values = self.key_column(1)?.least_values(conditions)?;
+        let prefix_bytes = 1 + rows.layout().types()[self.keys[0]].primitive_width()?;
+        (values.len() <= SkipScan::MAX_VALUES).then_some(SkipScan { prefix_bytes, values })
     }
 }
 
@@ -104,6 +155,7 @@ pub struct Read {
     schema: SchemaRef,
     /// Ascending and disjoint.
     ranges: Vec<KeyRange>,
+    skip: Option<SkipScan>,
     partitions: Vec<PartitionId>,
     /// With the number of all partitions.
     deferred: Option<(Deferred, u32)>,
@@ -130,22 +182,13 @@ impl Read {
                     .dedup()
                     .collect();
             }
-            let Some(column) = stored.keys.get(known).and_then(|&key| stored.mapper.follow(&[key]))
-            else {
-                break;
-            };
-            let field = stored.schema.field(column[0]);
-            let key = KeyColumn { name: field.name(), data_type: field.data_type() };
-            let values = conditions
-                .iter()
-                .filter_map(|condition| key.values(condition))
-                .min_by_key(Vec::len);
+            let Some(key) = stored.key_column(known) else { break };
+            let values = key.least_values(&conditions);
             let Some(values) = values.filter(|values| values.len() * prefixes.len() <= MAX_RANGES)
             else {
                 conditions.iter().for_each(|condition| key.tighten(&mut bounds, condition));
                 break;
             };
-            let values = values.into_iter().sorted().dedup();
             prefixes = prefixes
                 .iter()
                 .cartesian_product(values)
@@ -159,6 +202,7 @@ impl Read {
             expiry: expiry.map(|expiry| Expiry { column: projection.len(), ..expiry }),
             schema: Arc::new(stored.schema.project(projection).map_err(Error::internal)?),
             ranges: ranges.filter(|range| range.reaches(&range.start)).collect(),
+            skip: stored.skip_scan(&conditions).filter(|_| prefixes.iter().all(Vec::is_empty)),
             partitions: owners,
             deferred: deferred.map(|it| (it.clone(), partitions)),
         })
@@ -181,45 +225,50 @@ impl Read {
         state: &dyn StateRead,
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
-        scan_chunks(
-            |visit| match (self.stored.index, &self.deferred) {
-                (None, Some((deferred, all))) => deferred.scan((state, *all), &self.ranges, visit),
-                (index, _) => state.scan(index.unwrap_or(self.stored.state), &self.ranges, visit),
-            },
-            |mut chunk| {
-                if self.stored.index.is_some() {
-                    chunk = Chunk::of_keys(&chunk.keys.slices(), |keys, found| {
-                        state.get_many(self.stored.state, keys, found)
-                    })?;
+        let mut take = |chunk: Chunk| {
+            let entries = chunk.keys.iter().zip(chunk.values.iter());
+            let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
+            let mut errors = Errors::new();
+            let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
+            if let Some((error, _)) = errors.pop_first() {
+                return Err(error);
+            }
+            if let Some(expiry) = self.expiry {
+                rows = expiry.unexpired(&rows)?;
+                rows.columns.pop();
+            }
+            if rows.weights.iter().all(|&weight| weight == 1) {
+                return Ok(rows.is_empty() || emit(self.record_batch(rows)?));
+            }
+            let copies = rows
+                .weights
+                .iter()
+                .zip(0..)
+                .flat_map(|(&weight, row)| (0..weight).map(move |_| row));
+            let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
+            for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
+                if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
+                    return Ok(false);
                 }
-                let entries = chunk.keys.iter().zip(chunk.values.iter());
-                let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
-                let mut errors = Errors::new();
-                let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
-                if let Some((error, _)) = errors.pop_first() {
-                    return Err(error);
-                }
-                if let Some(expiry) = self.expiry {
-                    rows = expiry.unexpired(&rows)?;
-                    rows.columns.pop();
-                }
-                if rows.weights.iter().all(|&weight| weight == 1) {
-                    return Ok(rows.is_empty() || emit(self.record_batch(rows)?));
-                }
-                let copies = rows
-                    .weights
-                    .iter()
-                    .zip(0..)
-                    .flat_map(|(&weight, row)| (0..weight).map(move |_| row));
-                let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
-                for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
-                    if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
-                        return Ok(false);
-                    }
-                }
-                Ok(true)
-            },
-        )
+            }
+            Ok(true)
+        };
+        scan_chunks(|visit| self.scan(state, visit), |it| self.stored.resolve(state, it, &mut take))
+    }
+
+    fn scan(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
+        let scanned = self.stored.index.unwrap_or(self.stored.state);
+        match (&self.skip, &self.ranges[..]) {
+            (_, ranges)
+                if let (None, Some((deferred, all))) = (self.stored.index, &self.deferred) =>
+            {
+                deferred.scan((state, *all), ranges, visit)
+            }
+            (Some(skip), [range]) => {
+                skip.run(|ranges, visit| state.scan(scanned, ranges, visit), range, visit)
+            }
+            (_, ranges) => state.scan(scanned, ranges, visit),
+        }
     }
 
     fn record_batch(&self, rows: Batch) -> Result<RecordBatch> {
@@ -288,6 +337,12 @@ impl KeyColumn<'_> {
             (_, true) => Some((op.swap()?, self.encode(left)?)),
             _ => None,
         }
+    }
+
+    /// The fewest values to which one of the conditions limits it, ascending.
+    fn least_values(&self, conditions: &[&Expr]) -> Option<Vec<Vec<u8>>> {
+        let values = conditions.iter().filter_map(|it| self.values(it)).min_by_key(Vec::len)?;
+        Some(values.into_iter().sorted().dedup().collect())
     }
 
     /// The only values that can pass a condition.

@@ -51,7 +51,12 @@ pub(crate) fn lifetimes(
 ) -> BTreeMap<VertexId, Lifetime> {
     let mut needs = Needs::default();
     for (view, output) in views {
-        needs.add(output.vertex, below(graph, Lifetime::of(view), &output.columns, output.vertex));
+        let need = below(graph, Lifetime::of(view), &output.columns, output.vertex);
+        needs.add(output.vertex, need);
+        // An index has the vertex's keys, in their places.
+        if let Some(index) = output.index {
+            needs.add(index, need.filter(|need| need.column < graph.rows(index).types.len()));
+        }
     }
     for id in (0..graph.vertices.len()).rev().map(VertexId) {
         let Some(&own) = needs.0.get(&id) else { continue };

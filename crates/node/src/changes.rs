@@ -248,39 +248,58 @@ struct Comparison {
     sides: [Option<Side>; 2],
 }
 
+/// Ascending keys to compare, and one more if there is one, so that it is known where to go on.
+#[derive(Default)]
+struct Keys {
+    keys: ByteRows,
+    is_cut: bool,
+}
+
+impl Keys {
+    /// Returns whether there is room for more.
+    fn take(&mut self, key: &[u8]) -> bool {
+        self.keys.push(key);
+        self.is_cut = self.keys.len() > KEYS_AT_ONCE
+            || self.keys.len() > 1 && self.keys.size_bytes() >= PAGE_BYTES;
+        !self.is_cut
+    }
+
+    /// The first key that is left for later.
+    fn end(&self) -> Option<&[u8]> {
+        self.keys.iter().next_back().filter(|_| self.is_cut)
+    }
+}
+
 impl Comparison {
     /// The changes under some keys from `start` on, the least time after the window, and the key to
     /// go on from if there are more.
     fn from(&self, start: Vec<u8>) -> Result<(Bytes, Option<i64>, Option<Vec<u8>>)> {
-        let (mut stored, arrangement) = (ByteRows::default(), self.diff.arrangement());
-        // One more than are compared, so that it is known where to go on.
-        let mut is_cut = false;
-        let mut take = |key: &[u8]| {
-            stored.push(key);
-            is_cut = stored.len() > KEYS_AT_ONCE
-                || stored.len() > 1 && stored.size_bytes() >= PAGE_BYTES;
-            !is_cut
-        };
-        match (self.versions, self.sides.iter().flatten().next()) {
-            ([Some(base), Some(version)], _) => {
-                self.store.changed_keys([base, version], arrangement, &start, &mut take)?
+        let ([mut stored, mut others], arrangement) =
+            (<[Keys; 2]>::default(), self.diff.arrangement());
+        match (self.versions, self.sides.iter().flatten().next_back()) {
+            ([Some(base), Some(version)], Some(after)) => {
+                let changed = |id, start: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool| {
+                    self.store.changed_keys([base, version], id, start, visit)
+                };
+                changed(arrangement, &start, &mut |key| stored.take(key))?;
+                self.diff.keys_changed_elsewhere(changed, (after, &start), &mut |key| {
+                    others.take(key)
+                })?;
             }
             (_, Some(only)) => {
                 let visit = &mut |_, key: &[u8], _: &[u8]| {
-                    if take(key) { Next::Continue } else { Next::Stop }
+                    if stored.take(key) { Next::Continue } else { Next::Stop }
                 };
-                only.state().scan(
-                    arrangement,
-                    &[KeyRange { start: start.clone(), end: None }],
-                    visit,
-                )?
+                let rest = KeyRange { start: start.clone(), end: None };
+                only.state().scan(arrangement, &[rest], visit)?
             }
             _ => {}
         }
-        let end = stored.iter().next_back().filter(|_| is_cut);
+        let end = stored.end().into_iter().chain(others.end()).min();
         let [before, after] =
             self.sides.each_ref().map(|side| side.iter().flat_map(|it| it.deferred_keys(&start)));
-        let mut all = stored.iter().merge(before.merge(after)).dedup().peekable();
+        let stored = stored.keys.iter().merge(others.keys.iter());
+        let mut all = stored.merge(before.merge(after)).dedup().peekable();
         let keys: ByteRows =
             all.peeking_take_while(|key| Some(*key) != end).take(KEYS_AT_ONCE).collect();
         let next = all.next().map(Vec::from);

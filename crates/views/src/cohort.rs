@@ -7,6 +7,7 @@
 mod aggregate;
 mod copies;
 mod operators;
+mod periods;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -109,6 +110,11 @@ pub fn plan(views: &[(&Relation, &Normal)], copies: Copies) -> Result<Draft> {
     Ok(builder.draft)
 }
 
+/// Whether a reader is likely to look rows up by a column of this type.
+fn is_name(data_type: &DataType) -> bool {
+    data_type.is_integer() || *data_type == DataType::Utf8
+}
+
 impl Builder<'_> {
     fn view(&mut self, view: &Relation, normal: &Normal) -> Result<Output> {
         let flow = self.flow(&normal.query.tree, &columns_of(&normal.query.outputs))?;
@@ -123,7 +129,8 @@ impl Builder<'_> {
             return Ok(Output { vertex: flow.vertex, filter: flow.filter, columns, index: None });
         }
         if view.retention.is_none()
-            && let Some(output) = self.through_index(&flow, &columns)?
+            && let Some(output) =
+                self.through_index(&flow, &columns)?.or_else(|| self.pairs_of_join(&flow, &columns))
         {
             return Ok(output);
         }
@@ -142,16 +149,13 @@ impl Builder<'_> {
     /// them already, or else the first column that a reader is likely to look rows up by.
     fn stored_order(&self, rows: VertexId) -> (Vec<usize>, usize) {
         let facts = self.draft.facts(rows);
-        let is_name = |&column: &usize| {
-            let data_type = facts.types.get(column);
-            data_type.is_integer() || *data_type == DataType::Utf8
-        };
+        let is_name = |&column: &usize| is_name(facts.types.get(column));
         let first = (0..facts.types.len()).find(is_name).unwrap_or(0);
         match &facts.placed_by {
             _ if facts.types.len() == 0 => (Vec::new(), 0),
             Some(placed) if placed.is_empty() => (vec![first], 0),
             Some(placed) if placed.iter().all(is_name) => (placed.clone(), placed.len()),
-            _ => (vec![first], 1),
+            _ => (self.period_and(first, rows).unwrap_or(vec![first]), 1),
         }
     }
 

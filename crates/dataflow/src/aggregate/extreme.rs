@@ -41,7 +41,13 @@ pub(crate) fn bytes(values: &ArrayRef, is_max: bool) -> ByteRows {
     }
 }
 
+#[inline]
 pub(crate) fn word_of(bytes: &[u8]) -> u64 {
+    if let [_, whole @ ..] = bytes
+        && let Ok(whole) = whole.try_into()
+    {
+        return !u64::from_be_bytes(whole);
+    }
     let mut word = [0; 8];
     word.iter_mut().zip(bytes.iter().skip(1)).for_each(|(out, byte)| *out = *byte);
     !u64::from_be_bytes(word)

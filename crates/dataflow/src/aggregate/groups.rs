@@ -13,12 +13,15 @@ use super::call::Finisher;
 use super::interest::Interest;
 use super::layout::{Layout, Mapping, Slot};
 use super::states::States;
+use crate::arrangement::Values;
+use crate::byte_rows::append;
 use crate::{Arrangement, ByteRows, Context, Errors, codec, take_rows};
 
 /// The share of this many first groups that is kept says how much room the others need.
 const SAMPLE_GROUPS: usize = 128;
 
-/// The stored rows of an aggregate or a rollup: `keys -> accumulators`.
+/// The stored rows of an aggregate or a rollup: `keys -> accumulators`. A group's
+/// [bags](super::ordered), if it has any, follow its accumulators.
 #[derive(Debug)]
 pub(crate) struct Schema {
     pub key_types: Vec<DataType>,
@@ -57,6 +60,8 @@ pub(crate) struct Groups {
     pub versions: States,
     /// Empty unless a rollup needs them.
     pub facts: Vec<Facts>,
+    /// Of groups that were loaded: their stored bags, and those that replace them.
+    pub(super) bags: [Values; 2],
     /// Whether each version is a row of the result.
     exists: Vec<bool>,
     key_columns: OnceLock<Vec<ArrayRef>>,
@@ -103,6 +108,7 @@ impl Groups {
             keys,
             versions,
             facts: Vec::new(),
+            bags: Default::default(),
             exists,
             key_columns: OnceLock::new(),
             frozen: None,
@@ -131,9 +137,12 @@ impl Groups {
     pub fn load(context: &mut Context, schema: &Arc<Schema>, mut keys: ByteRows) -> Result<Self> {
         Self::add_only_key(context, schema, &mut keys);
         let (mut groups, mut outcome) = (Self::empty(schema, keys.len()), Ok(()));
+        groups.bags[0] = Values::of(keys.len());
         context.arrangement(0).get_many(&keys.slices(), |group, value| {
-            if let Err(error) = groups.start_as(group, value) {
-                outcome = Err(error);
+            match groups.start_as(group, value) {
+                Ok([]) => {}
+                Ok(bags) => groups.bags[0].set(group, bags),
+                Err(error) => outcome = Err(error),
             }
         })?;
         let mut groups = outcome.map(|()| Self { keys, ..groups })?;
@@ -196,13 +205,13 @@ impl Groups {
         Ok(groups)
     }
 
-    /// Makes both versions of an empty group the stored one.
+    /// Makes both versions of an empty group the stored one, and returns what follows it.
     #[inline]
-    fn start_as(&mut self, group: usize, mut stored: &[u8]) -> Result<()> {
+    fn start_as<'a>(&mut self, group: usize, mut stored: &'a [u8]) -> Result<&'a [u8]> {
         self.versions.add_encoded(old(group), &mut stored)?;
         self.versions.copy(old(group), new(group));
         self.exists[old(group)] = self.is_row(old(group));
-        Ok(())
+        Ok(stored)
     }
 
     #[inline]
@@ -221,11 +230,21 @@ impl Groups {
     fn write(&mut self, group: usize, key: &[u8], edits: &mut RunBuilder) -> bool {
         let (old, new) = (old(group), new(group));
         self.exists[new] = self.is_row(new);
-        if self.exists[old] == self.exists[new] && self.versions.are_equal(old, new) {
+        let old_bags = self.bags[0].get(group).unwrap_or_default();
+        let bags = self.bags[1].get(group).unwrap_or(old_bags);
+        if self.exists[old] == self.exists[new]
+            && self.versions.are_equal(old, new)
+            && codec::same(bags, old_bags)
+        {
             return false;
         }
-        if self.exists[new] || self.versions.has_errors(new) {
-            edits.put_with(key, |value| self.versions.encode(new, value));
+        if self.exists[new] || self.versions.has_errors(new) || !bags.is_empty() {
+            edits.put_with(key, |value| {
+                self.versions.encode(new, value);
+                if !bags.is_empty() {
+                    append(value, bags);
+                }
+            });
         } else {
             edits.delete(key);
         }

@@ -100,6 +100,17 @@ impl Layout {
         })
     }
 
+    pub fn has_long_extremes(&self) -> bool {
+        self.parts.iter().any(|(_, slot)| matches!(slot, Slot::Long(_)))
+    }
+
+    /// For each extreme, the earlier and opposite one of the same values, if all extremes are words.
+    pub fn twins(&self) -> Vec<Option<usize>> {
+        let all: Vec<_> = self.extremes().map(|(it, ..)| (&it.filter, it.argument)).collect();
+        let twin = |at: usize| all[..at].iter().position(|other| *other == all[at]);
+        (0..all.len()).map(|at| twin(at).filter(|_| !self.has_long_extremes())).collect()
+    }
+
     /// Feeds all of this layout's parts from a layout that has them.
     pub fn mapping_from(&self, source: &Layout) -> Mapping {
         let pair = |(part, to): &(Part, Slot)| (source.slot(part).expect("the source has it"), *to);

@@ -6,6 +6,7 @@
 //! columns and groups that something reads ([`groups`]).
 
 mod accumulate;
+mod bag;
 mod blend;
 mod call;
 mod combine;

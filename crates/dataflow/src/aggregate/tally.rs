@@ -85,6 +85,8 @@ pub(super) struct Tally {
     states: States,
     /// Present if extremes are listed and not compared.
     candidates: Option<Candidates>,
+    /// For each of those, the twin that lists its values.
+    twins: Vec<Option<usize>>,
 }
 
 impl Tally {
@@ -106,6 +108,7 @@ impl Tally {
             rows: Vec::new(),
             states: States::new(layout, 0),
             candidates: is_ordered.then(Candidates::default),
+            twins: if is_ordered { layout.twins() } else { Vec::new() },
         }
     }
 
@@ -146,8 +149,11 @@ impl Tally {
                     cells.add_up(feeds, &targets.of(&rows), &terms, states, *slot);
                 }
                 (Kind::Extreme { is_max, .. }, Some((_, values)), _, Some(candidates)) => {
-                    let (number, target) = (extremes.next().unwrap_or(0), targets.of(&rows));
-                    candidates.list(feeds, &target, number, &extreme::bytes(&values, is_max));
+                    let number = extremes.next().unwrap_or(0);
+                    if self.twins[number as usize].is_none() {
+                        let values = extreme::bytes(&values, is_max);
+                        candidates.list(feeds, &targets.of(&rows), number, &values);
+                    }
                 }
                 (Kind::Extreme { is_max, .. }, Some((_, values)), cells, None) => {
                     let target = targets.of(&feeds.without_retractions(rows));

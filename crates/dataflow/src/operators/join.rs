@@ -26,9 +26,10 @@ use tidemark_state::{KeyRange, Next};
 use super::{Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
 use crate::byte_rows::{append, same};
 use crate::order::Order;
+use crate::pairs::{HALF_DONE, note_half_done};
 use crate::{
-    Arrangement, Batch, ByteRows, Context, Edits, Entries, Need, Operator, RowLayout, Rows, Scalar,
-    Shape, codec, take_rows,
+    Arrangement, Batch, ByteRows, Context, Edits, Entries, Multiset, Need, Operator, RowLayout,
+    Rows, Scalar, Shape, Sides, codec, take_rows,
 };
 
 /// How many pairs are tested against the conditions at once.
@@ -181,6 +182,15 @@ impl Operator for Joiner {
     fn indivisible_by(&self, side: usize) -> Option<Vec<usize>> {
         self.sides[side].is_unique.then(|| self.sides[side].layout.keys().to_vec())
     }
+
+    fn sides(&self) -> Option<Sides> {
+        let [left, right] = &self.sides;
+        let is_by_time = matches!(*left.layout.keys(), [key] if matches!(left.layout.types()[key], DataType::Timestamp(..)));
+        let is_plain = self.kind == JoinKind::Inner && self.conditions.is_empty();
+        let rows = |it: &Side| Multiset::new(it.layout.types(), it.layout.keys(), it.is_unique);
+        (is_by_time && is_plain && right.is_unique)
+            .then(|| Sides { left: rows(left), right: rows(right) })
+    }
 }
 
 impl Joiner {
@@ -218,7 +228,7 @@ impl Joiner {
     ) -> Result<()> {
         let (ours, theirs, meter) = (&self.sides[side], &self.sides[1 - side], context.meter);
         let (changes, keys, entries) = ours.consolidate(changes);
-        let (distinct, key_of_change) = keys.distinct();
+        let ((distinct, key_of_change), had_paused) = (keys.distinct(), bookmark.is_some());
         let Bookmark { next, stretch_rows, matches } = bookmark.unwrap_or_else(|| {
             let (next, matches) = (Vec::new(), vec![0; changes.len()]);
             Bookmark { next, stretch_rows: FIRST_STRETCH_ROWS, matches }
@@ -258,6 +268,11 @@ impl Joiner {
         if theirs.is_tracked {
             output.push(self.flips(1 - side, &stored, &gained));
             theirs.add_matches(&mut context.arrangement(1 - side as u8), &stored, &gained);
+        }
+        if (had_paused || next.is_some()) && side == RIGHT && self.sides().is_some() {
+            let gained = changed.rows.weights.iter().zip(entries.iter()).find(|it| *it.0 > 0);
+            let mut notes = context.arrangement(HALF_DONE);
+            note_half_done(&mut notes, distinct.get(0), next.as_deref(), gained);
         }
         if let Some(next) = next {
             let factor = meter.load().recip().clamp(STRETCH_FACTORS.0, STRETCH_FACTORS.1);

@@ -11,7 +11,7 @@
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::KeyRange;
 
-use crate::arrangement::{Chunk, scan_chunks};
+use crate::arrangement::{Chunk, get_chunks, scan_chunks};
 use crate::map::Mapper;
 use crate::read::Store;
 use crate::task::Flow;
@@ -52,11 +52,13 @@ impl Origin {
     pub(super) fn get(&self, context: &Context, keys: &ByteRows, at: Version) -> Result<Batch> {
         let stored = context.overlay.arrangement(self.state);
         let stored = if at == Version::Old { stored.committed() } else { stored };
-        let chunks = keys.slices();
-        let chunks = chunks.chunks(Chunk::ENTRIES).map(|keys| {
-            self.decode(Chunk::of_keys(keys, |keys, found| stored.get_many(keys, found))?)
-        });
-        Ok(self.concat(chunks.collect::<Result<_>>()?))
+        let mut batches = Vec::new();
+        get_chunks(
+            &keys.slices(),
+            |keys, found| stored.get_many(keys, found),
+            |chunk| self.decode(chunk).map(|rows| batches.push(rows)).map(|()| true),
+        )?;
+        Ok(self.concat(batches))
     }
 
     /// The maps have raised the errors of the rows that this leaves out.

@@ -88,6 +88,39 @@ async fn a_subscriber_gets_the_view_and_then_each_epochs_changes() {
 }
 
 #[tokio::test]
+async fn a_subscriber_gets_every_row_whose_share_of_a_total_changes() {
+    let setup = "CREATE TABLE t (ts timestamptz, k int, v int);
+        CREATE MATERIALIZED VIEW shares AS SELECT k, total - part AS rest
+          FROM (SELECT date_trunc('day', ts) AS day, k, sum(v) AS part FROM t GROUP BY 1, 2) p
+          JOIN (SELECT date_trunc('day', ts) AS day, sum(v) AS total FROM t GROUP BY 1) w USING (day);
+        INSERT INTO t SELECT timestamptz '2026-01-01' + k / 2500 * interval '1 day', k, 1
+          FROM generate_series(0, 2502) k; FLUSH";
+    let (server, client) = Server::with(setup).await;
+    let mut subscriber = Subscriber::start(&server, "shares").await.unwrap();
+    let mut copy = std::collections::BTreeSet::new();
+    for sql in [
+        "FLUSH",
+        "INSERT INTO t VALUES ('2026-01-01', 1500, 7), ('2026-01-01', -1, 1), ('2026-01-02', 2501, 2)",
+        "DELETE FROM t WHERE k >= 2400",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+        for change in subscriber.changes().await.split(' ') {
+            match change.split_once(',').unwrap() {
+                ("1", row) => assert!(copy.insert(row.to_owned())),
+                ("-1", row) => assert!(copy.remove(row)),
+                _ => panic!("{change}"),
+            }
+        }
+        let rows = ask(&client, "SELECT k || ',' || rest FROM shares").await;
+        assert_eq!(copy, rows.split(';').map(String::from).collect());
+    }
+    assert_eq!(copy.len(), 2401);
+    let one = ask(&client, "SELECT rest FROM shares WHERE k IN (1500, 7) ORDER BY k").await;
+    assert_eq!(one, "2407;2400");
+    server.stop().await;
+}
+
+#[tokio::test]
 async fn a_row_leaves_a_subscription_when_it_leaves_the_view_by_retention() {
     let setup = "CREATE TABLE t (ts timestamptz, v int);
         CREATE MATERIALIZED VIEW recent WITH (time_column = 'ts', retention = '1 hour') AS SELECT v, ts FROM t";

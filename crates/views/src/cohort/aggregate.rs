@@ -209,7 +209,7 @@ impl Builder<'_> {
         Ok(Flow { presence: filter.len(), filter, ..Flow::of(vertex, columns) })
     }
 
-    fn is_fact_bucket(&self, facts: VertexId, key: &Expr) -> bool {
+    pub(super) fn is_fact_bucket(&self, facts: VertexId, key: &Expr) -> bool {
         let Node::Aggregate(facts) = self.draft.node(facts) else { return false };
         as_column(key).and_then(|at| facts.keys.get(at)).is_some_and(is_time_bucket)
     }

@@ -33,7 +33,7 @@ fn is_cheap(expr: &Expr, types: &Types) -> bool {
         || size(expr) <= MAX_CHEAP_PARTS && !can_fail(expr, types) && !any(expr, is_unbounded)
 }
 
-fn has_fixed_width(data_type: &DataType) -> bool {
+pub(super) fn has_fixed_width(data_type: &DataType) -> bool {
     data_type.is_primitive() || *data_type == DataType::Boolean
 }
 

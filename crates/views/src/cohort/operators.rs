@@ -58,11 +58,15 @@ impl Builder<'_> {
             }
         }
         let read = needed | &columns_of(conditions.iter().copied());
-        let left = self.rows(&inputs[0], &read, keys.iter().map(|key| key.0).collect())?;
+        let mut left = self.rows(&inputs[0], &read, keys.iter().map(|key| key.0).collect())?;
         let mut right = self.rows(&inputs[1], &read, keys.iter().map(|key| key.1).collect())?;
         let has_pairs = matches!(kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full);
         if !has_pairs && conditions.iter().all(|term| uses_only(term, &left_ids)) {
             right.vertex = self.distinct(right.vertex)?;
+        }
+        let by_period = [&left, &right].map(|side| self.is_by_period(side.vertex, &side.extra));
+        if kind == JoinKind::Inner && by_period == [true, false] {
+            std::mem::swap(&mut left, &mut right);
         }
 
         let width = self.draft.facts(left.vertex).types.len();

@@ -18,7 +18,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 const BEHIND: &str = "40001";
 const ROOM_BYTES: usize = 64 << 10;
 
-fn with_little_room(views: &[(&str, &str)]) -> World {
+pub fn with_little_room(views: &[(&str, &str)]) -> World {
     let mut world = world_with(views);
     world.engine.limits = Limits { free_bytes: ROOM_BYTES, bytes: 0, ..Limits::default() };
     world

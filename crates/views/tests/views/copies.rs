@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::halvard::time;
 use crate::schema;
-use crate::world::World;
+use crate::world::{Row, World};
 
 const KEYS: i32 = 300;
 const TABLES: &str = "
@@ -85,4 +85,27 @@ fn hidden_rows_come_back_when_they_are_needed() {
         world.catch_up_and_check();
         assert_eq!(world.always_empty(), [""; 0], "seed {seed}");
     }
+}
+
+#[test]
+fn a_minimum_and_a_maximum_share_their_values_until_a_group_is_large() {
+    let mut world = crate::cases::world_with(&[(
+        "v",
+        "SELECT min(n) AS a, max(n) AS b, max(f) AS c, min(f) AS d, max(id::smallint) AS e,
+                min(id::smallint) AS g, bool_and(n > 3) AS every, bool_or(n > 3) AS some FROM t",
+    )]);
+    // The group grows past its bags and shrinks from either end, until it is one entry again.
+    for (rows, kept) in [(9, 2..7), (60, 20..60), (17, 0..31), (90, 40..43), (70, 0..0)] {
+        for id in 0..rows {
+            crate::cases::put(&mut world, id, Some(id / 2), f64::from(5 - id));
+        }
+        world.commit_and_check(Duration::ZERO);
+        let is_outside = |row: &Row| !kept.clone().any(|id| row[0] == id.into());
+        for one_in in [3, 1] {
+            let mut random = world.random.fork();
+            world.delete("t", |row| is_outside(row) && random.u8(..one_in) == 0);
+            world.commit_and_check(Duration::ZERO);
+        }
+    }
+    assert_eq!(world.engine.stored_entries(), world.tables["t"].len() + 1);
 }

@@ -237,3 +237,12 @@ CREATE MATERIALIZED VIEW widest_spread AS SELECT * FROM latest_spreads ORDER BY 
 CREATE MATERIALIZED VIEW latest_totals AS SELECT a.x, sum(l.total) AS total FROM (SELECT k, sum(f) AS total FROM latest_values GROUP BY k) l JOIN a ON a.id = l.k GROUP BY 1;
 CREATE MATERIALIZED VIEW two_totals AS SELECT k, xs, ys FROM (SELECT k, sum(x) AS xs FROM a GROUP BY k HAVING count(*) > 1) l JOIN (SELECT k, max(y) AS ys FROM b GROUP BY k) r USING (k);
 CREATE MATERIALIZED VIEW first_of_joined AS SELECT * FROM over_two ORDER BY y, id LIMIT 1;
+
+-- Period by period
+CREATE MATERIALIZED VIEW period_totals AS SELECT date_bin('4 minutes', ts, timestamptz '2000-01-01 00:00:00+00') AS period, sum(x) AS s FROM e GROUP BY 1;
+CREATE MATERIALIZED VIEW period_parts AS SELECT date_bin('4 minutes', ts, timestamptz '2000-01-01 00:00:00+00') AS period, k, sum(x) AS s FROM e GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW period_shares AS SELECT t.period, p.k, 100 * p.s / nullif(t.s, 0) AS share FROM period_totals t JOIN period_parts p USING (period);
+CREATE MATERIALIZED VIEW sometimes_failing_shares AS SELECT p.k, p.s / (t.s % 16) AS share FROM period_parts p JOIN period_totals t USING (period);
+CREATE MATERIALIZED VIEW rows_and_totals AS SELECT x, f, n FROM e JOIN (SELECT date_bin('4 minutes', at, timestamptz '2000-01-01 00:00:00+00') AS period, count(*) AS n FROM a GROUP BY 1) t ON period = date_bin('4 minutes', ts, timestamptz '2000-01-01 00:00:00+00') WHERE g = 1;
+CREATE MATERIALIZED VIEW period_ranks AS SELECT period, k, rank() OVER (PARTITION BY period ORDER BY s) AS place FROM period_parts;
+CREATE MATERIALIZED VIEW over_shares AS SELECT k, max(share) AS most FROM period_shares GROUP BY k;
