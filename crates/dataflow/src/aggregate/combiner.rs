@@ -39,36 +39,37 @@ const MAX_BYTES: usize = 128 << 20;
 const LETTER_BYTES: usize = 64 << 10;
 
 /// A part of a combine's work.
+#[derive(Default)]
 pub(crate) struct Scope {
-    /// For each family: the parts that are sent, if any are, and who takes them.
-    pub families: Vec<Option<(Arc<Layout>, Audience)>>,
-    pub tops: Vec<bool>,
-    /// The members whose partial results are [kept](Combiner::take_kept).
-    pub kept: Vec<usize>,
+    pub sendings: Vec<Sending>,
+    pub tops: Vec<usize>,
+    /// The members whose partial results are [kept](Combiner::take_kept), each with the parts wanted.
+    pub kept: Vec<(usize, Arc<Layout>)>,
+}
+
+/// Some parts of a family, and who takes them.
+pub(crate) struct Sending {
+    pub family: usize,
+    pub parts: Arc<Layout>,
+    pub audience: Audience,
 }
 
 impl Scope {
-    pub fn none(combine: &Combine) -> Self {
-        Self {
-            families: vec![None; combine.families.len()],
-            tops: vec![false; combine.tops.len()],
-            kept: Vec::new(),
-        }
-    }
-
     fn all(combine: &Combine) -> Self {
-        let whole = |family: &Family| Some((Arc::clone(&family.layout), Audience::All));
-        let families = combine.families.iter().map(whole).collect();
-        Self { families, tops: vec![true; combine.tops.len()], kept: Vec::new() }
+        let whole = |(family, it): (_, &Family)| Sending {
+            family,
+            parts: Arc::clone(&it.layout),
+            audience: Audience::All,
+        };
+        let sendings = combine.families.iter().enumerate().map(whole).collect();
+        Self { sendings, tops: (0..combine.tops.len()).collect(), kept: Vec::new() }
     }
 
-    /// The families that it sends, each with its parts.
     fn families<'a>(
         &'a self,
         combine: &'a Combine,
-    ) -> impl Iterator<Item = (usize, &'a Family, &'a Arc<Layout>)> {
-        let both = combine.families.iter().zip(&self.families).enumerate();
-        both.filter_map(|(index, (family, own))| Some((index, family, &own.as_ref()?.0)))
+    ) -> impl Iterator<Item = (&'a Family, &'a Sending)> {
+        self.sendings.iter().map(|sending| (&combine.families[sending.family], sending))
     }
 }
 
@@ -117,7 +118,7 @@ struct Table {
 #[derive(Clone, Copy)]
 enum Purpose {
     Hub,
-    Family(usize),
+    Family(usize, Audience),
     Kept(usize),
 }
 
@@ -174,7 +175,7 @@ impl Combiner {
     /// Takes rows, as a frame of the combine's program.
     pub fn push(&mut self, frame: &Frame, weights: &[i64], outbox: &mut Outbox) {
         let combine = Arc::clone(&self.combine);
-        let mut leading = self.scope.families(&combine).flat_map(|it| &it.1.keys.leading);
+        let mut leading = self.scope.families(&combine).flat_map(|it| &it.0.keys.leading);
         let has_failed = self.is_sharing && leading.any(|&key| frame.whole(key).is_none());
         drop(leading);
         if has_failed {
@@ -201,8 +202,7 @@ impl Combiner {
         let (mut numbering, mut finished) = (memory.numbering, Vec::new());
         for (table, tally) in tables {
             let (table, candidates) = table.finish(tally, &finished, &mut numbering);
-            if let Purpose::Family(port) = table.table.purpose {
-                let audience = self.scope.families[port].as_ref().expect("it is in scope").1;
+            if let Purpose::Family(port, audience) = table.table.purpose {
                 let from = Address::new(self.task, audience.port(port));
                 let mask = self.mask.as_ref().map(|mask| &mask.families[port]);
                 table.send((&self.combine.families[port], mask), &candidates, from, outbox);
@@ -223,22 +223,23 @@ impl Combiner {
 
 impl Pending {
     fn new((combine, scope): (&Combine, &Scope), frame: &Frame, is_sharing: bool) -> Self {
-        let own = |(index, family, parts): (usize, &Family, &Arc<Layout>)| {
-            (
-                family.keys.clone(),
-                Arc::clone(&family.layout),
-                Arc::clone(parts),
-                Purpose::Family(index),
-            )
+        let own = |(family, it): (&Family, &Sending)| {
+            let purpose = Purpose::Family(it.family, it.audience);
+            (family.keys.clone(), Arc::clone(&family.layout), Arc::clone(&it.parts), purpose)
         };
         let whole =
             |keys, layout: Arc<Layout>, purpose| (keys, Arc::clone(&layout), layout, purpose);
-        let kept = scope.kept.iter().map(|&index| {
-            let member = &combine.members[index];
-            whole(member.keys.clone(), Arc::clone(&member.schema.layout), Purpose::Kept(index))
+        let kept = scope.kept.iter().map(|(index, parts)| {
+            let member = &combine.members[*index];
+            (
+                member.keys.clone(),
+                Arc::clone(&member.schema.layout),
+                Arc::clone(parts),
+                Purpose::Kept(*index),
+            )
         });
         let families =
-            scope.families(combine).map(|(_, family, parts)| (family, &**parts)).collect_vec();
+            scope.families(combine).map(|(family, it)| (family, &*it.parts)).collect_vec();
         let hubs = if is_sharing { hubs(&families, frame) } else { Vec::new() };
         let hubs =
             hubs.into_iter().map(|(keys, layout)| whole(keys, Arc::new(layout), Purpose::Hub));
@@ -247,7 +248,7 @@ impl Pending {
             (Reverse(keys.leading.len()), keys.time.map_or(i64::MAX, |time| time.1.width_micros))
         };
         let is_ordered =
-            |it: Purpose| matches!(it, Purpose::Family(f) if combine.families[f].is_ordered);
+            |it: Purpose| matches!(it, Purpose::Family(f, _) if combine.families[f].is_ordered);
         let (mut memory, mut tables) = (Memory::default(), Vec::<(Table, Tally)>::new());
         for (keys, layout, parts, purpose) in all.sorted_by_key(|table| coarseness(&table.0)) {
             let is_finer = |&other: &usize| {
@@ -269,7 +270,7 @@ impl Pending {
         }
         let shortlist =
             |(index, top)| (index, Shortlist::new(top, &combine.program, &mut memory.numbering));
-        let tops = combine.tops.iter().enumerate().filter(|(index, _)| scope.tops[*index]);
+        let tops = scope.tops.iter().map(|&index| (index, &combine.tops[index]));
         Self { shortlists: tops.map(shortlist).collect(), memory, tables }
     }
 

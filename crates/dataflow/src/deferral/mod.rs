@@ -10,6 +10,7 @@
 //! |---|---|
 //! | Choosing what is deferred, and splitting an epoch's rows | [`split`] |
 //! | Telling the rows that a later task could notice | [`prefilter`] |
+//! | Which accumulators get a row when | [`scopes`] |
 //! | An owner's turn: corrections, appending and draining | [`turn`] |
 //! | Reading stored groups together with the rows that wait | [`read`] |
 //!
@@ -17,8 +18,9 @@
 //!
 //! 1. A target that is *owed* the queue holds its stored state plus all of the queue's rows. Every
 //!    other target has had those rows. Whatever reads an owed target's state [adds them](read).
-//! 2. No waiting row can change what a later task sees of a target. A row that could, because it
-//!    starts a group or sets an extreme that is followed, is *prompt*: it is merged in its epoch.
+//! 2. No waiting row can change what a later task sees of a target. A row that starts a followed
+//!    group is *prompt*: it is merged in its epoch, and does not wait. A followed extreme gets a row
+//!    that beats it at once, and again with the drain. A followed count or sum is *paid* at once.
 //! 3. A rollup gets each row's partial results in the row's epoch, and never from a drain.
 //! 4. No row is retracted while rows of its stripe wait. Its correction is postponed, the stripe is
 //!    drained, and it is *held*: its rows are prompt until the correction has had time to return.
@@ -30,6 +32,7 @@
 mod prefilter;
 mod queue;
 mod read;
+mod scopes;
 mod split;
 mod turn;
 

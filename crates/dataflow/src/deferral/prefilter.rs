@@ -29,8 +29,7 @@ pub(super) struct Prefilter {
     epoch: u8,
     /// How many values of the key this epoch has had.
     pub epoch_keys: usize,
-    /// The rows of these feeds are always prompt.
-    always: Vec<(Vec<ExprId>, Option<ExprId>)>,
+
     watched: Vec<Watched>,
     max_groups: usize,
 }
@@ -52,12 +51,19 @@ struct Best {
     bars: Vec<u64>,
 }
 
+/// The rows that are a group's first, and those that beat its best.
+#[derive(Default)]
+struct News {
+    firsts: Vec<u32>,
+    records: Vec<u32>,
+}
+
 impl Prefilter {
     pub fn new(deferral: &Deferral, terms: &Terms) -> Self {
         let (combine, mut memory) = (&deferral.combine, Memory::default());
         let mut number =
             |exprs: &[ExprId]| memory.numbering.key(exprs, &combine.program.types_of(exprs));
-        let (mut key, mut always, mut watched) = (0, Vec::new(), Vec::new());
+        let (mut key, mut watched) = (0, Vec::new());
         for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
             let keys = match target.kind {
                 Kind::Member(member) => combine.members[member].keys.all(),
@@ -66,6 +72,7 @@ impl Prefilter {
             key = number(&keys[..terms.key.len()]);
             let Kind::Member(member) = target.kind else { continue };
             let (layout, followed) = (&combine.members[member].schema.layout, &target.followed);
+            let paid = terms.debt(target.state).map_or(&[][..], |debt| &debt.paid);
             // A row that is an extreme's first is also the first of its count.
             let implied = layout.extremes().filter(|it| followed.slots.contains(&it.1));
             let (implied, mut bests): (Vec<Slot>, _) =
@@ -74,10 +81,7 @@ impl Prefilter {
                 let (filter, argument) = (part.filter.clone(), part.argument);
                 let is_max = match (part.kind, followed.slots.contains(slot)) {
                     (PartKind::Extreme { is_max, .. }, true) => Some(is_max),
-                    (_, true) => {
-                        always.push((filter, argument));
-                        continue;
-                    }
+                    _ if paid.contains(slot) => continue,
                     _ if followed.signs.contains(slot) && !implied.contains(slot) => None,
                     _ => continue,
                 };
@@ -94,7 +98,7 @@ impl Prefilter {
             keys: Vec::new(),
             epoch: 0,
             epoch_keys: 0,
-            always: always.into_iter().unique().collect(),
+
             watched,
             max_groups: SPARE_GROUPS,
         }
@@ -138,15 +142,18 @@ impl Prefilter {
         *self = kept;
     }
 
-    /// Each row's stripe, or `PROMPT`. None of the owed targets' expressions may fail.
-    pub fn screen(&mut self, frame: &Frame, weights: &[i64], partitions: u32) -> Vec<u8> {
+    /// Each row's stripe or `PROMPT`, and the rows that beat an extreme. None of the owed targets'
+    /// expressions may fail.
+    pub fn screen(
+        &mut self,
+        frame: &Frame,
+        weights: &[i64],
+        partitions: u32,
+    ) -> (Vec<u8>, Vec<u32>) {
         let mut feeds = Feeds::new(frame, weights, &mut self.memory);
         let keys = feeds.group(self.key, &frame.select(&[])).groups;
-        let mut prompt = Vec::new();
-        for (filter, argument) in &self.always {
-            prompt.extend(feeds.feed(filter, *argument).rows.rows());
-        }
-        self.watched.iter_mut().for_each(|watched| watched.screen(&mut feeds, &mut prompt));
+        let mut news = News::default();
+        self.watched.iter_mut().for_each(|watched| watched.screen(&mut feeds, &mut news));
         drop(feeds);
         self.place_new_keys(partitions);
         let (known, epoch, mut new_keys) = (&mut self.keys[..], self.epoch, 0);
@@ -157,8 +164,8 @@ impl Prefilter {
         };
         let mut stripes: Vec<u8> = keys.iter().map(stripe).collect();
         self.epoch_keys += new_keys;
-        prompt.into_iter().for_each(|row: u32| stripes[row as usize] = PROMPT);
-        stripes
+        news.firsts.into_iter().for_each(|row| stripes[row as usize] = PROMPT);
+        (stripes, news.records)
     }
 
     fn place_new_keys(&mut self, partitions: u32) {
@@ -173,7 +180,7 @@ impl Prefilter {
 }
 
 impl Watched {
-    fn screen(&mut self, feeds: &mut Feeds, prompt: &mut Vec<u32>) {
+    fn screen(&mut self, feeds: &mut Feeds, news: &mut News) {
         let own = self.bests.iter().map(|it| feeds.feed(&it.filter, it.argument)).collect_vec();
         let wanted = Selection::union(feeds.frame.rows, own.iter().map(|feed| &*feed.rows));
         if wanted.count() == 0 {
@@ -193,8 +200,8 @@ impl Watched {
             let words: Option<Rc<Vec<u64>>> =
                 best.is_max.zip(feed.values).map(|(is_max, values)| feeds.words(&values, is_max));
             match words {
-                Some(words) => raise(&mut best.bars, groups, &feed.rows, |row| words[row], prompt),
-                None => raise(&mut best.bars, groups, &feed.rows, |_| 0, prompt),
+                Some(words) => raise(&mut best.bars, groups, &feed.rows, |row| words[row], news),
+                None => raise(&mut best.bars, groups, &feed.rows, |_| 0, news),
             }
         }
     }
@@ -207,13 +214,13 @@ fn raise(
     groups: &[u32],
     chosen: &Selection,
     word: impl Fn(usize) -> u64,
-    prompt: &mut Vec<u32>,
+    news: &mut News,
 ) {
     let mut offer = |row: usize, group: u32| {
         let (bar, word) = (&mut bars[group as usize], word(row));
         if word >= *bar && chosen.mask().value(row) {
+            if *bar == 0 { &mut news.firsts } else { &mut news.records }.push(row as u32);
             *bar = word.saturating_add(1);
-            prompt.push(row as u32);
         }
     };
     match chosen.is_dense() {

@@ -17,7 +17,7 @@ use tidemark_state::{KeyRange, Next, RunBuilder, StateRead};
 
 use super::STRIPES;
 use super::split::Split;
-use crate::aggregate::Interest;
+use crate::aggregate::{Interest, Slot};
 use crate::packed::{Packed, pack};
 use crate::task::BATCH_ROWS;
 use crate::{ByteRows, codec};
@@ -33,15 +33,28 @@ pub(super) struct Terms {
     pub columns: Vec<(usize, ColumnType)>,
     /// The column of which stripes know a least value, in microseconds.
     pub time: Option<usize>,
-    /// The targets that lack the rows, each with what the rows cannot change.
-    pub owed: Vec<(ArrangementId, Interest)>,
+    pub owed: Vec<Debt>,
     /// The targets that were left out for a passing reason.
     pub excluded: Vec<ArrangementId>,
 }
 
+/// What one target lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Debt {
+    pub state: ArrangementId,
+    /// What the rows cannot change.
+    pub followed: Interest,
+    /// The counts and sums that have had the rows already.
+    pub paid: Vec<Slot>,
+}
+
 impl Terms {
+    pub fn debt(&self, target: ArrangementId) -> Option<&Debt> {
+        self.owed.iter().find(|debt| debt.state == target)
+    }
+
     pub fn owes(&self, target: ArrangementId) -> bool {
-        self.owed.iter().any(|(state, _)| *state == target)
+        self.debt(target).is_some()
     }
 }
 

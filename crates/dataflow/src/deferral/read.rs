@@ -14,7 +14,7 @@ use tidemark_state::{KeyRange, StateRead, Visit};
 
 use super::queue::{Chunks, Header, Terms};
 use super::{Deferral, Kind, STRIPES, Target, stripes_of};
-use crate::aggregate::{Combiner, Kept, Schema, Scope, States};
+use crate::aggregate::{Combiner, Kept, Schema, States};
 use crate::arrangement::edits_of;
 use crate::frame::{Frame, take_columns};
 use crate::grouper::Grouper;
@@ -71,15 +71,13 @@ impl Deferred {
     ) -> Result<Edits> {
         let (deferral, target) = (&*self.0, self.target());
         let header = Header::load(state, deferral.queue)?;
-        let Some(terms) = header.terms.as_ref().filter(|it| it.owes(target.state)) else {
+        let Some((terms, debt)) =
+            header.terms.as_ref().and_then(|it| Some((it, it.debt(target.state)?)))
+        else {
             return Ok(Edits::default());
         };
         let Wanted { stripes, mut keys } = self.wanted((&header, terms), ranges, partitions);
-        let (combine, mut scope) = (&deferral.combine, Scope::none(&deferral.combine));
-        match target.kind {
-            Kind::Member(member) => scope.kept.push(member),
-            Kind::Top(top) => scope.tops[top] = true,
-        }
+        let (combine, scope) = (&deferral.combine, deferral.read_scope(target, debt));
         let (mut combiner, mut outbox) =
             (Combiner::within(combine, deferral.task, scope), Outbox::new(1));
         let reads = combine.program.reads(&target.exprs);

@@ -11,16 +11,16 @@ use tidemark_base::{ArrangementId, Timestamp};
 use tidemark_sql::batch::columns_bytes;
 
 use super::prefilter::{PROMPT, Prefilter};
-use super::queue::Terms;
+use super::queue::{Debt, Terms};
 use super::{Deferral, Kind, STRIPES, Target};
-use crate::aggregate::{Audience, Combiner, Kept, Layout, Scope};
+use crate::aggregate::{Combiner, Kept};
 use crate::batch::joined;
 use crate::frame::{ExprId, Frame, Selection};
 use crate::mail::Outbox;
 use crate::order::sort_by_number;
 use crate::{Batch, Expiry, Step, take_rows};
 
-/// A target is worth deferring if one row in this many reaches it, and fewer than that are always prompt.
+/// A target is worth deferring if one row in this many reaches it, and fewer than that are paid at once.
 const FEW_ROWS: usize = 64;
 /// Rows this much older than most are prompt. They seldom share groups, and without them a read of
 /// past times can pass the queue by.
@@ -62,6 +62,7 @@ struct Started {
     /// The terms' columns of each batch.
     batches: Vec<Vec<ArrayRef>>,
     stripes: Vec<u8>,
+    records: Vec<u32>,
 }
 
 /// An epoch's rows, as the owed targets are to get them.
@@ -73,6 +74,8 @@ pub(super) struct Split {
     pub columns: Vec<ArrayRef>,
     /// Where each stripe starts, then the prompt rows, and then the end.
     pub starts: Vec<usize>,
+    /// The same columns of the waiting rows that beat a followed extreme.
+    pub records: Vec<ArrayRef>,
     pub least_time: i64,
     pub facts: Vec<Kept>,
 }
@@ -111,7 +114,8 @@ impl Splitter {
         if is_wide || started.exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
             return false;
         }
-        let mut stripes = prefilter.screen(frame, &rows.weights, self.partitions);
+        let (mut stripes, records) = prefilter.screen(frame, &rows.weights, self.partitions);
+        let first = started.stripes.len() as u32;
         if let held @ 1.. = self.plan.held {
             let is_held = |stripe: &&mut u8| **stripe != PROMPT && held >> **stripe & 1 == 1;
             stripes.iter_mut().filter(is_held).for_each(|stripe| *stripe = PROMPT);
@@ -131,6 +135,8 @@ impl Splitter {
         }
         started.eager.push(frame, &rows.weights, outbox);
         started.batches.push(columns);
+        let waiting = records.into_iter().filter(|&row| stripes[row as usize] != PROMPT);
+        started.records.extend(waiting.map(|row| first + row));
         started.stripes.extend(stripes);
         true
     }
@@ -147,11 +153,9 @@ impl Splitter {
         prefilter.start_epoch(deferral);
         let is_owed = |target: &Target| terms.owes(target.state);
         let exprs = deferral.targets.iter().filter(|it| is_owed(it)).flat_map(|it| &it.exprs);
-        let mut scope = deferral.scope(Audience::Others, |it| !is_owed(it));
-        let facts = deferral.targets.iter().filter(|it| is_owed(it) && it.is_facts);
-        scope.kept = facts.filter_map(Target::member).collect();
         self.started = Some(Started {
-            eager: Combiner::within(&deferral.combine, deferral.task, scope),
+            eager: Combiner::within(&deferral.combine, deferral.task, deferral.eager_scope(&terms)),
+            records: Vec::new(),
             exprs: exprs.copied().unique().collect(),
             least_time: terms.time.map_or(i64::MIN, |column| least_usual(&rows.columns[column])),
             batches: Vec::new(),
@@ -160,7 +164,7 @@ impl Splitter {
     }
 
     /// The terms under which rows like these are worth deferring, if any are.
-    fn choose(&self, frame: &Frame) -> Option<Terms> {
+    fn choose<'a>(&'a self, frame: &Frame) -> Option<Terms> {
         let (Deferral { targets, combine, stream, .. }, Intent { key, excluded, .. }) =
             (&*self.deferral, &self.plan);
         let (left_out, able): (Vec<&Target>, Vec<&Target>) = targets
@@ -172,11 +176,26 @@ impl Splitter {
         let exprs = able.iter().flat_map(|it| &it.exprs).copied().collect_vec();
         let column = |column: usize| (column, stream.columns[column].data_type);
         let mut buckets = able.iter().filter_map(|it| combine.members[it.member()?].keys.time);
+        // Members of a family share their letters, so a part is paid for all of them or for none.
+        let parts = |target| self.deferral.parts_of(target);
+        let added_up = |it: &&'a Target| {
+            parts(*it).iter().filter(|part| it.followed.adds_up(part.1)).collect_vec()
+        };
+        let paid = able.iter().flat_map(added_up).map(|(part, _)| part).collect_vec();
+        let debt = |it: &&'a Target| Debt {
+            state: it.state,
+            followed: it.followed.clone(),
+            paid: parts(*it)
+                .iter()
+                .filter(|(part, _)| paid.contains(&part))
+                .map(|it| it.1)
+                .collect(),
+        };
         (!able.is_empty()).then(|| Terms {
             key: key.clone(),
             columns: combine.program.reads(&exprs).into_iter().map(column).collect(),
             time: buckets.next().map(|(_, bucket)| bucket.column),
-            owed: able.iter().map(|it| (it.state, it.followed.clone())).collect(),
+            owed: able.iter().map(debt).collect(),
             excluded: left_out.iter().map(|it| it.state).collect(),
         })
     }
@@ -215,6 +234,7 @@ impl Splitter {
             terms: prefilter.terms.clone(),
             keys: prefilter.epoch_keys,
             columns: take_rows(&columns, &order),
+            records: take_rows(&columns, &started.records),
             starts,
             least_time: started.least_time,
             facts: started.eager.take_kept(),
@@ -231,39 +251,4 @@ fn least_usual(times: &dyn Array) -> i64 {
         rows.filter(|&row| times.is_valid(row)).map(|row| times.value(row)).sorted_unstable();
     let median = sample.as_slice().get(sample.len() / 2).copied().unwrap_or(i64::MAX);
     median.saturating_sub(LATE.as_micros() as i64)
-}
-
-impl Target {
-    pub(super) fn member(&self) -> Option<usize> {
-        if let Kind::Member(member) = self.kind { Some(member) } else { None }
-    }
-}
-
-impl Deferral {
-    /// The work for some of the targets. Letters that only they may take are for `audience`.
-    pub(super) fn scope(&self, audience: Audience, is_in: impl Fn(&Target) -> bool) -> Scope {
-        let combine = &self.combine;
-        let mut scope = Scope::none(combine);
-        let mut layouts = vec![(Layout::default(), false); combine.families.len()];
-        for target in &self.targets {
-            match target.kind {
-                Kind::Top(top) => scope.tops[top] = is_in(target),
-                Kind::Member(member) => {
-                    let member = &combine.members[member];
-                    let (layout, is_divided) = &mut layouts[member.family];
-                    match is_in(target) {
-                        true => layout.add_all(&member.schema.layout),
-                        false => *is_divided = true,
-                    }
-                }
-            }
-        }
-        for (family, (layout, is_divided)) in scope.families.iter_mut().zip(layouts) {
-            // A whole family's letters may go to another partition, which defers other targets.
-            let is_for_all = audience == Audience::Others && !is_divided;
-            let audience = if is_for_all { Audience::All } else { audience };
-            *family = (!layout.parts.is_empty()).then(|| (Arc::new(layout), audience));
-        }
-        scope
-    }
 }

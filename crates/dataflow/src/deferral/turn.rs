@@ -12,10 +12,10 @@ use tidemark_base::{
 };
 use tidemark_catalog::SUSPENDED;
 
-use super::queue::{Chunks, Header, Hold, Stripe, Terms, in_place};
+use super::queue::{Chunks, Debt, Header, Hold, Stripe, Terms, in_place};
 use super::split::{Intent, Split};
 use super::{Deferral, Remembered, Resident, STRIPES, Splitter, stripes_of};
-use crate::aggregate::{Audience, Combiner, Kept};
+use crate::aggregate::{Combiner, Kept};
 use crate::arrangement::Overlay;
 use crate::backlog::Mode;
 use crate::frame::Frame;
@@ -30,7 +30,7 @@ const HOLD: Duration = Duration::from_secs(30);
 const HOLD_STEP_MICROS: i64 = 5_000_000;
 /// A queue is started by so many rows in each of so many epochs in a row, and not by one large write.
 const MIN_ROWS: usize = 256;
-const MIN_EPOCHS: u32 = 4;
+const MIN_EPOCHS: u32 = 3;
 /// Deferring is given up for this long after so many epochs in which it did not pay.
 const PAUSE: Duration = Duration::from_secs(60);
 const MAX_STRIKES: u32 = 8;
@@ -46,7 +46,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// What the later stages of an epoch need to know of its deferrals.
 #[derive(Default)]
 pub(crate) struct Owed {
-    /// The targets that take the letters for [`Audience::Owed`].
+    /// The targets that take the letters for [those that are owed](crate::aggregate::Audience::Owed).
     pub targets: BTreeSet<ArrangementId>,
     /// The partial results of the epoch's rows, for the rollups of those targets.
     pub facts: BTreeMap<ArrangementId, Vec<Kept>>,
@@ -366,8 +366,8 @@ impl Queue {
         outbox: &mut Outbox,
     ) -> Result<BTreeMap<usize, ByteRows>> {
         let deferral = Arc::clone(&self.deferral);
-        let scope = deferral.scope(Audience::Owed, |it| terms.owes(it.state));
-        let mut combiner = Combiner::within(&deferral.combine, deferral.task, scope);
+        let within = |scope| Combiner::within(&deferral.combine, deferral.task, scope);
+        let mut combiner = within(deferral.owed_scope(terms));
         let push = |combiner: &mut Combiner, columns: &[ArrayRef], rows, outbox: &mut Outbox| {
             let frame = Frame::new(&deferral.combine.program, columns, rows);
             combiner.push(&frame, &vec![1; rows], outbox);
@@ -399,6 +399,16 @@ impl Queue {
             }
         }
         combiner.flush(outbox);
+        if let Some(records) = split.map(|it| &it.records).filter(|it| !it[0].is_empty()) {
+            let mut combiner = within(deferral.record_scope(terms));
+            push(
+                &mut combiner,
+                &in_place(&reads, records.iter().cloned()),
+                records[0].len(),
+                outbox,
+            );
+            combiner.flush(outbox);
+        }
         Ok(keys)
     }
 }
@@ -419,7 +429,7 @@ fn is_blocked(step: &Step, deferral: &Deferral) -> bool {
 impl Deferral {
     /// Whether rows that were deferred under these terms may go on waiting.
     fn allows(&self, terms: &Terms, excluded: &BTreeSet<ArrangementId>) -> bool {
-        let holds = |(state, followed): &(ArrangementId, _)| {
+        let holds = |Debt { state, followed, .. }: &Debt| {
             let target = self.targets.iter().find(|it| it.state == *state);
             target.is_some_and(|it| it.key.as_ref() == Some(&terms.key) && it.followed == *followed)
                 && !excluded.contains(state)
