@@ -40,8 +40,9 @@ impl Expiry {
     pub fn expired(self, times: &dyn Array) -> Result<BooleanBuffer> {
         let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
         let times = times.as_primitive::<Int64Type>();
-        let is_old = |row| times.value(row) < self.oldest_kept && times.is_valid(row);
-        Ok(BooleanBuffer::collect_bool(times.len(), is_old))
+        let values = &times.values()[..];
+        let old = BooleanBuffer::collect_bool(values.len(), |row| values[row] < self.oldest_kept);
+        Ok(times.nulls().map_or_else(|| old.clone(), |nulls| &old & nulls.inner()))
     }
 
     /// The least of some dates or timestamps.

@@ -113,6 +113,11 @@ impl Page {
             "Rows moved to their home regions",
             node.moved_rows() as f64,
         );
+        self.put(
+            "tidemark_deferred_rows",
+            "Rows that wait to be merged into large views",
+            node.deferred_rows() as f64,
+        );
         self.put("tidemark_ready", "Whether this node has caught up", shared.is_ready().into());
         self.put(
             "tidemark_connections",

@@ -1,16 +1,15 @@
 //! The dataflow as the computation of an epoch.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
+
 use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result};
 use tidemark_catalog::{Catalog, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
-use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Resident, Step, Threads};
+use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
 use tokio::time::Instant;
@@ -19,6 +18,7 @@ use crate::crashes::Crashes;
 use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
+use crate::residents::Residents;
 use crate::whole_reads::WholeReads;
 
 /// Views are suspended for a bug only once this many attempts in a row have failed.
@@ -39,9 +39,6 @@ pub(crate) struct Dataflow {
     residents: Arc<Residents>,
 }
 
-/// What this node remembers of the partitions that it owns, and the attempt that left it.
-type Residents = Mutex<BTreeMap<PartitionId, (Attempt, Resident)>>;
-
 #[derive(Clone)]
 pub(crate) struct Planned {
     pub step: Arc<Step>,
@@ -54,9 +51,9 @@ impl Dataflow {
         replicas: Arc<Replicas>,
         plans: Arc<Plans>,
         budgets: Budgets,
-        (crashes, whole_reads): (Arc<Crashes>, Arc<WholeReads>),
+        (crashes, whole_reads, residents): (Arc<Crashes>, Arc<WholeReads>, Arc<Residents>),
     ) -> Self {
-        let (last_step, residents) = Default::default();
+        let last_step = Default::default();
         Self { cluster, replicas, plans, budgets, crashes, whole_reads, last_step, residents }
     }
 
@@ -75,7 +72,7 @@ impl Dataflow {
         let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
         let (crashes, read_whole) =
             (self.crashes.clone(), self.whole_reads.frequent(Instant::now()));
-        self.residents.lock().retain(|_, (attempt, _)| *attempt == job.previous.attempt);
+        self.residents.keep_only(job.previous.attempt);
         let limits = Limits::within(self.budgets.changes.clone(), self.owned(&job));
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
@@ -143,9 +140,7 @@ impl Compute for Dataflow {
         let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
         let mut owner = Owner::new(partition, Threads { most, bytes_each: STAGE_THREAD_BYTES });
         let stages = step.stages();
-        let resident =
-            self.residents.lock().remove(&partition).filter(|it| it.0 == job.previous.attempt);
-        owner.begin(step, state, resident.map(|it| it.1).unwrap_or_default());
+        owner.begin(step, state, self.residents.take(partition, job.previous.attempt));
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());
         let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
         Ok(Box::new(Partition {
@@ -193,7 +188,7 @@ impl Fragment for Partition {
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
         let Outcome { changes, rejected, effects, views, errors, queues, resident } = outcome?;
-        self.residents.lock().insert(self.id, (self.attempt, resident));
+        self.residents.put(self.id, self.attempt, resident);
         let entries = match changes.is_empty() {
             true => Vec::new(),
             false => changes.entries(self.attempt, self.base.version),

@@ -23,6 +23,7 @@ mod reads;
 mod recovery;
 mod repair;
 mod replicas;
+mod residents;
 mod shipping;
 mod slow;
 mod status;
@@ -117,6 +118,7 @@ pub struct Node {
     replicas: Arc<Replicas>,
     plans: Arc<Plans>,
     whole_reads: Arc<whole_reads::WholeReads>,
+    residents: Arc<residents::Residents>,
     tokens: Tokens,
     moved_rows: AtomicU64,
     paces: Paces,
@@ -159,6 +161,7 @@ impl Node {
             scratch_dir,
             plans: Arc::default(),
             whole_reads: Arc::default(),
+            residents: Arc::default(),
             tokens: Tokens::new(),
             moved_rows: AtomicU64::new(0),
             paces: Paces::default(),
@@ -209,7 +212,7 @@ impl Node {
             replicas.clone(),
             self.plans.clone(),
             budgets,
-            (self.crashes.clone(), self.whole_reads.clone()),
+            (self.crashes.clone(), self.whole_reads.clone(), self.residents.clone()),
         );
         let dataflow = Arc::new(dataflow);
         self.participant.get_or_init(|| {

@@ -230,6 +230,8 @@ pub struct Resident {
 #[derive(Default)]
 struct Remembered {
     prefilter: Option<prefilter::Prefilter>,
+    /// How many rows the epoch left waiting.
+    rows: u64,
     /// Deferring did not pay, and is not tried again before this.
     paused_until: Timestamp,
     /// For how many epochs in a row there have been enough rows to defer.
@@ -241,6 +243,10 @@ struct Remembered {
 }
 
 impl Resident {
+    pub fn deferred_rows(&self) -> u64 {
+        self.queues.values().map(|queue| queue.rows).sum()
+    }
+
     /// Reserves its memory, or forgets what there is no room for.
     pub(crate) fn settle(&mut self, memory: &Budget) {
         let prefilters = self.queues.values().filter_map(|it| it.prefilter.as_ref());

@@ -171,6 +171,7 @@ impl Deferring {
             }
             queue.remembered.streak =
                 if queue.has_rows { queue.remembered.streak.saturating_add(1) } else { 0 };
+            queue.remembered.rows = queue.header.stripes.iter().map(|stripe| stripe.rows).sum();
             resident.queues.insert(queue.deferral.queue, queue.remembered);
         }
         Ok(owed)
