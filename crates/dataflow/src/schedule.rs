@@ -3,25 +3,13 @@
 //! The task that became ready last goes first, so a flow is used while it is in cache and is freed
 //! early. Among equals, that on which more views rest goes first, as its chain tends to be the longest.
 
-use std::sync::LazyLock;
-
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use tidemark_base::{Budget, Error, Result, env};
+use tidemark_base::{Error, Result, env};
 
 use crate::task::{Task, TaskId};
 
 /// Expressions are evaluated by recursion, so these threads get the stack that a node's own have.
 const STACK_BYTES: usize = 16 << 20;
-
-/// A thread that is started for one stage would also fault in a stack and a heap of its own. Each
-/// of these is reserved before it is given work, so that no stage waits for another to end.
-static HELPERS: LazyLock<Option<(ThreadPool, Budget)>> = LazyLock::new(|| {
-    let builder = ThreadPoolBuilder::new().stack_size(STACK_BYTES).thread_name(|_| "node".into());
-    let pool = builder.build().ok()?;
-    let count = pool.current_num_threads();
-    Some((pool, Budget::new("stages' threads", count)))
-});
 
 /// The order among one stage's tasks, which it knows by their places in `tasks`.
 #[derive(Debug)]
@@ -57,7 +45,7 @@ impl Schedule {
         Self { tasks, waits, followers }
     }
 
-    /// Runs every task, with at most a thread for each of `desks`. None starts once one has failed.
+    /// Runs every task, with a thread for each of `desks`. None starts once one has failed.
     pub fn run<D: Send>(
         &self,
         desks: &mut [D],
@@ -69,19 +57,15 @@ impl Schedule {
         let changed = Condvar::new();
         let serve = |desk: &mut D| self.serve(&progress, &changed, |task| work(desk, task));
         let (own, others) = desks.split_first_mut().expect("there is a desk");
-        match (!others.is_empty()).then(|| HELPERS.as_ref()).flatten() {
-            Some((pool, threads)) => pool.in_place_scope(|scope| {
-                let free = std::iter::from_fn(|| threads.try_reserve(1).ok());
-                for (desk, thread) in others.iter_mut().zip(free) {
-                    scope.spawn(|_| {
-                        serve(desk);
-                        drop(thread);
-                    });
-                }
-                serve(own);
-            }),
-            None => serve(own),
-        }
+        std::thread::scope(|scope| {
+            for desk in others {
+                // If the system refuses a thread, the others do its share.
+                _ = std::thread::Builder::new()
+                    .stack_size(STACK_BYTES)
+                    .spawn_scoped(scope, || serve(desk));
+            }
+            serve(own);
+        });
         progress.into_inner().failure.map_or(Ok(()), Err)
     }
 
