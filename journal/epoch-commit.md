@@ -25,7 +25,7 @@ writes nothing.
 that a silent reader can be replaced. Our first sketch sent owners a "drop this reader, add those"
 message. It has a race: one owner has the old reader's End and starts computing while another does
 not. The commit rule would catch that, at the price of the attempt. So owners now wait for an `Own`
-call that lists the tasks. It costs one more hop on every epoch, and there is no race left.
+call that lists the tasks. It costs one more hop, [unless every reader is an owner](rounds.md), and there is no race left.
 
 **`FLUSH` is a read index plus an ordinary wait.** We considered strict attempts, in which readers
 confirm their leadership before pinning. Instead the gateway asks each region for a read index and
