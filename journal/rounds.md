@@ -3,7 +3,7 @@
 ## The problem
 
 At ten epochs a second, each millisecond of CPU that an epoch takes beyond its rows is 3.3 ns a row at 3,000,000 rows/s.
-The aim was 50 ms. It was about 170, and **the aim was not reached.**
+The aim was 50 ms. It was about 160, and **the aim was not reached.**
 
 The load for this page is `tidemark bench --profile small --rate 2000 --epoch-interval 100ms --no-readers`: 150 views,
 three nodes, 12 partitions and 220 rows an epoch. *Empty* epochs are those of `--linger`. The machine has 32 cores, and was
@@ -27,7 +27,7 @@ The rest of the 209 ms is the writes, and Raft and the log, which serve writes a
 
 **The cost follows the partitions.** With 12, 6 and 3 of them, the same load took 2.09, 1.66 and 1.30 cores: 8.5 ms an epoch for
 each. A task with a few rows takes about 25 µs, spread evenly over Arrow's arrays, groupers and look-ups in layers that are not in cache.
-No symbol has 2%. Fewer partitions would gain more than all that follows, but a cluster keeps its number for good.
+No function of ours has 2% of the profile. Fewer partitions would gain more than all that follows, but a cluster keeps its number for good.
 
 ## The rounds
 
@@ -38,7 +38,7 @@ No symbol has 2%. Fewer partitions would gain more than all that follows, but a 
 | That acknowledgement rides on the next packet back | 30 of the stages' 72 packets |
 | The last stage and `finish` share a thread. A stage that took under 1 ms last time runs its partitions on one. | From 96 hand-overs to between 30 and 84 |
 | Above six owners, one *forwards* parcels of up to 16 KiB. Its End says who sends larger ones directly. | Among 24 owners, 46 channels a stage where there were 552. It adds a hop, or three for a large parcel. |
-| Above six nodes, squads form while rows are few | Among 24 nodes, 4 readers and about 115 channels where there were 24 and 552 |
+| Above six nodes, squads form while rows are few | Among 24 nodes, 4 readers and about 110 channels where there were 24 and 552 |
 | Views' reports are added up before they are committed | 150 in a commit where there were 1,800. Applying one took 1.7 ms on three replicas, and is now under the profile's 0.9. |
 | A `now()` filter's bounds are compiled once for a node and a time | From 6.8 sampled ms to 4.1, the second on a busier machine |
 | The exchange's timer sleeps while no channel is open | 20 wake-ups a second on each idle node |
@@ -52,6 +52,7 @@ The counts are from the code. Together, and with other work of the same hour:
 | 12 nodes and 24 partitions, empty | about 2,100 to 890 | about 340 to 224 | 113 to 75 |
 
 These count the threads that run epochs and upkeep. The last row's first run fell behind its interval, so it is divided by its own epochs.
+Lengths are medians of a run's last 100 epochs, of which up to 40 in the empty runs had rows.
 **With rows, the gain does not show through the noise,** since the tasks and the store are most of it.
 
 A forwarder that predicts large stages from the last epoch would save the three hops. But a wrong prediction, as when a view is
@@ -83,7 +84,7 @@ would then open at a position where it has nothing to read. And those writes are
 however large the budget is, and what a checkpoint has written goes first, for nothing. That limit is tested in the store alone.
 
 Small layers were replayed from a real log: 150 epochs of one partition, at 20 KB each. Applying took 45 µs an epoch and upkeep 215, in cache,
-and three times that in a running node. History grew by 72 KB an epoch, about half of it the layers' own bookkeeping.
+and three times that in a running node. History grew by 72 KB an epoch, by estimate half of it the layers' own bookkeeping.
 
 | tried | upkeep, µs an epoch, in two rounds | |
 |---|---|---|

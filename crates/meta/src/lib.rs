@@ -9,6 +9,7 @@ mod fills;
 mod listing;
 mod machine;
 pub mod placement;
+mod reports;
 mod restoring;
 mod settings;
 mod state;
