@@ -282,11 +282,8 @@ impl ColumnWriter<'_> {
 
     fn fixed<const WIDTH: usize>(self, values: impl Iterator<Item = [u8; WIDTH]>) {
         let (null_marker, invert) = (self.null_marker(), inversion(self.order));
-        let put = |field: &mut [u8], mut value: [u8; WIDTH]| {
-            if invert != 0 {
-                value.iter_mut().for_each(|byte| *byte = !*byte);
-            }
-            field[1..=WIDTH].copy_from_slice(&value);
+        let put = |field: &mut [u8], value: [u8; WIDTH]| {
+            field[1..=WIDTH].copy_from_slice(&flipped(value, invert));
             field[0] = PRESENT;
         };
         let ByteRows { bytes, ends } = self.out;
@@ -324,6 +321,16 @@ impl ColumnWriter<'_> {
 
 fn inversion(order: SortOptions) -> u8 {
     if order.descending { 0xff } else { 0 }
+}
+
+/// Applies an [`inversion`] to each byte. It goes through a number, since a loop over the bytes
+/// has the compiler take every value apart.
+#[inline(always)]
+fn flipped<const WIDTH: usize>(bytes: [u8; WIDTH], mask: u8) -> [u8; WIDTH] {
+    let mut wide = [0; 16];
+    wide[..WIDTH].copy_from_slice(&bytes);
+    let wide = u128::from_le_bytes(wide) ^ (i128::from(mask as i8) as u128);
+    *wide.to_le_bytes().first_chunk().expect("no value is wider")
 }
 
 fn decode(
@@ -382,13 +389,10 @@ fn decode_fixed<const WIDTH: usize, T: Clone + Default>(
     let mut nulls = NullBufferBuilder::new(rows.len());
     for (index, (row, out)) in rows.iter_mut().zip(&mut values).enumerate() {
         let (&marker, rest) = row.split_first().ok_or_else(malformed)?;
-        let (&(mut bytes), rest) = rest.split_first_chunk::<WIDTH>().ok_or_else(malformed)?;
+        let (&bytes, rest) = rest.split_first_chunk::<WIDTH>().ok_or_else(malformed)?;
         *row = rest;
         if marker == PRESENT {
-            if invert != 0 {
-                bytes.iter_mut().for_each(|byte| *byte = !*byte);
-            }
-            *out = value(bytes);
+            *out = value(flipped(bytes, invert));
         } else {
             nulls.append_n_non_nulls(index - nulls.len());
             nulls.append_null();

@@ -167,6 +167,7 @@ impl Hider {
         };
         let spare_rows = state.spare_rows;
         let is_wasteful = pays(state.shown_changes * CHANGES_PER_SHOWN)
+            && state.shown_rows as u64 > limit.saturating_mul(2)
             && state.shown_changes > limit.saturating_add(spare_rows)
             && bytes <= max_bytes / 2;
         state.spare_rows = match is_short {

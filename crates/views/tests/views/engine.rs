@@ -54,6 +54,7 @@ pub struct Engine {
     /// The history that the filling cohort has yet to get, and whether it still imports rows.
     unread: Vec<(RelationId, RecordBatch)>,
     is_importing: bool,
+    slices: u64,
     plan: Arc<Plan>,
     partitions: Vec<(Owner, Arc<MemoryState>)>,
     residents: BTreeMap<usize, Resident>,
@@ -122,6 +123,7 @@ impl Engine {
             counts: BTreeMap::new(),
             unread: Vec::new(),
             is_importing: false,
+            slices: 0,
             plan: Arc::default(),
             partitions: (0..partitions as u32)
                 .map(|p| (Owner::new(PartitionId(p), threads(p)), Arc::default()))
@@ -169,12 +171,15 @@ impl Engine {
         if self.unread.is_empty() && !self.is_importing {
             self.catalog = self.catalog.successor();
             self.catalog.finish_fill(cohort, self.now);
+            self.slices = 0;
             return None;
         }
+        // Slices grow, or they might chase a growing source for any number of epochs.
+        self.slices += 1;
         self.random
             .choice([0, 1, 3, 12])
             .filter(|rows| *rows > 0)
-            .map(|rows| Slice { cohort, rows })
+            .map(|rows| Slice { cohort, rows: rows << (self.slices / 5).min(16) })
     }
 
     /// Suspends and resumes some views, and chooses the next epoch's limits.
