@@ -58,6 +58,9 @@ Lengths are medians of a run's last 100 epochs, of which up to 40 in the empty r
 A forwarder that predicts large stages from the last epoch would save the three hops. But a wrong prediction, as when a view is
 created, would put every owner's parcels in one node's memory. Naming the large ones bounds that to 16 KiB a pair.
 
+The simulator passed 4,100 fresh seeds along the way, 2,000 of them on the last form, and 200 of its roaming partitions. The history check held
+on eight real nodes, which have squads and a forwarder, through 15 kills and pauses.
+
 ## Records
 
 Epochs are listed for 11 minutes. With 12,000 regions, 6,600 records of 96 KB come to 630 MB on each replica of the meta group, and each of its checkpoints would encode them all.
