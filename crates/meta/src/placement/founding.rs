@@ -1,27 +1,22 @@
 //! A new cluster's placement.
 //!
 //! Nodes stand in a ring on which neighbours differ in zone and host, and a group takes
-//! neighbours. Each node thus has about four peers.
+//! neighbours. Each node thus has four peers, or two in a cluster of many nodes, whose ring is cut
+//! into closed triples.
 
 use std::collections::BTreeMap;
 
 use tidemark_base::{GroupId, Map, NodeId, RegionId};
 
-use super::{REPLICAS, Sites};
+use super::{MANY_NODES, REPLICAS, Sites};
 use crate::Topology;
 
 pub(crate) fn initial(topology: &Topology) -> BTreeMap<GroupId, Vec<NodeId>> {
     let (sites, ring) = (Sites::new(topology), ring(topology));
-    let from = |start: usize| {
-        let mut chosen = Vec::new();
-        while chosen.len() < REPLICAS.min(ring.len()) {
-            let onward = ring.iter().cycle().skip(start).take(ring.len());
-            let free = onward.filter(|node| !chosen.contains(*node));
-            chosen.extend(free.min_by_key(|node| sites.overlap(&chosen, **node)).copied());
-        }
-        chosen
-    };
-    let sets: Vec<_> = (0..ring.len()).map(from).collect();
+    let mut sets: Vec<_> = (0..ring.len()).map(|start| neighbours(&sites, &ring, start)).collect();
+    if ring.len() >= MANY_NODES && topology.regions as usize >= ring.len() {
+        close_triples(&sites, &ring, &mut sets);
+    }
     // Regions that are fewer than the nodes are spaced out.
     let stride = |index| index * ring.len() / ring.len().min(topology.regions as usize);
     let region =
@@ -41,6 +36,47 @@ pub(crate) fn initial(topology: &Topology) -> BTreeMap<GroupId, Vec<NodeId>> {
         placement.insert(group, set);
     }
     placement
+}
+
+/// The node at `start`, and the next ones that differ from it most.
+fn neighbours(sites: &Sites, ring: &[NodeId], start: usize) -> Vec<NodeId> {
+    let mut chosen = Vec::new();
+    while chosen.len() < REPLICAS.min(ring.len()) {
+        let onward = ring.iter().cycle().skip(start).take(ring.len());
+        let free = onward.filter(|node| !chosen.contains(*node));
+        chosen.extend(free.min_by_key(|node| sites.overlap(&chosen, **node)).copied());
+    }
+    chosen
+}
+
+/// Gives each three neighbours one set, with one leader, where they are the best set anyway. Nodes
+/// that are left over form a ring of their own with the last triple, if that spreads them as well.
+fn close_triples(sites: &Sites, ring: &[NodeId], sets: &mut [Vec<NodeId>]) {
+    let left_over = ring.len() % REPLICAS;
+    let closed = if left_over == 0 { ring.len() } else { ring.len() - left_over - REPLICAS };
+    let (mut by_host, mut by_zone) = (Map::<_, u32>::default(), Map::<_, u32>::default());
+    for (triple, sets) in ring[..closed].chunks(REPLICAS).zip(sets.chunks_mut(REPLICAS)) {
+        if sets[0] != triple {
+            continue;
+        }
+        let led = |rank: &usize| {
+            let site = sites.of(triple[*rank]);
+            (by_host.get(&site.host).copied(), by_zone.get(&site.zone).copied())
+        };
+        let mut set = triple.to_vec();
+        set.rotate_left((0..REPLICAS).min_by_key(led).unwrap_or(0));
+        *by_host.entry(sites.of(set[0]).host).or_default() += 1;
+        *by_zone.entry(sites.of(set[0]).zone).or_default() += 1;
+        sets.fill(set);
+    }
+    let overlaps =
+        |set: &[NodeId]| sites.overlap(&set[..2], set[2]).max(sites.overlap(&set[..1], set[1]));
+    for (start, set) in sets[closed..].iter_mut().enumerate() {
+        let own = neighbours(sites, &ring[closed..], start);
+        if overlaps(&own) <= overlaps(set) {
+            *set = own;
+        }
+    }
 }
 
 fn ring(topology: &Topology) -> Vec<NodeId> {

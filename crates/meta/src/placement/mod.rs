@@ -3,6 +3,9 @@
 //! A group's replicas differ in zone and host as far as they can. A node shares groups with few
 //! others, however large the cluster is: that keeps its connections few, and makes it unlikely that
 //! two dead nodes hold the same group.
+//!
+//! In a cluster of many nodes, regions that have the same replicas and little traffic also have the
+//! same leader. Their writes then share messages and syncs, which are most of what a small write costs.
 
 mod founding;
 mod planner;
@@ -18,6 +21,8 @@ use tidemark_base::{Map, NodeId};
 use crate::Topology;
 
 pub const REPLICAS: usize = 3;
+/// From this many nodes on, light regions are gathered. Fewer nodes each have writes enough to batch.
+const MANY_NODES: usize = 12;
 
 /// Where a node stands. Zones and hosts are numbered.
 #[derive(Clone, Copy)]

@@ -5,7 +5,7 @@ use std::mem::{Discriminant, discriminant};
 
 use tidemark_base::{GroupId, Map, NodeId, codec, stable_hash};
 
-use super::{REPLICAS, Sites};
+use super::{MANY_NODES, REPLICAS, Sites};
 use crate::Topology;
 
 /// A node sends or receives at most this many replicas at once, so that views stay fresh.
@@ -23,6 +23,11 @@ const WARM_BYTES_PER_S: u64 = 16 << 10;
 const WAVER: isize = 8;
 /// A gap of less than one group in this many is not worth a move.
 const SLACK: isize = 16;
+/// In a cluster of many nodes, a leader keeps its regions until all that it holds take this much.
+/// Writes are then frequent or large enough to share their costs anyway.
+const HEAVY_BYTES_PER_S: u64 = 2 << 20;
+/// Regions are gathered only while each of their nodes takes less than this.
+const LIGHT_BYTES_PER_S: u64 = HEAVY_BYTES_PER_S / 4;
 
 /// What the meta leader has heard, and the log does not hold.
 #[derive(Debug, Default)]
@@ -41,7 +46,7 @@ pub struct Health {
 pub fn improve(topology: &Topology, health: &Health) -> Vec<(GroupId, Vec<NodeId>)> {
     let mut planner = Planner::new(topology, health);
     let mut changes = Vec::new();
-    for step in [Step::Repair, Step::RelieveFullest, Step::SpreadReplicas, Step::SpreadLeaders] {
+    for step in Step::ALL {
         // Most groups have the same replicas as many others.
         let mut stuck = BTreeSet::new();
         for (&group, replicas) in &topology.placement {
@@ -56,6 +61,7 @@ pub fn improve(topology: &Topology, health: &Health) -> Vec<(GroupId, Vec<NodeId
                 Step::RelieveFullest => planner.spread_replicas(group, replicas, true),
                 Step::SpreadReplicas => planner.spread_replicas(group, replicas, false),
                 Step::SpreadLeaders => planner.spread_leaders(group, replicas),
+                Step::GatherLeaders => planner.gather_leaders(group, replicas),
             };
             let Some(better) = better else {
                 stuck.insert(likeness);
@@ -82,6 +88,17 @@ enum Step {
     RelieveFullest,
     SpreadReplicas,
     SpreadLeaders,
+    GatherLeaders,
+}
+
+impl Step {
+    const ALL: [Self; 5] = [
+        Self::Repair,
+        Self::RelieveFullest,
+        Self::SpreadReplicas,
+        Self::SpreadLeaders,
+        Self::GatherLeaders,
+    ];
 }
 
 /// Regions and state are balanced apart, since they cost differently.
@@ -94,6 +111,8 @@ struct Planner<'a> {
     sites: Sites,
     replicas: Tally,
     leaders: Tally,
+    /// The bytes a second of the regions that each node holds.
+    held_heat: Map<NodeId, i64>,
     /// How many groups each node shares with each of its peers.
     peers: Map<NodeId, Map<NodeId, isize>>,
     moves: BTreeMap<NodeId, usize>,
@@ -109,8 +128,19 @@ impl<'a> Planner<'a> {
         let mean_heat = health.heat.values().sum::<u64>() / u64::from(topology.regions.max(1));
         let mean_heat = (mean_heat >= WARM_BYTES_PER_S).then_some(mean_heat);
         let sites = Sites::new(topology);
-        let mut planner =
-            Self { topology, health, sites, replicas, leaders, peers, moves, mean_heat, levels };
+        let held_heat = Map::default();
+        let mut planner = Self {
+            topology,
+            health,
+            sites,
+            replicas,
+            leaders,
+            held_heat,
+            peers,
+            moves,
+            mean_heat,
+            levels,
+        };
         for (&group, replicas) in &topology.placement {
             planner.count(group, replicas, 1);
             let moving = replicas.iter().all(|node| health.usable.contains(node));
@@ -155,10 +185,12 @@ impl<'a> Planner<'a> {
 
     fn count(&mut self, group: GroupId, replicas: &[NodeId], sign: isize) {
         let weight = sign * self.weight(group);
+        let heat = sign as i64 * self.health.heat.get(&group).copied().unwrap_or(0) as i64;
         for (rank, node) in replicas.iter().enumerate() {
             let key = (discriminant(&group), *node);
             *self.replicas.entry(key).or_default() += weight;
             *self.leaders.entry(key).or_default() += if rank == 0 { weight } else { 0 };
+            *self.held_heat.entry(*node).or_default() += heat;
             let peers = self.peers.entry(*node).or_default();
             for peer in replicas.iter().filter(|peer| *peer != node) {
                 if *peers.entry(*peer).and_modify(|shared| *shared += sign).or_insert(sign) == 0 {
@@ -251,13 +283,36 @@ impl<'a> Planner<'a> {
         moves.max_by_key(|(gain, _)| *gain).map(|(_, kept)| kept)
     }
 
+    fn may_gather(&self, group: GroupId) -> bool {
+        matches!(group, GroupId::Region(_)) && self.topology.nodes.len() >= MANY_NODES
+    }
+
+    /// Hands a region to its replica that leads the most, if all its nodes have some traffic, and
+    /// little enough for that one to lead it all.
+    fn gather_leaders(&self, group: GroupId, replicas: &[NodeId]) -> Option<Vec<NodeId>> {
+        let is_light = |node| (1..LIGHT_BYTES_PER_S as i64).contains(&self.held_heat[node]);
+        if !self.may_gather(group) || !replicas.iter().all(is_light) {
+            return None;
+        }
+        let load = |rank: &usize| {
+            (self.leaders[&(discriminant(&group), replicas[*rank])], replicas[*rank])
+        };
+        let busiest = (0..replicas.len()).max_by_key(load).filter(|rank| *rank > 0)?;
+        Some(led_by(replicas, busiest))
+    }
+
     fn spread_leaders(&self, group: GroupId, replicas: &[NodeId]) -> Option<Vec<NodeId>> {
+        if self.may_gather(group) && self.held_heat[&replicas[0]] < HEAVY_BYTES_PER_S as i64 {
+            return None;
+        }
         let load = |rank: usize| self.leaders[&(discriminant(&group), replicas[rank])];
         let idlest = (0..replicas.len()).min_by_key(|rank| load(*rank))?;
-        self.evens_out(group, load(0), load(idlest)).then(|| {
-            let mut reordered = replicas.to_vec();
-            reordered.swap(0, idlest);
-            reordered
-        })
+        self.evens_out(group, load(0), load(idlest)).then(|| led_by(replicas, idlest))
     }
+}
+
+fn led_by(replicas: &[NodeId], rank: usize) -> Vec<NodeId> {
+    let mut reordered = replicas.to_vec();
+    reordered.swap(0, rank);
+    reordered
 }

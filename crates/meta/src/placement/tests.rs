@@ -44,10 +44,35 @@ fn a_new_fleet_is_spread_and_each_node_has_few_peers() {
     let topology = Topology::found((0..60).map(node).collect(), 1200, 48);
     assert_spread(&topology);
     let groups = topology.placement.values().filter(|replicas| replicas.contains(&NodeId(7)));
-    assert_eq!(groups.flatten().collect::<BTreeSet<_>>().len(), 5);
+    assert_eq!(groups.flatten().collect::<BTreeSet<_>>().len(), 3);
     let mut settled = topology.clone();
     settle(&mut settled, &[]);
     assert!(settled == topology, "a new placement needs no moves");
+}
+
+#[test]
+fn any_number_of_nodes_is_spread_and_needs_few_moves() {
+    for count in 12..40 {
+        let record = |n| NodeRecord::new(format!("host{n}:1"), format!("zone{}", n % 3));
+        let mut topology = Topology::found((0..count).map(record).collect(), count * 20, 12);
+        assert_spread(&topology);
+        settle(&mut topology, &[]);
+        let loads: Vec<_> = (1..=count).map(|node| held(&topology, node)).collect();
+        assert!(loads.iter().all(|load| (45..=85).contains(load)), "{loads:?}");
+    }
+}
+
+#[test]
+fn light_regions_share_a_leader_and_heavy_ones_do_not() {
+    let mut topology = Topology::found((0..24).map(node).collect(), 480, 12);
+    let mut leaders_at = |bytes_per_s: u64| {
+        let regions: Vec<_> = topology.region_ids().map(GroupId::Region).collect();
+        let heat = regions.iter().map(|region| (*region, bytes_per_s)).collect();
+        settle_with_heat(&mut topology, &[], heat);
+        regions.iter().map(|region| topology.replicas(*region)[0]).collect::<BTreeSet<_>>().len()
+    };
+    let rates = [0, 4 << 10, 20 << 10, 100 << 10, 20 << 10, 0, 4 << 10];
+    assert_eq!(rates.map(&mut leaders_at), [8, 8, 8, 24, 24, 24, 8]);
 }
 
 #[test]
