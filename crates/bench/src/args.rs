@@ -49,6 +49,16 @@ pub enum Victim {
     Other,
 }
 
+/// How soon clients leave a node that fails them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Failover {
+    /// After 2 s, each by itself, and a dashboard whose read has failed waits for its next second.
+    Slow,
+    /// As behind a connection pool with health checks. A failed read is repeated at once.
+    Quick,
+}
+
 /// How readings are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -128,6 +138,9 @@ pub struct Args {
     /// For a kill or a freeze: how long the node is away.
     #[arg(long, value_name = "N", default_value_t = 30, requires = "fault")]
     pub fault_seconds: u32,
+    /// How soon clients leave a node that fails them.
+    #[arg(long, value_enum, default_value = "slow")]
+    pub failover: Failover,
     /// Nodes, in place of the profile's.
     #[arg(long)]
     pub nodes: Option<u32>,
@@ -211,6 +224,7 @@ pub(crate) struct Settings {
     pub preload_s: u64,
     pub preload_one_in: u32,
     pub writer: Writer,
+    pub failover: Failover,
     pub no_readers: bool,
     pub no_changes: bool,
     /// Empty for all.
@@ -247,6 +261,7 @@ impl Settings {
             preload_s: 0,
             preload_one_in: 1,
             writer: Writer::Copy,
+            failover: Failover::Slow,
             no_readers: false,
             no_changes: false,
             views: Vec::new(),
@@ -305,6 +320,7 @@ impl Args {
             preload_s: self.preload.map_or(0, |preload| preload.as_secs()),
             preload_one_in: self.preload_one_in.get(),
             writer: self.writer,
+            failover: self.failover,
             no_readers: self.no_readers,
             no_changes: self.no_changes,
             views: self.views.clone(),

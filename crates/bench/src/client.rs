@@ -5,7 +5,9 @@
 //! in a row: a frozen node is left quickly, and a slow cluster still gets its work done.
 //!
 //! Clients share what a probe finds, as behind a load balancer with health checks: they leave a
-//! node when it stops answering the probe, and avoid it until it answers again.
+//! node when it stops answering the probe, and avoid it until it answers again. With
+//! [`Failover::Quick`] they also share a node's refusals, and spare the logins: a connection that got
+//! an error is kept, and only a few are opened at a time.
 
 mod pipe;
 mod requests;
@@ -13,6 +15,7 @@ mod requests;
 use std::fmt;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -22,7 +25,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_client::Server;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::types::{ToSql, Type};
@@ -30,12 +33,16 @@ use tokio_postgres::{SimpleQueryMessage, Statement};
 
 pub use self::pipe::{NamedCopy, Pipe};
 pub use self::requests::{AtEpoch, Copy, Execute, Read, Request, Select, Write};
+use crate::args::Failover;
 use crate::flight::Flight;
 use crate::value::{Row, Value};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 /// How many nodes one attempt tries to connect to.
 const MAX_CONNECTS: usize = 3;
+/// Under [`Failover::Quick`], so many connections to a node are opened at once. Each login takes
+/// milliseconds of CPU, and meanwhile others come free.
+const MAX_OPENING: usize = 2;
 const MAX_DOUBLINGS: u32 = 4;
 /// Between two tries of one operation.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -134,18 +141,38 @@ pub struct Address {
     server: Server,
     flight: Option<String>,
     is_silent: watch::Sender<bool>,
+    /// It has told some client to use another node.
+    is_refusing: AtomicBool,
+    opening: Semaphore,
     idle: Mutex<Vec<Pipe>>,
 }
 
 impl Address {
     fn new(server: Server) -> Self {
-        Self { server, flight: None, is_silent: watch::Sender::new(false), idle: Mutex::default() }
+        let (flight, is_silent, is_refusing, idle) = Default::default();
+        Self { server, flight, is_silent, is_refusing, opening: Semaphore::new(MAX_OPENING), idle }
+    }
+
+    fn take_idle<L: Link>(&self) -> Option<L> {
+        let mut idle = L::pool(self)?.lock();
+        std::iter::from_fn(|| idle.pop()).find(|idle| !idle.is_closed())
+    }
+
+    async fn open<L: Link>(&self, failover: Failover) -> Result<L, Failure> {
+        if failover == Failover::Slow || L::pool(self).is_none() {
+            return L::open(self).await;
+        }
+        let _turn = self.opening.acquire().await;
+        match self.take_idle() {
+            Some(idle) => Ok(idle),
+            None => L::open(self).await,
+        }
     }
 }
 
 /// The cluster's SQL addresses.
 #[derive(Clone)]
-pub struct Nodes(Arc<[Address]>);
+pub struct Nodes(Arc<[Address]>, Failover);
 
 impl Nodes {
     pub fn parse(urls: &[String]) -> anyhow::Result<Self> {
@@ -154,7 +181,12 @@ impl Nodes {
             let server = server.with_context(|| format!("URL {}", index + 1))?;
             Ok(Address::new(server))
         };
-        urls.iter().enumerate().map(parse).collect::<anyhow::Result<_>>().map(Self)
+        let addresses = urls.iter().enumerate().map(parse).collect::<anyhow::Result<_>>()?;
+        Ok(Self(addresses, Failover::Slow))
+    }
+
+    pub fn with_failover(self, failover: Failover) -> Self {
+        Self(self.0, failover)
     }
 
     /// Adds the nodes' Flight addresses, in the same order.
@@ -163,7 +195,7 @@ impl Nodes {
             flight: urls.get(index).cloned(),
             ..Address::new(node.server.clone())
         };
-        Self(self.0.iter().enumerate().map(address).collect())
+        Self(self.0.iter().enumerate().map(address).collect(), self.1)
     }
 
     /// Its trust serves for every node's HTTP port.
@@ -186,7 +218,8 @@ impl Nodes {
 
     /// A client that never leaves the node with this index.
     pub fn client_of(&self, index: usize, limit: Duration) -> Client {
-        Self(Arc::new([Address::new(self.0[index].server.clone())])).client(0, limit)
+        Self(Arc::new([Address::new(self.0[index].server.clone())]), Failover::Slow)
+            .client(0, limit)
     }
 
     /// Tells all clients what a probe of the node with this index found.
@@ -197,6 +230,11 @@ impl Nodes {
         if is_silent {
             self.0[index].idle.lock().clear();
         }
+    }
+
+    /// Whether clients avoid the node with this index because it has refused one. A probe ends that.
+    pub fn is_refusing(&self, index: usize) -> &AtomicBool {
+        &self.0[index].is_refusing
     }
 
     /// Opens this many pipes to each node that will have them, so that a burst finds them ready.
@@ -259,18 +297,16 @@ impl<L: Link> Client<L> {
         loop {
             // If all nodes are silent, this comes round to the same one.
             for _ in 0..self.nodes.count() {
-                if *self.node().is_silent.borrow() {
+                if *self.node().is_silent.borrow() || self.node().is_refusing.load(Relaxed) {
                     self.leave_node();
                 }
             }
-            self.connection = self.connection.take().filter(|own| !own.is_closed()).or_else(|| {
-                let mut idle = L::pool(self.node())?.lock();
-                std::iter::from_fn(|| idle.pop()).find(|idle| !idle.is_closed())
-            });
+            let own = self.connection.take().filter(|own| !own.is_closed());
+            self.connection = own.or_else(|| self.node().take_idle());
             if self.connection.is_some() {
                 return Ok(());
             }
-            let opened = timeout(CONNECT_LIMIT, L::open(self.node())).await;
+            let opened = timeout(CONNECT_LIMIT, self.node().open(self.nodes.1)).await;
             match opened.unwrap_or_else(|_| Err(Failure::Silent("connecting timed out".into()))) {
                 Ok(connection) => {
                     self.connection = Some(connection);
@@ -303,20 +339,27 @@ impl<L: Link> Client<L> {
         self.timeouts = if result.is_err() { self.timeouts + 1 } else { 0 };
         let result =
             result.unwrap_or_else(|_| Err(Failure::Silent(format!("no answer in {limit:?}"))));
-        if result
-            .as_ref()
-            .is_err_and(|failure| failure.is_transient() && !failure.has_code("40001"))
-        {
-            self.leave_node();
-        }
+        self.release(result.as_ref().err());
+        result
+    }
+
+    /// Pools the connection if it may, and leaves the node if another might do better.
+    fn release(&mut self, failure: Option<&Failure>) {
+        let is_quick = self.nodes.1 == Failover::Quick;
+        let is_sound = failure.is_none_or(|it| is_quick && matches!(it, Failure::Refused { .. }));
         if let Some(connection) = self.connection.take() {
             match L::pool(self.node()) {
-                Some(pool) if result.is_ok() => pool.lock().push(connection),
+                Some(pool) if is_sound => pool.lock().push(connection),
                 Some(_) => {}
                 None => self.connection = Some(connection),
             }
         }
-        result
+        if is_quick && failure.is_some_and(|it| it.has_code("57P03")) {
+            self.node().is_refusing.store(true, Relaxed);
+        }
+        if failure.is_some_and(|it| it.is_transient() && !it.has_code("40001")) {
+            self.leave_node();
+        }
     }
 
     /// Tries a request that is safe to repeat, until it succeeds, cannot succeed, or has been tried

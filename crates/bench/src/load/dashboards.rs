@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
 use super::{FIRST_LIMIT, Load};
-use crate::client::{Client, Failure, Table};
+use crate::args::Failover;
+use crate::client::{Client, Failure, RETRY_PAUSE, Table};
 use crate::clock::{self, Micros, SECOND};
 use crate::team::Share;
 use crate::value::Value;
@@ -126,6 +127,9 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
         let finished = clock::now();
         let is_large = result.as_ref().is_ok_and(|sample| sample.table.rows.len() > MAX_SMALL_ROWS);
         let small_read = (!is_large).then_some(finished - reader.asked_at);
+        let is_repeated = load.bench.settings.failover == Failover::Quick
+            && result.as_ref().is_err_and(Failure::is_transient)
+            && finished < load.end;
         let mut glance = Glance { began, finished, epoch: None, readings: None, small_read };
         match result {
             Ok(sample) => {
@@ -138,6 +142,10 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
             Err(failure) => load.bench.note_failure("dashboard", &failure),
         }
         dashboard.glances.lock().push(glance);
+        if is_repeated {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            continue;
+        }
         tick += clock::bucket(glance.finished - tick, SECOND).max(SECOND);
     }
 }

@@ -29,7 +29,7 @@ pub use record::{Record, Writes};
 pub use regions::Census;
 pub use writers::{SAVE_WITHIN, preload};
 
-use crate::args::{Settings, Writer};
+use crate::args::{Failover, Settings, Writer};
 use crate::client::{Client, Execute, Failure, Nodes, Parameter, Read, Table};
 use crate::clock::{self, Micros, SECOND};
 use crate::team::{Share, Team};
@@ -37,7 +37,8 @@ use crate::workload::Workload;
 
 /// How long a writer or a dashboard first waits before it tries another node.
 const FIRST_LIMIT: Duration = Duration::from_secs(2);
-const PROBE_INTERVAL: Micros = SECOND / 2;
+/// A node is probed this many times within the time that it has to answer.
+const PROBES_PER_LIMIT: Micros = 4;
 /// One connection is opened ahead for so many producers. More are opened when all are in use.
 const PRODUCERS_PER_PIPE: usize = 4;
 /// How many wrong answers are described. All are counted.
@@ -92,6 +93,7 @@ impl Bench {
     /// All shares must give the same `now`.
     pub fn new(settings: Settings, nodes: Nodes, team: Team, now: Micros) -> Self {
         let (workload, findings) = (Workload::new(&settings, now), Mutex::default());
+        let nodes = nodes.with_failover(settings.failover);
         Self { settings, workload, nodes, team, findings, newest_epoch: 0.into() }
     }
 
@@ -264,19 +266,32 @@ impl Load {
 
     /// Notices faults, which nobody need announce to the benchmark.
     async fn probe(self: Arc<Self>, node: usize) {
-        let mut client = self.bench.nodes.client_of(node, FIRST_LIMIT);
+        let limit = match self.bench.settings.failover {
+            Failover::Slow => FIRST_LIMIT,
+            Failover::Quick => FIRST_LIMIT / 2,
+        };
+        let mut client = self.bench.nodes.client_of(node, limit);
+        let (is_refusing, limit) =
+            (self.bench.nodes.is_refusing(node), limit.as_micros() as Micros);
         while clock::now() < self.end {
             let began = clock::now();
             let answer = client.attempt(&Execute("SHOW server_version")).await;
             let has_failed = answer.is_err_and(|failure| failure.is_transient());
             // A node that refuses says so to each client itself, and may yet finish their work.
-            let has_timed_out = clock::now() - began >= FIRST_LIMIT.as_micros() as Micros;
+            let has_timed_out = clock::now() - began >= limit;
             self.bench.nodes.set_silent(node, has_failed && has_timed_out);
             if has_failed {
                 self.faults.lock().push((began, clock::now()));
             }
-            clock::sleep_until(began + PROBE_INTERVAL).await;
+            // A node that is cut off from the others still knows its version, but not the epoch.
+            if is_refusing.load(Ordering::Relaxed) {
+                let answer = client.attempt(&Execute("SELECT current_epoch()")).await;
+                is_refusing.store(answer.is_err(), Ordering::Relaxed);
+                self.faults.lock().push((began, clock::now()));
+            }
+            clock::sleep_until(began + limit / PROBES_PER_LIMIT).await;
         }
+        is_refusing.store(false, Ordering::Relaxed);
         self.bench.nodes.set_silent(node, false);
     }
 }
