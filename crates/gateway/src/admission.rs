@@ -59,8 +59,7 @@ impl Shared {
 }
 
 pub async fn keep_sweeping(shared: Arc<Shared>) {
-    loop {
-        tokio::time::sleep(SWEEP_EVERY).await;
+    while shared.closing.run_until_cancelled(tokio::time::sleep(SWEEP_EVERY)).await.is_some() {
         shared.sweep();
     }
 }

@@ -24,7 +24,8 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use tidemark_base::{Code, Error, Result};
 use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::Shared;
 use crate::accept::{Acceptor, Socket};
@@ -41,6 +42,10 @@ use wire::{Body, Wire, violation};
 
 /// How long a client has to read the error that closes its connection.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// While the node stops, a connection is closed once its client has paused for this long, so that a
+/// request of several statements gets all its answers. One that never pauses has the longer time.
+const PARTING_PAUSE: Duration = Duration::from_millis(50);
+const PARTING_LIMIT: Duration = Duration::from_millis(500);
 
 struct Client {
     wire: Wire,
@@ -128,11 +133,12 @@ impl Client {
         self.connection.settle(false);
         // A token of its own spares every connection's waits from sharing one lock.
         let closing = self.shared.closing.child_token();
+        let mut leaves_at = None;
         while !self.wire.is_broken {
             let is_idle = self.state == State::Ready && !self.connection.has_changes();
             let (tag, body) = tokio::select! {
                 biased;
-                () = closing.cancelled(), if is_idle => return Err(crate::shutting_down()),
+                () = farewell(&closing, &mut leaves_at), if is_idle => return Err(crate::shutting_down()),
                 message = self.wire.next() => message?,
             };
             let refusal = self.wire.refusal();
@@ -274,6 +280,15 @@ impl Client {
             let severity = if notice.code == NOTICE { "NOTICE" } else { "WARNING" };
             self.wire.send(NoticeResponse::new(fields(severity, notice)));
         }
+    }
+}
+
+/// Resolves when an idle connection should close because the node stops.
+async fn farewell(closing: &CancellationToken, at_the_latest: &mut Option<Instant>) {
+    closing.cancelled().await;
+    let latest = *at_the_latest.get_or_insert_with(|| Instant::now() + PARTING_LIMIT);
+    if Instant::now() < latest {
+        tokio::time::sleep(PARTING_PAUSE).await;
     }
 }
 
