@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub transfers: usize,
     /// How many more groups may begin a move toward their targets in this tick.
     pub moves_left: usize,
+    /// Since a replica was last seen to be working through entries that it missed.
+    pub caught_up_ticks: u32,
     /// A voter that is merely silent keeps its vote for this long.
     pub write_off_ticks: u32,
     last_number: u64,
@@ -68,6 +70,7 @@ impl Context {
             unsynced_bytes: 0,
             transfers: 0,
             moves_left: 0,
+            caught_up_ticks: 0,
             write_off_ticks: u32::MAX,
             last_number: 0,
             writes: Vec::new(),

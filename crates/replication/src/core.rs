@@ -30,6 +30,8 @@ use crate::{Applied, Refusal, Status};
 
 /// How often replays are saved, logs are truncated and unneeded pulses are stopped.
 const UPKEEP_TICKS: u64 = 10;
+/// A node has caught up once none of its replicas has been behind for this long.
+const CALM_TICKS: u32 = 10;
 /// Changes of membership and handovers that a node begins in one tick, at least.
 const MOVES_PER_TICK: usize = 2;
 /// A node with many replicas makes one more move a tick for each so many.
@@ -218,6 +220,8 @@ impl Core {
         self.ticks += 1;
         let is_upkeep = self.ticks.is_multiple_of(UPKEEP_TICKS);
         let has_died = self.context.links.tick();
+        self.context.caught_up_ticks = self.context.caught_up_ticks.saturating_add(1);
+        self.context.links.own.is_catching_up = self.context.caught_up_ticks <= CALM_TICKS;
         let haste = if self.context.links.own.is_draining { DRAINING_HASTE } else { 1 };
         self.context.moves_left = (MOVES_PER_TICK + self.slots.len() / REPLICAS_PER_MOVE) * haste;
         if is_upkeep {

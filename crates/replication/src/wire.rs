@@ -40,6 +40,8 @@ pub(crate) struct Condition {
     pub unsynced_ticks: u32,
     pub space: Space,
     pub is_draining: bool,
+    /// One of its replicas has lately been fetching or replaying entries that it missed.
+    pub is_catching_up: bool,
 }
 
 /// A message from one replica to another.

@@ -66,7 +66,10 @@ impl Replica {
                 *commit = if is_prefix { self.last_position().min(*commit) } else { 0 };
                 (*floor, Some((*round, *releases)))
             }
-            Body::Append { floor, pace, .. } => {
+            Body::Append { floor, pace, previous, entries, commit } => {
+                if previous.position + (entries.len() as u64) < *commit {
+                    context.caught_up_ticks = 0;
+                }
                 self.set_pace(*pace);
                 (*floor, None)
             }

@@ -252,6 +252,9 @@ impl Replica {
     /// Returns whether the replica should be advanced.
     pub fn tick(&mut self, context: &mut Context) -> bool {
         self.expire_proposals(context);
+        if self.applied() < self.committed().min(self.raft().raft_log.persisted) {
+            context.caught_up_ticks = 0;
+        }
         if self.leader.is_some() { self.tick_leader(context) } else { self.tick_follower(context) }
     }
 

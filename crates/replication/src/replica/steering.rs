@@ -25,6 +25,9 @@ const DEMOTION_TICKS: u32 = 40;
 /// Unless it is in trouble, a leader hands over only after this long, and to a node that has been
 /// alive for as long.
 const SETTLING_TICKS: u32 = 10;
+/// For this long after its return, a node gets no lead back while it is catching up in any group.
+/// Writes would wait behind that work.
+const RETURNING_TICKS: u32 = 600;
 /// Proposals are refused during a handover, so one that takes longer is called off.
 const HANDOVER_TICKS: u32 = 8;
 /// The wait after a handover that was called off.
@@ -125,7 +128,10 @@ impl Replica {
             let is_better = shuns_lead
                 || condition.space < space
                 || (condition.space == space && is_placed_better);
+            let is_returning =
+                condition.is_catching_up && context.links.alive_ticks(id.node) < RETURNING_TICKS;
             is_better
+                && (must_leave || !is_returning)
                 && leader.follower(*id).is_some_and(|follower| !follower.is_damaged)
                 && self.is_member_caught_up(*id, context)
                 && context.links.alive_ticks(id.node) >= settling_ticks
