@@ -6,13 +6,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, NodeId, Result};
 use tidemark_meta::{MetaState, NodeRecord};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::roster::Roster;
 use crate::routing::PATIENCE;
 use crate::{Cluster, requests};
 
 const DRAIN_POLL: Duration = Duration::from_millis(20);
+const LIMPING_POLL: Duration = Duration::from_millis(100);
+/// Afterwards it gets its leaderships back only once it limps no more.
+pub const LIMPING_RESTS_FOR: Duration = Duration::from_secs(60);
 /// No more nodes are told to rest while one in this many is unwell. The cause is then wider.
 const NODES_PER_RESTING: usize = 10;
 
@@ -49,11 +52,11 @@ impl Cluster {
             let mates = topology.nodes.iter().filter(|(_, record)| Some(record.host()) == host);
             let mates: Vec<_> = mates.map(|(id, _)| *id).collect();
             let most = topology.nodes.len().div_ceil(NODES_PER_RESTING);
-            match most.min(topology.nodes.len() - 1).saturating_sub(roster.unwell(topology)) {
-                0 => Vec::new(),
-                room if room < mates.len() => vec![node],
-                _ => mates,
-            }
+            let most = most.min(topology.nodes.len() - 1);
+            let fits = |nodes: &Vec<NodeId>| roster.unwell(topology, nodes) + nodes.len() <= most;
+            let chosen = [mates, vec![node]].into_iter().find(fits).unwrap_or_default();
+            chosen.iter().for_each(|node| roster.note_rest(*node));
+            chosen
         };
         let resting = self.as_leader(choose).unwrap_or_default();
         for node in resting.iter().copied() {
@@ -61,6 +64,21 @@ impl Cluster {
             tokio::spawn(async move { cluster.net.call(node, Rest(period)).await });
         }
         resting
+    }
+
+    /// As the meta leader, waits from `late_at` on until it can have some node rest because it limps.
+    /// Limping alone is no reason: it takes an epoch that is late, too.
+    pub async fn rest_the_limping(self: &Arc<Self>, late_at: Instant) -> Vec<NodeId> {
+        sleep_until(late_at).await;
+        loop {
+            for node in self.as_leader(|_, roster| roster.limping()).unwrap_or_default() {
+                let resting = self.rest(node, LIMPING_RESTS_FOR);
+                if !resting.is_empty() {
+                    return resting;
+                }
+            }
+            sleep(LIMPING_POLL).await;
+        }
     }
 
     /// Moves a node's leaderships away, and keeps them away until it restarts.

@@ -78,6 +78,7 @@ pub(crate) struct Report {
     pub caught_up: bool,
     pub draining: bool,
     pub resting: bool,
+    pub limping: bool,
     pub memory_bytes: u64,
     pub wall_clock: Timestamp,
     /// The oldest epoch that a read on this node still needs.
@@ -281,6 +282,7 @@ impl Cluster {
             caught_up: self.is_caught_up(),
             draining: draining.is_for_good,
             resting: draining.rests > 0,
+            limping: self.host.is_limping(),
             memory_bytes: self.replicas.tenant.memory_bytes(),
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),

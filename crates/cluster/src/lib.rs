@@ -30,6 +30,7 @@ use tidemark_net::Net;
 use tidemark_replication::{Host, Log};
 use tokio::sync::watch;
 
+pub use draining::LIMPING_RESTS_FOR;
 pub use founding::Found;
 pub use heartbeat::{Horizon, Known, News};
 pub use leader::{Leader, Urgency};

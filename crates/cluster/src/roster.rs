@@ -194,12 +194,24 @@ impl Roster {
         }
     }
 
-    /// How many nodes rest, or are not up.
-    pub fn unwell(&self, topology: &Topology) -> usize {
+    /// The nodes that limp, and still lead something.
+    pub fn limping(&self) -> Vec<NodeId> {
+        let is_burdened = |it: &Report| !it.resting && !it.draining && !it.led.is_empty();
+        let recent = self.recent(LONGEST_PATIENCE);
+        recent.filter(|(_, it)| it.limping && is_burdened(it)).map(|(node, _)| node).collect()
+    }
+
+    /// How many nodes rest, or are not up, apart from these.
+    pub fn unwell(&self, topology: &Topology, apart: &[NodeId]) -> usize {
         let is_unwell = |(id, record): &(&NodeId, &NodeRecord)| {
             self.state(**id, record) != NodeState::Up || self.reports[id].1.resting
         };
-        topology.nodes.iter().filter(is_unwell).count()
+        topology.nodes.iter().filter(|(id, _)| !apart.contains(id)).filter(is_unwell).count()
+    }
+
+    /// Counts a node as resting until its next report.
+    pub fn note_rest(&mut self, node: NodeId) {
+        self.reports.entry(node).and_modify(|(_, report)| report.resting = true);
     }
 
     /// Each group's leader of the highest term, with its members.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_base::{GroupId, NodeId};
-use tidemark_cluster::{Cluster, Subject};
+use tidemark_base::{Code, GroupId, NodeId};
+use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
@@ -57,12 +57,12 @@ impl<'a> Coordinator<'a> {
         if timeout(FIRST_REPORTS_WITHIN, self.hear_from_owners()).await.is_err() {
             self.cluster.hear_from_all().await;
         }
-        let mut backoff = Duration::ZERO;
+        let (mut backoff, mut late_at) = (Duration::ZERO, None);
         while self.leads() {
             let started = Instant::now();
-            match self.attempt().await {
+            match self.attempt(*late_at.get_or_insert(started + self.pacer.late_after())).await {
                 Ok(summary) => {
-                    (self.last_commit, backoff) = (Instant::now(), Duration::ZERO);
+                    (self.last_commit, backoff, late_at) = (Instant::now(), Duration::ZERO, None);
                     self.pacer.note(started.elapsed(), summary);
                     self.wait_until_due(started).await;
                 }
@@ -89,12 +89,16 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    async fn attempt(&mut self) -> Result<Summary, ()> {
+    async fn attempt(&mut self, late_at: Instant) -> Result<Summary, ()> {
         let cluster = self.cluster;
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
         let (outcome, owners) = match Attempt::begin(cluster, &self.suspects).await {
             Ok(attempt) => {
-                let outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace).await;
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace) => outcome,
+                    nodes = cluster.rest_the_limping(late_at) => Err(self.go_without(&nodes)),
+                };
                 (outcome, attempt.owner_nodes())
             }
             Err(error) => (Err(error.into()), Vec::new()),
@@ -117,6 +121,14 @@ impl<'a> Coordinator<'a> {
                 Err(())
             }
         }
+    }
+
+    fn go_without(&mut self, limping: &[NodeId]) -> Setback {
+        limping.iter().for_each(|node| self.suspects.add(*node, LIMPING_RESTS_FOR));
+        let nodes = limping.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        Code::RETRY
+            .error(format!("a machine or link is slow; moving work away from node {nodes}"))
+            .into()
     }
 
     fn relieve_stragglers(&mut self, stints: &[Stint]) {

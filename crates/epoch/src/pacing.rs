@@ -66,6 +66,11 @@ impl Pacer {
         (self.usual() * 2).clamp(NEVER_SLOW_UNDER, ALWAYS_SLOW_FROM)
     }
 
+    /// An epoch that has taken this long is held up by something.
+    pub fn late_after(&self) -> Duration {
+        self.usual() * 5 / 4 + 2 * SHORTEST_PERIOD
+    }
+
     fn usual(&self) -> Duration {
         let mut sorted = Vec::from(self.recent.clone());
         sorted.sort();

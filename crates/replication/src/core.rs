@@ -172,6 +172,9 @@ impl Core {
 
     pub fn on_frame(&mut self, node: NodeId, header: &Header, envelopes: Vec<Envelope>) {
         let heard = self.context.links.hear(node, header);
+        if heard.is_current {
+            self.context.links.time(node, header, &envelopes);
+        }
         if heard.has_restarted || heard.has_revived {
             self.visit_all(|replica, context| {
                 let is_concerned = replica.acquaintances().any(|known| known == node);

@@ -70,6 +70,7 @@ pub(crate) struct Board {
     pub statuses: RwLock<BTreeMap<GroupId, watch::Sender<Status>>>,
     pub is_caught_up: AtomicBool,
     pub is_disk_stuck: AtomicBool,
+    pub is_limping: AtomicBool,
     queued_frame_bytes: AtomicUsize,
 }
 
@@ -157,6 +158,7 @@ impl Driver {
         patient: Arc<Gather<Event>>,
     ) {
         let (mut next_tick, mut turn) = (pin!(sleep(Duration::ZERO)), Vec::new());
+        let started = Instant::now();
         while !self.is_stopping {
             let mut has_ticked = false;
             tokio::select! {
@@ -166,6 +168,7 @@ impl Driver {
                 due = patient.take() => due.into_iter().for_each(|event| event(&mut self)),
                 _ = events.recv_many(&mut turn, EVENTS_PER_TURN) => {}
             }
+            self.core.context.links.now_us = started.elapsed().as_micros() as u32;
             while let Some(ended) = self.tasks.try_join_next() {
                 self.on_task_ended(ended);
             }
@@ -206,6 +209,7 @@ impl Driver {
             self.lifecycle.writer.submit(std::iter::empty(), Pace::Prompt);
         }
         self.board.is_disk_stuck.store(unsynced_ticks >= DISK_STUCK_TICKS, Relaxed);
+        self.board.is_limping.store(self.core.context.links.own.is_limping, Relaxed);
         self.board.is_caught_up.store(self.core.is_caught_up(), Relaxed);
     }
 

@@ -244,6 +244,11 @@ impl Host {
         !self.0.board.is_disk_stuck.load(Relaxed)
     }
 
+    /// Whether this node's round trips with all its peers take far longer than theirs with others.
+    pub fn is_limping(&self) -> bool {
+        self.0.board.is_limping.load(Relaxed)
+    }
+
     /// The `DISK_FULL` with which this node's replica would refuse a proposal of this size.
     pub async fn full_disks(&self, group: GroupId, bytes: usize) -> Option<Error> {
         let (answer, answered) = oneshot::channel();

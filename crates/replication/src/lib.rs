@@ -17,6 +17,7 @@
 mod context;
 mod core;
 mod courier;
+mod delays;
 mod driver;
 mod host;
 mod lifecycle;

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use tidemark_base::{GroupId, NodeId, env};
 use tidemark_net::{Lane, Pace};
 
+use crate::delays::{self, RoundTrip};
 use crate::wire::{self, Body, Condition, Envelope, Header};
 
 const PULSE_TICKS: u32 = 2;
@@ -39,6 +40,8 @@ pub(crate) struct Links {
     boot: u64,
     /// How this node is doing.
     pub own: Condition,
+    /// When this turn began. It serves only to time round trips.
+    pub now_us: u32,
     peers: BTreeMap<NodeId, Link>,
     /// The peers that have something to be sent.
     due: Vec<NodeId>,
@@ -58,6 +61,7 @@ struct Link {
     alive_ticks: u32,
     /// Its host has refused a connection since it was last heard.
     has_exited: bool,
+    round_trip: RoundTrip,
     unsent_ticks: u32,
     is_wanted_here: bool,
     is_wanted_there: bool,
@@ -85,6 +89,7 @@ impl Link {
             silent_ticks: DEAD_TICKS,
             alive_ticks: 0,
             has_exited: false,
+            round_trip: RoundTrip::default(),
             unsent_ticks: 0,
             is_wanted_here: false,
             is_wanted_there: false,
@@ -108,7 +113,7 @@ impl Links {
     pub fn new() -> Self {
         // The top bits stay clear because lives count up from the boot.
         let boot = env::random() >> 2 | 1;
-        Self { boot, own: Condition::default(), peers: BTreeMap::new(), due: Vec::new() }
+        Self { boot, own: Condition::default(), now_us: 0, peers: BTreeMap::new(), due: Vec::new() }
     }
 
     pub fn boot(&self) -> u64 {
@@ -179,6 +184,7 @@ impl Links {
                 link.silent_ticks = link.silent_ticks.max(DEAD_TICKS);
             }
             link.unsent_ticks = link.unsent_ticks.saturating_add(1);
+            link.round_trip.tick();
             link.alive_ticks = if link.is_alive() { link.alive_ticks.saturating_add(1) } else { 0 };
             link.is_wanted_there &= link.unheard_ticks < DEAD_TICKS;
             has_died |= link.silent_ticks == DEAD_TICKS;
@@ -187,7 +193,19 @@ impl Links {
                 link.make_due(node, &mut self.due);
             }
         }
+        let live = || self.peers.values().filter(|link| link.is_alive());
+        self.own.round_trip_us = live().map(|link| link.round_trip.mean_us).min().unwrap_or(0);
+        // Zero is what a node says until it has met a peer.
+        let peers_us = live().map(|it| it.condition.round_trip_us).filter(|it| *it > 0).min();
+        self.own.is_limping = peers_us.is_some_and(|it| delays::limps(self.own.round_trip_us, it));
         has_died
+    }
+
+    /// Takes the time of a frame that is current. One with view state has had a slower way.
+    pub fn time(&mut self, node: NodeId, header: &Header, envelopes: &[Envelope]) {
+        if let Some(link) = self.peers.get_mut(&node).filter(|_| !envelopes.iter().any(is_bulky)) {
+            link.round_trip.hear(header.stamps, self.now_us);
+        }
     }
 
     pub fn hear(&mut self, node: NodeId, header: &Header) -> Heard {
@@ -201,6 +219,7 @@ impl Links {
             link.unheard_ticks = link.unheard_ticks.max(DEAD_TICKS);
             link.silent_ticks = link.silent_ticks.max(DEAD_TICKS);
             link.alive_ticks = 0;
+            link.round_trip = RoundTrip::default();
             link.outbox.clear();
         }
         heard.is_current = header.boot == link.boot && header.to_boot == self.boot;
@@ -253,6 +272,7 @@ impl Links {
                 echo: link.echo,
                 unheard_ticks: link.unheard_ticks,
                 wants_pulses: link.is_wanted_here,
+                stamps: link.round_trip.stamp(self.now_us),
                 condition: self.own,
             };
             let bulky: Vec<_> = link.outbox.extract_if(.., |it| is_bulky(it)).collect();
@@ -338,6 +358,41 @@ mod tests {
         (a.own.unsynced_ticks, b.own.unsynced_ticks) = (0, 0);
         run(&mut a, &mut b, DISK_STUCK_TICKS + DEAD_TICKS + 1, true, [true, false]);
         assert!(!a.is_alive(B) && !b.is_alive(A));
+    }
+
+    /// Which of three nodes limp, once frames to and from each have long taken these times.
+    fn limping(delays_ms: [u32; 3]) -> [bool; 3] {
+        let ids = [1, 2, 3].map(NodeId);
+        let (mut nodes, mut flying) = (ids.map(|_| Links::new()), Vec::new());
+        for now_ms in 0..3000 {
+            for (here, links) in nodes.iter_mut().enumerate() {
+                // Their clocks differ, and one wraps.
+                links.now_us = (now_ms * 1000u32).wrapping_sub(here as u32 * 2_000_000);
+                ids.iter().filter(|id| **id != ids[here]).for_each(|id| links.want(*id));
+                let is_here =
+                    |it: &mut (u32, NodeId, NodeId, Header)| it.0 <= now_ms && it.2 == ids[here];
+                for (_, from, _, header) in flying.extract_if(.., is_here) {
+                    if links.hear(from, &header).is_current {
+                        links.time(from, &header, &[]);
+                    }
+                }
+                if now_ms % 100 == 0 {
+                    links.tick();
+                }
+                links.flush(|to, _, frame| {
+                    let arrives_ms = now_ms + delays_ms[here] + delays_ms[to.0 as usize - 1];
+                    flying.push((arrives_ms, ids[here], to, wire::decode(A, &frame[0]).unwrap().0));
+                });
+            }
+        }
+        nodes.map(|links| links.own.is_limping)
+    }
+
+    #[test]
+    fn a_node_limps_only_if_it_is_far_slower_than_its_peers() {
+        assert_eq!(limping([1, 1, 3]), [false; 3]);
+        assert_eq!(limping([40, 40, 40]), [false; 3]);
+        assert_eq!(limping([1, 40, 1]), [false, true, false]);
     }
 
     #[test]

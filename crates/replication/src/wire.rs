@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, GroupId, NodeId, Result, codec};
 use tidemark_net::{Pace, Service};
 
+use crate::delays::Stamps;
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
 
@@ -30,6 +31,7 @@ pub(crate) struct Header {
     /// How long the sender has not heard from the receiver.
     pub unheard_ticks: u32,
     pub wants_pulses: bool,
+    pub stamps: Stamps,
     pub condition: Condition,
 }
 
@@ -42,6 +44,9 @@ pub(crate) struct Condition {
     pub is_draining: bool,
     /// One of its replicas has lately been fetching or replaying entries that it missed.
     pub is_catching_up: bool,
+    /// Its shortest round trip with a live peer, and whether that is far longer than theirs.
+    pub round_trip_us: u32,
+    pub is_limping: bool,
 }
 
 /// A message from one replica to another.

@@ -7,8 +7,8 @@
 //! would be left to face the next partition. A leader never removes itself: it hands over first.
 //!
 //! The lead goes to the target's first node, but away from any that is draining, damaged, or shorter
-//! of space than another. The meta group's lead moves only away: a new coordinator loses the running
-//! epoch and all that the old one had heard, and there is no load to even out.
+//! of space than another. It does not go back to one that limps. The meta group's lead moves only away:
+//! a new coordinator loses the running epoch and all that the old one had heard.
 
 use tidemark_base::{GroupId, NodeId, codec};
 use tidemark_net::Pace;
@@ -131,7 +131,7 @@ impl Replica {
             let is_returning =
                 condition.is_catching_up && context.links.alive_ticks(id.node) < RETURNING_TICKS;
             is_better
-                && (must_leave || !is_returning)
+                && (must_leave || !is_returning && !condition.is_limping)
                 && leader.follower(*id).is_some_and(|follower| !follower.is_damaged)
                 && self.is_member_caught_up(*id, context)
                 && context.links.alive_ticks(id.node) >= settling_ticks
