@@ -44,6 +44,8 @@ const MAPPED_FRACTION: u64 = 4096;
 const PURGE_EVERY_MS: &str = "600000";
 const TRIM_SYSTEM_EVERY: Duration = Duration::from_millis(100);
 const TRIM_MIMALLOC_EVERY: Duration = Duration::from_secs(2);
+/// A node that is far from its cap looks only as often as it could get there at this rate.
+const FASTEST_GROWTH_BYTES_PER_S: f64 = 3e9;
 
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
@@ -139,9 +141,13 @@ pub fn tune(memory_bytes: u64) {
 /// Returns the free pages in the middle of the arenas, whenever the node nears its cap.
 fn keep_trimming(memory_bytes: u64) {
     let has_mimalloc = !is_system(1);
+    let period = if has_mimalloc { TRIM_MIMALLOC_EVERY } else { TRIM_SYSTEM_EVERY };
+    let mut room_bytes = 0;
     loop {
-        std::thread::sleep(if has_mimalloc { TRIM_MIMALLOC_EVERY } else { TRIM_SYSTEM_EVERY });
-        if tidemark_node::resident_bytes() > memory_bytes / 3 * 2 {
+        let to_fill = Duration::from_secs_f64(room_bytes as f64 / FASTEST_GROWTH_BYTES_PER_S);
+        std::thread::sleep(to_fill.clamp(period, TRIM_MIMALLOC_EVERY));
+        room_bytes = (memory_bytes / 3 * 2).saturating_sub(tidemark_node::resident_bytes());
+        if room_bytes == 0 {
             trim_system();
             if has_mimalloc {
                 mi_collect(true);
