@@ -10,10 +10,8 @@ use serde::{Deserialize, Serialize};
 /// A node limps if its shortest round trip takes this many times as long as a peer's, and this much more.
 const FACTOR: u32 = 3;
 const MARGIN_US: u32 = 8_000;
-/// A tick's samples make up one part in this many of the mean.
-const SMOOTHING: u32 = 4;
-/// One stall counts for no more than this, so that it is soon forgotten.
-const LONGEST_SAMPLE_US: u32 = 500_000;
+/// The usual round trip is the median of this many ticks' means, so that one stall counts for nothing.
+const WINDOW_TICKS: usize = 9;
 
 /// In a frame's header. Both are microseconds on clocks that wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,7 +28,9 @@ pub(crate) struct RoundTrip {
     offset_us: Option<u32>,
     /// The sum and the number of this tick's samples.
     samples: (u64, u32),
-    pub mean_us: u32,
+    /// The means of the last ticks that had samples, the newest last.
+    recent_us: [u32; WINDOW_TICKS],
+    pub usual_us: u32,
 }
 
 impl RoundTrip {
@@ -42,16 +42,18 @@ impl RoundTrip {
         self.offset_us = Some(stamps.sent_us.wrapping_sub(now_us));
         if let Some(echo_us) = stamps.echo_us {
             // Clocks that run at different rates can make it a little negative.
-            let took_us = (now_us.wrapping_sub(echo_us) as i32).max(0) as u32;
-            self.samples.0 += u64::from(took_us.min(LONGEST_SAMPLE_US));
-            self.samples.1 += 1;
+            let took_us = (now_us.wrapping_sub(echo_us) as i32).max(1);
+            self.samples = (self.samples.0 + took_us as u64, self.samples.1 + 1);
         }
     }
 
     pub fn tick(&mut self) {
         let (sum_us, count) = std::mem::take(&mut self.samples);
         if let Some(latest_us) = sum_us.checked_div(count.into()) {
-            self.mean_us = (self.mean_us * (SMOOTHING - 1) + latest_us as u32) / SMOOTHING;
+            self.recent_us.rotate_left(1);
+            self.recent_us[WINDOW_TICKS - 1] = latest_us as u32;
+            let mut sorted = self.recent_us;
+            self.usual_us = *sorted.select_nth_unstable(WINDOW_TICKS / 2).1;
         }
     }
 }

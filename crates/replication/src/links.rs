@@ -194,8 +194,8 @@ impl Links {
             }
         }
         let live = || self.peers.values().filter(|link| link.is_alive());
-        self.own.round_trip_us = live().map(|link| link.round_trip.mean_us).min().unwrap_or(0);
-        // Zero is what a node says until it has met a peer.
+        self.own.round_trip_us = live().map(|link| link.round_trip.usual_us).min().unwrap_or(0);
+        // Zero is what a node says until it has timed a peer.
         let peers_us = live().map(|it| it.condition.round_trip_us).filter(|it| *it > 0).min();
         self.own.is_limping = peers_us.is_some_and(|it| delays::limps(self.own.round_trip_us, it));
         has_died

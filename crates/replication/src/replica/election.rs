@@ -187,6 +187,11 @@ impl Replica {
             // Of two candidates, the one that the other would vote for tries again first.
             self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
         }
+        let is_holding_back = self.election.failures == 0 && self.shuns_lead(context);
+        if is_trial && is_holding_back && (own.0, own.1) > (last.term, last.position) {
+            // The candidate may not win without this replica, which must then run, reluctant or not.
+            self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
+        }
         self.step(envelope);
         if !is_trial && self.term() == term && self.raft().vote == from.to_raft() {
             self.allow_for_ballot();

@@ -141,6 +141,21 @@ async fn a_draining_node_hands_over_and_gets_it_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_draining_node_that_alone_can_win_does_not_hold_back() {
+    let mut rig = Rig::found(3).await;
+    rig.hosts[&3].drain(true);
+    rig.isolate(2);
+    rig.write(3).await;
+    pass(4.0).await;
+    rig.network.heal();
+    rig.isolate(1);
+    let took = rig.until("another leads", |rig| rig.leaders().iter().any(|node| *node != 1)).await;
+    assert!(took < 2.5, "{took}");
+    rig.network.heal();
+    rig.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn too_much_is_refused() {
     let rig = Rig::found(3).await;
     let propose = |bytes| rig.hosts[&1].propose(GROUP, vec![Bytes::from(vec![1; bytes])]);
