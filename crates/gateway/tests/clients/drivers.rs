@@ -157,7 +157,9 @@ async fn a_shutdown_closes_idle_connections_and_lets_a_write_finish() {
         sink.send(Bytes::from("1\n")).await.unwrap();
         assert_eq!(sink.as_mut().finish().await.unwrap(), 1);
     };
-    tokio::join!(server.gateway.shutdown(), finish);
+    // The driver sends this right behind the COPY, without waiting for its answer.
+    let place = writer.simple_query("SHOW last_write");
+    tokio::join!(server.gateway.shutdown(), finish, place).2.unwrap();
     assert!(server.connect("").await.is_err());
     server.stop().await;
 }
