@@ -1,7 +1,7 @@
 //! Times the view engine alone, on one thread, under Halvard's views and data.
 //!
 //! Arguments are `name=value`: `rate` (a second), `ms` (of an epoch), `epochs`, `partitions`, `readers`, `producers`, `writes` (a
-//! second, of each producer), `mixed=1`, `substations`, `views` and `without` (parts of their names, with commas between), and
+//! second, of each producer), `mixed=1`, `substations`, `cycle` (of deferral, in seconds), `views` and `without` (parts of their names, with commas between), and
 //! `rereads`, which times only the readers' work, that many times over one epoch's rows. It ends with
 //! the last epoch's largest arrangements, and its costliest views.
 
@@ -52,6 +52,7 @@ fn main() {
     );
     (engine.is_unruly, engine.history) = (false, None);
     engine.limits = Default::default();
+    engine.limits.deferral.cycle = Duration::from_secs(number("cycle", 12) as u64);
     let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("state", 8 << 30));
     let open =
         |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();

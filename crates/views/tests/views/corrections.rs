@@ -12,7 +12,7 @@ use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Parts, Rescan};
 use tidemark_dataflow::{Reader, Step};
 
 use crate::world::{Row, World, batch_of};
-use crate::{halvard, schema, shapes};
+use crate::{deferral, halvard, schema, shapes};
 
 /// All of a stream's rows count as one write's, and are numbered as they come.
 const ORIGIN: WriteAt = WriteAt { region: RegionId(0), position: Position(1) };
@@ -55,6 +55,8 @@ struct Race {
     accepted: usize,
     mended: usize,
     conflicts: usize,
+    /// The column of which each correction takes one value, if they keep to that.
+    narrowed_by: Option<usize>,
 }
 
 impl Race {
@@ -69,6 +71,7 @@ impl Race {
             accepted: 0,
             mended: 0,
             conflicts: 0,
+            narrowed_by: None,
         }
     }
 
@@ -83,7 +86,13 @@ impl Race {
     fn begin(&mut self) {
         let streams = self.world.engine.catalog.live().filter(|it| it.is_stream()).collect_vec();
         let stream = self.random.choice(streams).unwrap().clone();
-        let (all, one_in) = (self.rows(&stream.name), [2, 6, 20, 60][self.random.usize(..4)]);
+        let (mut all, mut one_in) =
+            (self.rows(&stream.name), [2, 6, 20, 60][self.random.usize(..4)]);
+        if let Some(column) = self.narrowed_by {
+            let value = self.random.choice(&all).unwrap().1[column].clone();
+            all.retain(|row| row.1[column] == value);
+            one_in = self.random.u8(1..4);
+        }
         let (ordinals, old): (Vec<u32>, Vec<Row>) =
             all.iter().filter(|_| self.random.u8(..one_in) == 0).cloned().unzip();
         let (column, mut new) = (self.random.usize(..stream.columns.len()), old.clone());
@@ -211,5 +220,21 @@ fn corrections_reach_halvards_views() {
             .iter()
             .for_each(|(name, query)| world.create_view(name, query));
         Race::run(world, 10, |world| halvard::change_tables(world, 40));
+    }
+}
+
+/// Each takes rows of one key, so the other stripes go on waiting, and its own waits again later.
+#[test]
+fn corrections_reach_rows_that_are_deferred() {
+    for seed in crate::seeds(1) {
+        let mut world = deferral::world(seed, deferral::VIEWS, false);
+        world.engine.limits.deferral.cycle *= 10;
+        deferral::move_keys(&mut world, 1);
+        let write = |world: &mut World| deferral::write(world, 8, 100);
+        write(&mut world);
+        world.commit_and_check(Duration::from_secs(1));
+        let mut race = Race { narrowed_by: Some(1), ..Race::new(world) };
+        (0..40).for_each(|_| race.epoch(write));
+        assert!(race.accepted >= 5 && race.mended > 0, "{} were accepted", race.accepted);
     }
 }

@@ -14,10 +14,10 @@ use crate::halvard::time;
 use crate::schema;
 use crate::world::{Row, START, World, rows_of, sorted};
 
-const TABLES: &str = "CREATE TABLE s (ts timestamptz NOT NULL, k int, g smallint, x int, f float8);
+const TABLES: &str = "CREATE TABLE s (ts timestamptz NOT NULL, k int, g smallint, x int, f float8) WITH (shard_by = 'k');
                       CREATE TABLE t (k int PRIMARY KEY, team int, cap int)";
 /// Views that are only read, and views of every kind that follows a deferred aggregate.
-const VIEWS: &str = "
+pub const VIEWS: &str = "
 CREATE MATERIALIZED VIEW by_minute AS SELECT k, date_trunc('minute', ts) AS m, count(*) AS n, sum(f) AS s, max(x) AS hi FROM s GROUP BY 1, 2;
 CREATE MATERIALIZED VIEW by_hour AS SELECT k, g, date_trunc('hour', ts) AS m, avg(f) AS mean, min(x) AS lo FROM s WHERE g <> 1 GROUP BY 1, 2, 3;
 CREATE MATERIALIZED VIEW latest AS SELECT DISTINCT ON (k, g) k, g, ts, x FROM s ORDER BY k, g, ts DESC, x;
@@ -29,7 +29,7 @@ CREATE MATERIALIZED VIEW teams AS SELECT team, date_trunc('minute', ts) AS m, su
 const KEYS: i32 = 40;
 const SECOND: Duration = Duration::from_secs(1);
 
-fn world(seed: u64, views: &str, is_selective: bool) -> World {
+pub fn world(seed: u64, views: &str, is_selective: bool) -> World {
     let mut world = World::new(seed);
     world.engine = Engine::new(seed, 1, 2, START);
     let (cycle, limits) = (40 * SECOND, Limits::default());
@@ -40,7 +40,7 @@ fn world(seed: u64, views: &str, is_selective: bool) -> World {
     world
 }
 
-fn write(world: &mut World, keys: i32, rows: usize) {
+pub fn write(world: &mut World, keys: i32, rows: usize) {
     let (now, mut random) = (world.engine.now.0, world.random.fork());
     let mut row = |_| {
         let age_s = if random.u8(..50) == 0 { random.i64(0..7200) } else { random.i64(0..3) };
@@ -57,7 +57,7 @@ fn write(world: &mut World, keys: i32, rows: usize) {
     world.insert("s", (0..rows).map(&mut row).collect());
 }
 
-fn move_keys(world: &mut World, one_in: u8) {
+pub fn move_keys(world: &mut World, one_in: u8) {
     let mut random = world.random.fork();
     let keys: Vec<i32> = (0..KEYS).filter(|_| random.u8(..one_in) == 0).collect();
     let row = |key: i32| vec![key.into(), random.i32(0..4).into(), random.i32(990..1000).into()];
@@ -85,12 +85,14 @@ fn views_are_right_in_every_epoch_while_few_of_their_groups_are_rewritten() {
         world.engine.is_unruly = false;
         move_keys(&mut world, 1);
         for epoch in 0..30 {
-            write(&mut world, KEYS, 600);
+            // Some epochs move keys and have no rows.
+            write(&mut world, KEYS, if epoch % 6 == 3 { 0 } else { 600 });
             move_keys(&mut world, if epoch % 3 == 0 { 8 } else { 255 });
             world.commit_and_check(3 * SECOND);
-            changed += if epoch >= 10 { entries_changed(&world, "latest") } else { 0 };
+            let entries = ["latest", "by_hour"].map(|view| entries_changed(&world, view));
+            changed += if epoch >= 10 { entries[0] + entries[1] } else { 0 };
         }
-        assert!(changed < 20 * 3 * KEYS as usize / 2, "{changed} entries changed");
+        assert!(changed < 20 * 5 * KEYS as usize / 2, "{changed} entries changed");
         assert_eq!(world.always_empty(), [""; 0]);
         drain(&mut world);
     }
@@ -98,10 +100,12 @@ fn views_are_right_in_every_epoch_while_few_of_their_groups_are_rewritten() {
 
 #[test]
 fn a_read_of_some_keys_or_times_has_their_rows() {
-    let mut world = world(1, VIEWS, false);
+    // No task follows this one, so even the first rows of a minute wait.
+    let mut world = world(1, VIEWS.split_inclusive(';').next().unwrap(), false);
+    world.engine.limits.deferral.cycle *= 10;
     for _ in 0..8 {
         write(&mut world, KEYS, 400);
-        world.engine.commit(11 * SECOND);
+        world.engine.commit(25 * SECOND);
         let minute = |ago: i64| time((world.engine.now.0 / 60_000_000 - ago) * 60_000_000);
         for (keys, ago) in [(&[3][..], 0), (&[3], 1), (&[0, 7, 39, 77], 2), (&[5], 30), (&[], 0)] {
             let (one, is_wanted) = (
@@ -165,7 +169,7 @@ fn new_views_over_deferred_ones_and_whole_reads_end_the_waiting() {
         }
     };
     epochs(&mut world);
-    world.create_view("highest", "SELECT m, max(hi) AS hi FROM by_minute GROUP BY 1");
+    world.create_view("counts", "SELECT m, sum(n) AS n FROM by_minute GROUP BY 1");
     epochs(&mut world);
     world.create_view("total", "SELECT g, sum(x) AS xs FROM latest GROUP BY 1");
     epochs(&mut world);
@@ -220,5 +224,18 @@ fn rows_are_deferred_only_while_their_keys_repeat_and_are_many() {
             world.engine.commit(SECOND);
         }
         assert_eq!(world.engine.is_deferring(), pays, "{keys} keys");
+    }
+}
+
+#[test]
+fn followed_extremes_are_right_after_rare_groups_are_forgotten() {
+    let views =
+        VIEWS.split_inclusive(';').filter(|it| it.contains(" low ") || it.contains(" over "));
+    let mut world = world(6, &views.collect::<String>(), false);
+    world.engine.is_unruly = false;
+    move_keys(&mut world, 1);
+    for _ in 0..4 {
+        write(&mut world, 9000, 20_000);
+        world.commit_and_check(SECOND);
     }
 }
