@@ -41,6 +41,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |
 | [readers](readers.md) | What a row costs before the exchange |
 | [owners](owners.md) | What an epoch costs after it |
+| [deferral](deferral.md) | Queueing rows at their owners, so that an epoch does not rewrite every key |
 | [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
 | [archives](archives.md) | History of view state on disk, built and taken out |

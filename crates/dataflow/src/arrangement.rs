@@ -59,7 +59,7 @@ impl Edits {
         self.keys.len()
     }
 
-    fn size_bytes(&self) -> usize {
+    pub(crate) fn size_bytes(&self) -> usize {
         self.keys.size_bytes()
             + self.values.size_bytes()
             + self.len() * (2 * size_of::<usize>() + 1)
@@ -76,7 +76,7 @@ impl Edits {
     }
 
     /// The same edits with distinct, ascending keys. The methods below need that order.
-    fn sorted(self) -> Self {
+    pub(crate) fn sorted(self) -> Self {
         let order = Order::of(&self.keys);
         if order.group_count() == self.len() && order.rows.is_sorted() {
             return self;
@@ -132,6 +132,10 @@ impl Edits {
             scan.advance_to(ranges.len());
         }
         Ok(())
+    }
+
+    pub(crate) fn extend(&mut self, later: &Self) {
+        later.keys.iter().enumerate().for_each(|(index, key)| self.push(key, later.value(index)));
     }
 
     pub(crate) fn keys(&self) -> &ByteRows {

@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{ArrangementId, Code, RelationId, Result};
+use tidemark_base::{ArrangementId, Budget, Code, RelationId, Reservation, Result};
 use tidemark_state::{KeyRange, StateRead};
 
 use crate::arrangement::Chunk;
-use crate::deferral::Deferred;
+use crate::deferral::{Deferred, Source};
 use crate::pairs::GetMany;
 use crate::read::Stored;
 use crate::{Batch, ByteRows, Edits, Errors, Plan};
@@ -26,6 +26,7 @@ pub struct Side {
     state: Arc<dyn StateRead>,
     /// What its deferred rows make of the stored entries.
     edits: Edits,
+    _reserved: Reservation,
 }
 
 impl Diff {
@@ -36,10 +37,19 @@ impl Diff {
     }
 
     /// Opens a version of one of so many partitions.
-    pub fn open(&self, state: Arc<dyn StateRead>, partitions: u32) -> Result<Side> {
-        let edits =
-            self.deferred.as_ref().map(|it| it.edits((&*state, partitions), &[KeyRange::all()]));
-        Ok(Side { edits: edits.transpose()?.unwrap_or_default(), state })
+    pub fn open(
+        &self,
+        state: Arc<dyn StateRead>,
+        partitions: u32,
+        memory: &Budget,
+    ) -> Result<Side> {
+        let (edits, _reserved) = match &self.deferred {
+            Some(deferred) => {
+                deferred.edits(Source { state: &*state, partitions, memory }, &[KeyRange::all()])?
+            }
+            None => (Edits::default(), memory.charge(0)),
+        };
+        Ok(Side { state, edits, _reserved })
     }
 
     /// Whether opening a version may have to combine rows that wait in one of these queues.
@@ -86,7 +96,7 @@ impl Diff {
 
     fn values(&self, side: Option<&Side>, keys: &ByteRows) -> Result<Vec<Option<Vec<u8>>>> {
         let mut values = vec![None; keys.len()];
-        if let Some(Side { state, edits }) = side {
+        if let Some(Side { state, edits, .. }) = side {
             state.get_many(self.stored.state, &keys.slices(), &mut |at, value| {
                 values[at] = Some(value.to_vec())
             })?;

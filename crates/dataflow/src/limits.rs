@@ -65,11 +65,14 @@ impl Limits {
     }
 }
 
+pub(crate) fn unlimited() -> Budget {
+    Budget::new("views' changes", usize::MAX / 2)
+}
+
 impl Default for Limits {
     /// Those of an engine that runs outside a node. They never depend on time.
     fn default() -> Self {
-        let memory = Budget::new("views' changes", usize::MAX / 2);
-        Self { cpu: Duration::from_secs(86_400), ..Self::within(memory, 1) }
+        Self { cpu: Duration::from_secs(86_400), ..Self::within(unlimited(), 1) }
     }
 }
 

@@ -11,9 +11,9 @@ use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::backlog::{Gate, GateId, Gates, Mode, Unplanned};
 use crate::correct::Site;
-use crate::deferral::{Deferral, Deferred};
+use crate::deferral::{Deferral, Deferred, Source};
 use crate::frame::ExprId;
-use crate::limits::Allowance;
+use crate::limits::{Allowance, unlimited};
 use crate::lower::Lowering;
 use crate::map::Mapper;
 use crate::read::{Read, Store, Stored};
@@ -256,14 +256,17 @@ impl Plan {
     /// As [`StateRead::scan`] in one of so many partitions, with the rows that are deferred.
     pub(crate) fn scan(
         &self,
-        state: (&dyn StateRead, u32),
+        (state, partitions): (&dyn StateRead, u32),
         id: ArrangementId,
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()> {
         match self.deferred.get(&id) {
-            Some(deferred) => deferred.scan(state, ranges, visit),
-            None => state.0.scan(id, ranges, visit),
+            // An epoch cannot give up, so only the policy's limit on a queue bounds this.
+            Some(deferred) => {
+                deferred.scan(Source { state, partitions, memory: &unlimited() }, ranges, visit)
+            }
+            None => state.scan(id, ranges, visit),
         }
     }
 

@@ -9,13 +9,14 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use itertools::Itertools;
-use tidemark_base::{ArrangementId, Error, PartitionId, Result};
+use tidemark_base::{ArrangementId, Budget, Error, PartitionId, Result};
 use tidemark_sql::batch::batch_of;
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::{Groups, Schema};
 use crate::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
-use crate::deferral::Deferred;
+use crate::deferral::{Deferred, Source};
+use crate::limits::unlimited;
 use crate::map::Mapper;
 use crate::pairs::{GetMany, Pairs};
 use crate::skip::SkipScan;
@@ -159,6 +160,7 @@ pub struct Read {
     partitions: Vec<PartitionId>,
     /// With the number of all partitions.
     deferred: Option<(Deferred, u32)>,
+    memory: Budget,
 }
 
 impl Read {
@@ -204,8 +206,15 @@ impl Read {
             ranges: ranges.filter(|range| range.reaches(&range.start)).collect(),
             skip: stored.skip_scan(&conditions).filter(|_| prefixes.iter().all(Vec::is_empty)),
             partitions: owners,
+            memory: unlimited(),
             deferred: deferred.map(|it| (it.clone(), partitions)),
         })
+    }
+
+    /// Has the deferred rows that it combines reserve from a budget.
+    #[must_use]
+    pub fn within(self, memory: Budget) -> Self {
+        Self { memory, ..self }
     }
 
     /// The partitions that may hold wanted rows.
@@ -262,7 +271,11 @@ impl Read {
             (_, ranges)
                 if let (None, Some((deferred, all))) = (self.stored.index, &self.deferred) =>
             {
-                deferred.scan((state, *all), ranges, visit)
+                deferred.scan(
+                    Source { state, partitions: *all, memory: &self.memory },
+                    ranges,
+                    visit,
+                )
             }
             (Some(skip), [range]) => {
                 skip.run(|ranges, visit| state.scan(scanned, ranges, visit), range, visit)

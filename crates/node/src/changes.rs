@@ -230,8 +230,8 @@ impl Node {
             let Some((snapshot, _)) = snapshot else { continue };
             let (state, partitions) =
                 (self.read_partition(snapshot, partition).await?, snapshot.partitions());
-            let diff = diff.clone();
-            let opened = compute_off_thread(move || diff.open(state, partitions)).await;
+            let (diff, memory) = (diff.clone(), self.budgets.queries.clone());
+            let opened = compute_off_thread(move || diff.open(state, partitions, &memory)).await;
             *side = Some(self.replicas.watch_for_damage(GroupId::State(partition), opened)?);
         }
         let (store, diff) = (self.replicas.store(partition)?, diff.clone());

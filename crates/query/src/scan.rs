@@ -191,13 +191,14 @@ pub(crate) fn plan_read(
 ) -> Result<Read> {
     let node = &context.engine.node;
     let snapshot = context.snapshot()?;
-    node.plan(snapshot)?.read(
+    let read = node.plan(snapshot)?.read(
         relation.id,
         projection,
         filters,
         snapshot.partitions(),
         snapshot.pinned_at,
-    )
+    );
+    Ok(read?.within(node.query_budget().clone()))
 }
 
 /// The rows of some partitions of a view or keyed table. State is read through a callback, so that

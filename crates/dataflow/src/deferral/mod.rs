@@ -50,7 +50,7 @@ use crate::frame::ExprId;
 use crate::task::{Sender, TaskId, Work};
 use crate::{Batch, Plan, VertexId, codec};
 
-pub(crate) use read::Deferred;
+pub(crate) use read::{Deferred, Source};
 pub(crate) use split::Splitter;
 pub(crate) use turn::{Deferring, Owed, post_retractions};
 

@@ -22,6 +22,8 @@ use crate::packed::{Packed, pack};
 use crate::task::BATCH_ROWS;
 use crate::{ByteRows, codec};
 
+/// A row counts as at least this much, so that a limit on bytes bounds the rows too.
+const LEAST_ROW_BYTES: usize = 8;
 const HEADER: &[u8] = &[u8::MAX];
 
 /// What all of a queue's rows have in common. It changes only while the queue is empty.
@@ -148,7 +150,7 @@ impl Stripe {
         let columns = split.columns.iter().zip(&split.terms.columns);
         pack(rows, columns.map(|(values, column)| (values.slice(first, rows), column.1)), out);
         self.rows += rows as u64;
-        self.bytes += (out.len() - start) as u64;
+        self.bytes += (out.len() - start).max(rows * LEAST_ROW_BYTES) as u64;
         self.least_time = self.least_time.min(least_time);
     }
 }
@@ -181,7 +183,7 @@ impl Chunks {
     pub fn for_each(
         &self,
         (terms, reads): (&Terms, &[usize]),
-        mut visit: impl FnMut(Vec<ArrayRef>, usize),
+        mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<()>,
     ) -> Result<()> {
         let mut packed = Packed::default();
         for (index, value) in self.values.iter().enumerate() {
@@ -197,7 +199,7 @@ impl Chunks {
             visit(
                 in_place(reads, reads.iter().map(decode).collect::<Result<Vec<_>>>()?),
                 packed.rows,
-            );
+            )?;
             packed.clear();
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use itertools::Itertools;
-use tidemark_base::{ArrangementId, PartitionId, Result};
+use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Result};
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use super::queue::{Chunks, Header, Terms};
@@ -25,6 +25,14 @@ use crate::{Arrangement, Batch, ByteRows, Edits, codec};
 /// One target of a deferral.
 #[derive(Clone, Debug)]
 pub(crate) struct Deferred(Arc<Deferral>, usize);
+
+/// A version of one of so many partitions, and the memory that reading it may take.
+#[derive(Clone, Copy)]
+pub(crate) struct Source<'a> {
+    pub state: &'a dyn StateRead,
+    pub partitions: u32,
+    pub memory: &'a Budget,
+}
 
 /// The waiting rows that some ranges of a target's keys can have.
 struct Wanted {
@@ -52,38 +60,37 @@ impl Deferred {
         })
     }
 
-    /// As [`StateRead::scan`], with the rows that wait. There are so many `partitions` in all.
-    pub fn scan(
-        &self,
-        (state, partitions): (&dyn StateRead, u32),
-        ranges: &[KeyRange],
-        visit: &mut Visit,
-    ) -> Result<()> {
-        let edits = self.edits((state, partitions), ranges)?;
-        edits.scan_over(|visit| state.scan(self.target().state, ranges, visit), ranges, visit)
+    /// As [`StateRead::scan`], with the rows that wait.
+    pub fn scan(&self, source: Source, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        let (edits, _reserved) = self.edits(source, ranges)?;
+        edits.scan_over(
+            |visit| source.state.scan(self.target().state, ranges, visit),
+            ranges,
+            visit,
+        )
     }
 
     /// What the rows that wait make of the entries in some ranges, and perhaps of others. They ascend.
-    pub fn edits(
-        &self,
-        (state, partitions): (&dyn StateRead, u32),
-        ranges: &[KeyRange],
-    ) -> Result<Edits> {
+    pub fn edits(&self, source: Source, ranges: &[KeyRange]) -> Result<(Edits, Reservation)> {
         let (deferral, target) = (&*self.0, self.target());
-        let header = Header::load(state, deferral.queue)?;
+        let (header, mut edits) = (Header::load(source.state, deferral.queue)?, Edits::default());
+        let mut reserved = source.memory.charge(0);
         let Some((terms, debt)) =
             header.terms.as_ref().and_then(|it| Some((it, it.debt(target.state)?)))
         else {
-            return Ok(Edits::default());
+            return Ok((edits, reserved));
         };
-        let Wanted { stripes, mut keys } = self.wanted((&header, terms), ranges, partitions);
+        let Wanted { stripes, mut keys } = self.wanted((&header, terms), ranges, source.partitions);
         let (combine, scope) = (&deferral.combine, deferral.read_scope(target, debt));
-        let (mut combiner, mut outbox) =
-            (Combiner::within(combine, deferral.task, scope), Outbox::new(1));
-        let reads = combine.program.reads(&target.exprs);
+        let (mut combiner, reads) =
+            (Combiner::within(combine, deferral.task, scope), combine.program.reads(&target.exprs));
+        // Stripes share no group, so each is finished before the next is read.
         for number in (0..STRIPES).filter(|number| (stripes & header.waiting()) >> number & 1 == 1)
         {
-            let chunks = Chunks::load(state, deferral.queue, (number, &header.stripes[number]))?;
+            let (stripe, mut outbox) = (&header.stripes[number], Outbox::new(1));
+            let (mut working, made_bytes) =
+                (source.memory.try_reserve(stripe.bytes as usize)?, combiner.made_bytes());
+            let chunks = Chunks::load(source.state, deferral.queue, (number, stripe))?;
             chunks.for_each((terms, &reads), |mut columns, mut rows| {
                 if let Some((keys, count)) = &mut keys {
                     let key = terms.key.iter().map(|&it| Arc::clone(&columns[it])).collect_vec();
@@ -99,17 +106,35 @@ impl Deferred {
                         &mut outbox,
                     );
                 }
+                let bytes =
+                    stripe.bytes as usize + combiner.made_bytes().saturating_sub(made_bytes);
+                working.try_grow(bytes.saturating_sub(working.bytes()))
             })?;
+            let own = self.finish(source.state, &mut combiner, &mut outbox)?;
+            // They are held twice while they are sorted.
+            reserved.try_grow(2 * own.size_bytes())?;
+            edits.extend(&own);
         }
-        combiner.flush(&mut outbox);
+        Ok((edits.sorted(), reserved))
+    }
+
+    /// Merges what has been combined with the stored entries.
+    fn finish(
+        &self,
+        state: &dyn StateRead,
+        combiner: &mut Combiner,
+        outbox: &mut Outbox,
+    ) -> Result<Edits> {
+        let (Deferral { combine, task, .. }, target) = (&*self.0, self.target());
+        combiner.flush(outbox);
         edits_of(state, target.state, |arrangement| match target.kind {
             Kind::Member(member) => {
                 merge(arrangement, &combine.members[member].schema, &combiner.take_kept())
             }
             Kind::Top(top) => {
                 let mut inbox = Inbox::default();
-                inbox.receive_own(&mut outbox, PartitionId(0))?;
-                let letters = inbox.take(Address::new(deferral.task, combine.port_of_top(top)));
+                inbox.receive_own(outbox, PartitionId(0))?;
+                let letters = inbox.take(Address::new(*task, combine.port_of_top(top)));
                 combine.tops[top].ranking.update(arrangement, &letters).map(drop)
             }
         })

@@ -379,7 +379,8 @@ impl Queue {
             let stripe = self.header.stripes[number];
             let chunks = Chunks::load(overlay.committed(), deferral.queue, (number, &stripe))?;
             chunks.for_each((terms, &reads), |columns, rows| {
-                push(&mut combiner, &columns, rows, outbox)
+                push(&mut combiner, &columns, rows, outbox);
+                Ok(())
             })?;
             keys.insert(number, chunks.keys);
             let is_ripe = step.now.since(stripe.since) * 2 >= step.duties.limits.deferral.cycle;

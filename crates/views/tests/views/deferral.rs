@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{col, lit};
-use tidemark_base::Code;
+use tidemark_base::{Budget, Code};
 use tidemark_dataflow::{Batch, ByteRows, DeferralPolicy, Diff, Limits};
 use tidemark_state::{KeyRange, Next};
 
@@ -131,6 +131,7 @@ fn a_read_of_some_keys_or_times_has_their_rows() {
 
 #[test]
 fn the_changes_between_epochs_add_up_to_the_view() {
+    let memory = Budget::new("reads", 1 << 20);
     let (mut world, mut rows) = (world(2, VIEWS, false), BTreeMap::<_, Vec<Batch>>::new());
     for _ in 0..8 {
         let before = world.engine.state().1;
@@ -142,7 +143,7 @@ fn the_changes_between_epochs_add_up_to_the_view() {
                 (Diff::new(&plan, world.engine.id(view)).unwrap(), rows.entry(view).or_default());
             for states in before.iter().zip(&after) {
                 let (sides, mut keys) = (
-                    [states.0, states.1].map(|it| diff.open(it.clone(), 2).unwrap()),
+                    [states.0, states.1].map(|it| diff.open(it.clone(), 2, &memory).unwrap()),
                     ByteRows::default(),
                 );
                 sides[1].deferred_keys(&[]).for_each(|key| keys.push(key));
@@ -237,5 +238,19 @@ fn followed_extremes_are_right_after_rare_groups_are_forgotten() {
     for _ in 0..4 {
         write(&mut world, 9000, 20_000);
         world.commit_and_check(SECOND);
+    }
+}
+
+#[test]
+fn a_read_reserves_the_memory_for_the_rows_that_it_combines() {
+    let mut world = world(7, VIEWS, false);
+    write(&mut world, KEYS, 2000);
+    world.engine.commit(SECOND);
+    let ((plan, states), view) = (world.engine.state(), world.engine.id("by_hour"));
+    for (bytes, refusal) in [(100, Some(Code::OUT_OF_MEMORY)), (1 << 20, None)] {
+        let memory = Budget::new("reads", bytes);
+        let read = plan.read(view, &[0], &[], 2, world.engine.now).unwrap().within(memory.clone());
+        assert_eq!(read.rows(&*states[0], &mut |_| true).err().map(|it| it.code), refusal);
+        assert_eq!(memory.used_bytes(), 0);
     }
 }
