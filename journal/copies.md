@@ -52,6 +52,10 @@ A threshold's scan adds 90 to every third epoch of the first chain. Decoding a n
 inverts its bytes had the compiler take it apart. With that mended the last two chains took 40 fewer each, though other
 changes came between those two counts. The shares and ranks were not counted.
 
+A `dense` run of 12 s was valid. The second workload has one threshold, which had 2 of about 30,000 samples. In runs of 8 s it
+took 7.2, 6.2 and 6.9 CPU-seconds a million rows, against 6.1, 7.6 and 7.2 before, and the third workload 54.0 against 53.2.
+Those builds also differed by other changes, and at that load their freshness says nothing.
+
 ## Reading the vertex before
 
 [owners.md](owners.md) had rejected this: that vertex is ahead of an operator that has a backlog, and its rows may expire.
