@@ -180,10 +180,10 @@ impl ColumnReader {
         }
     }
 
-    /// Adds the binary values at these offsets of `input`, and a NULL for each offset of zero.
-    /// Returns false if any is invalid, and the caller must then truncate the column.
-    pub fn extend_binary(&mut self, input: &[u8], starts: &[u32]) -> bool {
-        let run = Run { input, starts, null_rows: &mut self.null_rows };
+    /// Adds the binary value at `offset` of each `stride` bytes of `input`. Returns false if any is
+    /// invalid, and the caller must then truncate the column.
+    pub fn extend_binary(&mut self, input: &[u8], stride: usize, offset: usize) -> bool {
+        let run = Run { input, stride, offset };
         match &mut self.values {
             Values::Boolean(rows) => run.read(rows, |bytes| Some(bytes != [0])),
             Values::SmallInt(rows) => run.read(rows, |bytes| Some(i16::from_be_bytes(bytes))),
@@ -198,6 +198,12 @@ impl ColumnReader {
             | Values::Text(..)
             | Values::Interval(_) => false,
         }
+    }
+
+    /// Makes NULL a value of fixed width that comes after every NULL so far.
+    pub fn set_null(&mut self, row: usize) {
+        with_rows!(&mut self.values, rows => rows[row] = Default::default());
+        self.null_rows.push(row);
     }
 
     /// Forgets every value after the first `kept`.
@@ -252,8 +258,8 @@ fn push_numeric(sent: &[u8], format: Format, ends: &mut Vec<i32>, all: &mut Vec<
 /// The arguments of [`ColumnReader::extend_binary`].
 struct Run<'a> {
     input: &'a [u8],
-    starts: &'a [u32],
-    null_rows: &'a mut Vec<usize>,
+    stride: usize,
+    offset: usize,
 }
 
 impl Run<'_> {
@@ -262,26 +268,14 @@ impl Run<'_> {
         rows: &mut Vec<T>,
         convert: impl Fn([u8; N]) -> Option<T>,
     ) -> bool {
-        let Self { input, starts, null_rows } = self;
-        let (first, mut is_valid) = (rows.len(), true);
-        rows.extend(starts.iter().map(|&start| {
-            let bytes = input.get(start as usize..start as usize + N);
-            let value = bytes.and_then(|bytes| convert(bytes.try_into().ok()?));
-            is_valid &= value.is_some() | (start == 0);
+        let Self { input, stride, offset } = self;
+        assert!(offset < stride && N <= stride - offset, "so the loop needs no checks");
+        let mut is_valid = true;
+        rows.extend(input.chunks_exact(stride).map(|row| {
+            let value = row[offset..].first_chunk().and_then(|bytes| convert(*bytes));
+            is_valid &= value.is_some();
             value.unwrap_or_default()
         }));
-        if starts.contains(&0) {
-            // Every row is written down and only NULLs are kept, which needs no guess at a branch.
-            let mut count = null_rows.len();
-            null_rows.resize(count + starts.len(), 0);
-            let from = count;
-            for (row, &start) in (first..).zip(starts) {
-                null_rows[count] = row;
-                count += usize::from(start == 0);
-            }
-            null_rows.truncate(count);
-            null_rows[from..].iter().for_each(|&row| rows[row] = T::default());
-        }
         is_valid
     }
 }

@@ -150,7 +150,7 @@ fn every_nan_is_read_as_the_same_one() {
         let expected = reader.finish();
         reader.push_text(b"-NaN").unwrap();
         reader.push_binary(negative).unwrap();
-        assert!(reader.extend_binary(&[&[0], negative].concat(), &[1]));
+        assert!(reader.extend_binary(&[&[0], negative].concat(), 1 + negative.len(), 1));
         assert_eq!(&reader.finish(), &expected);
     }
 }
