@@ -3,6 +3,7 @@
 
 pub mod budget;
 pub mod codec;
+pub mod direct;
 pub mod env;
 pub mod error;
 pub mod fs;

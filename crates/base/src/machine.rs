@@ -47,3 +47,12 @@ pub struct Checkpoint {
     /// Keeps the files from being deleted while they are sent.
     pub hold: Option<Arc<dyn Any + Send + Sync>>,
 }
+
+/// Files in memory, on their way from one replica's machine to another's.
+#[derive(Clone)]
+pub struct Shipment {
+    pub position: Position,
+    /// What the machine needs beside the files.
+    pub manifest: Bytes,
+    pub files: Vec<Bytes>,
+}

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{GroupId, NodeId, Position, RegionId, Result, env};
 use tidemark_cluster::{Cluster, requests};
-use tidemark_replication::{Loan, Priority};
+use tidemark_replication::Loan;
 use tidemark_storage::Flush;
 use tokio::time::timeout;
 
@@ -15,7 +15,7 @@ use crate::replicas::{Machine, Replicas};
 
 /// How long a follower that is behind waits to apply the writes that were flushed.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(2);
-/// The leader's files are lent for this long. It bounds the loans that a stuck follower can hold.
+/// The leader's files are lent for this long. It bounds the memory that a stuck follower can hold.
 const SHIP_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
@@ -44,10 +44,9 @@ pub(crate) async fn ship(cluster: Arc<Cluster>, region: RegionId, flush: Flush) 
         }
     };
     let followers: Vec<_> = followers.map(|it| it.node).collect();
-    let offer_all = |loan: Loan| async move {
-        Ok(join_all(followers.into_iter().map(|node| offer(node, loan.clone()))).await)
-    };
-    _ = cluster.host().courier().lend(flush.into_shipment(), offer_all).await;
+    let offer_all =
+        |loan: Loan| join_all(followers.into_iter().map(|node| offer(node, loan.clone())));
+    cluster.host().courier().lend_shipment(flush.into_shipment(), offer_all).await;
 }
 
 pub(crate) fn serve(cluster: &Arc<Cluster>, replicas: Arc<Replicas>) {
@@ -65,9 +64,12 @@ async fn receive(
     let group = GroupId::Region(id);
     cluster.reach(group, applied, CATCH_UP_WITHIN).await?;
     let Some(replica) = replicas.get(group) else { return Ok(()) };
-    let shipment = match replicas.region(id)?.can_adopt(start, end) {
-        true => Some(cluster.host().courier().fetch(from, &loan, Priority::Foreground).await?),
-        false => None,
+    let region = replicas.region(id)?;
+    let memory = region.can_adopt(start, end).then(|| region.charge_shipment(loan.bytes()));
+    drop(region);
+    let shipment = match memory {
+        Some(_) => Some(cluster.host().courier().fetch_shipment(from, loan).await?),
+        None => None,
     };
     env::blocking(move || {
         let is_open = replica.life.is_open.lock();

@@ -1,7 +1,7 @@
 //! Copying files from one node to another.
 //!
 //! The sender lends its files and tells the receiver of the [`Loan`]. The receiver pulls them in
-//! checksummed chunks, one at a time, into a scratch folder.
+//! checksummed chunks, one at a time, into a scratch folder or into memory.
 //!
 //! A background copy rests after each chunk, in proportion to the time that the chunk took. So it
 //! takes a fixed share of whichever is slowest, the network or either disk, with no rate to
@@ -17,7 +17,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_base::machine::Checkpoint;
+use tidemark_base::direct::Aligned;
+use tidemark_base::machine::{Checkpoint, Shipment};
 use tidemark_base::{Code, NodeId, Position, Result, env};
 use tidemark_net::{Lane, Net, Request, Service};
 use tokio::time::{Instant, sleep};
@@ -42,9 +43,15 @@ pub struct Loan {
     files: Vec<(String, u64)>,
 }
 
+impl Loan {
+    pub fn bytes(&self) -> usize {
+        self.files.iter().map(|(_, length)| *length as usize).sum()
+    }
+}
+
 /// Whether a copy yields to the node's other work.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Priority {
+pub(crate) enum Priority {
     Background,
     Foreground,
 }
@@ -62,13 +69,32 @@ struct Chunk {
     checksum: u32,
 }
 
+impl Chunk {
+    fn new(bytes: Bytes) -> Self {
+        Self { checksum: crc32fast::hash(&bytes), bytes }
+    }
+
+    fn check(self, length: u64) -> Result<Bytes> {
+        match self.bytes.len() as u64 == length && crc32fast::hash(&self.bytes) == self.checksum {
+            true => Ok(self.bytes),
+            false => Err(Code::PROTOCOL_VIOLATION.error("a file arrived damaged")),
+        }
+    }
+}
+
 impl Request for Pull {
     const SERVICE: Service = wire::CHUNKS;
     const LANE: Lane = Lane::Bulk;
     type Reply = Chunk;
 }
 
-type Lent = Arc<Mutex<BTreeMap<u64, Vec<PathBuf>>>>;
+#[derive(Clone)]
+enum Original {
+    File(PathBuf),
+    Memory(Bytes),
+}
+
+type Lent = Arc<Mutex<BTreeMap<u64, Vec<Original>>>>;
 
 #[derive(Clone)]
 pub struct Courier {
@@ -103,15 +129,27 @@ impl Courier {
         let lent = Lent::default();
         let served = lent.clone();
         net.serve(move |_, Pull { loan, file, offset }| {
-            let path = served.lock().get(&loan).and_then(|files| files.get(file).cloned());
-            let path = path.ok_or_else(|| Code::RETRY.error("the files are no longer offered"));
-            env::blocking(move || read_chunk(&path?, offset))
+            let original = served.lock().get(&loan).and_then(|files| files.get(file).cloned());
+            async move {
+                match original {
+                    Some(Original::File(path)) => {
+                        env::blocking(move || read_chunk(&path, offset)).await
+                    }
+                    Some(Original::Memory(all)) => {
+                        let within = |offset: u64| offset.min(all.len() as u64) as usize;
+                        Ok(Chunk::new(
+                            all.slice(within(offset)..within(offset.saturating_add(CHUNK_BYTES))),
+                        ))
+                    }
+                    None => Err(Code::RETRY.error("the files are no longer offered")),
+                }
+            }
         });
         Self { net, scratch_dir, lent, background: Arc::default() }
     }
 
     /// Lends files for as long as `tell` takes, which has others fetch them.
-    pub async fn lend<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn lend<T, F: Future<Output = Result<T>>>(
         &self,
         files: Checkpoint,
         tell: impl FnOnce(Loan) -> F,
@@ -121,7 +159,7 @@ impl Courier {
             env::blocking(move || paths.iter().map(|it| describe(it)).collect::<Result<_>>());
         let (position, manifest) = (files.position, files.manifest.clone());
         let loan = Loan { number, position, manifest, files: described.await? };
-        self.lent.lock().insert(number, files.files.clone());
+        self.lent.lock().insert(number, files.files.iter().cloned().map(Original::File).collect());
         let lending = Lending(self.lent.clone(), number);
         let result = tell(loan).await;
         drop(lending);
@@ -129,8 +167,40 @@ impl Courier {
         result
     }
 
+    /// Lends files that are in memory, for as long as `tell` takes.
+    pub async fn lend_shipment<F: Future>(
+        &self,
+        Shipment { position, manifest, files }: Shipment,
+        tell: impl FnOnce(Loan) -> F,
+    ) -> F::Output {
+        let described = files.iter().map(|file| (String::new(), file.len() as u64)).collect();
+        let loan = Loan { number: env::random(), position, manifest, files: described };
+        self.lent.lock().insert(loan.number, files.into_iter().map(Original::Memory).collect());
+        let _lending = Lending(self.lent.clone(), loan.number);
+        tell(loan).await
+    }
+
+    /// Pulls a loan's files into memory, aligned for direct I/O.
+    pub async fn fetch_shipment(&self, from: NodeId, loan: Loan) -> Result<Shipment> {
+        let mut files = Vec::new();
+        for (file, &(_, length)) in loan.files.iter().enumerate() {
+            let mut contents = Aligned::with_capacity(length as usize);
+            for offset in (0..length).step_by(CHUNK_BYTES as usize) {
+                let chunk = self.net.call(from, Pull { loan: loan.number, file, offset }).await?;
+                contents.extend_from_slice(&chunk.check(CHUNK_BYTES.min(length - offset))?);
+            }
+            files.push(contents.into());
+        }
+        Ok(Shipment { position: loan.position, manifest: loan.manifest, files })
+    }
+
     /// Pulls and syncs a loan's files. They last as long as the result does, unless they are moved.
-    pub async fn fetch(&self, from: NodeId, loan: &Loan, priority: Priority) -> Result<Checkpoint> {
+    pub(crate) async fn fetch(
+        &self,
+        from: NodeId,
+        loan: &Loan,
+        priority: Priority,
+    ) -> Result<Checkpoint> {
         let (position, manifest) = (loan.position, loan.manifest.clone());
         let mut fetched = Checkpoint { position, manifest, files: Vec::new(), hold: None };
         if loan.files.is_empty() {
@@ -167,12 +237,9 @@ impl Courier {
 
     async fn copy_chunk(&self, from: NodeId, pull: Pull, to: Arc<File>, length: u64) -> Result<()> {
         let (offset, end) = (pull.offset, length.min(pull.offset + CHUNK_BYTES));
-        let Chunk { bytes, checksum } = self.net.call(from, pull).await?;
+        let chunk = self.net.call(from, pull).await?;
         env::blocking(move || {
-            if bytes.len() as u64 != end - offset || crc32fast::hash(&bytes) != checksum {
-                return Err(Code::PROTOCOL_VIOLATION.error("a file arrived damaged"));
-            }
-            to.write_all_at(&bytes, offset)?;
+            to.write_all_at(&chunk.check(end - offset)?, offset)?;
             if end.is_multiple_of(SYNC_BYTES) {
                 to.sync_data()?;
             }
@@ -197,7 +264,7 @@ fn read_chunk(path: &Path, offset: u64) -> Result<Chunk> {
     let length = file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES);
     let mut bytes = vec![0; length as usize];
     file.read_exact_at(&mut bytes, offset)?;
-    Ok(Chunk { checksum: crc32fast::hash(&bytes), bytes: bytes.into() })
+    Ok(Chunk::new(bytes.into()))
 }
 
 #[cfg(test)]
@@ -229,5 +296,21 @@ mod tests {
         let alone = copy(Priority::Foreground).await;
         let (a, b) = tokio::join!(copy(Priority::Background), copy(Priority::Background));
         assert!((5.5..6.5).contains(&(a.max(b) / alone)), "{a} and {b} against {alone}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shipment_arrives_whole_but_only_while_it_is_lent() {
+        env::simulate(tidemark_base::Timestamp(0));
+        let network = Network::new(0);
+        let [sender, receiver] =
+            [1, 2].map(|node| Courier::start(network.node(NodeId(node)), PathBuf::new()));
+        let file = |length| (0..length).map(|at| (at % 251) as u8).collect::<Bytes>();
+        let files = [2 * CHUNK_BYTES + 1, 0, CHUNK_BYTES].map(file).to_vec();
+        let sent = Shipment { position: Position(1), manifest: "list".into(), files };
+        let fetch =
+            async |loan: Loan| (receiver.fetch_shipment(NodeId(1), loan.clone()).await, loan);
+        let (fetched, loan) = sender.lend_shipment(sent.clone(), fetch).await;
+        assert!(fetched.is_ok_and(|it| (it.files, it.manifest) == (sent.files, sent.manifest)));
+        assert!(fetch(loan).await.0.is_err_and(|error| error.code == Code::RETRY));
     }
 }

@@ -31,7 +31,7 @@ mod types;
 mod wire;
 mod writer;
 
-pub use courier::{Courier, Loan, Priority};
+pub use courier::{Courier, Loan};
 pub use host::Host;
 pub use log::{DiskLog, Limits, Log, MemoryLog, Space, Stored, Write};
 pub use tidemark_net::Pace;

@@ -15,7 +15,7 @@ use tidemark_base::machine::Checkpoint;
 use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, codec, fs};
 
 use crate::expiry::Expired;
-use crate::file::OwnedFile;
+use crate::file::{Caching, OwnedFile};
 use crate::name_file::{self, NameFile, NameFileInfo};
 use crate::segment::{self, Info, Segment};
 use crate::tail::Tail;
@@ -80,7 +80,7 @@ impl Saved {
         tail: &Tail,
         segments: Arc<Segments>,
     ) -> Result<Self> {
-        let file = OwnedFile::create(dir, TAIL_EXTENSION, &codec::encode(tail))?;
+        let file = OwnedFile::create(dir, TAIL_EXTENSION, &codec::encode(tail), Caching::Keep)?;
         let names = tail.dedup.files.clone();
         Ok(Self { region, position: tail.applied, tail: file, segments, names })
     }

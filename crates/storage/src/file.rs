@@ -1,11 +1,23 @@
 //! A region's immutable files, which live as long as a checkpoint, a scan or a transfer needs them.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use tidemark_base::{Code, Error, Result, env};
+use tidemark_base::{Code, Error, Result, direct, env};
+
+/// A large file is written and synced in pieces, so that a log's sync never queues behind much of it.
+const PIECE_BYTES: usize = 1 << 20;
+const PIECES_PER_SYNC: usize = 2;
+/// A smaller segment is likely to be read for a merge.
+const MIN_UNCACHED_BYTES: usize = 4 << 20;
+
+/// Whether a new file is likely to be read soon. If not, a large one goes around the page cache.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Caching {
+    Keep,
+    Bypass,
+}
 
 /// A file that is deleted with its last handle, unless the manifest on disk may name it.
 #[derive(Debug)]
@@ -16,8 +28,22 @@ pub struct OwnedFile {
 
 impl OwnedFile {
     /// Writes and syncs a new file. Its name is durable once the folder is synced.
-    pub fn create(dir: &Path, extension: &str, contents: &[u8]) -> Result<Self> {
-        Self::create_with(dir, extension, |file| Ok(file.write_all(contents)?))
+    pub fn create(dir: &Path, extension: &str, contents: &[u8], caching: Caching) -> Result<Self> {
+        let owned = Self::unused(dir, extension);
+        let file = File::create_new(&owned.path)?;
+        let bypasses = caching == Caching::Bypass && contents.len() >= MIN_UNCACHED_BYTES;
+        let around = bypasses.then(|| direct::open(&owned.path, File::options().write(true)));
+        let (around, (blocks, rest)) =
+            (around.flatten(), contents.split_at(direct::block_start(contents.len())));
+        for (index, piece) in blocks.chunks(PIECE_BYTES).enumerate() {
+            if around.is_none() && index > 0 && index.is_multiple_of(PIECES_PER_SYNC) {
+                file.sync_data()?;
+            }
+            direct::write_at(around.as_ref(), &file, piece, index * PIECE_BYTES)?;
+        }
+        direct::write_at(None, &file, rest, blocks.len())?;
+        file.sync_all()?;
+        Ok(owned)
     }
 
     pub fn create_with(

@@ -125,7 +125,7 @@ impl Bounds {
 pub(crate) trait OnIntegers {
     type Output;
 
-    fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(
+    fn run<T: ArrowPrimitiveType<Native: Ord + Into<i64>>>(
         self,
         array: &PrimitiveArray<T>,
     ) -> Self::Output;

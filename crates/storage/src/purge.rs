@@ -152,8 +152,7 @@ impl Region {
                 None => {}
                 Some(kept) if kept.true_count() == 0 => drop(own.remove(index)),
                 Some(kept) => {
-                    own[index] =
-                        Segment::write(&self.dir, table, &Survivors { all: read()?, kept })?.into()
+                    own[index] = self.write_segment(table, &Survivors { all: read()?, kept })?.0;
                 }
             }
         }

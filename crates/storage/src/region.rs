@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,10 +19,14 @@ use tidemark_catalog::Relation;
 
 use crate::checkpoint::{Saved, Segments};
 use crate::dedup::NamesThrough;
+use crate::file::Caching;
 use crate::guests::guests_of;
 use crate::policy::Schedule;
 use crate::scan::Piece;
 use crate::tail::{Range, Tail};
+
+/// New segments stay in the page cache if the replica was scanned within this long.
+const SCANS_COUNT_FOR: Duration = Duration::from_secs(600);
 
 /// One replica of a region.
 pub struct Region {
@@ -32,6 +37,7 @@ pub struct Region {
     pub(crate) disk: Mutex<Disk>,
     pub(crate) contents: Mutex<Contents>,
     durable: AtomicU64,
+    scanned_at: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Disk {
@@ -89,7 +95,15 @@ impl Region {
             nothing_due_at: None,
         });
         let contents = Mutex::new(Contents::new(tail, segments, &budget));
-        Ok(Self { id, dir: dir.to_owned(), budget, disk, contents, durable })
+        Ok(Self {
+            id,
+            dir: dir.to_owned(),
+            budget,
+            disk,
+            contents,
+            durable,
+            scanned_at: Mutex::default(),
+        })
     }
 
     /// The writes after `start`, up to the applied position or to about `max_bytes` of encoded rows.
@@ -114,6 +128,7 @@ impl Region {
 
     /// A stream's rows at a cut. Fails with `40001` if this replica has not reached it.
     pub fn scan(&self, table: &Relation, cut: &Cut) -> Result<Vec<Piece>> {
+        *self.scanned_at.lock() = Some(Instant::now());
         let contents = self.contents.lock();
         let tail = &contents.tail;
         tail.check_applied(cut.reach())?;
@@ -139,6 +154,11 @@ impl Region {
             pieces.extend(visible.map(|piece| piece.with_deleted(deleted.clone())));
         }
         Ok(pieces)
+    }
+
+    pub(crate) fn caching(&self) -> Caching {
+        let is_read = self.scanned_at.lock().is_some_and(|at| at.elapsed() < SCANS_COUNT_FOR);
+        if is_read { Caching::Keep } else { Caching::Bypass }
     }
 
     /// The names of the writes at a cut, which must be soon after a

@@ -10,9 +10,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::machine::Checkpoint;
-use tidemark_base::{Code, Position, RelationId, Result, codec};
+use tidemark_base::machine::Shipment;
+use tidemark_base::{Code, Position, RelationId, Reservation, Result, codec};
 use tidemark_catalog::Catalog;
 
 use crate::file::OwnedFile;
@@ -26,6 +27,8 @@ pub struct Flush {
     pub start: Position,
     pub end: Position,
     pub(crate) segments: Vec<Arc<Segment>>,
+    /// Their contents, for those that there was memory for.
+    pub(crate) files: Vec<Bytes>,
     /// The dropped tables whose rows were left out.
     pub(crate) purged: BTreeSet<RelationId>,
 }
@@ -40,18 +43,18 @@ struct Manifest {
 
 impl Flush {
     pub fn is_worth_shipping(&self) -> bool {
-        self.segments.iter().map(|segment| segment.info.rows).sum::<usize>() >= MIN_SHIPPED_ROWS
+        let rows: usize = self.segments.iter().map(|segment| segment.info.rows).sum();
+        rows >= MIN_SHIPPED_ROWS && self.files.len() == self.segments.len()
     }
 
     /// The files and their description, for [`Region::adopt`].
-    pub fn into_shipment(self) -> Checkpoint {
-        let Self { start, end, segments, purged } = self;
+    pub fn into_shipment(self) -> Shipment {
+        let Self { start, end, segments, files, purged } = self;
         let infos = segments.iter().map(|segment| segment.info.clone()).collect();
-        Checkpoint {
+        Shipment {
             position: end,
             manifest: codec::encode(&Manifest { start, segments: infos, purged }),
-            files: segments.iter().map(|segment| segment.file.path().to_owned()).collect(),
-            hold: Some(Arc::new(segments)),
+            files,
         }
     }
 }
@@ -68,15 +71,20 @@ impl Region {
         tail.flushed == start && tail.flushable(end) == end
     }
 
+    /// Accounts for a shipment that is on its way in. Adopting it frees more than it takes.
+    pub fn charge_shipment(&self, bytes: usize) -> Reservation {
+        self.budget.charge(bytes)
+    }
+
     /// Flushes up to where another replica's flush has ended, unless this one is past that. Blocks.
     pub fn get_in_step(&self, end: Position, catalog: &Catalog) -> Result<()> {
         let is_behind = self.contents.lock().tail.flushed < end;
         if is_behind { self.flush(end, catalog).map(drop) } else { Ok(()) }
     }
 
-    /// Moves in and checks a shipment's files, and saves a checkpoint. Blocks. After an error
+    /// Writes and checks a shipment's files, and saves a checkpoint. Blocks. After an error
     /// nothing is lost. The error is never `XX001`, because this replica is not the damaged one.
-    pub fn adopt(&self, shipment: &Checkpoint, catalog: &Catalog) -> Result<()> {
+    pub fn adopt(&self, shipment: &Shipment, catalog: &Catalog) -> Result<()> {
         let refusal = |why: &dyn std::fmt::Display| {
             Code::RETRY.error(format!("region {} cannot adopt a flush: {why}", self.id))
         };
@@ -97,20 +105,21 @@ impl Region {
         self.save(&mut disk).map(drop)
     }
 
-    fn unpack(&self, shipment: &Checkpoint) -> Result<Flush> {
+    fn unpack(&self, shipment: &Shipment) -> Result<Flush> {
         let Manifest { start, segments, purged } = codec::decode(&shipment.manifest)?;
         if segments.len() != shipment.files.len() {
             return Err(Code::CORRUPTED.error("files are missing"));
         }
-        let segments = segments.into_iter().zip(&shipment.files).map(|(info, path)| {
-            let file = OwnedFile::adopt(&self.dir, segment::EXTENSION, path)?;
+        let segments = segments.into_iter().zip(&shipment.files).map(|(info, contents)| {
+            let file = OwnedFile::create(&self.dir, segment::EXTENSION, contents, self.caching())?;
             let segment = Arc::new(Segment::new(info, file));
-            segment.verify().map(|()| segment)
+            segment.verify_contents(contents).map(|()| segment)
         });
         Ok(Flush {
             start,
             end: shipment.position,
             segments: segments.collect::<Result<_>>()?,
+            files: Vec::new(),
             purged,
         })
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tidemark_base::{Position, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Relation};
 
@@ -21,6 +22,8 @@ use crate::tail::SavedWrite;
 
 /// Tombstones that were not due are looked at again after this long.
 const PURGE_EVERY: Duration = Duration::from_secs(2);
+/// Segments that together take less memory than this to write never wait for each other.
+const MIN_WORKSPACE_BYTES: usize = 64 << 20;
 
 /// What is known of a table. The catalog may be older or newer than the region.
 enum Fate {
@@ -134,7 +137,19 @@ impl Region {
     }
 
     pub(crate) fn workspace(&self, rows: usize, plain_bytes: usize) -> Workspace {
-        Workspace::take(rows, plain_bytes, self.budget.limit_bytes() / 2)
+        // Flushes that fall due together take turns, in the same memory, unless the tails pile up.
+        let wanted_bytes = self.budget.used_bytes().max(2 * MIN_WORKSPACE_BYTES);
+        Workspace::take(rows, plain_bytes, self.budget.limit_bytes().min(wanted_bytes) / 2)
+    }
+
+    /// Also returns the file's contents.
+    pub(crate) fn write_segment(
+        &self,
+        table: &Relation,
+        source: &dyn Source,
+    ) -> Result<(Arc<Segment>, Bytes)> {
+        let (segment, file) = Segment::write(&self.dir, table, source, self.caching())?;
+        Ok((Arc::new(segment), file))
     }
 
     pub(crate) fn segments(&self) -> Arc<Segments> {
@@ -159,13 +174,17 @@ impl Region {
             writes.truncate(index);
         }
 
-        let mut flush = Flush { start, end, segments: Vec::new(), purged: BTreeSet::new() };
+        let mut flush =
+            Flush { start, end, segments: Vec::new(), files: Vec::new(), purged: BTreeSet::new() };
         for (id, sources) in self.cut(&writes) {
             match tables.fate(id) {
                 Fate::Live(table) if table.is_stream() => {
                     for source in sources {
                         let _workspace = self.workspace(source.rows(), source.plain_bytes());
-                        flush.segments.push(Arc::new(Segment::write(&self.dir, &table, &source)?));
+                        let (segment, file) = self.write_segment(&table, &source)?;
+                        flush.segments.push(segment);
+                        let memory = self.budget.try_reserve(file.len());
+                        flush.files.extend(memory.map(|memory| memory.attach(file)));
                     }
                 }
                 // The rows of keyed tables are in view state, now that their epoch has committed.
@@ -239,10 +258,10 @@ impl Region {
             let (rows, bytes) =
                 sizes[range.clone()].iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
             let _workspace = self.workspace(rows, bytes);
-            let merged =
-                Segment::write(&self.dir, &table, &Merged::new(&table, &own[range.clone()])?)?;
+            let (merged, _) =
+                self.write_segment(&table, &Merged::new(&table, &own[range.clone()])?)?;
             let mut segments = Segments::clone(&self.segments());
-            segments.tables.entry(*id).or_default().splice(range, [Arc::new(merged)]);
+            segments.tables.entry(*id).or_default().splice(range, [merged]);
             self.set_segments(segments);
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Reading a segment's file so that every byte is checked before anything decodes it.
 
 use std::fs::File;
-use std::io::Cursor;
+use std::io::{Cursor, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use serde::de::DeserializeOwned;
-use tidemark_base::{Code, Error, Result, codec};
+use tidemark_base::{Code, Error, Result, codec, direct};
 
 use super::{Section, Segment};
 
@@ -26,21 +26,35 @@ pub fn block_checksums(row_group: &[u8]) -> Bytes {
 /// An open segment.
 pub struct Opened {
     segment: Arc<Segment>,
-    file: File,
+    contents: Contents,
+}
+
+enum Contents {
+    File(File),
+    /// Open for direct I/O.
+    Disk(File),
+    Memory(Bytes),
 }
 
 impl Opened {
     pub fn new(segment: &Arc<Segment>) -> Result<Self> {
         let file = File::open(segment.file.path());
         let file = file.map_err(|error| segment.note(segment.file.read_error(error)))?;
-        Ok(Self { segment: segment.clone(), file })
+        Ok(Self { segment: segment.clone(), contents: Contents::File(file) })
     }
 
-    fn read(&self, offset: u64, bytes: u64) -> Result<Vec<u8>> {
-        let mut contents = vec![0; bytes as usize];
-        let read = self.file.read_exact_at(&mut contents, offset);
-        read.map_err(|error| self.segment.note(self.segment.file.read_error(error)))?;
-        Ok(contents)
+    fn read(&self, offset: u64, bytes: u64) -> Result<Bytes> {
+        let (start, end) = (offset as usize, (offset + bytes) as usize);
+        let read = match &self.contents {
+            Contents::File(file) => {
+                let mut contents = vec![0; bytes as usize];
+                file.read_exact_at(&mut contents, offset).map(|()| contents.into())
+            }
+            Contents::Disk(file) => direct::read_at(file, start, bytes as usize),
+            Contents::Memory(all) if end <= all.len() => Ok(all.slice(start..end)),
+            Contents::Memory(_) => Err(ErrorKind::UnexpectedEof.into()),
+        };
+        read.map_err(|error| self.segment.note(self.segment.file.read_error(error)))
     }
 
     fn mismatch(&self, offset: u64) -> Error {
@@ -48,7 +62,7 @@ impl Opened {
         self.segment.note(self.segment.file.corrupted(what))
     }
 
-    fn section(&self, section: Section) -> Result<Vec<u8>> {
+    fn section(&self, section: Section) -> Result<Bytes> {
         let contents = self.read(section.offset, section.bytes)?;
         match crc32fast::hash(&contents) == section.checksum {
             true => Ok(contents),
@@ -62,7 +76,7 @@ impl Opened {
 
     pub fn into_pages(self) -> Result<Pages> {
         let checksums = self.decode(self.segment.info.checksums)?;
-        let footer = self.section(self.segment.info.footer)?.into();
+        let footer = self.section(self.segment.info.footer)?;
         Ok(Pages(Arc::new(Shared { opened: self, checksums, footer, failure: OnceLock::new() })))
     }
 }
@@ -75,9 +89,25 @@ impl Segment {
         error
     }
 
-    /// Checks every byte of the file.
+    /// Checks every byte of the file: on the disk, and not in the page cache, where that can be done.
     pub fn verify(self: &Arc<Self>) -> Result<()> {
-        let (info, opened) = (&self.info, Opened::new(self)?);
+        let disk = direct::open(self.file.path(), File::options().read(true));
+        // A device with larger blocks refuses the alignment.
+        match disk.filter(|disk| direct::read_at(disk, direct::BLOCK_BYTES, 1).is_ok()) {
+            Some(disk) => {
+                self.check(Opened { segment: self.clone(), contents: Contents::Disk(disk) })
+            }
+            None => self.check(Opened::new(self)?),
+        }
+    }
+
+    /// Checks every byte of what the file was written from.
+    pub fn verify_contents(self: &Arc<Self>, contents: &Bytes) -> Result<()> {
+        self.check(Opened { segment: self.clone(), contents: Contents::Memory(contents.clone()) })
+    }
+
+    fn check(&self, opened: Opened) -> Result<()> {
+        let info = &self.info;
         let zones = info.columns.iter().map(|column| column.zones);
         for section in zones.chain([info.writes]).chain(info.keys) {
             opened.section(section)?;
@@ -127,7 +157,7 @@ impl Pages {
                 return Err(opened.mismatch((index * BLOCK_BYTES) as u64));
             }
         }
-        Ok(Bytes::from(blocks).slice((start - offset) as usize..(end - offset) as usize))
+        Ok(blocks.slice((start - offset) as usize..(end - offset) as usize))
     }
 }
 

@@ -13,20 +13,23 @@
 use std::ops::Range;
 
 use arrow::array::{Array, BooleanBufferBuilder, PrimitiveArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::ArrowPrimitiveType;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{CompressedPage, Page, PageWriteSpec, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
-use parquet::errors::{ParquetError, Result};
+use parquet::errors::Result;
 use parquet::file::metadata::{ColumnChunkMetaData, OffsetIndexBuilder};
 use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
+use tidemark_base::Error;
+use tidemark_base::direct::Aligned;
 
 use super::ZONE_ROWS;
 use super::encodings::{Integer, put_deltas, put_indexes, put_levels, put_split};
 use super::layout::MAX_DICTIONARY_BYTES;
+use super::source::Slices;
 use super::squeeze::{Body, Squeezer};
 use crate::bits;
 use crate::filter::{Bounds, OnIntegers, with_integers};
@@ -36,44 +39,88 @@ const MIN_SAVING: usize = 12;
 /// In a smaller segment, trying it would take as long as writing the column.
 const MIN_SQUEEZED_ZONES: usize = 8;
 
-pub type RowGroup<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
+pub type RowGroup<'a> = SerializedRowGroupWriter<'a, Aligned>;
 
-/// Writes a column, with each row at its place. Returns the bounds of each zone.
-pub fn write(
-    column: &ColumnDescPtr,
-    values: &dyn Array,
-    places: &[u32],
-    group: &mut RowGroup,
-) -> Result<Vec<Bounds>> {
-    with_integers(values, Writing { column, places, group })
-        .unwrap_or_else(|| Err(ParquetError::General("the column is not of integers".into())))
-}
-
-struct Writing<'a, 'b> {
-    column: &'a ColumnDescPtr,
+/// Puts one column after another into its stored order, in the same memory, and writes it.
+pub struct Placer<'a> {
     places: &'a [u32],
-    group: &'a mut RowGroup<'b>,
+    /// The column in Parquet's own type, which is one of these.
+    short: Vec<i32>,
+    long: Vec<i64>,
+    is_long: bool,
+    /// Present once a row is NULL.
+    validity: Option<BooleanBufferBuilder>,
+    placed_rows: usize,
 }
 
-impl OnIntegers for Writing<'_, '_> {
-    type Output = Result<Vec<Bounds>>;
+impl<'a> Placer<'a> {
+    pub fn new(places: &'a [u32]) -> Self {
+        let (short, long, is_long, validity, placed_rows) = Default::default();
+        Self { places, short, long, is_long, validity, placed_rows }
+    }
 
-    fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(
-        self,
-        array: &PrimitiveArray<T>,
-    ) -> Self::Output {
-        let Self { column, places, group } = self;
-        match column.physical_type() {
-            Type::INT64 => Placed::new(array, places, |v| v).write(column, group),
-            _ => Placed::new(array, places, |v| v as i32).write(column, group),
+    /// Returns the bounds of each zone, and whether any row is NULL.
+    pub fn write(
+        &mut self,
+        column: &ColumnDescPtr,
+        slices: Slices,
+        group: &mut RowGroup,
+    ) -> tidemark_base::Result<(Vec<Bounds>, bool)> {
+        (self.is_long, self.placed_rows) = (column.physical_type() == Type::INT64, 0);
+        for slice in slices {
+            with_integers(&slice?, &mut *self)
+                .ok_or_else(|| Error::internal("the column is not of integers"))?;
+        }
+        if self.placed_rows != self.places.len() {
+            return Err(Error::internal("a column has too few rows"));
+        }
+        let validity = self.validity.take().map(|mut validity| validity.finish());
+        let zones = match self.is_long {
+            true => Placed::new(&mut self.long, validity.as_ref()).write(column, group),
+            false => Placed::new(&mut self.short, validity.as_ref()).write(column, group),
+        };
+        Ok((zones.map_err(Error::internal)?, validity.is_some()))
+    }
+}
+
+impl OnIntegers for &mut Placer<'_> {
+    type Output = ();
+
+    /// Scatters and does not gather: a write's rows go to few places, which stay in the cache.
+    fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(self, array: &PrimitiveArray<T>) {
+        fn scatter<P: Integer>(
+            all: &mut Vec<P>,
+            rows: usize,
+            placed: impl Iterator<Item = (u32, P)>,
+        ) {
+            all.resize(rows, P::ZERO);
+            let all = &mut all[..];
+            placed.for_each(|(place, value)| all[place as usize] = value);
+        }
+        let (rows, places) = (self.places.len(), &self.places[self.placed_rows..][..array.len()]);
+        self.placed_rows += places.len();
+        let placed =
+            places.iter().zip(array.values()).map(|(&place, &value)| (place, value.into()));
+        match self.is_long {
+            true => scatter(&mut self.long, rows, placed),
+            false => scatter(&mut self.short, rows, placed.map(|(at, value)| (at, value as i32))),
+        }
+        if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
+            let validity = self.validity.get_or_insert_with(|| {
+                let mut validity = BooleanBufferBuilder::new(rows);
+                validity.append_n(rows, true);
+                validity
+            });
+            let nulls = !nulls.inner();
+            nulls.set_indices().for_each(|row| validity.set_bit(places[row] as usize, false));
         }
     }
 }
 
 /// A column in its stored order, and in Parquet's own type.
-struct Placed<P> {
+struct Placed<'a, P> {
     /// Each zone's values that are not NULL are at its start.
-    values: Vec<P>,
+    values: &'a [P],
     zones: Vec<Zone<P>>,
 }
 
@@ -93,20 +140,10 @@ enum Form<P> {
     Split,
 }
 
-impl<P: Integer> Placed<P> {
-    /// Scatters and does not gather: a write's rows go to few places, which stay in the cache.
-    fn new<T: ArrowPrimitiveType<Native: Into<i64>>>(
-        array: &PrimitiveArray<T>,
-        places: &[u32],
-        convert: impl Fn(i64) -> P,
-    ) -> Self {
-        let mut values = vec![P::ZERO; places.len()];
-        for (&place, &value) in places.iter().zip(array.values()) {
-            values[place as usize] = convert(value.into());
-        }
-        let validity = array.nulls().map(|nulls| place_validity(nulls, places));
+impl<'a, P: Integer> Placed<'a, P> {
+    fn new(values: &'a mut [P], validity: Option<&BooleanBuffer>) -> Self {
         let zone = |(start, zone): (usize, &mut [P])| {
-            let validity = validity.as_ref().map(|all| all.slice(start, zone.len()));
+            let validity = validity.map(|all| all.slice(start, zone.len()));
             let count = validity.as_ref().map_or(zone.len(), |validity| compact(zone, validity));
             let (present, bounds) = (start..start + count, bits::bounds(&zone[..count]));
             Zone { rows: zone.len(), validity, present, bounds }
@@ -170,7 +207,8 @@ impl<P: Integer> Placed<P> {
 
     fn write(self, column: &ColumnDescPtr, group: &mut RowGroup) -> Result<Vec<Bounds>> {
         let ((form, squeezer), mut offsets) = (self.choose(column)?, OffsetIndexBuilder::new());
-        let mut chunk = Chunk { bytes: TrackedWrite::new(Vec::new()), plain_bytes: 0, squeezer };
+        let bytes = TrackedWrite::new(Vec::with_capacity(size_of_val(self.values) / 2));
+        let mut chunk = Chunk { bytes, plain_bytes: 0, squeezer };
         let (encoding, dictionary) = match form {
             Form::Deltas => (Encoding::DELTA_BINARY_PACKED, None),
             Form::Split => (Encoding::BYTE_STREAM_SPLIT, None),
@@ -210,13 +248,6 @@ impl<P: Integer> Placed<P> {
         let between = |(least, greatest): (P, P)| Bounds::integers(least.into(), greatest.into());
         Ok(self.zones.iter().map(|zone| zone.bounds.map_or(Bounds::Empty, between)).collect())
     }
-}
-
-fn place_validity(nulls: &NullBuffer, places: &[u32]) -> BooleanBuffer {
-    let mut validity = BooleanBufferBuilder::new(places.len());
-    validity.append_n(places.len(), true);
-    (!nulls.inner()).set_indices().for_each(|row| validity.set_bit(places[row] as usize, false));
-    validity.finish()
 }
 
 /// Moves the valid values to the front, and counts them.

@@ -12,6 +12,12 @@ use super::{Segment, WriteSpan, layout};
 use crate::rows::fixed::Fixed;
 use crate::rows::{Part, decode_column, decode_scaled, fixed_of};
 
+/// A slice ends with the part that brings it to this many rows, and so stays in the cache.
+const SLICE_ROWS: usize = 8 << 10;
+
+/// A column's values, some rows at a time.
+pub type Slices<'a> = Box<dyn Iterator<Item = Result<ArrayRef>> + 'a>;
+
 pub trait Source {
     /// Which writes the rows are from, in log order.
     fn writes(&self) -> Result<Vec<WriteSpan>>;
@@ -29,9 +35,13 @@ pub trait Source {
     /// The values of a column, in log order.
     fn column(&self, table: &Relation, index: usize) -> Result<ArrayRef>;
 
-    /// The same for doubles that have this shape, as decimals.
-    fn decimals(&self, table: &Relation, index: usize, fixed: Fixed) -> Result<ArrayRef> {
-        Ok(layout::to_decimals(&self.column(table, index)?, fixed))
+    /// The same in slices, and for doubles that have a shape as its decimals.
+    fn slices<'a>(&'a self, table: &'a Relation, index: usize, fixed: Option<Fixed>) -> Slices<'a> {
+        let values = self.column(table, index);
+        Box::new(std::iter::once(match fixed {
+            Some(fixed) => values.map(|doubles| layout::to_decimals(&doubles, fixed)),
+            None => values,
+        }))
     }
 }
 
@@ -78,8 +88,16 @@ impl Source for Unflushed {
         decode_column(self.parts.iter(), index, table.columns[index].data_type)
     }
 
-    fn decimals(&self, _: &Relation, index: usize, fixed: Fixed) -> Result<ArrayRef> {
-        decode_scaled(self.parts.iter(), index, fixed)
+    fn slices<'a>(&'a self, table: &'a Relation, index: usize, fixed: Option<Fixed>) -> Slices<'a> {
+        let mut rows = 0;
+        let is_last = move |part: &Part| {
+            rows = if rows >= SLICE_ROWS { 0 } else { rows } + part.rows as usize;
+            rows >= SLICE_ROWS
+        };
+        Box::new(self.parts.split_inclusive(is_last).map(move |parts| match fixed {
+            Some(fixed) => decode_scaled(parts.iter(), index, fixed),
+            None => decode_column(parts.iter(), index, table.columns[index].data_type),
+        }))
     }
 }
 

@@ -1,29 +1,34 @@
 //! Writing a segment: sort the row numbers once, then place and encode one column at a time.
 
+use std::cell::OnceCell;
 use std::path::Path;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Int32Array};
+use arrow::array::{Array, ArrayRef, Int32Array, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Field;
+use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowWriterOptions, compute_leaves};
 use parquet::errors::ParquetError;
 use parquet::file::writer::SerializedFileWriter;
 use serde::Serialize;
+use tidemark_base::direct::Aligned;
 use tidemark_base::{Error, Result, codec};
 use tidemark_catalog::{ColumnType, Kind, Relation};
 
 use super::checked::block_checksums;
 use super::keys::KeyFilter;
-use super::pages::{self, RowGroup};
+use super::pages::{Placer, RowGroup};
 use super::sort::{Order, sort};
+use super::source::Slices;
 use super::{ColumnInfo, EXTENSION, Info, Section, Segment, Source, WriteSpan, ZONE_ROWS, layout};
-use crate::file::OwnedFile;
+use crate::file::{Caching, OwnedFile};
 use crate::filter::Bounds;
 use crate::rows::fixed::Fixed;
 use crate::scan::BATCH_BYTES;
 
-type FileWriter = SerializedFileWriter<Vec<u8>>;
+type FileWriter = SerializedFileWriter<Aligned>;
 
 /// A column once it is in the row group.
 struct Written {
@@ -33,18 +38,19 @@ struct Written {
 }
 
 impl Segment {
-    /// Writes and syncs a segment of at least one row.
-    pub fn write(dir: &Path, table: &Relation, source: &dyn Source) -> Result<Self> {
+    /// Writes and syncs a segment of at least one row. Also returns the file's contents.
+    pub fn write(
+        dir: &Path,
+        table: &Relation,
+        source: &dyn Source,
+        caching: Caching,
+    ) -> Result<(Self, Bytes)> {
         let writes = source.writes()?;
         let rows = writes.iter().map(|span| span.rows as usize).sum();
         let sorted = Sorted::new(table, source, rows)?;
         let keys = sorted.key_filter()?;
         let has_spans = source.is_as_written() || sorted.keeps_order_within(&writes);
-        let identities = match has_spans {
-            true => spans_of_rows(&writes, rows),
-            false => (0..rows as i32).collect(),
-        };
-        let (mut file, written) = sorted.write_row_group(&identities.into())?;
+        let (mut file, written) = sorted.write_row_group(identities(&writes, has_spans))?;
 
         file.flush()?;
         let checksums = block_checksums(file.inner());
@@ -65,7 +71,7 @@ impl Segment {
         let writes = append(&mut file, &writes)?;
         let keys = keys.map(|keys| append(&mut file, &keys)).transpose()?;
         let footer_offset = file.bytes_written();
-        let contents = file.into_inner().map_err(Error::internal)?;
+        let contents = Bytes::from(file.into_inner().map_err(Error::internal)?);
         let footer = Section::new(footer_offset, &contents[footer_offset..]);
 
         let (table, plain_bytes) = (table.id, source.plain_bytes());
@@ -82,16 +88,20 @@ impl Segment {
             keys,
             footer,
         };
-        Ok(Self::new(info, OwnedFile::create(dir, EXTENSION, &contents)?))
+        Ok((Self::new(info, OwnedFile::create(dir, EXTENSION, &contents, caching)?), contents))
     }
 }
 
-fn spans_of_rows(spans: &[WriteSpan], rows: usize) -> Vec<i32> {
-    let mut indexes = Vec::with_capacity(rows);
-    for (index, span) in (0..).zip(spans) {
-        indexes.resize(indexes.len() + span.rows as usize, index);
-    }
-    indexes
+/// The index of each row's span, or else the row's number.
+fn identities(spans: &[WriteSpan], has_spans: bool) -> Slices<'_> {
+    let mut end = 0;
+    Box::new((0..).zip(spans).map(move |(index, span)| {
+        end += span.rows as i32;
+        Ok(Arc::new(match has_spans {
+            true => Int32Array::from_value(index, span.rows as usize),
+            false => Int32Array::from_iter_values(end - span.rows as i32..end),
+        }) as ArrayRef)
+    }))
 }
 
 fn append(file: &mut FileWriter, value: &impl Serialize) -> Result<Section> {
@@ -106,6 +116,8 @@ struct Sorted<'a> {
     table: &'a Relation,
     source: &'a dyn Source,
     order: Order,
+    /// What only the library's encoders need of it.
+    sorted_rows: OnceCell<UInt32Array>,
     /// The columns that gave the order, with their indexes, so that they are decoded once.
     key: Option<(usize, ArrayRef)>,
     time: Option<(usize, ArrayRef)>,
@@ -121,7 +133,7 @@ impl<'a> Sorted<'a> {
         let time = table.time_column.map(load).transpose()?;
         let [keys, times] = [&key, &time].map(|column| column.as_ref().map(|c| c.1.as_ref()));
         let order = sort(rows, keys, times).map_err(Error::internal)?;
-        Ok(Self { table, source, order, key, time })
+        Ok(Self { table, source, order, sorted_rows: OnceCell::new(), key, time })
     }
 
     fn keeps_order_within(&self, spans: &[WriteSpan]) -> bool {
@@ -136,16 +148,18 @@ impl<'a> Sorted<'a> {
         Ok(KeyFilter::new(&take(keys, &self.order.distinct, None).map_err(Error::internal)?))
     }
 
-    fn column(&self, index: usize, fixed: Option<Fixed>) -> Result<ArrayRef> {
-        let decoded = self.key.iter().chain(&self.time).find(|column| column.0 == index);
-        match (fixed, decoded) {
-            (Some(fixed), _) => self.source.decimals(self.table, index, fixed),
-            (None, Some((_, array))) => Ok(array.clone()),
-            (None, None) => self.source.column(self.table, index),
+    fn decoded(&self, index: usize) -> Option<ArrayRef> {
+        self.key.iter().chain(&self.time).find(|it| it.0 == index).map(|it| it.1.clone())
+    }
+
+    fn slices(&self, index: usize, fixed: Option<Fixed>) -> Slices<'a> {
+        match self.decoded(index).filter(|_| fixed.is_none()) {
+            Some(values) => Box::new(std::iter::once(Ok(values))),
+            None => self.source.slices(self.table, index, fixed),
         }
     }
 
-    fn write_row_group(&self, identities: &Int32Array) -> Result<(FileWriter, Vec<Written>)> {
+    fn write_row_group(&self, identities: Slices) -> Result<(FileWriter, Vec<Written>)> {
         let is_double = |index: usize| self.table.columns[index].data_type == ColumnType::Double;
         let fixed: Vec<_> = (0..self.table.columns.len())
             .map(|index| is_double(index).then(|| self.source.fixed(index)).flatten())
@@ -154,7 +168,7 @@ impl<'a> Sorted<'a> {
         let options = ArrowWriterOptions::new()
             .with_properties(layout::properties(&schema))
             .with_skip_arrow_metadata(true);
-        let contents = Vec::with_capacity(self.source.plain_bytes() / 3);
+        let contents = Aligned::with_capacity(self.source.plain_bytes() / 4);
         let (mut file, factory) =
             ArrowWriter::try_new_with_options(contents, schema.clone(), options)
                 .and_then(ArrowWriter::into_serialized_writer)
@@ -163,22 +177,25 @@ impl<'a> Sorted<'a> {
         let columns = file.schema_descr().columns().to_vec();
 
         let mut group = file.next_row_group().map_err(Error::internal)?;
-        let mut written = Vec::new();
+        let (mut placer, mut written) = (Placer::new(&self.order.places), Vec::new());
         for (index, (writer, fixed)) in writers.into_iter().zip(fixed).enumerate() {
-            let (values, field) = (self.column(index, fixed)?, schema.field(index));
-            let zones = match layout::is_integer(field.data_type()) {
-                true => pages::write(&columns[index], &values, &self.order.places, &mut group),
-                false => self.write_by_library(writer, field, &values, &mut group),
+            let field = schema.field(index);
+            let (mut zones, has_nulls) = if layout::is_integer(field.data_type()) {
+                placer.write(&columns[index], self.slices(index, fixed), &mut group)?
+            } else {
+                let values = self
+                    .decoded(index)
+                    .map_or_else(|| self.source.column(self.table, index), Ok)?;
+                let zones = self.write_by_library(writer, field, &values, &mut group);
+                (zones.map_err(Error::internal)?, values.null_count() > 0)
             };
-            let mut zones = zones.map_err(Error::internal)?;
             if fixed.is_some() {
                 zones.fill(Bounds::Unknown);
             }
-            written.push(Written { zones, has_nulls: values.null_count() > 0, fixed });
+            written.push(Written { zones, has_nulls, fixed });
         }
-        pages::write(&columns[written.len()], identities, &self.order.places, &mut group)
-            .and_then(|_| group.close())
-            .map_err(Error::internal)?;
+        placer.write(&columns[written.len()], identities, &mut group)?;
+        group.close().map_err(Error::internal)?;
         Ok((file, written))
     }
 
@@ -190,7 +207,7 @@ impl<'a> Sorted<'a> {
         values: &dyn Array,
         group: &mut RowGroup,
     ) -> Result<Vec<Bounds>, ParquetError> {
-        let (rows, mut zones) = (&self.order.rows, Vec::new());
+        let (rows, mut zones) = (self.sorted_rows.get_or_init(|| self.order.rows()), Vec::new());
         for start in (0..rows.len()).step_by(ZONE_ROWS) {
             let zone = take(values, &rows.slice(start, ZONE_ROWS.min(rows.len() - start)), None)?;
             zones.push(Bounds::of(&zone));

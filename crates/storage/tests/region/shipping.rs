@@ -1,6 +1,7 @@
 //! Adopting another replica's flush.
 
 use tidemark_base::Code;
+use tidemark_base::machine::Shipment;
 
 use super::*;
 
@@ -9,17 +10,15 @@ fn write_to_both(leader: &mut Replica, follower: &mut Replica, ids: std::ops::Ra
     follower.apply(leader.log.last().unwrap().clone());
 }
 
-fn ship(leader: &Replica, scratch: &TempDir) -> Checkpoint {
-    let flush = leader.region.flush(leader.applied(), &leader.catalog).unwrap();
-    carry(flush.into_shipment(), scratch)
+fn ship(leader: &Replica) -> Shipment {
+    leader.region.flush(leader.applied(), &leader.catalog).unwrap().into_shipment()
 }
 
 #[test]
 fn an_adopted_flush_takes_the_place_of_its_writes() {
-    let (mut leader, mut follower, scratch) =
-        (Replica::new(), Replica::new(), TempDir::new().unwrap());
+    let (mut leader, mut follower) = (Replica::new(), Replica::new());
     write_to_both(&mut leader, &mut follower, 0..100);
-    let shipment = ship(&leader, &scratch);
+    let shipment = ship(&leader);
     write_to_both(&mut leader, &mut follower, 100..150);
     follower.region.adopt(&shipment, &follower.catalog).unwrap();
     follower.restart();
@@ -29,33 +28,32 @@ fn an_adopted_flush_takes_the_place_of_its_writes() {
 
 #[test]
 fn a_follower_that_is_out_of_step_refuses_one_flush_and_takes_the_next() {
-    let (mut leader, mut follower, scratch) =
-        (Replica::new(), Replica::new(), TempDir::new().unwrap());
+    let (mut leader, mut follower) = (Replica::new(), Replica::new());
     write_to_both(&mut leader, &mut follower, 0..100);
     follower.flush();
     write_to_both(&mut leader, &mut follower, 100..200);
-    let shipment = ship(&leader, &scratch);
+    let shipment = ship(&leader);
     assert_eq!(follower.region.adopt(&shipment, &follower.catalog).unwrap_err().code, Code::RETRY);
     follower.region.get_in_step(shipment.position, &follower.catalog).unwrap();
     write_to_both(&mut leader, &mut follower, 200..300);
-    follower.region.adopt(&ship(&leader, &scratch), &follower.catalog).unwrap();
+    follower.region.adopt(&ship(&leader), &follower.catalog).unwrap();
     assert_eq!(follower.ids(), Vec::from_iter(0..300));
     assert_eq!(follower.files("parquet").len(), 3);
 }
 
 #[test]
 fn a_flush_that_is_damaged_or_ahead_is_refused() {
-    for case in ["damaged", "ahead of the log", "ahead of the catalog"] {
+    for case in ["damaged", "short", "ahead of the log", "ahead of the catalog"] {
         let (mut leader, mut follower) = (Replica::new(), Replica::new());
         write_to_both(&mut leader, &mut follower, 0..100);
         if case == "ahead of the log" {
             leader.save(numbered(100..101), None);
         }
-        let scratch = TempDir::new().unwrap();
-        let shipment = ship(&leader, &scratch);
-        let mut bytes = std::fs::read(&shipment.files[0]).unwrap();
+        let mut shipment = ship(&leader);
+        let mut bytes = shipment.files[0].to_vec();
         bytes[50] ^= u8::from(case == "damaged");
-        std::fs::write(&shipment.files[0], bytes).unwrap();
+        bytes.truncate(bytes.len() - usize::from(case == "short"));
+        shipment.files[0] = bytes.into();
         let catalog = if case == "ahead of the catalog" { Catalog::default() } else { catalog() };
         let refusal = follower.region.adopt(&shipment, &catalog).unwrap_err();
         assert_eq!(refusal.code, Code::RETRY, "{case}");
