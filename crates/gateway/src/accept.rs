@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -15,6 +16,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_tls::{Accepted, FIRST_BYTE, Identity, Protocol};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -214,6 +216,18 @@ impl Socket {
 
     pub fn channel_binding(&self) -> Option<&[u8]> {
         self.identity.as_ref().filter(|_| matches!(self.stream, Stream::Tls(_)))?.channel_binding()
+    }
+
+    /// Has another runtime watch the socket.
+    pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
+        let socket = match &mut self.stream {
+            Stream::Plain(stream) => stream,
+            Stream::Tls(stream) => stream.get_mut().0,
+            Stream::Lost => return Ok(()),
+        };
+        let _entered = runtime.enter();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     pub fn with<T>(self, peer: T) -> Socket<T> {

@@ -5,6 +5,7 @@
 
 mod accept;
 mod admission;
+mod batching;
 mod connection;
 mod copy;
 mod flight;
@@ -25,6 +26,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidemark_base::{Code, Error, Result};
 use tidemark_node::Node;
 use tidemark_query::Engine;
@@ -35,6 +37,8 @@ use tokio_util::task::TaskTracker;
 pub use accept::Tls;
 use accept::bind;
 
+/// The stack of a thread that serves clients. Planning recurses once for each level of an expression.
+pub const STACK_BYTES: usize = 16 << 20;
 /// How long running statements and writing transactions have to finish at a shutdown.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(5);
 
@@ -66,6 +70,7 @@ struct Shared {
     lease: Arc<lease::Lease>,
     places: places::Ports,
     parking: connection::Parking,
+    batcher: Arc<batching::Batcher>,
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
     tasks: TaskTracker,
@@ -90,6 +95,7 @@ impl Gateway {
             lease: lease::Lease::new(),
             places,
             parking: connection::Parking::new(),
+            batcher: batching::Batcher::start(closed.clone())?,
             metrics: Default::default(),
             feeds: Default::default(),
             tasks: TaskTracker::new(),
@@ -125,7 +131,12 @@ impl Drop for Gateway {
 
 impl Shared {
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(self.closed.child_token().run_until_cancelled_owned(task));
+        tokio::spawn(self.track(task));
+    }
+
+    /// Makes a task one that a shutdown waits for, and then stops.
+    fn track<F: Future>(&self, task: F) -> impl Future<Output = ()> + use<F> {
+        self.tasks.track_future(self.closed.child_token().run_until_cancelled_owned(task)).map(drop)
     }
 
     fn is_ready(&self) -> bool {

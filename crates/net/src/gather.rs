@@ -3,6 +3,9 @@
 //! A wake-up, a system call, a packet and a sync cost about the same for one item as for twenty. So
 //! the consumer takes patient items at most once in each *spacing*, and is not woken for each. An
 //! item that follows a quiet spacing goes at once. So does a prompt one, and it takes all along.
+//!
+//! Batched items have had their wait at the gateway, and come in bursts. They only *linger*, for as
+//! long as the rest of their burst takes to arrive.
 
 use std::time::Duration;
 
@@ -15,36 +18,46 @@ use tokio::time::{Instant, timeout_at};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pace {
     #[default]
-    Prompt,
-    Patient,
+    Prompt = 0,
+    Patient = 2,
+    /// It was held back for the start of a period, as were others on every node.
+    Batched = 1,
 }
 
 /// It has one consumer, and is bounded by its producers.
 pub struct Gather<T> {
     spacing: Duration,
+    linger: Duration,
     state: Mutex<State<T>>,
     wake: Notify,
 }
 
 struct State<T> {
     items: Vec<T>,
-    /// That of the most pressing item.
-    pace: Option<Pace>,
+    /// When the most pressing item is due.
+    due: Option<Instant>,
     taken_at: Option<Instant>,
 }
 
 impl<T> Gather<T> {
-    pub fn new(spacing: Duration) -> Self {
-        let state = Mutex::new(State { items: Vec::new(), pace: None, taken_at: None });
-        Self { spacing, state, wake: Notify::new() }
+    pub fn new(spacing: Duration, linger: Duration) -> Self {
+        let state = Mutex::new(State { items: Vec::new(), due: None, taken_at: None });
+        Self { spacing, linger, state, wake: Notify::new() }
     }
 
     /// Adds items. The consumer gets a batch even if there are none.
     pub fn push(&self, items: impl IntoIterator<Item = T>, pace: Pace) {
         let mut state = self.state.lock();
         state.items.extend(items);
-        if state.pace.is_none_or(|held| pace < held) {
-            state.pace = Some(pace);
+        let now = Instant::now();
+        let due = match pace {
+            Pace::Prompt => now,
+            Pace::Patient => state.taken_at.map_or(now, |at| now.max(at + self.spacing)),
+            Pace::Batched => now + self.linger,
+        };
+        // A timer fires up to a millisecond late, which a prompt item must not wait for.
+        if pace == Pace::Prompt || state.due.is_none_or(|held| due < held) {
+            state.due = Some(due);
             drop(state);
             self.wake.notify_one();
         }
@@ -53,16 +66,9 @@ impl<T> Gather<T> {
     /// Waits until a batch is due. Dropping the future loses nothing.
     pub async fn take(&self) -> Vec<T> {
         loop {
-            let due = match &*self.state.lock() {
-                State { pace: None, .. } => None,
-                State { pace: Some(Pace::Patient), taken_at: Some(at), .. }
-                    if at.elapsed() < self.spacing =>
-                {
-                    Some(*at + self.spacing)
-                }
-                _ => break,
-            };
+            let due = self.state.lock().due;
             match due {
+                Some(due) if due <= Instant::now() => break,
                 Some(due) => _ = timeout_at(due, self.wake.notified()).await,
                 None => self.wake.notified().await,
             }
@@ -73,7 +79,7 @@ impl<T> Gather<T> {
     /// Takes what there is, due or not.
     pub fn take_now(&self) -> Vec<T> {
         let mut state = self.state.lock();
-        (state.pace, state.taken_at) = (None, Some(Instant::now()));
+        (state.due, state.taken_at) = (None, Some(Instant::now()));
         std::mem::take(&mut state.items)
     }
 }
@@ -86,7 +92,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_patient_items_in_a_crowd_wait() {
-        let (gather, start) = (Gather::new(Duration::from_millis(10)), Instant::now());
+        let (gather, start) =
+            (Gather::new(Duration::from_millis(10), Duration::from_millis(2)), Instant::now());
         let take = async || (gather.take().await, start.elapsed().as_millis());
         gather.push([1], Pace::Patient);
         assert_eq!(take().await, (vec![1], 0));
@@ -98,5 +105,11 @@ mod tests {
             gather.push([5], Pace::Prompt);
         };
         assert_eq!(tokio::join!(take(), hurry).0, (vec![4, 5], 13));
+        gather.push([6], Pace::Patient);
+        gather.push([7], Pace::Batched);
+        assert_eq!(take().await, (vec![6, 7], 15));
+        sleep(Duration::from_millis(100)).await;
+        gather.push([8], Pace::Batched);
+        assert_eq!(take().await, (vec![8], 117));
     }
 }

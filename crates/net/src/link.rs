@@ -22,6 +22,8 @@ const MAX_QUEUED_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// Patient calls cause at most one write to a socket in this time.
 const PATIENT_SPACING: Duration = Duration::from_millis(8);
+/// About how long a gateway takes over one period's writes.
+const BATCH_LINGER: Duration = Duration::from_millis(1);
 
 pub struct Queued {
     pub frame: Frame,
@@ -61,7 +63,7 @@ pub enum Expecting {
 
 impl Link {
     pub fn new() -> Arc<Self> {
-        let queue = Gather::new(PATIENT_SPACING);
+        let queue = Gather::new(PATIENT_SPACING, BATCH_LINGER);
         let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let (state, used, closed) = Default::default();
         Arc::new(Self { queue, room, state, used, closed })

@@ -18,6 +18,7 @@ use tidemark_storage::{
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
+use crate::paces::until_next_batch;
 use crate::reads::EPOCH_PATIENCE;
 
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
@@ -33,6 +34,7 @@ pub struct Saved {
     pub at: WriteAt,
     /// Another write had saved its name, so it has changed nothing.
     pub is_repeat: bool,
+    pub pace: Pace,
 }
 
 /// What a write takes for granted of the catalog.
@@ -178,10 +180,14 @@ impl Node {
         };
         trace.begin("encoding", Some(cluster.id()));
         let (entries, is_guarded) = (write.entries(&header), write.is_guarded());
-        let awaits_epoch = awaits_epoch(&write);
+        let (awaits_epoch, has_waited) = (awaits_epoch(&write), write.has_waited);
         // The entries are a copy, and a write's memory is reserved only once.
         drop(write);
         let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer) };
+        if pace == Pace::Batched && !has_waited {
+            trace.begin("batching", Some(cluster.id()));
+            sleep(until_next_batch()).await;
+        }
         let saved = self.append(region, entries, pace, terms, Some(trace)).await?;
         drop(open);
         let saved = saved.ok_or_else(|| Error::internal("a write got the answer to a question"))?;
@@ -266,7 +272,7 @@ impl Node {
                 Unanswered { in_doubt: why.in_doubt || is_retry, ..why }.of_write()
             })?;
             let saved = |position, is_repeat| {
-                Ok(Some(Saved { at: WriteAt { region, position }, is_repeat }))
+                Ok(Some(Saved { at: WriteAt { region, position }, is_repeat, pace }))
             };
             match Outcome::decode(&applied.reply).map_err(in_doubt)? {
                 Outcome::Saved(position) => return saved(position, false),

@@ -34,6 +34,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Patient proposals cause at most one turn in this time.
 const PATIENT_SPACING: Duration = Duration::from_millis(20);
+/// One period's writes arrive from other gateways within about this time of this node's own.
+const BATCH_LINGER: Duration = Duration::from_millis(3);
 const EVENTS_PER_TURN: usize = 1024;
 /// However tight the limits, this much may wait for the driver.
 const MIN_QUEUED_FRAME_BYTES: usize = 16 << 20;
@@ -54,8 +56,8 @@ impl Inbox {
     }
 
     /// The event is dropped only with the last inbox, so its caller also waits for [`Self::closed`].
-    pub fn post_patiently(&self, event: impl FnOnce(&mut Driver) + Send + 'static) {
-        self.patient.push([Box::new(event) as Event], Pace::Patient);
+    pub fn post_patiently(&self, pace: Pace, event: impl FnOnce(&mut Driver) + Send + 'static) {
+        self.patient.push([Box::new(event) as Event], pace);
     }
 
     /// Resolves when the driver has stopped, and let go of the log.
@@ -116,7 +118,7 @@ impl Driver {
         let runtime = net.runtime(Lane::Raft);
         let _entered = runtime.enter();
         let (prompt, events) = mpsc::unbounded_channel();
-        let patient = Arc::new(Gather::new(PATIENT_SPACING));
+        let patient = Arc::new(Gather::new(PATIENT_SPACING, BATCH_LINGER));
         let (inbox, board) = (Inbox { prompt, patient: patient.clone() }, Arc::<Board>::default());
         let reports = inbox.clone();
         let report = move |synced| reports.post(|driver| driver.core.on_synced(synced));

@@ -159,12 +159,12 @@ impl Host {
         };
         match pace {
             Pace::Prompt => self.0.inbox.post(propose),
-            Pace::Patient => self.0.inbox.post_patiently(propose),
+            Pace::Patient | Pace::Batched => self.0.inbox.post_patiently(pace, propose),
         }
         let mut applied = tokio::select! {
             biased;
             answer = answered => answer.unwrap_or(Err(Refusal::Unknown))?,
-            () = self.0.inbox.closed(), if pace == Pace::Patient => return Err(Refusal::Unknown),
+            () = self.0.inbox.closed(), if pace != Pace::Prompt => return Err(Refusal::Unknown),
         };
         applied.timing.total = posted.elapsed();
         Ok(applied)

@@ -24,6 +24,8 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// Patient writes cause at most one sync in this time.
 const PATIENT_SPACING: Duration = Duration::from_millis(14);
+/// Leaders append one period's writes within about this time of each other.
+const BATCH_LINGER: Duration = Duration::from_millis(1);
 
 /// Names a write. Tickets rise over a node's boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +56,7 @@ impl Writer {
         log: Arc<dyn Log>,
         report: impl Fn(Synced) + Send + 'static,
     ) -> (Self, impl Future<Output = ()> + Send) {
-        let incoming = Arc::new(Gather::new(PATIENT_SPACING));
+        let incoming = Arc::new(Gather::new(PATIENT_SPACING, BATCH_LINGER));
         (Self(incoming.clone()), run(log, incoming, report))
     }
 

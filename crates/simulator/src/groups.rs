@@ -125,7 +125,11 @@ impl Groups {
         let width = pick(&[1, 1, 1, 100, 5000]);
         let entry = |part| Bytes::from(format!("{number}.{part}{}", " ".repeat(width)));
         let entries: Vec<_> = (0..pick(&[1, 1, 3])).map(entry).collect();
-        let pace = if number % 16 < 8 { Pace::Patient } else { Pace::Prompt };
+        let pace = match number % 16 {
+            0..4 => Pace::Patient,
+            4..8 => Pace::Batched,
+            _ => Pace::Prompt,
+        };
         match host.propose_at(pace, group, entries.clone()).await {
             Ok(applied) => {
                 let positions = (1..=applied.position.0).rev().map(Position);

@@ -110,6 +110,7 @@ impl WriteBuilder {
             parts: self.parts.into(),
             summary: self.summary,
             bindings: Bindings::new(),
+            has_waited: false,
             transaction: None,
         }
     }
@@ -167,6 +168,8 @@ pub struct Write {
     parts: Bytes,
     summary: Summary,
     pub bindings: Bindings,
+    /// Whether it has already been held back to share its costs with others.
+    pub has_waited: bool,
     transaction: Option<TransactionId>,
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tidemark_gateway::Gateway;
+use tidemark_gateway::{Gateway, STACK_BYTES};
 use tidemark_node::Node;
 use tidemark_query::Engine;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -25,8 +25,6 @@ pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7433";
 pub const DEFAULT_SQL_PORT: u16 = 5433;
 /// The longest that SIGTERM waits for clients to finish and leaderships to move.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(30);
-/// Planning recurses once for each level of an expression.
-const STACK_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "Each flag is also a variable, such as TIDEMARK_SECRET_FILE, and a key of \

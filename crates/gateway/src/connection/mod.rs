@@ -83,6 +83,8 @@ pub struct Connection {
     /// The newest saved write in each region, until a read has covered it.
     unread_writes: BTreeMap<RegionId, Position>,
     last_write: Option<Saved>,
+    /// Whether its next write has already waited for a batch period to start.
+    pub has_waited: bool,
     /// The name of a write that got `40003`, until a named write is saved or `write_id` is reset.
     name_in_doubt: Option<String>,
     last_read_epoch: Option<Epoch>,
@@ -137,6 +139,7 @@ impl Connection {
             contention: Contention::default(),
             unread_writes: BTreeMap::new(),
             last_write: None,
+            has_waited: false,
             name_in_doubt: None,
             last_read_epoch: None,
             awaits_outcome: false,

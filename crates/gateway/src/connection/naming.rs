@@ -38,7 +38,7 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn note_saved(&mut self, saved @ Saved { at, is_repeat }: Saved) {
+    pub(super) fn note_saved(&mut self, saved @ Saved { at, is_repeat, .. }: Saved) {
         let newest = self.unread_writes.entry(at.region).or_default();
         *newest = at.position.max(*newest);
         (self.last_write, self.name_in_doubt) = (Some(saved), None);

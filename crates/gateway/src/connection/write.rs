@@ -314,7 +314,7 @@ impl Connection {
         for (table, _) in tables.into_iter().filter(|(_, is_keyed)| *is_keyed && !may_conflict) {
             self.contention.await_turn(node, table).await;
         }
-        self.awaits_outcome = true;
+        (self.awaits_outcome, write.has_waited) = (true, self.has_waited);
         let outcome = match deletions.is_empty() {
             true => node.save(write, name, &self.producer).await,
             false => node.save_correction(write, deletions, name, &self.producer).await,

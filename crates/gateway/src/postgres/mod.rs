@@ -22,13 +22,15 @@ use futures::future::poll_immediate;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use tidemark_base::{Code, Error, Result};
+use tidemark_net::Pace;
 use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Shared;
 use crate::accept::{Acceptor, Socket};
+use crate::batching::{self, Batching};
 use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
 use crate::interrupt::Interrupt;
 use crate::statement::Statement;
@@ -73,13 +75,15 @@ pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let max_sockets = shared.places.postgres.max_sockets;
     let mut acceptor = Acceptor::new(listener, max_sockets, Protocol::Postgres, shared.tls.clone());
     while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next()).await {
-        shared.spawn(Box::pin(serve(socket, shared.clone())));
+        Batching::spawn(&shared.batcher, |batching| {
+            Box::pin(shared.track(serve(socket, batching, shared.clone())))
+        });
     }
 }
 
-async fn serve(socket: Socket, shared: Arc<Shared>) {
+async fn serve(socket: Socket, batching: Batching, shared: Arc<Shared>) {
     let (deadline, mut wire) =
-        (socket.deadline.clone(), Wire::new(socket, shared.node.connection_budget()));
+        (socket.deadline.clone(), Wire::new(socket, batching, shared.node.connection_budget()));
     let request = tokio::select! {
         request = login::greet(&mut wire, &shared) => request,
         () = deadline.passed() => return,
@@ -136,10 +140,11 @@ impl Client {
         let mut leaves_at = None;
         while !self.wire.is_broken {
             let is_idle = self.state == State::Ready && !self.connection.has_changes();
+            let is_between = is_idle && self.connection.block() == Block::None;
             let (tag, body) = tokio::select! {
                 biased;
                 () = farewell(&closing, &mut leaves_at), if is_idle => return Err(crate::shutting_down()),
-                message = self.wire.next() => message?,
+                message = next_message(&mut self.wire, is_between) => message?,
             };
             let refusal = self.wire.refusal();
             match (tag, self.state) {
@@ -173,6 +178,9 @@ impl Client {
         }
         self.interrupt.arm(self.connection.settings().statement_timeout);
         let body = body?;
+        if tag != b'Q' {
+            self.wire.leave_batch().await?;
+        }
         match tag {
             b'Q' => self.query(body).await,
             b'P' => self.parse(body).await,
@@ -208,6 +216,11 @@ impl Client {
         self.statements.remove("");
         self.portals.remove("");
         let mut statements = self.connection.parse(&sql).await?.into_iter();
+        // It shares its memory with the socket's buffer.
+        drop(sql);
+        if !statements.as_slice().iter().all(fits_in_batch) {
+            self.wire.leave_batch().await?;
+        }
         while let Some(statement) = statements.next() {
             let is_write = statement.is_write();
             if let Err(error) = self.simple_statement(statement, statements.len() == 0).await {
@@ -254,7 +267,17 @@ impl Client {
     }
 
     async fn sync(&mut self) -> Result<()> {
-        wait(&mut self.wire, &self.interrupt, self.connection.sync()).await
+        if self.connection.has_changes() {
+            self.wire.end_data().await;
+        }
+        let before = self.connection.last_write();
+        self.connection.has_waited = self.wire.batching.is_batched();
+        let synced = wait(&mut self.wire, &self.interrupt, self.connection.sync()).await;
+        self.connection.has_waited = false;
+        if let Some(saved) = self.connection.last_write().filter(|it| Some(*it) != before) {
+            self.wire.batching.note_write(saved.pace == Pace::Batched);
+        }
+        synced
     }
 
     fn ready(&mut self) {
@@ -288,8 +311,28 @@ async fn farewell(closing: &CancellationToken, at_the_latest: &mut Option<Instan
     closing.cancelled().await;
     let latest = *at_the_latest.get_or_insert_with(|| Instant::now() + PARTING_LIMIT);
     if Instant::now() < latest {
-        tokio::time::sleep(PARTING_PAUSE).await;
+        sleep(PARTING_PAUSE).await;
     }
+}
+
+/// `is_between` says that no transaction is open. Dropping the future loses nothing.
+async fn next_message(wire: &mut Wire, is_between: bool) -> Result<(u8, Body)> {
+    if is_between {
+        wire.end_request().await?;
+    }
+    if wire.batching.is_batched() {
+        tokio::select! {
+            biased;
+            message = wire.next() => return message,
+            () = sleep(batching::MAX_IDLE) => wire.go(false).await?,
+        }
+    }
+    wire.next().await
+}
+
+/// Whether a statement takes only as long as its bytes do.
+fn fits_in_batch(statement: &Statement) -> bool {
+    matches!(statement, Statement::Set { .. } | Statement::CopyFrom { .. } | Statement::Show(_))
 }
 
 /// Runs part of a statement. If that takes time, the client meanwhile gets the answers it is owed.
@@ -312,3 +355,6 @@ fn fields(severity: &str, error: Error) -> Vec<(u8, String)> {
     let (code, message) = (error.code.as_str().into(), error.message.replace('\0', "\\0"));
     vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', code), (b'M', message)]
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,13 +10,17 @@
 //! Messages are written with `pgwire`'s types. They are read here, because its decoders panic on a
 //! short body and replace invalid UTF-8 without a word.
 
+use std::cell::Cell;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::future::poll_immediate;
 use pgwire::messages::Message;
 use tidemark_base::{Budget, Code, Error, Reservation, Result};
 use tidemark_tls::Protocol;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::accept::Socket;
+use crate::batching::Batching;
 use crate::places::SMALL_BYTES;
 use crate::value::utf8;
 
@@ -32,8 +36,16 @@ const MAX_KEPT_BYTES: usize = 512 << 10;
 const HEADER_BYTES: usize = 5;
 pub const COPY_DATA: u8 = b'd';
 
+thread_local! {
+    /// The connections of a batch read their COPY's data into this in turn, so it stays in the cache.
+    static SHARED_INPUT: Cell<BytesMut> = Cell::default();
+}
+
 pub struct Wire {
     pub socket: Socket,
+    pub batching: Batching,
+    /// Whether nothing has come of the client's next request.
+    is_between_requests: bool,
     input: BytesMut,
     pub output: BytesMut,
     pub max_message_bytes: usize,
@@ -74,9 +86,11 @@ pub fn put_message(
 pub struct Body(pub Bytes);
 
 impl Wire {
-    pub fn new(socket: Socket, budget: &Budget) -> Self {
+    pub fn new(socket: Socket, batching: Batching, budget: &Budget) -> Self {
         Self {
             socket,
+            batching,
+            is_between_requests: false,
             budget: budget.clone(),
             input_memory: budget.charge(0),
             output_memory: budget.charge(0),
@@ -157,11 +171,39 @@ impl Wire {
             self.copy_bytes_left = self.length_at(1, usize::MAX)?;
             self.read_bytes = COPY_READ_BYTES;
             self.input.advance(HEADER_BYTES);
+            if self.batching.is_batched() && self.copy_bytes_left > self.input.len() {
+                self.borrow_input().await?;
+            }
         }
         self.fill(1).await?;
         let length = self.copy_bytes_left.min(self.input.len());
         self.copy_bytes_left -= length;
         Ok((COPY_DATA, Body(self.input.split_to(length).freeze())))
+    }
+
+    /// Reads on into the thread's own buffer, unless this connection has a large one.
+    async fn borrow_input(&mut self) -> Result<()> {
+        if self.input_memory.bytes() > 0 || self.is_scarce() {
+            return Ok(());
+        }
+        self.batching.keep_in_step().await;
+        let mut shared = SHARED_INPUT.take();
+        shared.clear();
+        shared.reserve(self.input.len() + COPY_READ_BYTES);
+        shared.extend_from_slice(&self.input);
+        self.input = shared;
+        self.fill(self.input.len() + 1).await
+    }
+
+    /// Comes before a commit. In a batch, it passes a large buffer on to the next connection.
+    pub async fn end_data(&mut self) {
+        if self.batching.is_batched() && self.input.len() <= READ_BYTES {
+            if self.input_memory.bytes() > 0 {
+                SHARED_INPUT.set(self.shrink_input());
+            }
+            self.read_bytes = READ_BYTES;
+        }
+        self.batching.keep_in_step().await;
     }
 
     /// Fails if the last message was thrown away.
@@ -193,9 +235,11 @@ impl Wire {
         self.budget.used_bytes() > self.budget.limit_bytes() / 4
     }
 
-    fn shrink_input(&mut self) {
-        self.input = BytesMut::from(&self.input[..]);
+    /// Returns the buffer that it had.
+    fn shrink_input(&mut self) -> BytesMut {
         set_large(&mut self.input_memory, self.input.len());
+        let small = BytesMut::from(&self.input[..]);
+        std::mem::replace(&mut self.input, small)
     }
 
     /// The tag of the next message.
@@ -216,10 +260,45 @@ impl Wire {
 
     async fn fill(&mut self, wanted_bytes: usize) -> Result<()> {
         while self.input.len() < wanted_bytes {
+            if !self.is_between_requests {
+                if !self.is_awaited
+                    && let Some(read) = poll_immediate(self.read()).await
+                {
+                    read?;
+                    continue;
+                }
+                // Within COPY's data it is the network that is awaited, and not the client.
+                if self.copy_bytes_left == 0 || self.batching.is_batched() {
+                    self.leave_batch().await?;
+                }
+            }
             self.flush().await?;
             self.read().await?;
         }
         Ok(())
+    }
+
+    /// Called when no transaction is open. If the client has sent no more, sends the replies and
+    /// settles where its next request is read.
+    pub async fn end_request(&mut self) -> Result<()> {
+        if self.input.is_empty() && self.copy_bytes_left == 0 && !self.is_between_requests {
+            self.is_between_requests = true;
+            let is_batched = self.batching.end_request();
+            self.flush().await?;
+            self.go(is_batched).await?;
+        }
+        Ok(())
+    }
+
+    /// Comes before whatever a batch must not wait for, or should not hold up.
+    pub async fn leave_batch(&mut self) -> Result<()> {
+        self.batching.note_more();
+        self.go(false).await
+    }
+
+    pub async fn go(&mut self, is_batched: bool) -> Result<()> {
+        let moved = self.batching.go(is_batched, &mut self.socket).await;
+        moved.map_err(|error| self.close_with(error.into()))
     }
 
     async fn read(&mut self) -> Result<()> {
@@ -232,7 +311,10 @@ impl Wire {
             set_large(&mut self.input_memory, bytes);
         }
         match self.socket.read_buf(&mut self.input).await {
-            Ok(1..) => Ok(()),
+            Ok(1..) => {
+                self.is_between_requests = false;
+                Ok(())
+            }
             Ok(0) | Err(_) => Err(self.client_left()),
         }
     }

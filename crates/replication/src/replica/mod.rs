@@ -227,7 +227,7 @@ impl Replica {
 
     /// Somebody waits for a commit, which the leader may be in no hurry to tell of.
     pub fn ask_for_commit(&mut self, context: &mut Context) {
-        if self.pace == Pace::Patient {
+        if self.pace != Pace::Prompt {
             self.hail_leader(context);
         }
     }
