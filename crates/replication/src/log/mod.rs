@@ -5,7 +5,10 @@
 
 mod cache;
 mod disk;
+mod file;
+mod files;
 mod memory;
+mod os;
 mod reserve;
 mod tail;
 
