@@ -1,14 +1,12 @@
 //! Keeps the log's older files out of the page cache.
 //!
-//! Small syncs go through it, and all do where there is no direct I/O. Only a follower that is far
-//! behind reads those pages, and left there, they would push out the segments that queries read.
+//! Only a follower that is far behind reads them. Left there, they would push out the segments that
+//! queries read, and each write would need fresh pages, which a virtual machine's host is slow to supply.
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::disk::file_path;
-use super::os;
 
 /// This many of the newest files stay, for a follower that is a few seconds behind.
 const CACHED_FILES: u64 = 8;
@@ -23,8 +21,19 @@ impl PageCache {
     pub fn trim(&self, dir: &Path, (first, active): (u64, u64)) {
         let end = active.saturating_sub(CACHED_FILES);
         for file in self.first_cached.fetch_max(end, Relaxed).max(first)..end {
-            // It is only advice, so a failure costs nothing.
-            _ = File::open(file_path(dir, file)).map(|file| os::drop_cached_pages(&file));
+            forget(&file_path(dir, file));
         }
     }
 }
+
+/// It is only advice, so a failure costs nothing.
+#[cfg(target_os = "linux")]
+fn forget(path: &Path) {
+    use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
+    if let Ok(file) = std::fs::File::open(path) {
+        _ = posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn forget(_: &Path) {}

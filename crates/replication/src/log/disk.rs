@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -26,8 +25,6 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, R
 use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 
 use super::cache::PageCache;
-use super::file::Gathering;
-use super::files::Files;
 use super::reserve::Reserve;
 use super::tail::Keys;
 use super::{Limits, Log, Space, Stored, Write, tail};
@@ -58,11 +55,7 @@ pub struct DiskLog {
 }
 
 struct Inner {
-    engine: Engine<Files>,
-    gathering: Gathering,
-    /// Whether the disk was nearly full at the last look. Writes then fail one by one, and not in
-    /// their sync, even on a file system that does not keep the room that it has allocated.
-    is_short_of_room: AtomicBool,
+    engine: Engine,
     dir: PathBuf,
     /// Kept for their buffers.
     batches: Mutex<(LogBatch, LogBatch)>,
@@ -96,29 +89,20 @@ impl DiskLog {
     /// A log that is damaged, and not just torn, is moved to a folder beside it, with the
     /// extension `damaged`, and the node starts with an empty one.
     pub fn open(dir: &Path) -> Result<Self> {
-        let gathering = Gathering::default();
-        let engine = match open_engine(dir, &gathering) {
+        let engine = match open_engine(dir) {
             Err(error) if error.code == Code::CORRUPTED => {
                 let aside = dir.with_added_extension("damaged");
                 tracing::error!(%error, ?aside, "the log is damaged, and is set aside");
                 _ = std::fs::remove_dir_all(&aside);
                 std::fs::rename(dir, &aside)?;
-                open_engine(dir, &gathering)?
+                open_engine(dir)?
             }
             opened => opened?,
         };
         let (dir, batches, extents, purging) =
             (dir.into(), <_>::default(), <_>::default(), 0.into());
-        let inner = Arc::new(Inner {
-            engine,
-            gathering,
-            is_short_of_room: false.into(),
-            dir,
-            batches,
-            extents,
-            purging,
-            cache: <_>::default(),
-        });
+        let inner =
+            Arc::new(Inner { engine, dir, batches, extents, purging, cache: <_>::default() });
         let log = Self { inner, limits: Limits::default(), working: Arc::default() };
         // Where the entries found here lie is not known, so all count as in the oldest file.
         let (stored, engine) = (log.stored(), &log.inner.engine);
@@ -160,7 +144,7 @@ pub(super) fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:016}.raftlog"))
 }
 
-fn open_engine(dir: &Path, gathering: &Gathering) -> Result<Engine<Files>> {
+fn open_engine(dir: &Path) -> Result<Engine> {
     fs::create_dir(dir)?;
     tail::settle(dir, Keys { closing: RECORD_KEY, synced: SYNCED_KEY })?;
     let name = dir.to_str().ok_or_else(|| Code::IO_ERROR.error("the log's path is not UTF-8"))?;
@@ -174,9 +158,7 @@ fn open_engine(dir: &Path, gathering: &Gathering) -> Result<Engine<Files>> {
         recovery_mode: RecoveryMode::AbsoluteConsistency,
         ..Config::default()
     };
-    let files = Arc::new(Files { gathering: gathering.clone() });
-    let open = || Engine::open_with_file_system(config, files).map_err(error);
-    let engine = env::contain(open).map_err(|error| {
+    let engine = env::contain(|| Engine::open(config).map_err(error)).map_err(|error| {
         // The engine panics at a hole in a group's entries. Its other panics are not about damage.
         match error.code == Code::INTERNAL && error.message.contains("has a hole") {
             true => Code::CORRUPTED.error(format!("the log's files do not fit: {error}")),
@@ -219,25 +201,6 @@ impl Inner {
     fn write(&self, writes: &[Write]) -> raft_engine::Result<()> {
         // A batch that fails is spoilt, so it goes back only after a success.
         let (mut appends, mut closing) = std::mem::take(&mut *self.batches.lock());
-        self.gathering.set(!self.is_short_of_room.load(Relaxed));
-        let synced = self.write_and_sync(writes, &mut appends, &mut closing);
-        self.gathering.set(false);
-        synced?;
-        // The writes are safe without their marker, for which a full disk may have no room.
-        let marked = closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new());
-        if marked.and_then(|()| self.engine.write(&mut closing, false)).is_ok() {
-            *self.batches.lock() = (appends, closing);
-        }
-        self.count(writes);
-        Ok(())
-    }
-
-    fn write_and_sync(
-        &self,
-        writes: &[Write],
-        appends: &mut LogBatch,
-        closing: &mut LogBatch,
-    ) -> raft_engine::Result<()> {
         if writes.is_empty() {
             // The engine returns from an empty write, and so from its `sync`, without syncing.
             closing.put(PROBE_ID, RECORD_KEY.into(), Vec::new())?;
@@ -254,7 +217,7 @@ impl Inner {
                 };
                 for entries in write.entries.split_inclusive(is_last) {
                     appends.add_entries::<Entries>(id, entries)?;
-                    self.engine.write(appends, false)?;
+                    self.engine.write(&mut appends, false)?;
                 }
             } else {
                 replaced.push(id);
@@ -268,7 +231,14 @@ impl Inner {
             }
             closing.put(id, RECORD_KEY.into(), write.record.to_vec())?;
         }
-        self.engine.write(closing, true).map(drop)
+        self.engine.write(&mut closing, true)?;
+        // The writes are safe without their marker, for which a full disk may have no room.
+        let marked = closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new());
+        if marked.and_then(|()| self.engine.write(&mut closing, false)).is_ok() {
+            *self.batches.lock() = (appends, closing);
+        }
+        self.count(writes);
+        Ok(())
     }
 
     /// Whether a write replaces no entry. The engine would save one that does not meet its
@@ -396,7 +366,6 @@ impl Inner {
         self.cache.trim(&self.dir, self.engine.file_span(LogQueue::Append));
         let (free_bytes, disk_bytes) = self.room();
         let slack = SLACK_BYTES.min(disk_bytes / 10);
-        self.is_short_of_room.store(free_bytes < slack, Relaxed);
         if (slack * 2..slack * 4).contains(&free_bytes) {
             self.reserve().set_aside(slack / 2);
         }

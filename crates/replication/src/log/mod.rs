@@ -5,10 +5,7 @@
 
 mod cache;
 mod disk;
-mod file;
-mod files;
 mod memory;
-mod os;
 mod reserve;
 mod tail;
 
