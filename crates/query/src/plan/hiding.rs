@@ -129,7 +129,7 @@ pub(crate) fn hide_window_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
             let data_type = key.get_type(schema)?;
             if let Some(own) = ColumnType::holding(&data_type).filter(|it| it.arrow() == data_type)
             {
-                let value = opaque(key.clone(), own);
+                let value = (key.clone(), own);
                 let at = keys.iter().position(|known| *known == value).unwrap_or(keys.len());
                 keys.extend((at == keys.len()).then_some(value));
                 *key = Column::from_name(format!("window_key.{at}")).into();
@@ -146,8 +146,10 @@ pub(crate) fn hide_window_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
             Ok(call.alias_qualified(table.cloned(), field.name()))
         });
         let calls = calls.collect::<Result<_>>()?;
-        let keys =
-            keys.into_iter().enumerate().map(|(at, key)| key.alias(format!("window_key.{at}")));
+        // It takes like calls on equal columns for equal, so each key gets one call more than the last.
+        let keys = keys.into_iter().enumerate().map(|(at, (key, own))| {
+            (0..=at).fold(key, |key, _| opaque(key, own)).alias(format!("window_key.{at}"))
+        });
         let columns = schema.iter().map(Expr::from).chain(keys).collect();
         let input = LogicalPlan::Projection(Projection::try_new(columns, window.input.clone())?);
         let hidden = LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?);

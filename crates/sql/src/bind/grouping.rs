@@ -163,18 +163,11 @@ impl Binder<'_> {
         columns.append(&mut grouping.lifted);
         self.count_relations(grouping.sets.len() - 1)?;
         let input = Arc::new(input);
-        // DataFusion moves a filter without columns below an aggregate, though one without keys
-        // gives a row for no rows. No filter passes a limit.
-        let fenced = !self.for_view
-            && outer_references(&input).is_empty()
-            && columns
-                .iter()
-                .flat_map(|(expr, _)| references_in(expr))
-                .filter_map(outer_column)
-                .all(|it| input.schema().has_column(it));
         let plans = grouping.sets.iter().map(|set| {
             let input = Arc::new(plan_set(&input, &grouping, set, &columns)?);
-            Ok(match fenced && set.is_empty() {
+            // DataFusion moves a filter without columns below an aggregate, though one without keys
+            // gives a row for no rows. No filter passes a limit. A correlated one gets keys later.
+            Ok(match !self.for_view && set.is_empty() && outer_references(&input).is_empty() {
                 true => LogicalPlan::Limit(Limit {
                     skip: None,
                     fetch: Some(Box::new(lit(1i64))),
