@@ -112,10 +112,12 @@ steps. Nesting within one expression cannot be fenced, and is refused past a wei
 - Eight statements of that run were refused because DataFusion could not plan an order, a window or a name.
 - A condition inside a subquery can still fail on a row that no outer row asks for.
 
-## A difference that is PostgreSQL's
+## What later seeds found
 
 Seed 500033 groups a subquery by `CUBE (coalesce(a1.c0, max(a0.c8)))`, where the aggregate is the outer query's. In the
 grand total PostgreSQL 15 gives that key the aggregate's value. A key that is left out of a grouping set is NULL, as ours is.
 
 Seed 530056 was ours. A grand total is fenced against DataFusion moving `HAVING` below it,
 unless it is correlated. That was decided once for all grouping sets, so one correlated key left the total without its fence.
+
+One of the seeds from 530350 to 530368 crashes PostgreSQL 15 itself, which ends a run with closed connections.

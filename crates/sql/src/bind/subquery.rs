@@ -220,7 +220,8 @@ impl Binder<'_> {
         });
         value.expr = named.map_err(error)?.data;
         if value.expr.try_as_col().is_none() {
-            self.in_row_tests.extend(value.expr.column_refs().into_iter().cloned());
+            let in_subqueries = references_in(&value.expr).into_iter().filter_map(outer_column);
+            self.in_row_tests.extend(in_subqueries.chain(value.expr.column_refs()).cloned());
         }
         seen_from_inside(value)
     }
