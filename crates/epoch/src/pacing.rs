@@ -24,6 +24,7 @@ const SHORTEST_PERIOD: Duration = Duration::from_millis(100);
 const RECENT_EPOCHS: usize = 9;
 const NEVER_SLOW_UNDER: Duration = Duration::from_millis(50);
 const ALWAYS_SLOW_FROM: Duration = Duration::from_millis(250);
+const FIRST_EPOCH: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Pacer {
@@ -66,9 +67,11 @@ impl Pacer {
         (self.usual() * 2).clamp(NEVER_SLOW_UNDER, ALWAYS_SLOW_FROM)
     }
 
-    /// An epoch that has taken this long is held up by something.
+    /// An epoch that has taken this long is held up by something. A new coordinator has none to
+    /// compare its first with.
     pub fn late_after(&self) -> Duration {
-        self.usual() * 5 / 4 + 2 * SHORTEST_PERIOD
+        let usual = if self.recent.is_empty() { FIRST_EPOCH } else { self.usual() };
+        usual * 5 / 4 + 2 * SHORTEST_PERIOD
     }
 
     fn usual(&self) -> Duration {
