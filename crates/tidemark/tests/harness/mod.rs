@@ -127,8 +127,20 @@ impl Node {
         format!("postgresql://{user}:{password}@{}", self.sql.rsplit_once('@').unwrap().1)
     }
 
+    /// A stop is waited for, as the other threads run on until one has been scheduled to take it.
     pub fn signal(&self, signal: Signal) {
         send(self.pid, signal);
+        let deadline = Instant::now() + PATIENCE;
+        while signal == Signal::SIGSTOP && self.has_unstopped_thread() {
+            assert!(Instant::now() < deadline, "node {} does not stop", self.id);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn has_unstopped_thread(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        let status = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("status")).ok();
+        threads.flatten().filter_map(status).any(|status| !status.contains("State:\tT"))
     }
 
     /// Whether its process has exited and been reaped.
