@@ -186,7 +186,7 @@ sync, still held their folders, so those stayed down and were replaced.
 
 ## Placement
 
-Groups take neighbours on a ring, so a node has four peers. Healing used to undo that: each lost
+Groups take neighbours on a ring, so a node had four peers, and now has [two](small-writes.md#placement). Healing used to undo that: each lost
 replica went to the emptiest node anywhere. A move now prefers nodes that are peers already once a
 node has twelve, and a node that returns takes its groups back from the fullest. In the test, after four
 hosts are lost and return and three are added, no node of 126 has more than 18.
@@ -201,4 +201,4 @@ From 6 machines to 48, the rate at an equal freshness grew eightfold, but the hi
 from 5 to 16 million rows a second. At 28 million epochs still took under 0.9 s and writes were
 acknowledged in 168 ms at the 99th percentile, yet 1.7% of the rows were late. The hottest substation
 has 2.6% of all rows, and its producer sends one write at a time to one region, so we take that to be
-the limit. We did not confirm it.
+the limit. [A later test](small-writes.md#a-hot-producer) confirmed the producer, and cleared the region.

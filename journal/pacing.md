@@ -40,8 +40,8 @@ every key is touched in either case, and half of that time is 180 MB going to on
 | A request to the old leader is given up | 1.75 s, sometimes twice | 0.25 s after another leads | [Asking its peers](moving-partitions.md) |
 
 With the first and last of these, at half the rate on a busy machine, the worst freshness was 1.8 s after a kill and 4.0 s after a
-freeze. Epochs were back 1.7 s after that freeze. We think that the rest is writes that the benchmark's clients
-had sent to the frozen node, and waited for, but did not trace them.
+freeze. Epochs were back 1.7 s after that freeze. The rest is what the benchmark's clients
+had sent to the frozen node, and waited for ([failover.md](failover.md#one-node-of-three)).
 
 On a quiet machine at the full rate, the only runs are of a build whose [writes stalled](log-files.md#taken-out-again) by themselves. Its worst
 freshness was 4.3 s after a kill and 5.2 s after a freeze, so the gain is not shown there.
