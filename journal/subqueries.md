@@ -121,3 +121,9 @@ Seed 530056 was ours. A grand total is fenced against DataFusion moving `HAVING`
 unless it is correlated. That was decided once for all grouping sets, so one correlated key left the total without its fence.
 
 One of the seeds from 530350 to 530368 crashes PostgreSQL 15 itself, which ends a run with closed connections.
+
+Seed 540123 is PostgreSQL's as well. Under `WHERE c0 = 2` it takes the key for constant, so its `DISTINCT ON (c0)` drops the
+grand total, whose key is NULL. Without the `DISTINCT ON` it shows that row too.
+
+So about 150,000 statements gave one wrong result of ours, one valid query that was called a mistake, and two wrong results of
+PostgreSQL's. About one in 250 overflows, or finds a second row for a scalar, only here, since the two compute in different orders.
