@@ -110,3 +110,32 @@ swamped by noise: 1.88 s with, and 2.37 and 2.18 without. A guess is that the pa
 each block, and direct I/O does not. The next step is each commit by itself on a quiet machine, for 300 s.
 
 **The lesson** is that a change to how the disk is used cannot be judged on a machine whose disk and cores are shared.
+
+## A second try, and out again
+
+`163de3f` is a simpler direct log, with no recycling. A sync is one write of whole blocks, padded with the zeros that the file
+has there anyway, so the format stays. Only the marker goes through the page cache. A loop that synced 340 kB every
+5 ms, on a shared machine, chose that form:
+
+| | CPU, µs a sync | time at the median, ms |
+|---|---|---|
+| Through the page cache, in 16 writes; in one | 831; 845 | 1.8; 2.0 |
+| As `0d611d2`, with both ends through the page cache | 598 | 1.6 |
+| **One direct write, and the marker** | 378 | 1.1 |
+| One direct write over old contents, without a marker | 257 | 0.8 |
+
+This time it was compared by itself, by a temporary switch, on machines that ran nothing else. Both sides gather a sync into one write.
+
+| | direct | page cache |
+|---|---|---|
+| Rows alone, side by side: `log` threads, ns a row | 52 | 62 |
+| `dense` for 25 s: `log` threads, ns a row | 102 | 126 |
+| write p99, ms; freshness p99, s | 82; 0.77 | 58; 0.74 |
+| `dense` for 30 s, on another machine and an earlier engine: write p99, ms | 262, 88 | 68, 68 |
+| freshness p99, s | 2.53, 1.10 | 0.92, 0.95 |
+| `dense` for 300 s: write p99, ms; freshness p99, s | 573; 2.92 | not run |
+
+The last three rows prove little by themselves. The run of 262 ms was its machine's first to touch 12 GB, the four runs of 30 s differ in how
+writes were batched, and in the long run a node grew to 8.8 GiB. But direct I/O was worse in every comparison with views, for
+the second time, and it saves under 1% of a run's CPU. So it is out. **Why it is worse is still not known.** With rows alone it is not
+(39 ms against 40), which points to the large syncs of view state. It is worth another try once those have left the log.

@@ -170,7 +170,8 @@ scrub now reads everything. Three things were wrong with repair itself:
 - A query turns to another replica only until it has sent rows. The test's reader got `XX001` that way.
   It now gets `40001`, and a replica that is known to be damaged refuses at the start.
 
-The scrub reads through the page cache, so it cannot see damage under a cached page.
+The scrub reads segments [with direct I/O](write-batching.md#segments). It reads other files through the page cache, and so
+cannot see damage under a cached page of those.
 
 ## A bug that the memory test found
 
