@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Budget, Reservation, Result, codec};
 
 use crate::files::{DataFile, Extent, Files, PIECE_BYTES};
-use crate::run::{Contents, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals};
+use crate::run::{
+    BLOCK_BYTES, Contents, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals,
+};
 use crate::spill::has_room;
 
 /// An index takes about this many times its stored size while it is read.
@@ -165,6 +167,9 @@ impl Layer {
         let mut place = self.place.write();
         change(&mut place);
         let held_bytes = place.memory.as_ref().or(place.filters.as_ref()).map_or(0, Bytes::len);
+        // Long keys may compress to nothing, and a merge has two copies of one from every layer.
+        let long_bytes = self.totals.widest_keys_bytes.saturating_sub(2 * BLOCK_BYTES);
+        let held_bytes = held_bytes + place.memory.as_ref().map_or(0, |_| 2 * long_bytes);
         let index_bytes = match &place.index {
             Contents::Whole(index) => index.heap_bytes(),
             Contents::Paged(pages) => pages.heap_bytes(),

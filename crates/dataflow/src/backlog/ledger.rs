@@ -84,7 +84,7 @@ impl Header {
         let all_bytes = if is_packed { usize::MAX } else { self.waiting.memory_bytes() * growth };
         let bytes = meter.room_for_slice(all_bytes) / growth;
         let queue = overlay.arrangement(gate.queue);
-        let slice = self.waiting.read(&queue, &self.cursor, self.slice_rows, bytes)?;
+        let slice = self.waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
         meter.allow_stop(slice.groups > 1);
         Ok(slice)
     }

@@ -86,7 +86,7 @@ impl<'a> Passage<'a> {
             Some(Started { now, bookmark, rows }) => {
                 (terms.now, terms.bookmark) = (*now, Some(bookmark.clone()));
                 let queue = overlay.arrangement(started_rows(gate));
-                Given::Started(rows.read(&queue, &[], u64::MAX, usize::MAX)?.queued)
+                Given::Started(rows.read(&queue, &[], (u64::MAX, usize::MAX), &terms.meter)?.queued)
             }
             None if must_wait => return Ok(None),
             None => Given::Slice(header.slice(overlay, gate, &terms.meter)?),

@@ -18,10 +18,15 @@ use tidemark_state::{KeyRange, Next, RunBuilder};
 use super::packed;
 use crate::arrangement::Overlay;
 use crate::limits::ROW_OVERHEAD_BYTES;
+use crate::meter::Meter;
 use crate::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
 
 const LONGEST_KEY_ROW_BYTES: usize = 128;
+/// A slice is held as it was read, as columns, and as the edits that take it off its queue.
+const SLICE_COPIES: usize = 4;
+/// A slice has at least one chunk, so wide rows make smaller ones.
+const MAX_PACKED_BYTES: usize = 1 << 20;
 /// Set in a key's first byte if a group follows.
 const GROUPED: u8 = 0x80;
 /// Set there if it is a packed chunk's.
@@ -73,6 +78,11 @@ impl Layout {
 
     pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {
         if let Some(types) = &self.packed {
+            if rows.len() > 1 && rows.size_bytes() > MAX_PACKED_BYTES {
+                return rows
+                    .split(rows.len().div_ceil(2))
+                    .for_each(|it| self.encode(input, &it, queued));
+            }
             let (chunk, mut key) = (packed::pack(types, rows), vec![PACKED]);
             codec::put_varint(
                 &mut key,
@@ -257,7 +267,14 @@ impl Extent {
     }
 
     /// Reads whole groups of the queue of this size, at least one, from `start` on and around.
-    pub fn read(self, queue: &Arrangement, start: &[u8], rows: u64, bytes: usize) -> Result<Slice> {
+    /// A group that goes on past `bytes` takes its memory from the meter, and may stop it.
+    pub fn read(
+        self,
+        queue: &Arrangement,
+        start: &[u8],
+        (rows, bytes): (u64, usize),
+        meter: &Meter,
+    ) -> Result<Slice> {
         let (mut slice, mut group, mut taken_bytes) = (Slice::default(), Vec::new(), 0);
         let mut visit = |key: &[u8], mut value: &[u8]| {
             let (own, taken) = (split(key)?.0, slice.queued.len() as u64);
@@ -268,6 +285,10 @@ impl Extent {
                 }
                 own.clone_into(&mut group);
                 slice.groups += 1;
+            } else if taken_bytes >= bytes
+                && !meter.hold((key.len() + value.len() + ROW_OVERHEAD_BYTES) * SLICE_COPIES)
+            {
+                return Ok(Next::Stop);
             }
             let weight = codec::take_varint(&mut value)?;
             slice.queued.push(key, value, weight);
@@ -288,6 +309,6 @@ impl Extent {
                 })?;
             }
         }
-        next.map(|_| slice)
+        next.map(|_| if meter.has_stopped() { Slice::default() } else { slice })
     }
 }

@@ -76,6 +76,8 @@ pub struct Totals {
     pub blocks: usize,
     pub entries: u64,
     pub deletes: u64,
+    /// The most that one block's keys take once they are read.
+    pub widest_keys_bytes: usize,
     blocks_bytes: u64,
     filters_bytes: usize,
 }
@@ -123,6 +125,7 @@ impl Index {
             bounds,
         };
         totals.blocks += 1;
+        totals.widest_keys_bytes = totals.widest_keys_bytes.max(shape.keys.raw_bytes as usize);
         totals.blocks_bytes += block.stored_bytes() as u64;
         totals.filters_bytes = block.filter().end;
         totals.entries += u64::from(shape.entries);
