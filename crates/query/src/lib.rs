@@ -30,6 +30,7 @@ mod system;
 mod tables;
 mod task;
 mod turns;
+mod workspace;
 
 use std::sync::Arc;
 
@@ -59,6 +60,7 @@ use crate::tables::Names;
 use crate::task::holdings::{Holdings, Leases};
 use crate::task::pile::Piles;
 use crate::task::placement::Suspects;
+use crate::workspace::Workspaces;
 
 /// The most that the stages of all queries keep on a node's disk.
 const MAX_SPILLED_BYTES: usize = 64 << 30;
@@ -130,6 +132,7 @@ pub struct Engine {
     piles: Piles,
     suspects: Suspects,
     spill_budget: Budget,
+    workspaces: Workspaces,
 }
 
 impl Engine {
@@ -138,6 +141,7 @@ impl Engine {
         let engine = Arc::new(Self {
             registry: Registry::serve(node.net()),
             sessions: Sessions::serve(&node),
+            workspaces: Workspaces::new(node.query_budget()),
             node,
             lanes,
             leases: Leases::default(),

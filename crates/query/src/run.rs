@@ -14,7 +14,7 @@ use tidemark_base::{Code, Error, Result, Stop};
 use tidemark_node::Snapshot;
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::{Action, Arguments};
-use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::sync::mpsc;
 use tokio::task::JoinError;
 
 use crate::explain::{Explain, Stage};
@@ -24,6 +24,7 @@ use crate::loads::Confinement;
 use crate::registry::Entry;
 use crate::task::Tally;
 use crate::turns::Turn;
+use crate::workspace::{WIDE_BATCH_BYTES, Workspace};
 use crate::{Engine, Kept, Prepared, Rows, direct, plan};
 
 /// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
@@ -55,6 +56,7 @@ pub(crate) struct Context {
     pub(crate) tally: Mutex<Tally>,
     /// One of this node's replicas has failed it, so the next attempt reads through tasks.
     pub(crate) shuns_own_replicas: AtomicBool,
+    pub(crate) workspace: Arc<Workspace>,
     is_frugal: AtomicBool,
     is_on_trial: AtomicBool,
     snapshot: Option<Arc<Snapshot>>,
@@ -70,6 +72,7 @@ impl Context {
     ) -> Arc<Self> {
         let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
         Arc::new(Self {
+            workspace: engine.workspaces.of(id),
             engine,
             id,
             class,
@@ -172,6 +175,7 @@ pub(crate) fn start(
     }
     let (entry, result) = (engine.registry.enter(&prepared), prepared.session.open_result());
     let interest = Interest { engine: engine.clone(), query: entry.id, stop: Stop::new() };
+    let workspace = engine.workspaces.of(entry.id);
     let (sender, mut receiver) = mpsc::channel(RESULT_BATCHES);
     let run = async move {
         // Constants are folded here, which can take as long as any other expression.
@@ -188,7 +192,7 @@ pub(crate) fn start(
         in_hand = kept;
         std::task::Poll::Ready(batch.map(Ok))
     });
-    Ok(keeping(batches.chain(failure_of(task)).boxed(), (interest, result)))
+    Ok(keeping(batches.chain(failure_of(task)).boxed(), (interest, result, workspace)))
 }
 
 fn applied(
@@ -340,15 +344,21 @@ impl Run {
         let batch = signals.send(&self.context.engine.sessions, batch).await?;
         let batch = checked(&self.prepared, batch)?;
         self.confinement.iter().try_for_each(|it| it.check(action, &batch))?;
-        let kept = session.keep_rows(size_bytes(&batch))?;
-        let batch = (batch, kept);
-        let Err(TrySendError::Full(batch)) = self.sender.try_send(batch) else { return Ok(()) };
+        let bytes = size_bytes(&batch);
+        let kept = session.keep_rows(bytes)?;
+        self.context.workspace.admit(bytes, bytes).await?;
+        // A wide batch is the only one in the queue.
+        let places = if bytes > WIDE_BATCH_BYTES { RESULT_BATCHES } else { 1 };
+        let room = || self.sender.reserve_many(places);
         if self.turn.is_some()
-            && tokio::time::timeout(IDLE_TURN, self.sender.reserve()).await.is_err()
+            && self.sender.capacity() < places
+            && tokio::time::timeout(IDLE_TURN, room()).await.is_err()
         {
             self.turn = None;
         }
-        self.sender.send(batch).await.map_err(|_| Code::CANCELED.error("the client has gone"))
+        let mut room = room().await.map_err(|_| Code::CANCELED.error("the client has gone"))?;
+        room.next().expect("it has asked for a place").send((batch, kept));
+        Ok(())
     }
 }
 

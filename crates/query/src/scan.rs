@@ -13,18 +13,19 @@ use datafusion::datasource::TableType;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env};
+use tidemark_base::{Code, Error, GroupId, PartitionId, Position, RegionId, Result, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
 use tidemark_node::Cutoff;
 use tidemark_sql::external;
-use tidemark_storage::{Batches, Condition, Filter, Piece, Test, Value};
+use tidemark_storage::{Amount, Batches, Condition, Filter, Piece, Test, Value};
 
 use crate::leaf::{Leaf, yielding};
 use crate::run::{Context, is_transient};
 use crate::tables::scan_schema;
 use crate::task::Over;
 use crate::task::pile::Pile;
+use crate::workspace::{self, Admitting};
 use crate::{Rows, prune};
 
 /// How far a read of view state runs ahead of its consumer.
@@ -109,6 +110,10 @@ impl Scan {
         for region in self.units.iter().copied().map(RegionId) {
             pieces.extend(scan.pieces_of(region).await?.into_iter().map(|piece| (region, piece)));
         }
+        if context.lane().turns.is_none() {
+            let widest = pieces.iter().map(|(_, piece)| scan.batch_bytes(piece)).max();
+            context.workspace.admit(widest.unwrap_or(0), 0).await?;
+        }
         let partitions = scan.pile.fill(&context.engine, pieces, context.lane().partitions)?;
         let open = move |partition| scan.clone().drain(scan.pile.open(partition));
         Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))
@@ -132,6 +137,19 @@ impl StreamScan {
             all.map_err(|error| context.replica_failed(GroupId::Region(region), error))?;
         all.retain(|piece| piece.may_match(relation, filter));
         Ok(all)
+    }
+
+    /// About the size of a piece's batches.
+    fn batch_bytes(&self, piece: &Piece) -> usize {
+        let Amount { rows, plain_bytes } =
+            piece.amount_within(Position(0), *piece.positions().end());
+        let width = |&index: &usize| match self.relation.columns.get(index) {
+            Some(column) => column.data_type.arrow().primitive_width(),
+            None => Some(size_of::<Position>()),
+        };
+        let fixed_bytes = self.projection.iter().map(width).sum::<Option<usize>>();
+        let bytes = fixed_bytes.map_or(plain_bytes as usize, |bytes| bytes * rows as usize);
+        workspace::batch_bytes(rows as usize, bytes, rows as usize)
     }
 
     /// Decodes on the lane's own threads, and lets other tasks in after each batch.
@@ -218,9 +236,22 @@ pub(crate) fn read_state(context: Arc<Context>, read: Arc<Read>, partitions: Vec
         }
         let (sender, mut receiver) = tokio::sync::mpsc::channel(READ_AHEAD_BATCHES);
         let reading = context.lane().threads.clone().spawn_blocking(move || {
+            let admit = &|bytes| {
+                if context.lane().turns.is_some() {
+                    return Ok(());
+                }
+                context.lane().threads.block_on(async {
+                    tokio::select! {
+                        admitted = context.workspace.admit(bytes, 0) => admitted,
+                        () = sender.closed() => Err(Code::CANCELED.error("the query has ended")),
+                    }
+                })
+            };
             for (group, state) in states.iter().take_while(|_| !sender.is_closed()) {
                 let rows = env::contain(|| {
-                    read.rows(&**state, &mut |batch| sender.blocking_send(batch).is_ok())
+                    read.rows(&Admitting { state: &**state, admit }, &mut |batch| {
+                        sender.blocking_send(batch).is_ok()
+                    })
                 });
                 rows.map_err(|error| context.replica_failed(*group, error))?;
             }

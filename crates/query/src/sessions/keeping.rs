@@ -81,8 +81,8 @@ impl Session {
         self.0.allowance.results.load(Relaxed) > 0
     }
 
-    /// Reserves for a batch on its way to the client. A session's only result is not counted. It runs
-    /// just a few batches ahead, and on a small node those would crowd out the query's own merge.
+    /// Reserves for a batch on its way to the client. A session's only result is not counted, since
+    /// its [workspace](crate::workspace) is, and on a small node it would crowd out the query's merge.
     pub(crate) fn keep_rows(&self, bytes: usize) -> Result<Kept> {
         match self.0.allowance.results.load(Relaxed) {
             ..=1 => Ok(self.charge(0)),

@@ -1,0 +1,167 @@
+//! The memory for the batches that a query has on their way: from its scans, and to its client.
+//!
+//! Operators reserve only what they keep. Any number of cheap queries may run, and one whose client
+//! reads slowly gives up its turn, so nothing else bounds these batches. A query that meets a large
+//! one therefore reserves for several of that size, until its last has been taken. If there is no
+//! room it waits, and in the end fails. Wide batches have a budget apart, so that an export of wide
+//! rows cannot keep a dashboard waiting.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_base::{ArrangementId, Budget, Code, Reservation, Result};
+use tidemark_state::{KeyRange, Next, StateRead, Visit};
+
+/// A batch of this size needs no reservation, and one of over that size is wide.
+const SMALL_BATCH_BYTES: usize = 64 << 10;
+pub(crate) const WIDE_BATCH_BYTES: usize = 1 << 20;
+/// Scans end their batches at about these sizes.
+const FULL_BATCH_ROWS: usize = 8192;
+const FULL_BATCH_BYTES: usize = 4 << 20;
+/// In the making, read ahead, queued and in the client's hand.
+const HELD_BATCHES: usize = 6;
+const PATIENCE: Duration = Duration::from_secs(15);
+
+pub(crate) struct Workspaces {
+    budgets: Arc<Budgets>,
+    /// By query, since its tasks on this node must not wait for each other.
+    open: Mutex<HashMap<u64, Weak<Workspace>>>,
+}
+
+struct Budgets {
+    narrow: Budget,
+    wide: Budget,
+    /// For the batches in the hands of the queries that wait.
+    waiting: Budget,
+}
+
+pub(crate) struct Workspace {
+    budgets: Arc<Budgets>,
+    /// And the size of batch that it is for.
+    reserved: tokio::sync::Mutex<(usize, Option<Reservation>)>,
+}
+
+impl Workspaces {
+    pub(crate) fn new(queries: &Budget) -> Self {
+        let share = |divisor| Budget::new("queries' batches", queries.limit_bytes() / divisor);
+        let budgets = Budgets { narrow: share(2), wide: share(1), waiting: share(2) }.into();
+        Self { budgets, open: Mutex::default() }
+    }
+
+    pub(crate) fn of(&self, query: u64) -> Arc<Workspace> {
+        let mut open = self.open.lock();
+        if let Some(workspace) = open.get(&query).and_then(Weak::upgrade) {
+            return workspace;
+        }
+        if open.len() == open.capacity() {
+            open.retain(|_, workspace| workspace.strong_count() > 0);
+        }
+        let (budgets, reserved) = (self.budgets.clone(), Default::default());
+        let workspace = Arc::new(Workspace { budgets, reserved });
+        open.insert(query, Arc::downgrade(&workspace));
+        workspace
+    }
+}
+
+/// The size of a scan's batches, if so many of its rows take so much, and it has `all_rows` at most.
+pub(crate) fn batch_bytes(rows: usize, bytes: usize, all_rows: usize) -> usize {
+    (bytes / rows.max(1)).saturating_mul(all_rows.min(FULL_BATCH_ROWS)).min(FULL_BATCH_BYTES)
+}
+
+impl Workspace {
+    /// Waits for room for batches of this size. The query has `held_bytes` meanwhile.
+    pub(crate) async fn admit(&self, batch_bytes: usize, held_bytes: usize) -> Result<()> {
+        if batch_bytes <= SMALL_BATCH_BYTES {
+            return Ok(());
+        }
+        let (Budgets { narrow, wide, waiting }, mut reserved) =
+            (&*self.budgets, self.reserved.lock().await);
+        if batch_bytes <= 2 * reserved.0 {
+            return Ok(());
+        }
+        *reserved = (0, None);
+        let budget = if batch_bytes > WIDE_BATCH_BYTES { wide } else { narrow };
+        let bytes = (batch_bytes * HELD_BATCHES).min(budget.limit_bytes());
+        let wait = async {
+            let _held = waiting.try_reserve(held_bytes)?;
+            tokio::time::timeout(PATIENCE, budget.reserve(bytes)).await.unwrap_or_else(|_| {
+                Err(Code::OUT_OF_MEMORY.error(
+                    "out of memory for queries' batches: too many large results wait for their clients",
+                ))
+            })
+        };
+        let reservation = match budget.try_reserve(bytes) {
+            Ok(reservation) => reservation,
+            Err(_) => wait.await?,
+        };
+        *reserved = (batch_bytes, Some(reservation));
+        Ok(())
+    }
+}
+
+/// View state whose scans call `admit` with the size of their batches, before the first is large.
+pub(crate) struct Admitting<'a> {
+    pub state: &'a dyn StateRead,
+    pub admit: &'a (dyn Fn(usize) -> Result<()> + Sync),
+}
+
+impl StateRead for Admitting<'_> {
+    fn get_many(
+        &self,
+        arrangement: ArrangementId,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        self.state.get_many(arrangement, keys, found)
+    }
+
+    fn scan(&self, id: ArrangementId, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        let (mut rows, mut bytes, mut admitted) = (0, 0, Ok(()));
+        self.state.scan(id, ranges, &mut |range, key, value| {
+            if bytes <= SMALL_BATCH_BYTES {
+                (rows, bytes) = (rows + 1, bytes + key.len() + value.len());
+                if bytes > SMALL_BATCH_BYTES {
+                    admitted = (self.admit)(batch_bytes(rows, bytes, FULL_BATCH_ROWS / 2));
+                    if admitted.is_err() {
+                        return Next::Stop;
+                    }
+                }
+            }
+            visit(range, key, value)
+        })?;
+        admitted
+    }
+
+    fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64 {
+        self.state.stored_bytes(arrangements)
+    }
+
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        self.state.arrangements()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn wide_results_take_turns_and_keep_no_narrow_one_waiting() {
+        let workspaces = Workspaces::new(&Budget::new("tests", 30 << 20));
+        let [first, second, third] = [1, 2, 3].map(|query| workspaces.of(query));
+        first.admit(FULL_BATCH_BYTES, 0).await.unwrap();
+        workspaces.of(1).admit(FULL_BATCH_BYTES, 0).await.unwrap();
+        let mut waits = Box::pin(second.admit(FULL_BATCH_BYTES, 12 << 20));
+        assert!((&mut waits).now_or_never().is_none());
+        let refused = third.admit(FULL_BATCH_BYTES, FULL_BATCH_BYTES).await.unwrap_err();
+        assert_eq!(refused.code, Code::OUT_OF_MEMORY);
+        third.admit(WIDE_BATCH_BYTES, 0).await.unwrap();
+        drop(first);
+        waits.await.unwrap();
+    }
+}
