@@ -1,7 +1,9 @@
 //! How a node's memory is shared out.
 
-use tidemark_base::Budget;
+use tidemark_base::{Budget, Code, Result};
+use tidemark_catalog::{Catalog, Change, Kind, Relation, TransactionStep};
 
+use crate::Node;
 use crate::upkeep::num_cores;
 
 /// Half of the memory, up to this, is for the program itself and for the epoch that is running.
@@ -11,6 +13,11 @@ const BYTES_PER_READ_BYTE: usize = 256;
 const MAX_READ_BYTES: usize = 192 << 20;
 /// Each thread that reads, flushes or merges has buffers of its own.
 const BYTES_PER_THREAD: usize = 256 << 20;
+/// About what definitions take, with their plans and the copies that are made of both.
+const TABLE_BYTES: usize = 8 << 10;
+const VIEW_BYTES: usize = 160 << 10;
+const COLUMN_BYTES: usize = 512;
+const BYTES_PER_QUERY_BYTE: usize = 64;
 
 /// The shares leave a quarter for the exchange, the log's buffers, and flushes and merges.
 #[derive(Clone)]
@@ -28,6 +35,10 @@ pub(crate) struct Budgets {
     pub connections: Budget,
     /// What has been spilled, and the kernel may not have written yet.
     pub unsynced: Budget,
+    /// The regions' lists of their segments.
+    pub segments: Budget,
+    /// The most that definitions may take.
+    catalog_bytes: usize,
     /// What is left once the program and the epoch have theirs.
     pub shared_bytes: usize,
     /// The cap on an epoch's width: this node reads about this many encoded bytes for it.
@@ -51,10 +62,66 @@ impl Budgets {
             changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 8)),
             connections: Budget::new("connections' buffers", memory_bytes / 8),
             unsynced: Budget::new("unwritten spills", memory_bytes / 8),
+            segments: Budget::new("the list of segments", memory_bytes / 8),
+            catalog_bytes: memory_bytes / 8,
             shared_bytes,
             read_bytes: MAX_READ_BYTES.min(memory_bytes / BYTES_PER_READ_BYTE),
             threads: (memory_bytes / BYTES_PER_THREAD).clamp(1, num_cores()),
         }
+    }
+}
+
+impl Node {
+    /// Fails with `53200` if a change would make the catalog too large for this node's memory.
+    pub(crate) fn check_room_for(&self, change: &Change) -> Result<()> {
+        let (more_bytes, limit) = (added_bytes(change), self.budgets.catalog_bytes);
+        if more_bytes == 0 {
+            return Ok(());
+        }
+        let bytes = catalog_bytes(&self.known_catalog());
+        (bytes + more_bytes <= limit).then_some(()).ok_or_else(|| {
+            Code::OUT_OF_MEMORY.error(format!(
+                "out of memory for definitions: {more_bytes} more bytes are needed, and tables and \
+                 views take {bytes} of {limit}; drop some, or give the nodes more --memory"
+            ))
+        })
+    }
+
+    /// Fails with `53200` if this node cannot list more segments than it has.
+    pub fn check_room_for_segments(&self) -> Result<()> {
+        let budget = &self.budgets.segments;
+        (!budget.is_exceeded()).then_some(()).ok_or_else(|| {
+            Code::OUT_OF_MEMORY.error(format!(
+                "out of memory for the list of this node's segments, which takes over {} bytes; \
+                 remove rows, add nodes, or give them more --memory",
+                budget.limit_bytes()
+            ))
+        })
+    }
+}
+
+fn catalog_bytes(catalog: &Catalog) -> usize {
+    catalog.relations.values().map(|relation| relation_bytes(relation)).sum()
+}
+
+fn relation_bytes(relation: &Relation) -> usize {
+    let own = match &relation.kind {
+        Kind::View { query, .. } => VIEW_BYTES + query.len() * BYTES_PER_QUERY_BYTE,
+        _ => TABLE_BYTES,
+    };
+    own + relation.columns.len() * COLUMN_BYTES
+}
+
+fn added_bytes(change: &Change) -> usize {
+    match change {
+        Change::Create(relation) | Change::Redefine { view: relation, same_as: None, .. } => {
+            relation_bytes(relation)
+        }
+        Change::AddColumn(..) => COLUMN_BYTES,
+        Change::Transaction(TransactionStep::Prepare(_, definitions)) => {
+            definitions.changes.iter().map(added_bytes).sum()
+        }
+        _ => 0,
     }
 }
 

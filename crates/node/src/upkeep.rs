@@ -32,6 +32,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
         [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), workers));
     shipping::serve(&cluster, replicas.clone());
     let (mut updates, mut maintained, mut last_epoch) = (cluster.known(), Instant::now(), None);
+    let mut listed = dataflow.budgets.segments.charge(0);
     loop {
         let is_full = dataflow.budgets.tails.is_exceeded() || dataflow.budgets.state.is_exceeded();
         let period = if is_full { MAINTAIN_WHEN_FULL_EVERY } else { MAINTAIN_EVERY };
@@ -46,7 +47,12 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
         }
         maintained = Instant::now();
         let is_region = |(group, _): &(GroupId, Replica)| matches!(group, GroupId::Region(_));
-        let (regions, partitions) = replicas.all().into_iter().partition(is_region);
+        let (regions, partitions): (Vec<_>, _) = replicas.all().into_iter().partition(is_region);
+        let list_bytes = |(_, replica): &(GroupId, Replica)| match &replica.machine {
+            Machine::Region(_, region) => region.list_bytes(),
+            Machine::State(..) => 0,
+        };
+        listed.resize(regions.iter().map(list_bytes).sum());
         for_regions.visit(regions);
         for_state.visit(partitions);
     }

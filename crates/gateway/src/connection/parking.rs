@@ -136,6 +136,8 @@ impl Spot {
             };
             put(&encode().map_err(Error::internal)?)?;
         }
+        // Its pages would count as memory until the kernel chose to write them.
+        file.as_file().sync_data()?;
         let (path, encoded) = (file.into_temp_path(), bulk.encoded.len());
         *rows = Rows::Spilled(Spill { path, pieces, encoded, _room });
         Ok(())

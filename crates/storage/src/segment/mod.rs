@@ -17,6 +17,7 @@ mod checked;
 mod encodings;
 mod keys;
 mod layout;
+mod listing;
 mod numbering;
 mod pages;
 mod read;
