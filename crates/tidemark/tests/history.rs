@@ -25,7 +25,8 @@ async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn kills_and_pauses() {
-    survive(1, 1, &[MovingPause, Kill, KillCoordinator, Bounce, KillAll, KillTwo, Storm]).await;
+    let kills = [Kill, KillCoordinator, Bounce, KillAll, KillTwo, Storm];
+    survive(1, 1, &[&[MovingPause], &kills[..], &[PauseCoordinator, Pause]].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
