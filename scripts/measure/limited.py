@@ -1,5 +1,6 @@
 """Three nodes under a memory limit, with a view whose freshness is watched."""
 
+import multiprocessing
 import os
 import re
 import subprocess
@@ -7,6 +8,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +17,7 @@ import psycopg
 from measure import cluster
 
 LIMIT_PER_CAP = 1.25
+PROCESSES = multiprocessing.get_context("spawn")
 Connection = psycopg.Connection[tuple[Any, ...]]
 
 
@@ -66,6 +69,33 @@ class Node(threading.Thread):
             time.sleep(0.05)
 
 
+class Freshness:
+    """Watched from other processes, as a case's threads can keep Python's lock for seconds."""
+
+    def __init__(self) -> None:
+        self.newest, self.stall_s = (PROCESSES.RawValue("d", 0.0) for _ in range(2))
+        self.started = PROCESSES.Semaphore(0)
+
+    def note(self) -> float:
+        self.stall_s.value = max(self.stall_s.value, time.time() - self.newest.value)
+        return float(self.stall_s.value)
+
+    def watch(self, url: str, writes: bool) -> None:
+        """Sends a node the time twenty times a second, or asks it as often for the latest."""
+        with suppress(psycopg.OperationalError), psycopg.connect(url, autocommit=True) as node:
+            self.newest.value = time.time()
+            self.started.release()
+            while not node.closed:
+                with suppress(psycopg.Error):
+                    if writes:
+                        node.execute(f"INSERT INTO beats VALUES ({time.time()})".encode())
+                    else:
+                        latest = node.execute("SELECT * FROM latest").fetchall()[0][0]
+                        self.note()
+                        self.newest.value = max(self.newest.value, latest)
+                time.sleep(0.05)
+
+
 class Limited:
     def __init__(self, binary: str, folder: Path, cap_mib: int, groups: list[Path | None]) -> None:
         with cluster.start(binary, folder, "--memory", f"{cap_mib}MiB") as founded:
@@ -73,9 +103,8 @@ class Limited:
         self.folder, self.cap_mib, self.groups = folder, cap_mib, groups
         self.every_node: list[Node] = []
         self.running: list[Node] = []
-        self.threads: list[threading.Thread] = []
-        self.stopping = threading.Event()
-        self.newest, self.stall_s = time.time(), 0.0
+        self.watchers: list[BaseProcess] = []
+        self.freshness = Freshness()
 
     def start(self) -> None:
         for node, group in zip(self.cluster.nodes, self.groups, strict=True):
@@ -87,19 +116,23 @@ class Limited:
         for number in 1, 2, 0:
             self.sql(f"INSERT INTO beats VALUES ({time.time()}); SELECT 1", number)
         self.sql("FLUSH")
-        self.newest = time.time()
-        self.stopping.clear()
-        self.threads = [threading.Thread(target=self.beat, args=[number]) for number in (1, 2)]
-        for thread in self.threads:
-            thread.start()
+        for number, writes in (1, True), (2, False):
+            arguments = self.cluster.url(number), writes
+            self.watchers.append(PROCESSES.Process(target=self.freshness.watch, args=arguments))
+            self.watchers[-1].start()
+            if not self.freshness.started.acquire(timeout=120):
+                raise CaseError("the unrelated view cannot be watched")
 
     def stop(self) -> None:
-        self.stopping.set()
+        self.note_stall()
+        for watcher in self.watchers:
+            watcher.kill()
+            watcher.join()
         for node in self.running:
             node.process.kill()
-        for thread in self.running + self.threads:
-            thread.join()
-        self.running, self.threads = [], []
+        for node in self.running:
+            node.join()
+        self.running, self.watchers = [], []
 
     def restart(self) -> None:
         self.check_alive()
@@ -131,20 +164,8 @@ class Limited:
                 row = cursor.fetchone() if cursor.description else None
                 return row[0] if row else None
 
-    def beat(self, number: int) -> None:
-        """Node 1 is sent the time twenty times a second, and node 2 is asked for the latest."""
-        with suppress(psycopg.OperationalError), self.connect(number) as connection:
-            while not self.stopping.wait(0.05) and not connection.closed:
-                with suppress(psycopg.Error):
-                    if number == 1:
-                        connection.execute(f"INSERT INTO beats VALUES ({time.time()})".encode())
-                    else:
-                        latest = connection.execute("SELECT * FROM latest").fetchall()[0][0]
-                        self.note_stall()
-                        self.newest = max(self.newest, latest)
-                self.note_stall()
+    def forget_stall(self) -> None:
+        self.freshness.stall_s.value = 0
 
     def note_stall(self) -> float:
-        if not self.stopping.is_set():
-            self.stall_s = max(self.stall_s, time.time() - self.newest)
-        return self.stall_s
+        return self.freshness.note() if self.watchers else self.freshness.stall_s.value

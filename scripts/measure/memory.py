@@ -7,6 +7,7 @@ if a node dies, an answer is wrong, a peak passes the limit, or that view is ove
 """
 
 import argparse
+import os
 import shutil
 import sys
 import time
@@ -58,7 +59,7 @@ def run(options: argparse.Namespace, name: str, scale: float | None) -> bool:
             outcome, is_sound = f"FAILED: {str(error).splitlines()[0][:160]}", False
         peak_mib, stall_s, took_s = nodes.peak_mib(), nodes.note_stall(), time.time() - started
     figures = f"{size:,} | {cap_mib} | {peak_mib} | {stall_s:.1f} | {took_s:.0f}"
-    print(f"| {name} | {figures} | {outcome} |", flush=True)
+    print(f"| {name} | {figures} | {os.getloadavg()[0]:.0f} | {outcome} |", flush=True)
     return is_sound and peak_mib <= limit_mib and (not scale or stall_s <= MAX_STALL_S)
 
 
@@ -75,13 +76,13 @@ def main() -> None:
     if unknown := set(options.names) - set(CASES):
         parser.error(f"no such case: {', '.join(unknown)}")
     options.program, options.has_cgroups = binary.prepare(options), has_cgroups()
-    print("| case | size | `--memory`, MiB | peak, MiB | stall, s | took, s | outcome |")
-    print("|---|---|---|---|---|---|---|")
+    print("| case | size | `--memory`, MiB | peak, MiB | stall, s | took, s | load | outcome |")
+    print("|---|---|---|---|---|---|---|---|")
     runs, free_gb = [], shutil.disk_usage(options.dir).free / 1e9
     for scale in [None] if options.small else options.scale or [1, 10]:
         for name in options.names or CASES:
             if (disk_gb := CASES[name].disk_gb * (scale or 0)) * options.jobs > free_gb / 2:
-                print(f"| {name} | {scale:g} times | | | | | skipped: it needs {disk_gb:g} GB |")
+                print(f"| {name} | {scale:g} times | | | | | | skipped: it needs {disk_gb:g} GB |")
             else:
                 runs.append((name, scale))
     with ThreadPoolExecutor(options.jobs) as pool:
@@ -89,4 +90,5 @@ def main() -> None:
     sys.exit(not all(verdicts))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -77,7 +77,11 @@ def begin(nodes: Limited) -> None:
     nodes.sql("SELECT 1 FROM v LIMIT 1")
     nodes.sql("FLUSH")
     time.sleep(0.5)
-    nodes.stall_s = 0
+    nodes.forget_stall()
+
+
+def how_many(made: int, wanted: int) -> str:
+    return "right" if made == wanted else f"{made:,} are made, then `53200`"
 
 
 def slow_total(rows: int) -> int:
@@ -125,10 +129,13 @@ def leaving_now(nodes: Limited, rows: int) -> str:
     due = time.time() + 5 + rows / 100_000
     insert(nodes, "s", f"to_timestamp({due}), 1, n", rows)
     begin(nodes)
-    was_loaded = time.time() < due
+    shown = nodes.sql(f"SELECT count(*) FROM v HAVING now() < to_timestamp({due})")
+    was_loaded = shown is not None and expect(shown, rows)
     time.sleep(max(0, due - time.time()))
     # FLUSH may be met by an epoch that was pinned before then, in which the rows rightly remain.
     while not nodes.sql(f"SELECT now() >= to_timestamp({due})"):
+        if time.time() > due + 300:
+            raise CaseError("now() stands still")
         time.sleep(0.05)
     outcome = expect(nodes.sql("SELECT count(*) FROM v"), 0)
     return outcome if was_loaded else f"{outcome}, but loading ended after the rows had left"
@@ -255,13 +262,16 @@ def write_names(nodes: Limited, count: int) -> str:
 
 @case(2_000, 300, disk_gb=0.3)
 def many_tables(nodes: Limited, count: int) -> str:
-    with nodes.connect() as connection:
-        for number in range(count):
-            connection.execute(f"CREATE TABLE t{number} (n int, x text)".encode())
-            connection.execute(f"INSERT INTO t{number} VALUES ({number}, 'x')".encode())
+    made = 0
+    with nodes.connect() as connection, suppress(psycopg.errors.OutOfMemory):
+        while made < count:
+            connection.execute(f"CREATE TABLE t{made} (n int, x text)".encode())
+            connection.execute(f"INSERT INTO t{made} VALUES ({made}, 'x')".encode())
+            made += 1
     nodes.restart()
-    some = range(0, count, count // 20 + 1)
-    return expect([nodes.sql(f"SELECT n FROM t{number}") for number in some], list(some))
+    some = range(0, made, made // 20 + 1)
+    expect([nodes.sql(f"SELECT n FROM t{number}") for number in some], list(some))
+    return how_many(made, count)
 
 
 @case(1_000, 300, cap_mib=256, disk_gb=0.3)
@@ -312,3 +322,130 @@ def wide_scan(nodes: Limited, rows: int) -> str:
     expect(sent, rows * 1_000_000)
     last = max(range(1, rows + 1), key=lambda n: hashlib.md5(b"%d" % n).hexdigest())
     return right_or_refused(nodes, f"SELECT n FROM s ORDER BY x OFFSET {rows - 1}", last)
+
+
+def copy_rows(nodes: Limited, table: str, rows: int, line: Callable[[int], str]) -> None:
+    with nodes.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN") as to:
+        for first in range(0, rows, 1000):
+            to.write("".join(map(line, range(first, min(rows, first + 1000)))))
+    nodes.sql("FLUSH")
+
+
+@case(10_000_000, 500_000, disk_gb=2)
+def many_groups(nodes: Limited, rows: int) -> str:
+    """One write, each of whose rows is a group."""
+    create(nodes, "SELECT n, count(*) AS c, max(k) AS most FROM t GROUP BY 1")
+    try:
+        nodes.sql(f"INSERT INTO t SELECT n, 1 FROM generate_series(1, {rows}) n; FLUSH")
+    except psycopg.errors.OutOfMemory:
+        return expect(nodes.sql("SELECT count(*) FROM t"), 0) and "`53200`"
+    return expect(nodes.sql("SELECT sum(c) FROM v"), rows)
+
+
+@case(2_000, 400, cap_mib=256, disk_gb=0.3)
+def packed_write(nodes: Limited, rows: int) -> str:
+    """One write of 1 MB values that compress to nothing, which a view keeps."""
+    create(nodes, "SELECT n, x FROM s")
+    try:
+        copy_rows(nodes, "s (n, x)", rows, lambda n: f"{n}\t{'x' * 1_000_000}\n")
+    except psycopg.errors.OutOfMemory:
+        return expect(nodes.sql("SELECT count(*) FROM s"), 0) and "`53200`"
+    return expect(nodes.sql("SELECT sum(length(x)) FROM v"), rows * 1_000_000)
+
+
+@case(5_000_000, 300_000, disk_gb=1)
+def huge_delete(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n FROM t")
+    insert(nodes, "t", "n, 1", rows)
+    begin(nodes)
+    outcome = right_or_refused(nodes, "DELETE FROM t WHERE k = 1", None)
+    expect(nodes.sql("SELECT count(*) FROM v"), 0 if outcome == "right" else rows)
+    return outcome
+
+
+def right_or_suspended(nodes: Limited, query: str, wanted: object) -> str:
+    try:
+        return expect(nodes.sql(query), wanted)
+    except psycopg.errors.ConfigurationLimitExceeded as error:
+        return expect("out of memory" in str(error), True) and "suspended, for memory"
+
+
+@case(3_000_000, 600_000, disk_gb=1)
+def window_partition(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT n, x, rank() OVER (ORDER BY n) AS r FROM s")
+    insert(nodes, "s", "now(), 1, n, md5(n::text)", rows)
+    return right_or_suspended(nodes, "SELECT max(r) FROM v", rows)
+
+
+@case(20, 20, cap_mib=256)
+def wide_row(nodes: Limited, rows: int) -> str:
+    """Each row of a view needs three texts of 60 MB on its way."""
+    create(nodes, "SELECT k, length(reverse(lower(repeat('X', n)))) AS size FROM s")
+    insert(nodes, "s", "now(), n, 60000000", rows)
+    return right_or_suspended(nodes, "SELECT sum(size) FROM v", rows * 60_000_000)
+
+
+@case(2_000_000, 100_000, disk_gb=1.2)
+def lost_extreme(nodes: Limited, rows: int) -> str:
+    """The greatest value leaves a group, all of whose other rows must then be read."""
+    create(nodes, "SELECT price, max(n) AS most FROM t JOIN d USING (k) GROUP BY 1")
+    insert(nodes, "d", "n, 0, md5(n::text)", rows, each=50_000)
+    insert(nodes, "t", "n, n", rows)
+    begin(nodes)
+    nodes.sql(f"DELETE FROM d WHERE k = {rows}; FLUSH")
+    return expect(nodes.sql("SELECT most FROM v"), rows - 1)
+
+
+@case(200, 30, cap_mib=256)
+def slow_readers(nodes: Limited, count: int) -> str:
+    """Each client asks for 100 MB, and reads nothing until all have."""
+    create(nodes, "SELECT n, x FROM s")
+    insert(nodes, "s", "now(), 1, n, repeat(md5(n::text), 312)", 10_000, each=400)
+    begin(nodes)
+    with ExitStack() as stack:
+        connections = [stack.enter_context(closing(nodes.connect(n))) for n in range(count)]
+        for number, connection in enumerate(connections):
+            connection.pgconn.nonblocking = 0
+            connection.pgconn.send_query(b"SELECT x FROM v" if number % 2 else b"SELECT x FROM s")
+        time.sleep(3)
+
+        def is_whole(connection: Connection) -> bool:
+            connection.pgconn.set_single_row_mode()
+            rows, code = 0, None
+            while result := connection.pgconn.get_result():
+                rows += result.ntuples
+                code = code or result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+            return bool(expect(code or rows, b"53200" if code else 10_000)) and not code
+
+        with ThreadPoolExecutor(count) as pool:
+            whole = sum(pool.map(is_whole, connections))
+    expect(whole > 0, True)
+    return f"{whole} get their rows" + ", and the others `53200`" * (whole < count)
+
+
+@case(200, 60, cap_mib=256)
+def wide_tables(nodes: Limited, count: int) -> str:
+    """Tables of 1,600 columns, each with a row, and a restart."""
+    columns, made = ", ".join(f"column_{number} int" for number in range(1600)), 0
+    with suppress(psycopg.errors.OutOfMemory):
+        while made < count:
+            nodes.sql(f"CREATE TABLE t{made} ({columns})")
+            made += 1
+            nodes.sql(f"INSERT INTO t{made - 1} VALUES (1)")
+    nodes.restart()
+    expect(nodes.sql("SELECT count(*) FROM t0"), 1)
+    return how_many(made, count)
+
+
+@case(100, 10, cap_mib=256)
+def many_views(nodes: Limited, count: int) -> str:
+    create(nodes, None)
+    made = 0
+    with suppress(psycopg.errors.OutOfMemory):
+        while made < count:
+            query = f"SELECT price, sum(n + {made}) AS total FROM t JOIN d USING (k) GROUP BY 1"
+            nodes.sql(f"CREATE MATERIALIZED VIEW v{made} AS {query}")
+            made += 1
+    nodes.sql("INSERT INTO d VALUES (1, 1, ''); INSERT INTO t VALUES (1, 1); FLUSH")
+    expect(nodes.sql(f"SELECT total FROM v{made - 1}"), made)
+    return how_many(made, count)
