@@ -449,3 +449,23 @@ def many_views(nodes: Limited, count: int) -> str:
     nodes.sql("INSERT INTO d VALUES (1, 1, ''); INSERT INTO t VALUES (1, 1); FLUSH")
     expect(nodes.sql(f"SELECT total FROM v{made - 1}"), made)
     return how_many(made, count)
+
+
+@case(200_000, 2_000, cap_mib=256, disk_gb=0.3)
+def many_segments(nodes: Limited, rows: int) -> str:
+    """Rows of 1,600 columns, each of which has its bounds in the list for every segment."""
+    create(nodes, None)
+    nodes.sql(f"CREATE TABLE wide ({', '.join(f'c{number} bigint' for number in range(1600))})")
+    saved = 0
+    with suppress(psycopg.errors.OutOfMemory):
+        while saved < rows:
+            nodes.sql("INSERT INTO wide (c0) SELECT n FROM generate_series(1, 200) n")
+            saved += 200
+    nodes.sql("FLUSH")
+    expect(nodes.sql("SELECT count(*) FROM wide"), saved)
+    nodes.sql("DROP TABLE wide")
+    deadline = time.time() + 300
+    while right_or_refused(nodes, "INSERT INTO t VALUES (1, 1)", None) != "right":
+        expect(time.time() < deadline, True)
+        time.sleep(0.5)
+    return how_many(saved, rows)

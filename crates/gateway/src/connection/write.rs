@@ -104,6 +104,7 @@ impl Connection {
             return Ok(0);
         }
         if target.op == Op::Insert {
+            self.shared.node.check_room_for_segments()?;
             self.late_rows.count(&target.table, &rows)?;
         }
         let (bytes, mut unsaved) = (size_bytes(&rows), self.take_unsaved());
