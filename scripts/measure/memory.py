@@ -51,6 +51,8 @@ def run(options: argparse.Namespace, name: str, scale: float | None) -> bool:
         stack.callback(nodes.stop)
         try:
             nodes.start()
+            if options.short_history:
+                nodes.sql("ALTER SYSTEM SET epoch_history = '5s'")
             try:
                 outcome, is_sound = case.run(nodes, size), True
             finally:
@@ -70,6 +72,9 @@ def main() -> None:
         "--scale", type=float, action="append", help="multiplies sizes (default: 1, then 10)"
     )
     parser.add_argument("--small", action="store_true", help="quick versions, with no time judged")
+    parser.add_argument(
+        "--short-history", action="store_true", help="keep epochs for 5 s, which needs less disk"
+    )
     parser.add_argument("--jobs", type=binary.positive, default=1, help="cases at once")
     parser.add_argument("names", nargs="*", metavar="CASE", help=", ".join(CASES))
     options = parser.parse_args()
@@ -81,7 +86,8 @@ def main() -> None:
     runs, free_gb = [], shutil.disk_usage(options.dir).free / 1e9
     for scale in [None] if options.small else options.scale or [1, 10]:
         for name in options.names or CASES:
-            if (disk_gb := CASES[name].disk_gb * (scale or 0)) * options.jobs > free_gb / 2:
+            disk_gb = CASES[name].disk_gb * (scale or 0) / (2 if options.short_history else 1)
+            if disk_gb * options.jobs > free_gb / 2:
                 print(f"| {name} | {scale:g} times | | | | | | skipped: it needs {disk_gb:g} GB |")
             else:
                 runs.append((name, scale))

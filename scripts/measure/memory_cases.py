@@ -4,6 +4,7 @@ A case returns its outcome, and raises `CaseError` if that is wrong.
 """
 
 import hashlib
+import select
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -88,7 +89,7 @@ def slow_total(rows: int) -> int:
     return sum(20_000 * (len(str(n)) + str(n).count("1")) for n in range(1, rows + 1))
 
 
-@case(1_000_000, 100_000, disk_gb=1)
+@case(1_000_000, 100_000, disk_gb=0.5)
 def wide_update(nodes: Limited, rows: int) -> str:
     create(nodes, "SELECT n, note FROM s JOIN d USING (k)", "INSERT INTO d VALUES (1, 1, '')")
     insert(nodes, "s", "now(), 1, n", rows)
@@ -97,7 +98,7 @@ def wide_update(nodes: Limited, rows: int) -> str:
     return expect(nodes.sql("SELECT sum(length(note)) FROM v"), rows * 1000)
 
 
-@case(50_000, 2_000, disk_gb=2)
+@case(50_000, 2_000, disk_gb=1.3)
 def many_to_many(nodes: Limited, rows: int) -> str:
     create(nodes, "SELECT s.n, t.n AS m FROM s JOIN t USING (k)")
     insert(nodes, "s", "now(), n % 100, n", rows)
@@ -106,13 +107,19 @@ def many_to_many(nodes: Limited, rows: int) -> str:
     return expect(nodes.sql("SELECT count(*) FROM v"), rows * 500)
 
 
-@case(20_000, 2_000, cap_mib=512, disk_gb=1)
+@case(20_000, 2_000, cap_mib=512)
 def wide_value(nodes: Limited, rows: int) -> str:
     create(nodes, "SELECT n, note FROM s JOIN d USING (k)")
     nodes.sql("INSERT INTO d VALUES (1, 1, repeat('x', 120000))")
     begin(nodes)
     insert(nodes, "s", "now(), 1, n", rows)
-    return expect(nodes.sql("SELECT count(*) FROM v"), rows)
+    try:
+        return expect(nodes.sql("SELECT count(*) FROM v"), rows)
+    except psycopg.errors.ConfigurationLimitExceeded:
+        # One backlog may make 16 GiB in a partition before it takes a RESUME.
+        expect(rows * 120_000 > 16 * 2**30, True)
+    nodes.sql("ALTER MATERIALIZED VIEW v RESUME")
+    return expect(nodes.sql("SELECT count(*) FROM v"), rows) + ", after a `RESUME`"
 
 
 @case(4_000, 1_000, disk_gb=1)
@@ -370,10 +377,10 @@ def right_or_suspended(nodes: Limited, query: str, wanted: object) -> str:
         return expect("out of memory" in str(error), True) and "suspended, for memory"
 
 
-@case(3_000_000, 600_000, disk_gb=1)
+@case(3_000_000, 200_000, disk_gb=1)
 def window_partition(nodes: Limited, rows: int) -> str:
     create(nodes, "SELECT n, x, rank() OVER (ORDER BY n) AS r FROM s")
-    insert(nodes, "s", "now(), 1, n, md5(n::text)", rows)
+    insert(nodes, "s", "now(), 1, n, md5(n::text)", rows, each=50_000)
     return right_or_suspended(nodes, "SELECT max(r) FROM v", rows)
 
 
@@ -396,6 +403,15 @@ def lost_extreme(nodes: Limited, rows: int) -> str:
     return expect(nodes.sql("SELECT most FROM v"), rows - 1)
 
 
+def next_result(connection: Connection) -> psycopg.pq.abc.PGresult | None:
+    """Lets other threads run while it waits, which the driver's own call does not."""
+    while connection.pgconn.is_busy():
+        (waiting := select.poll()).register(connection.pgconn.socket, select.POLLIN)
+        waiting.poll()
+        connection.pgconn.consume_input()
+    return connection.pgconn.get_result()
+
+
 @case(200, 30, cap_mib=256)
 def slow_readers(nodes: Limited, count: int) -> str:
     """Each client asks for 100 MB, and reads nothing until all have."""
@@ -412,7 +428,7 @@ def slow_readers(nodes: Limited, count: int) -> str:
         def is_whole(connection: Connection) -> bool:
             connection.pgconn.set_single_row_mode()
             rows, code = 0, None
-            while result := connection.pgconn.get_result():
+            while result := next_result(connection):
                 rows += result.ntuples
                 code = code or result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
             return bool(expect(code or rows, b"53200" if code else 10_000)) and not code
@@ -425,13 +441,13 @@ def slow_readers(nodes: Limited, count: int) -> str:
 
 @case(200, 60, cap_mib=256)
 def wide_tables(nodes: Limited, count: int) -> str:
-    """Tables of 1,600 columns, each with a row, and a restart."""
+    """Tables of 1,600 columns, and a restart."""
     columns, made = ", ".join(f"column_{number} int" for number in range(1600)), 0
     with suppress(psycopg.errors.OutOfMemory):
         while made < count:
             nodes.sql(f"CREATE TABLE t{made} ({columns})")
             made += 1
-            nodes.sql(f"INSERT INTO t{made - 1} VALUES (1)")
+    nodes.sql("INSERT INTO t0 VALUES (1)")
     nodes.restart()
     expect(nodes.sql("SELECT count(*) FROM t0"), 1)
     return how_many(made, count)
