@@ -129,6 +129,12 @@ each. A digest in the key would have been less work in the store, but three oper
 needed it, and a way to find the old entries. And with slices and short keys the wide value still killed
 its node, at 645 MiB: the read that checked the view counted only values towards a batch's size.
 
+## Text that a filter rejects
+
+Expressions were evaluated for a whole batch, and only if that failed for the rows that their filter let through. So `max(repeat('y', n)) ... WHERE n < 5` fell behind
+for rows that it never needed. Worse, the second evaluation came after the point at which a unit can be stopped, so one failing row took the limits off its whole batch.
+Costly text is now evaluated once, under the limits, for just the rows that some accumulator takes. Numbers are cheaper to compute than to pick out, and stay as they were.
+
 ## What it costs
 
 An epoch with no backlog has one empty scan more for each cohort, and a look-up for each task. The
@@ -141,6 +147,6 @@ took 3.4 GB on each node meanwhile. Slices are also cautious: the wide value mov
 
 ## Left as it is
 
-- An epoch still takes each write whole, and a write of ten million distinct groups is merged in one.
-- One row's expression, and one window partition, cannot be divided or interrupted.
-- A rollup's rescan for a lost extreme reads all the facts of that group at once.
+- One row's expression, and one window partition, cannot be divided or interrupted. [Their memory is reserved](memory.md#a-step-that-cannot-be-divided).
+- A rollup's rescan for a lost extreme reads all the facts of that group in one epoch, though in bounded memory.
+- A correction is taken in one epoch, however large it is.

@@ -154,10 +154,70 @@ dirty pages of the sort's spill files, which cgroup v1 neither reclaims nor slow
 would slow the small ones, which are deleted before they reach the disk. So spills share a budget of unsynced bytes, and a writer
 syncs its file once that is spent. Three runs then passed, which alone proves little. The cost to a large sort was not measured.
 
+## The last uses without a limit
+
+The manual still had a list of them. Each got a case in `scripts/memory-cap`, which was run before and after. These are single runs of release builds
+on a shared 32-core machine, and the load is beside each, since it stretches stalls several times over.
+
+| case | `--memory`, MiB | before: peak, stall (load) | after: peak, stall (load) | what mended it |
+|---|---|---|---|---|
+| One write of 10M groups | 1,024 | 671, 19.3 s (66) | 333, 0.7 s (29); 325, 5.7 s (155) | The rest of a huge write waits |
+| One write of 2 GB that compresses to nothing, into a view | 256 | killed | 377, 2.0 s (41), and then 256, 11.0 s (135) and 312, 2.7 s (47) | Packed chunks; then smaller ones, with a charge for long keys |
+| A window partition of 3M rows | 1,024 | 952, 16.5 s (70), right | 1,003, 4.0 s (31), and then 377 to 729, 2.7 to 7.2 s (54 to 122), suspended | Reserving in the window; then in its queue too |
+| Three texts of 60 MB for each row of a view | 256 | killed | 283, 0.7 s (29), suspended | Expressions draw on the epoch's budget |
+| 200 clients that do not read | 256 | killed | killed, and then 175, 0.3 s (45) | Workspaces |
+| Tables of 1,600 columns | 256 | killed | 149, 0.4 s (35), `53200` after 40 | A limit on definitions |
+
 ### The indexes of view state
 
-They are still all in memory. Dropping a whole index and reading it back would not bound the largest run's, so the fix is an
-index in pages, which changes every cursor's seek. It was not built.
+| option | why, or why not |
+|---|---|
+| Drop a whole index, and read it back when it is needed | It would not bound the largest run's. Not built. |
+| Limit a run's size | Every look-up would visit more layers, without end. Not built. |
+| Store the index in pages | Runs of format 1 would still need their whole index. Not built. |
+| **Cut the stored index into pages when it is evicted** | No change of format. A cursor over an index that is in memory has one more test, at the end of a block. |
+
+A page, and the list of pages, both grow with the square root of the index. Reading the merge showed a larger use that no list had:
+it held the filters of its whole output and of its inputs, which for narrow keys is ten times the index. The output's now wait in files, and
+a copied block's filter is made again from its keys if it is not in memory. A unit test has state whose indexes alone pass its budget.
+No cluster was run with that much state, and the cost of a paged look-up was not measured.
+
+### A step that cannot be divided
+
+A fixed limit on a window partition, as the one of 4 million rows is, lets a view heal by itself. But no one number suits 256 MiB and 64 GiB, and a limit that
+followed `--memory` would make a row fail on one node and not on another, so that its retraction might not cancel its error. So lack of memory is never a row's
+error. The step is undone and its input waits, and the view is suspended only if it needs over three quarters of the budget. The price is that a small node now
+suspends a view that it sometimes used to get away with.
+
+The first version reserved in the operator, and peaked as high as before: the slice had already read the whole partition off its queue.
+
+### A huge write
+
+| option | why, or why not |
+|---|---|
+| Limit a write's decoded size at the gateway | It refuses writes that are harmless, such as 512 MiB into a sum, and the gateway cannot tell which those are. Not built. |
+| Make the write guarded, so that its epoch can refuse it | A guarded write is combined part by part, and its client waits for an epoch. Not built. |
+| **Queue its rest once a cohort, in the log's own packing** | It waits in about the size that it came in. The cohort's other views of that stream are behind with it. |
+
+That alone left 377 MiB with values of 1 MB. The guess was that a merge holds two copies of a long key from each of many layers, whose size said nothing of that.
+Layers are now charged for it, and chunks were made smaller in the same step, so which of the two did more is not known. A correction is still taken whole:
+deleting 5M rows at once peaked at 320 MiB.
+
+### Slow readers
+
+The first version charged each batch as it was sent, and refused a query when the budget was spent. The node was killed all the same, and without the limit not one of 200 clients got its rows.
+Ten thousand wide rows make a cheap query, cheap queries have no queue, and each had filled its scan's buffers before it sent anything. So a query now reserves before its
+first large batch, by the width of its rows, and waits if it must. At 256 MiB one wide result is on its way at a time.
+
+### The catalog and the list of segments
+
+Neither spills. Each has an eighth of the cap, by an estimate, and past that a statement gets `53200`. The first estimate of a view, 64 KiB, let 470 views take a node of 256 MiB to
+364 MiB, with a stall of 10.8 s at a load of 93, so it is now 160 KiB. 8,600 narrow tables took 436 MiB of 1,024. Definitions that were dropped in the last eleven minutes are not counted.
+
+### Stalls that were the script's, or the machine's
+
+The script watched freshness from threads of the process that also ran the cases. With 400 statements of 20 MB it saw 3.3 s at a load of 70, and from a process of its own 0.6 s at 142.
+The slow expression at ten times its size stalled for 1.6 s at a load of 70 and 4.4 s at 143, with the same limits. Those are in CPU time, so they were left as they are.
 
 ## Damage
 
