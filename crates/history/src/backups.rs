@@ -14,18 +14,21 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, output, without_logins};
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
-use crate::record::{Action, Failure, Kept, When};
+use crate::metering;
+use crate::record::{Action, Failure, Kept, Panel, When};
 use crate::run::{Load, PATIENCE};
 use crate::schema::{STREAMS, mix};
 use crate::shapes::{CHANGING, Shape, Source};
 use crate::writing::Style;
 
 /// Takes away extremes and top rows, changes both sides of the joins, and appends.
-const CHANGES: [&str; 6] = [
+const CHANGES: [&str; 8] = [
     "DELETE FROM history_samples WHERE v NOT BETWEEN 1000 AND 999000",
     "DELETE FROM history_events WHERE v > 1000000000",
     "INSERT INTO history_events SELECT w, n, k, v FROM history_notes WHERE n = 0",
     "UPDATE history_notes SET v = v / 2 WHERE w % 3 = 0",
+    "DELETE FROM history_readings WHERE k < 50 AND v > 900000",
+    "UPDATE history_sites SET site = k % 3",
     "UPDATE history_groups SET grp = grp + k % 2",
     "UPDATE history_accounts SET balance = balance + id",
 ];
@@ -117,7 +120,7 @@ impl Backups {
             let partitions = manifest["backup"]["outline"]["partitions"].as_u64();
             let is_filled = index % 2 == 1;
             let partitions = partitions.context("a manifest has no partitions")?;
-            let partitions = partitions + if is_filled { 2 } else { random.u64(..3) } - 1;
+            let partitions = (partitions + if is_filled { 2 } else { random.u64(..3) } - 1).max(1);
             let (nodes, regions) = ([1, 3, 4][random.usize(..3)], random.u32(3..20));
             let flags = format!(
                 "--nodes {nodes} --regions {regions} --partitions {partitions} --memory 1GiB"
@@ -229,6 +232,8 @@ impl Restored<'_> {
             for source in queries.chain(views).chain(CHANGING.map(Source::changing)) {
                 connection.read(When::Restored(self.backup.epoch), vec![source]).await?;
             }
+            let panels = Panel::ALL.map(metering::whole);
+            connection.read(When::Restored(self.backup.epoch), panels.into()).await?;
             // A view that was suspended has its backlog with it.
             for kept in Kept::ALL.into_iter().filter(|_| !self.is_filled) {
                 let when = When::Restored(self.backup.epoch);
@@ -249,7 +254,8 @@ impl Restored<'_> {
             for sql in CHANGES {
                 connection.statement(sql).await?;
             }
-            for shape in Shape::VIEWED {
+            let panels = Panel::ALL.map(|panel| metering::whole(panel).shape);
+            for shape in Shape::VIEWED.into_iter().chain(panels) {
                 let (start_us, both) = (connection.now_us(), [Source::view, Source::query]);
                 let (_, reading) =
                     connection.ask(When::Latest, both.map(|it| it(shape)).into()).await;

@@ -62,6 +62,11 @@ pub async fn output(command: &mut tokio::process::Command) -> Result<String, Fai
     }
 }
 
+/// The value of a metric in the text of `/metrics`.
+pub fn metric(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.rsplit(' ').next()?.parse().ok())
+}
+
 fn spawn(command: &mut Command, log: &Path) -> anyhow::Result<Child> {
     let log = File::options().create(true).append(true).open(log)?;
     without_logins(command).stdin(Stdio::null());
@@ -156,7 +161,7 @@ impl Drop for Cluster {
 impl Node {
     pub fn addresses(&self) -> Addresses {
         let (flight, listen) = (Some(self.flight.clone()), Some(self.address.clone()));
-        Addresses { sql: self.sql.clone(), flight, listen }
+        Addresses { sql: self.sql.clone(), flight, listen, http: Some(self.http.clone()) }
     }
 
     pub fn start(&mut self) -> anyhow::Result<()> {

@@ -16,12 +16,13 @@ use crate::shapes::{Source, read_sql};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Where a node takes SQL and, if that is known, Flight SQL and commands.
+/// Where a node takes SQL and, if that is known, Flight SQL, commands and HTTP.
 #[derive(Clone)]
 pub struct Addresses {
     pub sql: String,
     pub flight: Option<String>,
     pub listen: Option<String>,
+    pub http: Option<String>,
 }
 
 pub struct Shared {
@@ -34,6 +35,10 @@ pub struct Shared {
     pub sampled: Mutex<Vec<u64>>,
     /// The small named appends that were acknowledged, and when, to be sent again after a restore.
     pub named: Mutex<Vec<(u64, Write)>>,
+    /// The id, rows and time of each acknowledged write of readings.
+    pub metered: Mutex<Vec<(u64, u32, i64)>>,
+    /// When the last look began that found deferred rows.
+    pub deferred_at_us: AtomicU64,
     pub is_stopping: AtomicBool,
     last_id: AtomicU64,
 }
@@ -46,6 +51,8 @@ impl Shared {
             urls: Mutex::new(urls.into_iter().map(Some).collect()),
             sampled: Mutex::default(),
             named: Mutex::default(),
+            metered: Mutex::default(),
+            deferred_at_us: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             last_id: AtomicU64::new(0),
         })
@@ -245,6 +252,12 @@ impl Connection {
         let epoch = result.as_ref().map(|reading| reading.epoch).map_err(Failure::clone);
         self.record(start_us, Action::Read(when, sources, result));
         epoch
+    }
+
+    pub async fn read_at(&self, epoch: i64, sources: Vec<Source>) -> Result<(), Failure> {
+        self.statement(&format!("SET read_epoch = {epoch}")).await?;
+        self.read(When::Chosen(epoch), sources).await?;
+        self.statement("RESET read_epoch").await
     }
 
     /// Reads without recording. The changing view comes back as the source that it turns out to be.

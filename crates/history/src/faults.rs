@@ -16,12 +16,13 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, Node, metric};
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
 use crate::disk::{Damage, copy_folder, damage, files_under};
+use crate::metering::await_deferral;
 use crate::overtaking::Overtaking;
 use crate::record::{Action, Failure, Write};
-use crate::run::{PATIENCE, demand_service};
+use crate::run::{Load, PATIENCE, demand_service};
 use crate::writing::Style;
 
 /// "Down for a while": several times the `replace_after` that is set meanwhile.
@@ -115,12 +116,15 @@ impl<'a> Injector<'a> {
         Self { shared, cluster, random, damaged: None, moved_rows: BTreeMap::new() }
     }
 
-    /// Injects each of `faults` at least once, or any faults if there are none, for `length`.
-    pub async fn run(&mut self, faults: &[Fault], length: Duration) -> anyhow::Result<()> {
-        let deadline = Instant::now() + length;
+    /// Injects each of `faults` at least once, or any faults if there are none, while the load lasts.
+    pub async fn run(&mut self, faults: &[Fault], load: &Load) -> anyhow::Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(load.seconds);
         for turn in 0.. {
             self.linger(300..1200).await;
             self.count_moves().await;
+            if load.steady_rate > 0 {
+                await_deferral(self.shared).await?;
+            }
             if turn >= faults.len() && Instant::now() >= deadline {
                 break;
             }
@@ -193,10 +197,7 @@ impl<'a> Injector<'a> {
         let mut rows = 0;
         for node in self.shared.nodes() {
             let metrics = self.cluster.nodes[node].get("/metrics").await.unwrap_or_default();
-            let parse = |line: &str| {
-                line.strip_prefix("tidemark_moved_rows_total")?.rsplit(' ').next()?.parse().ok()
-            };
-            let Some::<u64>(total) = metrics.lines().find_map(parse) else { continue };
+            let Some(total) = metric(&metrics, "tidemark_moved_rows_total") else { continue };
             let last = self.moved_rows.insert(node, total).unwrap_or(0);
             rows += total.checked_sub(last).unwrap_or(total);
         }

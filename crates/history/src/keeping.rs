@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::connection::Connection;
-use crate::record::{Action, Failure, When};
+use crate::record::{Action, Failure, Panel, Slice, When};
 use crate::schema::DRAFTED_ROWS;
 use crate::shapes::{Shape, Source};
 use crate::stamps::RETENTION_S;
@@ -32,10 +32,12 @@ pub enum Kept {
     Rewritten,
     Corrected,
     CorrectedTop,
+    /// Of the steady stream, whose own client suspends it.
+    Metered,
 }
 
 impl Kept {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Rows,
         Self::Reader,
         Self::Joined,
@@ -44,6 +46,7 @@ impl Kept {
         Self::Rewritten,
         Self::Corrected,
         Self::CorrectedTop,
+        Self::Metered,
     ];
 
     pub fn view(self) -> String {
@@ -58,6 +61,7 @@ impl Kept {
             Self::Extremes => Shape::StampExtremes,
             Self::Corrected => Shape::SampleGroups,
             Self::CorrectedTop => Shape::SampleTop,
+            Self::Metered => Shape::Metered(Panel::Over, Slice::Whole),
         };
         Source { shape, view: Some(self.view()) }
     }
@@ -88,7 +92,7 @@ impl Kept {
 impl Client {
     pub(crate) async fn keep(&mut self) -> Result<(), Failure> {
         let (connection, id) = (self.connect().await?, self.shared.next_id());
-        let kept = Kept::ALL[self.random.usize(..Kept::ALL.len())];
+        let kept = Kept::ALL[self.random.usize(..Kept::Metered as usize)];
         let replace = |kept: Kept, sql| {
             format!("CREATE OR REPLACE MATERIALIZED VIEW {} AS {sql}", kept.view())
         };
@@ -116,7 +120,11 @@ impl Client {
     }
 
     /// Stays away for long enough that some rows arrive and expire meanwhile.
-    async fn suspend(&mut self, connection: &Connection, kept: Kept) -> Result<(), Failure> {
+    pub(crate) async fn suspend(
+        &mut self,
+        connection: &Connection,
+        kept: Kept,
+    ) -> Result<(), Failure> {
         let sql = format!("ALTER MATERIALIZED VIEW {} SUSPEND", kept.view());
         // Whatever its outcome, the view is resumed.
         let _ = connection.perform(&sql, |result| Action::Suspend(kept, result)).await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::readings::{self, Readings};
 use crate::record::{Answer, Digest};
 use crate::samples::{SPAN, Samples};
 use crate::schema::{self, BULK, Change, EVENTS, NOTES, NULL, Row, Write};
@@ -41,6 +42,7 @@ pub struct Model {
     bulk_writes: i64,
     samples: Samples,
     stamps: Stamps,
+    readings: Readings,
 }
 
 impl Model {
@@ -66,6 +68,11 @@ impl Model {
         match write.change {
             Some(Change::Sample { rows }) => self.samples.append(id, rows, place),
             Some(Change::Correct(how)) => return Some(self.samples.correct(id, &how, place)),
+            Some(Change::Meter { rows, at_s }) => {
+                self.readings.append(readings::rows_of(write.id, rows, at_s))
+            }
+            Some(Change::Amend(how)) => return Some(self.readings.amend(&how)),
+            Some(Change::Move { first, site }) => self.readings.move_meters(first, site),
             Some(Change::Stamp { at_us, value }) => self.stamps.append(id, at_us, value),
             Some(Change::Unstamp { write }) => return Some(self.stamps.remove(write as i64)),
             Some(Change::Transfer { from, to, amount }) => {
@@ -150,6 +157,7 @@ impl Model {
                 let hits = self.accounts[0].1;
                 Answer::from_iter([[0, 6_i64.checked_div(hits % 3).unwrap_or(NULL), hits]])
             }
+            Shape::Metered(panel, slice) => self.readings.answer(panel, slice),
             Shape::ByWrite => self.by_write.into(),
             Shape::Rare => self.rare.into(),
             Shape::EventRows => self.event_rows.into(),

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::keeping::Kept;
 pub use crate::overtaking::Way;
+pub use crate::readings::{Amendment, Panel, Slice};
 pub use crate::samples::Correction;
 pub use crate::schema::{Change, Row, Write};
 pub use crate::shapes::{Shape, Source};
@@ -105,6 +106,8 @@ pub enum Action {
     Census(i64, Vec<Placed>),
     /// At least this many more rows have moved to their homes.
     Moved(u64),
+    /// So many rows of the steady stream wait to be merged into views.
+    Deferred(u64),
     /// The replicas in one scan took so many lots off each other.
     Traded(u64),
     /// A step of a fault.

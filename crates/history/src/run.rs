@@ -15,13 +15,13 @@ use crate::cluster::Cluster;
 use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
 use crate::loading::Files;
-use crate::probing;
-use crate::record::{Action, Failure, Kept, Placed, Recorder, When};
+use crate::record::{Action, Failure, Kept, Panel, Placed, Recorder, When};
 use crate::schema::{self, Write};
 use crate::shapes::{Shape, Source};
 use crate::summary::Report;
 use crate::workload::{Client, Role, list_epochs};
 use crate::writing::Style;
+use crate::{metering, probing};
 
 /// How long the cluster gets for anything that it must do. It catches a hang, not a slow machine.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -30,6 +30,7 @@ const SENTINELS_PER_NODE: usize = 2;
 /// In a large cluster, only so many nodes have sentinels, and give every last answer.
 pub const MOST_WATCHED_NODES: usize = 8;
 const LOADERS: u32 = 2;
+const METER_WRITERS: u32 = 10;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
@@ -46,6 +47,11 @@ pub struct Load {
     /// Rows a second of background COPY.
     #[arg(long, default_value_t = 50_000)]
     pub bulk_rate: u32,
+    /// Rows a second of a steady stream with many repeating keys, whose rows the cluster defers.
+    /// Each local fault then waits until some are. Other clients start many early epochs, in which
+    /// none are, so give it with `--clients 0`.
+    #[arg(long, default_value_t = 0)]
+    pub steady_rate: u32,
     /// How many of the backups that are taken meanwhile are restored on this machine, and read.
     #[arg(long, default_value_t = 2)]
     pub restores: usize,
@@ -58,6 +64,9 @@ pub struct Local {
     /// Each node's `--memory`.
     #[arg(long, default_value = "1GiB")]
     pub memory: String,
+    /// The partitions of view state [default: the cluster's].
+    #[arg(long)]
+    pub partitions: Option<u32>,
     /// Faults to inject, in this order and again until the time is up [default: drawn from all].
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
@@ -68,6 +77,9 @@ pub struct Remote {
     /// Each node's Flight URL, in the same order. Without them nothing is ingested.
     #[arg(long, value_delimiter = ',')]
     pub flight: Vec<String>,
+    /// Each node's HTTP URL, to count the deferred rows.
+    #[arg(long, value_delimiter = ',')]
+    pub http: Vec<String>,
     /// Each node's `--listen` address, for backups.
     #[arg(long, value_delimiter = ',', requires = "commands")]
     pub listen: Vec<String>,
@@ -91,6 +103,7 @@ pub async fn drive(
     let addresses = urls.into_iter().enumerate().map(|(node, sql)| Addresses {
         sql,
         flight: remote.flight.get(node).cloned(),
+        http: remote.http.get(node).cloned(),
         listen: remote.listen.get(node).cloned(),
     });
     let shared = Shared::new(Recorder::create(&record_path(dir))?, addresses.collect());
@@ -117,12 +130,13 @@ pub async fn run_local(
     load: &Load,
     local: &Local,
 ) -> anyhow::Result<Report> {
-    let flags = format!("--nodes {} --memory {}", local.nodes, local.memory);
+    let mut flags = format!("--nodes {} --memory {}", local.nodes, local.memory);
+    flags.extend(local.partitions.map(|count| format!(" --partitions {count}")));
     let mut cluster = Cluster::start(binary, &dir.join("cluster"), &flags).await?;
     let commands = commands(binary, Some(dir.join("cluster/secret")), dir, load);
     let shared = Shared::new(Recorder::create(&record_path(dir))?, cluster.addresses());
     let mut injector = Injector::new(&shared, &mut cluster, Rng::with_seed(!load.seed));
-    let faults = injector.run(&local.faults, Duration::from_secs(load.seconds));
+    let faults = injector.run(&local.faults, load);
     conduct(&shared, load, Some(commands), faults).await?;
     // A node that has died by itself fails a demand, which the record then holds.
     let _ = injector.demand_no_exit().await;
@@ -167,13 +181,14 @@ async fn conduct(
     let (faults, ..) = tokio::join!(
         faults,
         OptionFuture::from(backups.as_mut().map(|it| it.take_all(shared))),
-        OptionFuture::from(files.map(|it| it.load_all(shared))),
+        OptionFuture::from(files.filter(|_| load.clients > 0).map(|it| it.load_all(shared))),
     );
     while let Some(result) = clients.join_next().await {
         result.context("a client failed")?;
     }
     let start_us = shared.recorder.now_us();
-    let mut outcome = faults.and(conclude(shared, first_epoch).await);
+    let mut outcome = faults.and(replay(shared, load, first_epoch).await);
+    outcome = outcome.and(conclude(shared, first_epoch).await);
     if let Some(backups) = &mut backups {
         outcome = outcome.and(backups.restore_all(shared).await);
     }
@@ -209,11 +224,20 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
     }));
     roles.extend(vec![Role::Definer; load.clients.div_ceil(2).into()]);
     roles.extend(vec![Role::Analyst; load.clients.div_ceil(4).into()]);
-    roles.extend([Role::Keeper, Role::Jotter, Role::Stamper, Role::Dashboard, Role::Watcher]);
+    if load.clients > 0 {
+        roles.extend([Role::Keeper, Role::Jotter, Role::Stamper, Role::Dashboard]);
+    }
+    roles.push(Role::Watcher);
     if load.bulk_rate > 0 {
         roles.extend([Role::Loader { rows_per_s: load.bulk_rate / LOADERS }; LOADERS as usize]);
     }
     roles.extend(vec![Role::Guard; load.clients.div_ceil(2).into()]);
+    if load.steady_rate > 0 {
+        let rows_per_s = load.steady_rate.div_ceil(METER_WRITERS);
+        roles.extend([Role::Meter { rows_per_s }; METER_WRITERS as usize]);
+        roles.extend([Role::Inspector, Role::Inspector, Role::Surveyor, Role::Listener]);
+        roles.extend([Role::Amender, Role::Curator, Role::Gauge]);
+    }
     let mut random = Rng::with_seed(load.seed);
     let spawn = |(index, role)| {
         let node =
@@ -237,6 +261,19 @@ pub async fn demand_service(shared: &Arc<Shared>, node: usize, when: &str) -> an
     shared.demand(&format!("a node serves {when}"), PATIENCE, attempt).await
 }
 
+/// Subscribes to the steady stream's views from some epochs before the load ended. Any earlier,
+/// that would have ended their deferral.
+async fn replay(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> anyhow::Result<()> {
+    for panel in Panel::ALL.into_iter().filter(|it| load.steady_rate > 0 && it.is_large()) {
+        let attempt = async || {
+            let connection = Connection::open(shared, shared.nodes()[0], PATIENCE).await?;
+            metering::replay(&connection, panel, first_epoch).await
+        };
+        shared.demand("a subscriber is sent past epochs", PATIENCE, attempt).await?;
+    }
+    Ok(())
+}
+
 /// Reads everything on every watched node, then takes the census, whose epoch is thus the last one read.
 async fn conclude(shared: &Arc<Shared>, first_epoch: i64) -> anyhow::Result<()> {
     let nodes = shared.nodes();
@@ -246,6 +283,7 @@ async fn conclude(shared: &Arc<Shared>, first_epoch: i64) -> anyhow::Result<()> 
             let connection = Connection::open(shared, node, PATIENCE).await?;
             connection.read(When::Latest, Shape::VIEWED.map(Source::view).into()).await?;
             connection.read(When::Latest, Shape::TIMED.map(Source::view).into()).await?;
+            connection.read(When::Latest, Panel::ALL.map(metering::whole).into()).await?;
             for kept in Kept::ALL {
                 if connection.read(When::Latest, vec![kept.source()]).await.is_err() {
                     connection.resume(kept.root()).await?;

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::keeping::{ASIDES, Kept};
+use crate::readings::{self, Amendment, Panel, READINGS, SITES, Slice};
 use crate::samples::{self, Correction};
 use crate::shapes::{CHANGING, Shape, replace_sql};
 use crate::stamps;
@@ -64,6 +65,9 @@ pub enum Change {
     Unassign { key: i64 },
     Sample { rows: u32 },
     Correct(Correction),
+    Meter { rows: u32, at_s: i64 },
+    Amend(Amendment),
+    Move { first: i64, site: Option<i64> },
     Jot,
     Stamp { at_us: i64, value: i64 },
     Unstamp { write: u64 },
@@ -79,7 +83,7 @@ impl Change {
 
     /// Whether it only adds to a stream, and so meets no conflict and waits for no epoch.
     pub fn is_append(self) -> bool {
-        matches!(self, Self::Sample { .. } | Self::Jot | Self::Stamp { .. })
+        matches!(self, Self::Sample { .. } | Self::Meter { .. } | Self::Jot | Self::Stamp { .. })
     }
 }
 
@@ -108,6 +112,7 @@ impl Write {
         format!("INSERT INTO {} VALUES {}", STREAMS[stream], rows.collect::<Vec<_>>().join(","))
     }
 
+    /// None for readings, which go by COPY.
     pub fn change_sql(&self) -> Option<String> {
         Some(match self.change? {
             Change::Transfer { from, to, amount } => format!(
@@ -120,6 +125,9 @@ impl Write {
             Change::Unassign { key } => format!("DELETE FROM history_groups WHERE k = {key}"),
             Change::Sample { rows } => samples::insert_sql(self.id, rows),
             Change::Correct(correction) => correction.sql(self.id),
+            Change::Meter { .. } => return None,
+            Change::Amend(amendment) => amendment.sql(),
+            Change::Move { first, site } => readings::move_sql(first, site),
             Change::Jot => format!("INSERT INTO history_jottings VALUES ({})", self.id),
             Change::Stamp { at_us, value } => stamps::insert_sql(self.id, at_us, value),
             Change::Unstamp { write } => format!("DELETE FROM history_stamps WHERE w = {write}"),
@@ -167,6 +175,8 @@ pub fn setup_sql() -> Vec<String> {
         (STREAMS[NOTES], stream, 0..0, 1, ""),
         (STREAMS[BULK], &sharded, 0..0, 1, ""),
         (SAMPLES, &sharded, 0..0, 1, ""),
+        (READINGS, "(w bigint, n int, k int, v int, ts timestamptz NOT NULL)", 0..0, 1, ""),
+        (SITES, "(k int PRIMARY KEY, site int)", 0..readings::METERS, 1, ", 0"),
         ("history_jottings", "(w bigint)", 0..0, 1, ""),
         ("history_stamps", &expiring, 0..0, 1, ""),
         (ASIDES, "(k int, v int)", 0..0, 1, ""),
@@ -206,6 +216,11 @@ pub fn setup_sql() -> Vec<String> {
     };
     let shapes = Shape::VIEWED.into_iter().chain(Shape::TIMED).chain([Shape::Fragile]);
     sql.extend(shapes.map(|shape| create(&shape.view(), shape)));
+    let panel = |it: Panel| {
+        let name = Shape::Metered(it, Slice::Whole).view();
+        format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {}", it.sql())
+    };
+    sql.extend(Panel::ALL.map(panel));
     let kept =
         |it: Kept| format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}", it.view(), it.sql());
     sql.extend(Kept::ALL.map(kept));

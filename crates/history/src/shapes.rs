@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::readings::{Panel, Slice};
 use crate::record::{Answer, Failure};
 use crate::samples::SPAN;
 use crate::schema::{BULK, EVENTS, NOTES, RARE, Row, SAMPLES, STREAMS, TOP};
@@ -72,6 +73,8 @@ pub enum Shape {
     Clock,
     /// A view that divides by zero in some epochs.
     Fragile,
+    /// Of the steady stream.
+    Metered(Panel, Slice),
 }
 
 impl Shape {
@@ -211,6 +214,7 @@ impl Shape {
             Self::Fragile => {
                 "SELECT id a, 6 / (hits % 3) b, hits c FROM history_accounts WHERE id = 0".into()
             }
+            Self::Metered(panel, slice) => slice.sql(&format!("({})", panel.sql())),
             Self::EventRows => rows(STREAMS[EVENTS]),
             Self::BulkRows => format!("{} WHERE k = 0", rows(STREAMS[BULK])),
             Self::Places => {
@@ -221,7 +225,10 @@ impl Shape {
 
     /// The name of its view that lasts the whole run.
     pub fn view(self) -> String {
-        format!("history_view_{self:?}").to_lowercase()
+        match self {
+            Self::Metered(panel, _) => format!("history_panel_{panel:?}").to_lowercase(),
+            _ => format!("history_view_{self:?}").to_lowercase(),
+        }
     }
 }
 
@@ -275,7 +282,13 @@ pub fn replace_sql(version: u64, index: usize) -> String {
 pub fn read_sql(sources: &[Source]) -> String {
     let mut sql = "SELECT -1, current_epoch(), 0::bigint, 0::bigint".to_owned();
     for (index, Source { shape, view }) in sources.iter().enumerate() {
-        let from = view.clone().unwrap_or_else(|| format!("({})", shape.sql()));
+        let from = match (view, shape) {
+            (Some(view), Shape::Metered(_, slice)) if *slice != Slice::Summed => {
+                format!("({})", slice.sql(view))
+            }
+            (Some(view), _) => view.clone(),
+            (None, _) => format!("({})", shape.sql()),
+        };
         sql += &format!(" UNION ALL SELECT {index}, a::bigint, b::bigint, c::bigint FROM {from} s");
     }
     sql

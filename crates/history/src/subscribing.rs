@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use tokio::time::Instant;
 
 use crate::connection::{Connection, within};
-use crate::record::{Action, Failure, Reading, When};
+use crate::record::{Action, Failure, Panel, Reading, Shape, Slice, When};
 use crate::schema::{NULL, Row};
 use crate::shapes::Source;
 
 pub struct Mirror {
     source: Source,
+    /// The epoch that it asks for first.
+    first: When,
     /// The last epoch that was closed, after which a new connection resumes.
     closed: Option<i64>,
     /// How many copies of each row that epoch has.
@@ -23,17 +24,24 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn new(source: Source) -> Self {
-        Self { source, closed: None, rows: BTreeMap::new(), open: Vec::new() }
+        Self { source, first: When::Latest, closed: None, rows: BTreeMap::new(), open: Vec::new() }
+    }
+
+    /// For a connection whose `read_epoch` is set.
+    pub fn at(source: Source, epoch: i64) -> Self {
+        Self { first: When::Chosen(epoch), ..Self::new(source) }
     }
 
     fn when(&self) -> When {
-        self.closed.map_or(When::Latest, When::After)
+        self.closed.map_or(self.first, When::After)
     }
 
     /// Takes a line of CSV, and returns the epoch that it closes.
     fn accept(&mut self, line: &str) -> Result<Option<i64>, Failure> {
         let field = |text: &str| if text.is_empty() { Some(NULL) } else { text.parse().ok() };
-        let fields: Option<Vec<i64>> = line.trim_end().split(',').map(field).collect();
+        let has_time = self.source.shape == Shape::Metered(Panel::Minutes, Slice::Whole);
+        let numbers = line.rsplit_once(',').filter(|_| has_time).map_or(line, |(rest, _)| rest);
+        let fields: Option<Vec<i64>> = numbers.trim_end().split(',').map(field).collect();
         let Some(&[epoch, diff, a, b, c]) = fields.as_deref() else {
             return Err(Failure::Malformed(format!("a subscriber got the line {line}")));
         };
@@ -72,10 +80,15 @@ impl Mirror {
 }
 
 impl Connection {
-    /// Subscribes or resumes, and leaves at `until`. The connection is not to be used again.
-    pub async fn follow(&self, mirror: &mut Mirror, until: Instant) -> Result<(), Failure> {
+    /// Subscribes or resumes, for as long as it `stays` after the last closed epoch. The connection
+    /// is not to be used again.
+    pub async fn follow(
+        &self,
+        mirror: &mut Mirror,
+        stays: impl Fn(Option<i64>) -> bool,
+    ) -> Result<(), Failure> {
         let start_us = self.now_us();
-        let result = self.feed(mirror, until).await;
+        let result = self.feed(mirror, stays).await;
         if let Err(failure) = result.clone() {
             let sources = vec![mirror.source.clone()];
             self.record(start_us, Action::Read(mirror.when(), sources, Err(failure)));
@@ -83,7 +96,11 @@ impl Connection {
         result
     }
 
-    async fn feed(&self, mirror: &mut Mirror, until: Instant) -> Result<(), Failure> {
+    async fn feed(
+        &self,
+        mirror: &mut Mirror,
+        stays: impl Fn(Option<i64>) -> bool,
+    ) -> Result<(), Failure> {
         let mut start_us = self.now_us();
         mirror.open.clear();
         let view = mirror.source.view.as_deref().expect("only views are subscribed to");
@@ -91,7 +108,7 @@ impl Connection {
         let sql = format!("COPY (SUBSCRIBE {view}{after}) TO STDOUT (FORMAT csv)");
         let mut stream = pin!(within(self.timeout, self.client.copy_out(&sql)).await?);
         let mut text = String::new();
-        while Instant::now() < until && self.shared.is_running() {
+        while stays(mirror.closed) {
             let Some(bytes) = within(self.timeout, stream.try_next()).await? else {
                 return Err(Failure::Malformed("a subscription ended with no error".into()));
             };
@@ -113,7 +130,6 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shapes::Shape;
 
     fn rows_after(lines: &str) -> Result<Vec<Row>, Failure> {
         let mut mirror = Mirror::new(Source::view(Shape::ByKey));

@@ -15,6 +15,9 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub acknowledged_writes: usize,
     pub answered_reads: usize,
+    /// What was done while the last look had found deferred rows, and how often.
+    pub while_deferred: BTreeMap<&'static str, u64>,
+    most_deferred_rows: u64,
     length_us: u64,
     acknowledged_rows: u64,
     repeats: usize,
@@ -43,6 +46,7 @@ impl Report {
         report.outages_us.retain(|(start_us, end_us)| end_us - start_us > 1_000_000);
         let mut saved = BTreeSet::new();
         let mut newest: Option<(i64, u64)> = None;
+        report.count_deferred(events);
         for event in events {
             report.length_us = event.end_us;
             if let Some((what, count)) = coverage(&event.action) {
@@ -86,6 +90,24 @@ impl Report {
             }
         }
         report
+    }
+
+    fn count_deferred(&mut self, events: &[Event]) {
+        let look = |event: &Event| match event.action {
+            Action::Deferred(rows) => Some((event.end_us, rows)),
+            _ => None,
+        };
+        let looks: Vec<_> = events.iter().filter_map(look).collect();
+        self.most_deferred_rows = looks.iter().map(|look| look.1).max().unwrap_or(0);
+        for event in events {
+            let next = looks.partition_point(|look| look.0 <= event.start_us);
+            if (1..looks.len()).contains(&next)
+                && looks[next - 1].1 > 0
+                && let Some(what) = meets_deferred_rows(&event.action)
+            {
+                *self.while_deferred.entry(what).or_default() += 1;
+            }
+        }
     }
 
     fn note_wait(&mut self, what: &str, event: &Event) {
@@ -137,6 +159,30 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
     })
 }
 
+fn meets_deferred_rows(action: &Action) -> Option<&'static str> {
+    Some(match action {
+        Action::Read(when, sources, Ok(_))
+            if sources.iter().any(|source| matches!(source.shape, Shape::Metered(..))) =>
+        {
+            if matches!(when, When::After(_)) { "epochs sent to subscribers" } else { "reads" }
+        }
+        Action::Write(write, Ok(_)) => match write.change? {
+            Change::Amend(_) => "corrections",
+            Change::Move { .. } => "changes to the joined table",
+            _ => return None,
+        },
+        Action::Statement(sql, Ok(())) if sql.starts_with("CREATE MATERIALIZED") => "new views",
+        Action::Suspend(_, Ok(())) => "suspensions",
+        Action::Backup(Ok(_)) => "backups",
+        Action::Fault(text) if text.ends_with("begins") => "faults",
+        _ => return None,
+    })
+}
+
+fn listed(counts: &BTreeMap<&str, u64>) -> String {
+    counts.iter().map(|(what, n)| format!("{n} {what}")).collect::<Vec<_>>().join(", ")
+}
+
 fn seconds(us: u64) -> String {
     format!("{:.1} s", us as f64 / 1e6)
 }
@@ -167,8 +213,10 @@ impl fmt::Display for Report {
             "{attempts_in_doubt} attempts in doubt, {failed_attempts} failed or abandoned"
         )?;
         writeln!(out, "reads: {answered_reads} answered ({rows_read} rows)")?;
-        let counts: Vec<_> = self.counts.iter().map(|(what, n)| format!("{n} {what}")).collect();
-        writeln!(out, "also: {}", counts.join(", "))?;
+        writeln!(out, "also: {}", listed(&self.counts))?;
+        if let most @ 1.. = self.most_deferred_rows {
+            writeln!(out, "with up to {most} rows deferred: {}", listed(&self.while_deferred))?;
+        }
         let (stall_us, since_us) = self.longest_stall_us;
         writeln!(
             out,

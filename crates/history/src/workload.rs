@@ -60,6 +60,22 @@ pub enum Role {
     Loader {
         rows_per_s: u32,
     },
+    /// Writes the steady stream.
+    Meter {
+        rows_per_s: u32,
+    },
+    /// Corrects it, and changes the table that it is joined to.
+    Amender,
+    /// Reads its views, the large ones by key.
+    Inspector,
+    /// Reads all its views whole.
+    Surveyor,
+    /// Subscribes to its small views.
+    Listener,
+    /// Creates and suspends views of it.
+    Curator,
+    /// Records how many rows are deferred.
+    Gauge,
     Definer,
     /// Alone suspends, resumes and replaces some views with history.
     Keeper,
@@ -113,6 +129,13 @@ impl Client {
                 Role::Analyst => (self.analyse().await, 500),
                 Role::Sentinel => (self.read().await, 2000),
                 Role::Loader { rows_per_s } => (self.load(rows_per_s).await, 0),
+                Role::Meter { rows_per_s } => (self.meter(rows_per_s).await, 0),
+                Role::Amender => (self.amend().await, 1500),
+                Role::Inspector => (self.inspect().await, 150),
+                Role::Surveyor => (self.survey().await, 500),
+                Role::Listener => (self.await_alarms().await, 100),
+                Role::Curator => (self.curate().await, 4000),
+                Role::Gauge => (self.gauge().await, 200),
                 Role::Definer => (self.define_somehow().await, 1500),
                 Role::Keeper => (self.keep().await, 200),
                 Role::Guard => (self.guard().await, 500),
@@ -159,6 +182,8 @@ impl Client {
 
     fn style(&mut self) -> Style {
         match self.random.u32(..100) {
+            // This style begins with a FLUSH, and so with an early epoch.
+            45..55 if matches!(self.role, Role::Meter { .. }) => Style::Plain,
             0..3 => Style::Rollback,
             3..6 => Style::Disconnect,
             6..12 => Style::Impatient(Duration::from_millis(1 << self.random.u32(..7))),
@@ -308,18 +333,24 @@ impl Client {
     }
 
     async fn subscribe(&mut self) -> Result<(), Failure> {
-        let mut mirror = Mirror::new(match self.random.u32(..12) {
+        let mirror = Mirror::new(match self.random.u32(..12) {
             0..2 => Source::changing(CHANGING[self.random.usize(..CHANGING.len())]),
             2 => Source::view(Shape::Clock),
             3 => Source::view(Shape::Recent),
             4 => Source::view(Shape::StampTotals),
             _ => Source::view(Shape::VIEWED[self.random.usize(..Shape::VIEWED.len())]),
         });
+        self.keep_following(mirror).await
+    }
+
+    pub async fn keep_following(&mut self, mut mirror: Mirror) -> Result<(), Failure> {
         for _ in 0..RESUMES {
             let until = Instant::now() + Duration::from_millis(self.random.u64(..2000));
             if self.shared.is_running()
                 && let Ok(connection) = self.connect().await
-                && let Err(Failure::Malformed(_)) = connection.follow(&mut mirror, until).await
+                && let Err(Failure::Malformed(_)) = connection
+                    .follow(&mut mirror, |_| Instant::now() < until && self.shared.is_running())
+                    .await
             {
                 break;
             }
@@ -361,11 +392,26 @@ impl Client {
     }
 
     async fn read(&mut self) -> Result<(), Failure> {
+        let sources = self.sources();
+        self.read_now(sources).await
+    }
+
+    async fn read_now(&mut self, sources: Vec<Source>) -> Result<(), Failure> {
         let began = Instant::now();
-        let epoch = self.connect().await?.read(When::Latest, self.sources()).await?;
+        let epoch = self.connect().await?.read(When::Latest, sources).await?;
         self.seen.push_back((began, epoch));
         self.seen.retain(|(at, _)| at.elapsed() < OLDEST_REREAD);
         Ok(())
+    }
+
+    /// One time in four it reads an epoch that it has lately seen.
+    pub async fn read_now_or_before(&mut self, sources: Vec<Source>) -> Result<(), Failure> {
+        match (self.random.u32(..4), self.random.choice(&self.seen).copied()) {
+            (0, Some((at, epoch))) if at.elapsed() < OLDEST_REREAD => {
+                self.connect().await?.read_at(epoch, sources).await
+            }
+            _ => self.read_now(sources).await,
+        }
     }
 
     async fn analyse(&mut self) -> Result<(), Failure> {
@@ -402,9 +448,7 @@ impl Client {
                 connection.read(When::Latest, vec![kept.source()]).await.map(drop)
             }
             (25..45, Some((at, epoch))) if at.elapsed() < OLDEST_REREAD => {
-                connection.statement(&format!("SET read_epoch = {epoch}")).await?;
-                connection.read(When::Chosen(epoch), self.sources()).await?;
-                connection.statement("RESET read_epoch").await
+                connection.read_at(epoch, self.sources()).await
             }
             _ => self.read().await,
         }

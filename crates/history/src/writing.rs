@@ -9,13 +9,16 @@ use futures::SinkExt;
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::connection::{Connection, within};
+use crate::readings::{self, READINGS, Reading};
 use crate::record::{Action, Failure, Saved};
-use crate::schema::{Change, Row, STREAMS, Write, counter_table};
+use crate::schema::{Change, NULL, Row, STREAMS, Write, counter_table};
 
 /// A stream's rows go by COPY if there are more than this.
 const MOST_INSERTED_ROWS: u32 = 20;
 const COPY_MESSAGE_BYTES: usize = 64 << 10;
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+/// Binary times count from 2000-01-01.
+const POSTGRES_EPOCH_S: i64 = 946_684_800;
 /// How long the server gets to take in a COPY that is then cut off.
 const CUT_DELAY: Duration = Duration::from_millis(20);
 const IN_DOUBT: &str = "40003";
@@ -45,6 +48,7 @@ pub enum Style {
 enum Step {
     Sql(String),
     Copy(usize),
+    Readings { rows: u32, at_s: i64 },
 }
 
 fn steps(write: &Write) -> Vec<Step> {
@@ -53,7 +57,11 @@ fn steps(write: &Write) -> Vec<Step> {
         1..=MOST_INSERTED_ROWS => Some(Step::Sql(write.insert_sql(stream))),
         _ => Some(Step::Copy(stream)),
     };
-    (0..STREAMS.len()).filter_map(step).chain(write.change_sql().map(Step::Sql)).collect()
+    let change = match write.change {
+        Some(Change::Meter { rows, at_s }) => Some(Step::Readings { rows, at_s }),
+        _ => write.change_sql().map(Step::Sql),
+    };
+    (0..STREAMS.len()).filter_map(step).chain(change).collect()
 }
 
 fn encode(data: &mut Vec<u8>, id: u64, row @ [n, k, v]: Row, is_binary: bool) {
@@ -146,7 +154,7 @@ impl Connection {
         let steps = steps(write);
         let texts = steps.iter().map(|step| match step {
             Step::Sql(sql) => Some(sql.as_str()),
-            Step::Copy(_) => None,
+            Step::Copy(_) | Step::Readings { .. } => None,
         });
         match (style, &steps[..], texts.collect::<Option<Vec<_>>>()) {
             (Style::Plain | Style::Impatient(_) | Style::Hurried(_), _, Some(texts)) => {
@@ -221,6 +229,9 @@ impl Connection {
         match step {
             Step::Sql(sql) => self.count(sql).await,
             Step::Copy(stream) => self.copy(write, *stream, false).await,
+            Step::Readings { rows, at_s } => {
+                self.copy_readings(readings::rows_of(write.id, *rows, *at_s)).await
+            }
         }
     }
 
@@ -280,6 +291,33 @@ impl Connection {
             sink.finish().await.map(Some)
         };
         within(self.timeout, copy).await?.ok_or_else(|| Failure::Abandoned("disconnected".into()))
+    }
+
+    async fn copy_readings(&self, rows: impl Iterator<Item = Reading>) -> Result<u64, Failure> {
+        let mut data = BINARY_HEADER.to_vec();
+        for Reading { at_s, write, ordinal, key, value } in rows {
+            data.put_i16(5);
+            data.put_i32(8);
+            data.put_i64(write);
+            for value in [ordinal, key, value] {
+                if value == NULL {
+                    data.put_i32(-1);
+                } else {
+                    data.put_i32(4);
+                    data.put_i32(value as i32);
+                }
+            }
+            data.put_i32(8);
+            data.put_i64((readings::ORIGIN_S + at_s - POSTGRES_EPOCH_S) * 1_000_000);
+        }
+        data.put_i16(-1);
+        let copy = async {
+            let sql = format!("COPY {READINGS} FROM STDIN (FORMAT binary)");
+            let mut sink = pin!(self.client.copy_in::<_, Bytes>(&sql).await?);
+            sink.send(data.into()).await?;
+            sink.finish().await
+        };
+        within(self.timeout, copy).await
     }
 
     /// What the connection says about the write that it has just saved.

@@ -4,23 +4,28 @@ use std::path::Path;
 
 use tempfile::TempDir;
 use tidemark_history::Fault::{self, *};
-use tidemark_history::{Load, Local, run_local};
+use tidemark_history::{Load, Local, Report, run_local};
 use tokio::sync::Mutex;
 
 /// One cluster under load is enough for a small machine.
 static TURN: Mutex<()> = Mutex::const_new(());
 
 async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
+    let load = Load { seed, seconds: 0, clients: 2, bulk_rate: 10_000, steady_rate: 0, restores };
+    check(&load, None, faults).await;
+}
+
+async fn check(load: &Load, partitions: Option<u32>, faults: &[Fault]) -> Report {
     let _turn = TURN.lock().await;
     let mut dir = TempDir::with_prefix("tidemark-history-").unwrap();
     dir.disable_cleanup(true);
     println!("the record and the logs are kept in {} if this fails", dir.path().display());
-    let load = Load { seed, seconds: 0, clients: 2, bulk_rate: 10_000, restores };
-    let local = Local { nodes: 3, memory: "1GiB".into(), faults: faults.to_vec() };
+    let local = Local { nodes: 3, memory: "1GiB".into(), partitions, faults: faults.to_vec() };
     let binary = Path::new(env!("CARGO_BIN_EXE_tidemark"));
-    let report = run_local(binary, dir.path(), &load, &local).await.unwrap();
+    let report = run_local(binary, dir.path(), load, &local).await.unwrap();
     assert!(report.violations.is_empty(), "{report}");
     dir.disable_cleanup(false);
+    report
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -37,4 +42,12 @@ async fn disks_that_forget() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_come_and_go() {
     survive(3, 0, &[Terminate, Drain, Replace, DownThenRestart]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn faults_while_rows_are_deferred() {
+    let load =
+        Load { seed: 4, seconds: 0, clients: 0, bulk_rate: 0, steady_rate: 40_000, restores: 1 };
+    let report = check(&load, Some(2), &[KillCoordinator, Pause, KillAll]).await;
+    assert!(report.while_deferred.contains_key("faults"), "{report}");
 }
