@@ -106,6 +106,7 @@ fn a_read_of_some_keys_or_times_has_their_rows() {
     for _ in 0..8 {
         write(&mut world, KEYS, 400);
         world.engine.commit(25 * SECOND);
+        assert!(world.engine.defers("by_minute"));
         let minute = |ago: i64| time((world.engine.now.0 / 60_000_000 - ago) * 60_000_000);
         for (keys, ago) in [(&[3][..], 0), (&[3], 1), (&[0, 7, 39, 77], 2), (&[5], 30), (&[], 0)] {
             let (one, is_wanted) = (
@@ -139,6 +140,7 @@ fn the_changes_between_epochs_add_up_to_the_view() {
         world.engine.commit(7 * SECOND);
         let (plan, after) = world.engine.state();
         for view in ["by_minute", "latest"] {
+            assert!(world.engine.defers(view));
             let (diff, rows) =
                 (Diff::new(&plan, world.engine.id(view)).unwrap(), rows.entry(view).or_default());
             for states in before.iter().zip(&after) {
@@ -170,6 +172,7 @@ fn new_views_over_deferred_ones_and_whole_reads_end_the_waiting() {
         }
     };
     epochs(&mut world);
+    assert!(["by_minute", "by_hour", "latest"].iter().all(|view| world.engine.defers(view)));
     world.create_view("counts", "SELECT m, sum(n) AS n FROM by_minute GROUP BY 1");
     epochs(&mut world);
     world.create_view("total", "SELECT g, sum(x) AS xs FROM latest GROUP BY 1");

@@ -438,6 +438,12 @@ impl Engine {
         !self.queues.is_subset(&self.plan.queues())
     }
 
+    /// Whether some of those rows may be owed to the very state that this view is read from.
+    #[allow(dead_code, reason = "the profile does not use it")]
+    pub fn defers(&self, view: &str) -> bool {
+        tidemark_dataflow::Diff::new(&self.plan, self.id(view)).unwrap().is_deferred(&self.queues)
+    }
+
     /// How many entries all partitions store.
     pub fn stored_entries(&self) -> usize {
         let arrangements =

@@ -15,6 +15,7 @@ mod generator;
 mod halvard;
 mod layout;
 mod life;
+mod mixes;
 mod periods;
 mod postgres;
 mod random;

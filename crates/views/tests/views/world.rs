@@ -237,7 +237,8 @@ impl World {
             // Expired rows count until they are deleted, and deferred ones once they are drained.
             let hidden = self.engine.row_counts[&relation.id] - rows.len() as i64;
             let is_exact = hidden == 0 || hidden > 0 && relation.retention.is_some();
-            assert!(is_exact || self.engine.is_deferring(), "{}", context());
+            let lags = hidden < 0 && self.engine.defers(&relation.name);
+            assert!(is_exact || lags, "{hidden} more rows are counted, {}", context());
             let most = self.most_rows.entry(relation.name.clone()).or_default();
             *most = rows.len().max(*most);
         }
