@@ -245,3 +245,29 @@ It found three faults in the new code, none of which lost or changed a row:
 The first idea for the second was to give the views history before the clients start. That would have hidden it, and the third too.
 
 At `e3f4d97`, which has these fixes, 20 more runs kept every promise. Their figures are in [the manual](../docs/testing.md#figures).
+
+## Deferred rows
+
+[Deferral](../docs/deferral.md) begins only under a steady load of many rows with repeating keys. The bulk stream has 32 keys,
+so no run reached it. A stream of 2,000 keys now does, with eight views and an exact model of its own.
+
+| problem | choice |
+|---|---|
+| A check of deferral passes if nothing is deferred. | One client reads `tidemark_deferred_rows` about ten times a second. Each fault waits for it, and the report counts what was done while it was above 0. |
+| A waiting client starts an early epoch, and one without rows drains the queues. | The stream has clients of its own, which seldom wait, and `--clients 0` leaves the others out. |
+| Five whole reads in ten seconds end a view's deferral for five minutes, and so does a subscription. | Large views are read by key, and whole only every 3 s. Subscribers take the small views, views that are made for them, and at the end the last 25 epochs of the large ones. |
+| A correction keeps its keys' rows from waiting for 30 s. | Most are of one key: that of the newest write's greatest or least value. |
+| The first views packed their results into three integers. That can overflow, and such a view is not deferred. | Views have plain columns, and readers pack them. |
+
+The metric is a sum, so it does not show which views' rows wait.
+
+The runs found nothing. A script of ordinary statements under the same load found two faults, with no node failing:
+
+| what happened | cause |
+|---|---|
+| A view by key was suspended for good with an internal error, once a view by key and minute had been read whole five times. A `DELETE` then hung. | The two share their letters, which are keyed by the minute. With only the first view deferred, the queue lacked the time column. |
+| A view that divided by a sum of zero answered for its other keys, and was `running`, until the group was drained. | Only the drain finished the group. |
+
+The check could not have found the first. Several of its views keep the time column in the queue, whichever of them are deferred.
+The engine's seeded tests never deferred one view of a family without the others either. `mixes.rs` among the views' tests now
+draws a few views, and changes which are deferred from epoch to epoch. Before the fix, 16 of its first 421 seeds failed.

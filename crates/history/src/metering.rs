@@ -129,7 +129,7 @@ impl Client {
             1 => (panel.sql(), Slice::Whole),
             _ => {
                 let base = Shape::Metered(panel, Slice::Whole).view();
-                (Slice::Summed.sql(&base), Slice::Summed)
+                (Slice::Summed.sql(panel, &base), Slice::Summed)
             }
         };
         let name = format!("history_late_{}", self.shared.next_id());

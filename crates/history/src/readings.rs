@@ -33,7 +33,6 @@ const MOST_LATE_S: u64 = 300;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Panel {
     Totals,
-    /// It has its time bucket as a fourth column.
     Minutes,
     Latest,
     /// A distinct count of meters.
@@ -78,31 +77,36 @@ impl Panel {
         matches!(self, Self::Totals | Self::Minutes | Self::Latest)
     }
 
+    /// Whether it has a fourth column, its minute, which readers fold into the second. A view that
+    /// did that itself could overflow, and its rows would not be deferred.
+    pub fn has_time(self) -> bool {
+        matches!(self, Self::Minutes | Self::Spikes | Self::Dips)
+    }
+
     pub fn sql(self) -> String {
         let bucket = "date_trunc('minute', ts) m";
-        let minute = format!("(extract(epoch FROM m)::bigint - {ORIGIN_S}) / 60");
+        let minute = minute_sql();
         let joined = format!("{READINGS} r JOIN {SITES} s ON s.k = r.k");
         match self {
             Self::Totals => format!("SELECT k a, count(v) b, sum(v) c FROM {READINGS} GROUP BY k"),
-            Self::Minutes => format!(
-                "SELECT k a, {minute} * {SPAN} + n b, total + hi c, m FROM (SELECT k, {bucket}, \
-                 count(*) n, sum(v) total, max(v) hi FROM {READINGS} GROUP BY 1, 2) g"
-            ),
+            Self::Minutes => {
+                format!("SELECT k a, count(*) b, sum(v) c, {bucket} FROM {READINGS} GROUP BY k, m")
+            }
             Self::Latest => format!(
-                "SELECT k a, w * {SPAN} + n b, v c FROM (SELECT DISTINCT ON (k) k, w, n, v \
-                 FROM {READINGS} ORDER BY k, ts DESC, w DESC, n DESC) g"
+                "SELECT DISTINCT ON (k) k a, w b, v c FROM {READINGS} \
+                 ORDER BY k, ts DESC, w DESC, n DESC"
             ),
             Self::Reporting => format!(
                 "SELECT {minute} a, n b, 0 c FROM (SELECT {bucket}, count(DISTINCT k) n \
                  FROM {READINGS} WHERE v > {HIGH} GROUP BY 1) g"
             ),
             Self::Spikes => format!(
-                "SELECT k a, {minute} b, hi c FROM (SELECT k, {bucket}, max(v) hi FROM {READINGS} \
-                 GROUP BY 1, 2 HAVING max(v) > {SPIKE}) g"
+                "SELECT k a, max(v) b, 0 c, {bucket} FROM {READINGS} GROUP BY k, m \
+                 HAVING max(v) > {SPIKE}"
             ),
             Self::Dips => format!(
-                "SELECT k a, {minute} b, n c FROM (SELECT k, {bucket}, count(*) FILTER \
-                 (WHERE v < {DIP}) n FROM {READINGS} GROUP BY 1, 2) g WHERE n > 1"
+                "SELECT * FROM (SELECT k a, count(*) FILTER (WHERE v < {DIP}) b, 0 c, {bucket} \
+                 FROM {READINGS} GROUP BY k, m) g WHERE b > 1"
             ),
             Self::Sites => format!(
                 "SELECT site * {SPAN} + {minute} a, total b, hi c FROM (SELECT site, {bucket}, \
@@ -116,9 +120,20 @@ impl Panel {
     }
 }
 
+fn minute_sql() -> String {
+    format!("(extract(epoch FROM m)::bigint - {ORIGIN_S}) / 60")
+}
+
+/// The minutes since [`ORIGIN_S`] of a time in its first month, such as `2020-01-01 00:05:00+00`.
+pub fn minute_of(time: &str) -> Option<i64> {
+    let mut parts = time.strip_prefix("2020-01-")?.split([' ', ':']);
+    let mut next = || parts.next()?.parse::<i64>().ok();
+    Some(((next()? - 1) * 24 + next()?) * 60 + next()?)
+}
+
 impl Slice {
     /// This much of a panel's view or query.
-    pub fn sql(self, from: &str) -> String {
+    pub fn sql(self, panel: Panel, from: &str) -> String {
         let filter = match self {
             Self::Whole => String::new(),
             Self::Key(key) => format!("WHERE a = {key}"),
@@ -126,9 +141,14 @@ impl Slice {
             Self::Until(key, minute) => format!(
                 "WHERE a = {key} AND m <= timestamptz '2020-01-01 00:00Z' + interval '{minute} min'"
             ),
-            Self::Summed => return format!("SELECT count(*) a, max(b) b, sum(c) c FROM {from} p"),
+            Self::Summed => {
+                let whole = Self::Whole.sql(panel, from);
+                return format!("SELECT count(*) a, max(b) b, sum(c) c FROM ({whole}) p");
+            }
         };
-        format!("SELECT a, b, c FROM {from} p {filter}")
+        let b =
+            if panel.has_time() { format!("{} * {SPAN} + b", minute_sql()) } else { "b".into() };
+        format!("SELECT a, {b} b, c FROM {from} p {filter}")
     }
 
     fn keys(self) -> Range<i64> {
@@ -318,12 +338,11 @@ impl Readings {
         match panel {
             Panel::Totals => meters().map(|(key, it)| [key, it.values, it.sum()]).collect(),
             Panel::Minutes => {
-                let both = |it: Totals| it.max.map_or(NULL, |max| it.sum + max);
-                groups().map(|(key, minute, it)| [key, minute * SPAN + it.rows, both(it)]).collect()
+                groups().map(|(key, minute, it)| [key, minute * SPAN + it.rows, it.sum()]).collect()
             }
             Panel::Latest => {
                 let latest = meters().filter_map(|(_, totals)| totals.latest);
-                latest.map(|row| [row.key, row.write * SPAN + row.ordinal, row.value]).collect()
+                latest.map(|row| [row.key, row.write, row.value]).collect()
             }
             Panel::Reporting => {
                 let mut minutes = BTreeMap::<i64, BTreeSet<i64>>::new();
@@ -333,12 +352,12 @@ impl Readings {
                 minutes.into_iter().map(|(minute, keys)| [minute, keys.len() as i64, 0]).collect()
             }
             Panel::Spikes => {
-                let all = groups().map(|(key, minute, it)| [key, minute, it.max()]);
-                all.filter(|row| row[2] > SPIKE).collect()
+                let high = groups().filter(|group| group.2.max() > SPIKE);
+                high.map(|(key, minute, it)| [key, minute * SPAN + it.max(), 0]).collect()
             }
             Panel::Dips => {
-                let all = groups().map(|(key, minute, it)| [key, minute, it.dips]);
-                all.filter(|row| row[2] > 1).collect()
+                let low = groups().filter(|group| group.2.dips > 1);
+                low.map(|(key, minute, it)| [key, minute * SPAN + it.dips, 0]).collect()
             }
             Panel::Sites => regroup(&|key, minute| Some(self.sites.get(&key)? * SPAN + minute))
                 .map(|(group, it)| [group, it.sum(), it.max()])

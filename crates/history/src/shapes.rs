@@ -214,7 +214,7 @@ impl Shape {
             Self::Fragile => {
                 "SELECT id a, 6 / (hits % 3) b, hits c FROM history_accounts WHERE id = 0".into()
             }
-            Self::Metered(panel, slice) => slice.sql(&format!("({})", panel.sql())),
+            Self::Metered(panel, slice) => slice.sql(panel, &format!("({})", panel.sql())),
             Self::EventRows => rows(STREAMS[EVENTS]),
             Self::BulkRows => format!("{} WHERE k = 0", rows(STREAMS[BULK])),
             Self::Places => {
@@ -283,8 +283,8 @@ pub fn read_sql(sources: &[Source]) -> String {
     let mut sql = "SELECT -1, current_epoch(), 0::bigint, 0::bigint".to_owned();
     for (index, Source { shape, view }) in sources.iter().enumerate() {
         let from = match (view, shape) {
-            (Some(view), Shape::Metered(_, slice)) if *slice != Slice::Summed => {
-                format!("({})", slice.sql(view))
+            (Some(view), Shape::Metered(panel, slice)) if *slice != Slice::Summed => {
+                format!("({})", slice.sql(*panel, view))
             }
             (Some(view), _) => view.clone(),
             (None, _) => format!("({})", shape.sql()),

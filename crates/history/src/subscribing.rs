@@ -6,7 +6,9 @@ use std::pin::pin;
 use futures::TryStreamExt;
 
 use crate::connection::{Connection, within};
-use crate::record::{Action, Failure, Panel, Reading, Shape, Slice, When};
+use crate::readings::minute_of;
+use crate::record::{Action, Failure, Reading, Shape, Slice, When};
+use crate::samples::SPAN;
 use crate::schema::{NULL, Row};
 use crate::shapes::Source;
 
@@ -39,13 +41,18 @@ impl Mirror {
     /// Takes a line of CSV, and returns the epoch that it closes.
     fn accept(&mut self, line: &str) -> Result<Option<i64>, Failure> {
         let field = |text: &str| if text.is_empty() { Some(NULL) } else { text.parse().ok() };
-        let has_time = self.source.shape == Shape::Metered(Panel::Minutes, Slice::Whole);
-        let numbers = line.rsplit_once(',').filter(|_| has_time).map_or(line, |(rest, _)| rest);
+        let (numbers, time) = match self.source.shape {
+            Shape::Metered(panel, Slice::Whole) if panel.has_time() => {
+                line.rsplit_once(',').unwrap_or_default()
+            }
+            _ => (line, ""),
+        };
         let fields: Option<Vec<i64>> = numbers.trim_end().split(',').map(field).collect();
         let Some(&[epoch, diff, a, b, c]) = fields.as_deref() else {
             return Err(Failure::Malformed(format!("a subscriber got the line {line}")));
         };
         if diff != 0 {
+            let b = minute_of(time).map_or(b, |minute| minute * SPAN + b);
             self.open.push((epoch, diff, [a, b, c]));
             return Ok(None);
         }
