@@ -220,23 +220,44 @@ fn post(
 #[derive(Default)]
 pub(crate) struct Forwarded<'a> {
     pub rows: usize,
-    /// Each with what it takes when decoded.
-    chunks: Vec<(&'a [u8], usize)>,
+    chunks: Vec<Chunk<'a>>,
+}
+
+#[derive(Clone, Copy)]
+struct Chunk<'a> {
+    packed: &'a [u8],
+    rows: usize,
+    plain_bytes: usize,
 }
 
 /// By their key's columns.
 pub(crate) fn open(letters: &Letters) -> Result<BTreeMap<Vec<usize>, Forwarded<'_>>> {
     let mut all = BTreeMap::<_, Forwarded>::new();
-    for (label, chunk) in letters.open()? {
-        let (key, rows, bytes): (Vec<usize>, usize, usize) = stored::from_slice(label)?;
+    for (label, packed) in letters.open()? {
+        let (key, rows, plain_bytes): (Vec<usize>, usize, usize) = stored::from_slice(label)?;
         let own = all.entry(key).or_default();
         own.rows += rows;
-        own.chunks.push((chunk, bytes));
+        own.chunks.push(Chunk { packed, rows, plain_bytes });
     }
     Ok(all)
 }
 
 impl Forwarded<'_> {
+    /// The same rows in about so many equal parts. Neighbouring chunks, which tend to share keys, stay together.
+    pub fn cut(&self, parts: usize) -> impl Iterator<Item = Self> {
+        let (mut chunks, rows_each) = (self.chunks.iter().copied(), self.rows.div_ceil(parts));
+        std::iter::from_fn(move || {
+            let mut part = Self::default();
+            while part.rows < rows_each
+                && let Some(chunk) = chunks.next()
+            {
+                part.rows += chunk.rows;
+                part.chunks.push(chunk);
+            }
+            (!part.chunks.is_empty()).then_some(part)
+        })
+    }
+
     /// Gives `combine` about a batch at a time. The columns that the plan does not read are NULL.
     pub fn receive(
         &self,
@@ -246,9 +267,9 @@ impl Forwarded<'_> {
     ) -> Result<()> {
         let (needs, mut packed, mut bytes) = (Needs::of(plan, route), Packed::default(), 0);
         let batch_rows = self.rows.div_ceil(self.rows.div_ceil(BATCH_ROWS).max(1));
-        for (index, &(chunk, plain_bytes)) in self.chunks.iter().enumerate() {
-            packed.push(chunk)?;
-            bytes += plain_bytes;
+        for (index, chunk) in self.chunks.iter().enumerate() {
+            packed.push(chunk.packed)?;
+            bytes += chunk.plain_bytes;
             if packed.rows < batch_rows && bytes < CHUNK_BYTES && index + 1 < self.chunks.len() {
                 continue;
             }

@@ -30,6 +30,7 @@ mod frame;
 mod graph;
 mod grouper;
 mod import;
+mod intake;
 mod lane;
 mod limits;
 mod lower;

@@ -180,6 +180,11 @@ impl Outbox {
         parcels
     }
 
+    /// Takes over all that has been posted to another.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.full.extend(other.take_all());
+    }
+
     pub fn take_all(&mut self) -> Vec<Parcel> {
         (0..self.partitions()).flat_map(|to| self.take_for(PartitionId(to))).collect()
     }

@@ -20,8 +20,9 @@ use crate::arrangement::Overlay;
 use crate::backlog::{Clocks, Ledger};
 use crate::correct::{Corrections, Effects};
 use crate::deferral::{Deferring, Resident};
+use crate::intake::take_in;
 use crate::mail::{Address, Inbox, Outbox, Port};
-use crate::reader::{combine_forwarded, store_queued, work_off_backlogs};
+use crate::reader::{store_queued, work_off_backlogs};
 use crate::report::Tally;
 use crate::task::{FAILURES, Flows, READERS, Work};
 use crate::turn::{Shared, Tasks, store_errors};
@@ -57,6 +58,8 @@ pub struct Threads {
     pub most: usize,
     /// Starting one has a cost, so each must have this much of letters to work on.
     pub bytes_each: usize,
+    /// The same for the rows of the first stage.
+    pub rows_each: usize,
 }
 
 impl Owner {
@@ -99,8 +102,9 @@ impl Owner {
         if stage == READERS {
             let deferring = Deferring::open(&run.step, &mut run.overlay, &mut run.inbox)?;
             run.judge(&deferring.early)?;
-            let (place, state) = ((&*run.step, run.partition), (&mut run.overlay, deferring));
-            combine_forwarded(place, state, &mut run.inbox, &mut run.outbox)?;
+            let (place, state) =
+                ((&*run.step, run.partition, self.threads), (&mut run.overlay, deferring));
+            take_in(place, state, &mut run.inbox, &mut run.outbox)?;
             for (task, fault) in std::mem::take(&mut run.overlay.owed.faults) {
                 run.tally.suspend(task, fault);
             }

@@ -14,12 +14,12 @@ use tidemark_sql::batch::columns_bytes;
 
 use crate::arrangement::Overlay;
 use crate::backlog::{GateId, Header, Ledger, Mode, Queued};
-use crate::deferral::{Deferring, post_retractions};
+use crate::deferral::post_retractions;
 use crate::lane::{Bill, Desk, Lane, checked};
 use crate::mail::{Address, Inbox, Outbox, Port};
 use crate::meter::Meter;
 use crate::task::{BATCH_ROWS, READERS, Work};
-use crate::{Batch, Step, codec, forward};
+use crate::{Batch, Step, codec};
 
 /// Takes whole writes, each write's parts in order, and gives parcels for the owners' first stage.
 pub struct Reader {
@@ -99,39 +99,8 @@ impl Reader {
     }
 }
 
-/// Does a reader's work, at an owner, on the rows that readers forwarded to it, and on those that
-/// it has deferred.
-pub(crate) fn combine_forwarded(
-    (step, partition): (&Step, PartitionId),
-    (overlay, mut deferring): (&mut Overlay, Deferring),
-    inbox: &mut Inbox,
-    outbox: &mut Outbox,
-) -> Result<()> {
-    let mut bill = Bill::default();
-    for (&stream, route) in &step.plan.routes {
-        let letters = inbox.take(Address::new(route[0], 0));
-        for (key, forwarded) in forward::open(&letters)? {
-            let mut lane =
-                Lane::deferring(deferring.splitters(step, (stream, &key), forwarded.rows));
-            let desk = &mut Desk { step, outbox, bill: &mut bill };
-            forwarded.receive(&step.plan, route, |rows| lane.keep(desk, stream, rows))?;
-            for (task, splitter) in lane.finish(desk) {
-                let spent = bill.spent_on_expressions(task);
-                bill.charge(step, task, || deferring.absorb(step, (task, splitter), spent, outbox));
-            }
-        }
-    }
-    let mut resident = std::mem::take(&mut overlay.resident);
-    overlay.owed =
-        deferring.finish((step, partition), overlay, &mut resident, (&mut bill, outbox))?;
-    overlay.resident = resident;
-    bill.post(outbox);
-    post_fatal(step, outbox);
-    Ok(())
-}
-
 /// Names the gates whose work has killed this node.
-fn post_fatal(step: &Step, outbox: &mut Outbox) {
+pub(crate) fn post_fatal(step: &Step, outbox: &mut Outbox) {
     for gate in step.duties.fatal.iter().filter_map(|queue| step.plan.gates.find(queue)) {
         outbox.post(Port::Fatal.into(), PartitionId(0), &[], |it| it.extend(stored::to_vec(&gate)));
     }

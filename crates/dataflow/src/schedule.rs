@@ -56,16 +56,7 @@ impl Schedule {
         let progress = Mutex::new(Progress { waits, ready, unfinished, failure: None });
         let changed = Condvar::new();
         let serve = |desk: &mut D| self.serve(&progress, &changed, |task| work(desk, task));
-        let (own, others) = desks.split_first_mut().expect("there is a desk");
-        std::thread::scope(|scope| {
-            for desk in others {
-                // If the system refuses a thread, the others do its share.
-                _ = std::thread::Builder::new()
-                    .stack_size(STACK_BYTES)
-                    .spawn_scoped(scope, || serve(desk));
-            }
-            serve(own);
-        });
+        side_by_side(desks, serve);
         progress.into_inner().failure.map_or(Ok(()), Err)
     }
 
@@ -98,4 +89,18 @@ impl Schedule {
         }
         changed.notify_all();
     }
+}
+
+/// Calls `serve` for each of `desks`, the first on this thread. If the system refuses a thread, its
+/// desk is left out, so the others must do its share.
+pub(crate) fn side_by_side<D: Send>(desks: &mut [D], serve: impl Fn(&mut D) + Sync) {
+    let (own, others) = desks.split_first_mut().expect("there is a desk");
+    std::thread::scope(|scope| {
+        for desk in others {
+            _ = std::thread::Builder::new()
+                .stack_size(STACK_BYTES)
+                .spawn_scoped(scope, || serve(desk));
+        }
+        serve(own);
+    });
 }

@@ -18,7 +18,7 @@ const CHEAP: Duration = Duration::from_millis(25);
 /// A dearer one is followed early only after this many times its own length.
 const EARLY_PERIODS: u32 = 5;
 /// Under `auto`, epochs with rows take this share of the time, and come no more often than this.
-const BUSY_PERCENT: u32 = 70;
+const BUSY_PERCENT: u32 = 90;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(100);
 /// The usual length is the median of this many epochs, so that one stall delays no later epoch.
 const RECENT_EPOCHS: usize = 9;

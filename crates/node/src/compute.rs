@@ -25,6 +25,8 @@ use crate::whole_reads::WholeReads;
 const BUGS_ISOLATED_AFTER: u64 = 8;
 /// A partition's stage gets a thread for each so many bytes of letters, which is about a millisecond of work.
 const STAGE_THREAD_BYTES: usize = 32 << 10;
+/// The first stage gets one for each so many rows. Threads that share keys each make their groups.
+const STAGE_THREAD_ROWS: usize = 16 << 10;
 /// More would only wait for the stage's longest chain of tasks.
 const MAX_STAGE_THREADS: usize = 4;
 
@@ -138,7 +140,10 @@ impl Compute for Dataflow {
         let Planned { step, catalog } = self.plan(job).await?;
         let state = self.replicas.store(partition)?.at(base.version)?;
         let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
-        let mut owner = Owner::new(partition, Threads { most, bytes_each: STAGE_THREAD_BYTES });
+        let mut owner = Owner::new(
+            partition,
+            Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
+        );
         let stages = step.stages();
         owner.begin(step, state, self.residents.take(partition, job.previous.attempt));
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());

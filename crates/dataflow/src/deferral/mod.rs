@@ -11,7 +11,8 @@
 //! | Choosing what is deferred, and splitting an epoch's rows | [`split`] |
 //! | Telling the rows that a later task could notice | [`prefilter`] |
 //! | Which accumulators get a row when | [`scopes`] |
-//! | An owner's turn: corrections, appending and draining | [`turn`] |
+//! | An owner's turn: corrections, what is due, and appending | [`turn`] |
+//! | Combining the rows that are due | [`drain`] |
 //! | Reading stored groups together with the rows that wait | [`read`] |
 //!
 //! Invariants:
@@ -29,6 +30,7 @@
 //!
 //! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt.
 
+mod drain;
 mod prefilter;
 mod queue;
 mod read;
@@ -50,9 +52,10 @@ use crate::frame::ExprId;
 use crate::task::{Sender, TaskId, Work};
 use crate::{Batch, Plan, VertexId, codec};
 
+pub(crate) use drain::{Drain, Drained};
 pub(crate) use read::{Deferred, Source};
 pub(crate) use split::Splitter;
-pub(crate) use turn::{Deferring, Owed, post_retractions};
+pub(crate) use turn::{Deferring, Owed, Splitters, post_retractions};
 
 /// A partition's queue has this many stripes. It is part of the stored format.
 const STRIPES: usize = 64;

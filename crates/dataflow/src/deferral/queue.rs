@@ -51,6 +51,10 @@ pub(super) struct Debt {
 }
 
 impl Terms {
+    pub fn reads(&self) -> Vec<usize> {
+        self.columns.iter().map(|column| column.0).collect()
+    }
+
     pub fn debt(&self, target: ArrangementId) -> Option<&Debt> {
         self.owed.iter().find(|debt| debt.state == target)
     }

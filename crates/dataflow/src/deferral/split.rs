@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Timestamp};
 use tidemark_sql::batch::columns_bytes;
 
@@ -31,7 +32,56 @@ const EXPIRING: Duration = Duration::from_secs(120);
 const MAX_ROW_BYTES: usize = 256;
 const TIME_SAMPLE_ROWS: usize = 31;
 
+/// One thread's part of the work.
 pub(crate) struct Splitter {
+    sorter: Arc<Mutex<Sorter>>,
+    /// Present once the terms are known.
+    eager: Option<Eager>,
+}
+
+struct Eager {
+    /// For all that each row reaches at once.
+    combiner: Combiner,
+    /// The owed targets' expressions, which must not fail, and the columns that those read.
+    exprs: Vec<ExprId>,
+    reads: Vec<usize>,
+}
+
+impl Splitter {
+    pub(super) fn new(sorter: &Arc<Mutex<Sorter>>) -> Self {
+        Self { sorter: Arc::clone(sorter), eager: None }
+    }
+
+    /// Takes new rows, unless they are to be combined in the usual way.
+    pub fn push(&mut self, frame: &Frame, rows: &Batch, outbox: &mut Outbox) -> bool {
+        if self.eager.is_none() {
+            self.eager = self.sorter.lock().join(frame, rows);
+        }
+        let Some(Eager { combiner, exprs, reads }) = &mut self.eager else { return false };
+        let columns = rows.select(reads);
+        let is_wide = columns_bytes(&columns) > MAX_ROW_BYTES * rows.len();
+        if is_wide || exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
+            return false;
+        }
+        combiner.push(frame, &rows.weights, outbox);
+        self.sorter.lock().push(frame, rows, columns);
+        true
+    }
+
+    /// Sends what the rows reach at once. Their expressions took `spent`.
+    pub fn finish(self, spent: Duration, outbox: &mut Outbox) {
+        let Some(Eager { mut combiner, .. }) = self.eager else { return };
+        combiner.flush(outbox);
+        let mut sorter = self.sorter.lock();
+        sorter.facts.extend(combiner.take_kept());
+        sorter.spent += spent;
+    }
+}
+
+/// What the threads that take one queue's rows share.
+pub(super) struct Sorter {
+    facts: Vec<Kept>,
+    spent: Duration,
     deferral: Arc<Deferral>,
     partitions: u32,
     is_selective: bool,
@@ -54,10 +104,6 @@ pub(super) struct Intent {
 }
 
 struct Started {
-    /// For the targets that are not owed, and for the rollups of those that are.
-    eager: Combiner,
-    /// The owed targets' expressions that can fail.
-    exprs: Vec<ExprId>,
     least_time: i64,
     /// The terms' columns of each batch.
     batches: Vec<Vec<ArrayRef>>,
@@ -78,10 +124,12 @@ pub(super) struct Split {
     pub records: Vec<ArrayRef>,
     pub least_time: i64,
     pub facts: Vec<Kept>,
+    /// What their expressions took.
+    pub spent: Duration,
 }
 
-impl Splitter {
-    pub(super) fn new(
+impl Sorter {
+    pub fn new(
         step: &Step,
         deferral: &Arc<Deferral>,
         plan: Intent,
@@ -97,23 +145,35 @@ impl Splitter {
             prefilter,
             started: None,
             has_declined: false,
+            facts: Vec::new(),
+            spent: Duration::ZERO,
         }
     }
 
-    /// Takes new rows, unless they are to be combined in the usual way.
-    pub fn push(&mut self, frame: &Frame, rows: &Batch, outbox: &mut Outbox) -> bool {
+    /// What a thread needs to take part, unless rows like these are not deferred.
+    fn join(&mut self, frame: &Frame, rows: &Batch) -> Option<Eager> {
         if self.started.is_none() && !self.has_declined {
             self.start(frame, rows);
         }
-        let (Some(started), Some(prefilter)) = (&mut self.started, &mut self.prefilter) else {
-            return false;
-        };
-        let columns =
-            prefilter.terms.columns.iter().map(|it| Arc::clone(&rows.columns[it.0])).collect_vec();
-        let is_wide = columns_bytes(&columns) > MAX_ROW_BYTES * rows.len();
-        if is_wide || started.exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
-            return false;
-        }
+        let (deferral, terms) =
+            (&self.deferral, &self.started.as_ref().and(self.prefilter.as_ref())?.terms);
+        let exprs =
+            deferral.targets.iter().filter(|it| terms.owes(it.state)).flat_map(|it| &it.exprs);
+        Some(Eager {
+            combiner: Combiner::within(
+                &deferral.combine,
+                deferral.task,
+                deferral.eager_scope(terms),
+            ),
+            exprs: exprs.copied().unique().collect(),
+            reads: terms.columns.iter().map(|column| column.0).collect(),
+        })
+    }
+
+    /// Gives each row its stripe, or makes it prompt. `columns` are those of the terms.
+    fn push(&mut self, frame: &Frame, rows: &Batch, columns: Vec<ArrayRef>) {
+        let both = self.started.as_mut().zip(self.prefilter.as_mut());
+        let (started, prefilter) = both.expect("a thread has joined");
         let (mut stripes, records) = prefilter.screen(frame, &rows.weights, self.partitions);
         let first = started.stripes.len() as u32;
         if let held @ 1.. = self.plan.held {
@@ -133,12 +193,11 @@ impl Splitter {
             let old = times.nulls().map_or(old.clone(), |nulls| &old | &!nulls.inner());
             old.set_indices().for_each(|row| stripes[row] = PROMPT);
         }
-        started.eager.push(frame, &rows.weights, outbox);
+
         started.batches.push(columns);
         let waiting = records.into_iter().filter(|&row| stripes[row as usize] != PROMPT);
         started.records.extend(waiting.map(|row| first + row));
         started.stripes.extend(stripes);
-        true
     }
 
     fn start(&mut self, frame: &Frame, rows: &Batch) {
@@ -151,14 +210,10 @@ impl Splitter {
         let prefilter =
             self.prefilter.insert(known.unwrap_or_else(|| Prefilter::new(deferral, &terms)));
         prefilter.start_epoch(deferral);
-        let is_owed = |target: &Target| terms.owes(target.state);
-        let exprs = deferral.targets.iter().filter(|it| is_owed(it)).flat_map(|it| &it.exprs);
         self.started = Some(Started {
-            eager: Combiner::within(&deferral.combine, deferral.task, deferral.eager_scope(&terms)),
-            records: Vec::new(),
-            exprs: exprs.copied().unique().collect(),
             least_time: terms.time.map_or(i64::MIN, |column| least_usual(&rows.columns[column])),
             batches: Vec::new(),
+ records: Vec::new(),
             stripes: Vec::new(),
         });
     }
@@ -217,13 +272,12 @@ impl Splitter {
         }
     }
 
-    /// Sends what the eager targets get. Gives back its prefilter, and the rows if it took any.
-    pub(super) fn finish(self, outbox: &mut Outbox) -> (Option<Prefilter>, Option<Split>) {
-        let (mut started, prefilter) = match (self.started, self.prefilter) {
+    /// Gives back its prefilter, and the rows if it took any.
+    pub fn finish(&mut self) -> (Option<Prefilter>, Option<Split>) {
+        let (started, prefilter) = match (self.started.take(), self.prefilter.take()) {
             (Some(started), Some(prefilter)) if !started.batches.is_empty() => (started, prefilter),
             (_, prefilter) => return (prefilter, None),
         };
-        started.eager.flush(outbox);
         let stripes = started.stripes.iter().map(|&stripe| usize::from(stripe));
         let (order, starts) = sort_by_number(stripes, STRIPES + 1);
         let whole = |column| {
@@ -237,7 +291,8 @@ impl Splitter {
             records: take_rows(&columns, &started.records),
             starts,
             least_time: started.least_time,
-            facts: started.eager.take_kept(),
+            facts: std::mem::take(&mut self.facts),
+            spent: self.spent,
         };
         (Some(prefilter), Some(split))
     }

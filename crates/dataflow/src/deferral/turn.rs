@@ -4,21 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::ArrayRef;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tidemark_base::{
     ArrangementId, Code, Error, PartitionId, RelationId, Result, Timestamp, WriteAt,
-    codec as stored, env,
+    codec as stored,
 };
 use tidemark_catalog::SUSPENDED;
 
-use super::queue::{Chunks, Debt, Header, Hold, Stripe, Terms, in_place};
-use super::split::{Intent, Split};
-use super::{Deferral, Remembered, Resident, STRIPES, Splitter, stripes_of};
-use crate::aggregate::{Combiner, Kept};
+use super::queue::{Debt, Header, Hold, Stripe, Terms};
+use super::split::{Intent, Sorter, Split};
+use super::{Deferral, Drain, Drained, Remembered, Resident, STRIPES, Splitter, stripes_of};
+use crate::aggregate::Kept;
 use crate::arrangement::Overlay;
 use crate::backlog::Mode;
-use crate::frame::Frame;
+
 use crate::lane::Bill;
 use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{cohort_of, errors_of};
@@ -93,8 +93,20 @@ struct Queue {
     /// No row may go on waiting, because the terms no longer hold or a retraction may come unseen.
     is_closed: bool,
     has_rows: bool,
-    is_claimed: bool,
-    split: Option<Split>,
+    /// Present if this epoch's rows may be deferred.
+    sorter: Option<Arc<Mutex<Sorter>>>,
+    /// By stripe: the keys of its chunks.
+    drained: BTreeMap<usize, ByteRows>,
+    fault: Option<Error>,
+}
+
+/// The queues that may take some forwarded rows, by their tasks.
+pub(crate) struct Splitters(Vec<(TaskId, Arc<Mutex<Sorter>>)>);
+
+impl Splitters {
+    pub fn for_thread(&self) -> BTreeMap<TaskId, Splitter> {
+        self.0.iter().map(|(task, sorter)| (*task, Splitter::new(sorter))).collect()
+    }
 }
 
 fn after(time: Timestamp, wait: Duration) -> Timestamp {
@@ -123,58 +135,83 @@ impl Deferring {
         Ok(this)
     }
 
-    /// The splitters for so many rows of a stream that were forwarded by `key`, by their tasks.
+    /// Who may take so many rows of a stream that were forwarded by `key`, by their tasks.
     pub fn splitters(
         &mut self,
         step: &Step,
         (stream, key): (RelationId, &[usize]),
         rows: usize,
-    ) -> BTreeMap<TaskId, Splitter> {
+    ) -> Splitters {
         let own = self.queues.iter_mut().filter(|it| it.deferral.stream.id == stream);
-        own.filter_map(|it| Some((it.deferral.task, it.splitter(step, key, rows)?))).collect()
+        Splitters(
+            own.filter_map(|it| Some((it.deferral.task, it.sorter(step, key, rows)?))).collect(),
+        )
     }
 
-    /// Takes a splitter back. Its rows' expressions took `spent`.
-    pub fn absorb(
-        &mut self,
-        step: &Step,
-        (task, splitter): (TaskId, Splitter),
-        spent: Duration,
-        outbox: &mut Outbox,
-    ) {
-        let queue = self.queues.iter_mut().find(|it| it.deferral.task == task).expect("it gave it");
-        (queue.remembered.prefilter, queue.split) = splitter.finish(outbox);
-        queue.judge(step, spent);
+    /// The stripes to drain, once it is known which queues get rows.
+    pub fn due(&self, step: &Step, partition: PartitionId) -> Vec<Drain> {
+        let mut drains = Vec::new();
+        for queue in &self.queues {
+            let Some(terms) = queue.header.terms.clone().map(Arc::new) else { continue };
+            drains.extend(queue.due(step, partition).into_iter().map(|number| Drain {
+                deferral: Arc::clone(&queue.deferral),
+                terms: Arc::clone(&terms),
+                number,
+                stripe: queue.header.stripes[number],
+            }));
+        }
+        drains
     }
 
-    /// Drains what is due, and appends the epoch's rows.
+    /// Where bugs are isolated, a drain that met one leaves its rows waiting and suspends their views.
+    pub fn settle(&mut self, step: &Step, drain: &Drain, outcome: Result<Drained>) -> Result<()> {
+        let queue = self.queues.iter_mut().find(|it| it.deferral.task == drain.task());
+        let (queue, Stripe { rows, since, .. }) = (queue.expect("it gave the drain"), drain.stripe);
+        match outcome {
+            Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
+                queue.fault = Some(SUSPENDED.error(bug.message));
+            }
+            outcome => {
+                let Drained { keys, groups } = outcome?;
+                queue.drained.insert(drain.number, keys);
+                let is_ripe = step.now.since(since) * 2 >= step.duties.limits.deferral.cycle;
+                if is_ripe
+                    && rows >= MIN_ROWS as u64
+                    && groups as f64 > MAX_GROUPS_PER_ROW * rows as f64
+                {
+                    queue.pause(step);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the prompt rows, and stores what has been drained and deferred.
     pub fn finish(
         self,
-        (step, partition): (&Step, PartitionId),
+        step: &Step,
         overlay: &Overlay,
         resident: &mut Resident,
         (bill, outbox): (&mut Bill, &mut Outbox),
-    ) -> Result<Owed> {
+    ) -> Owed {
         let mut owed = Owed::default();
         for mut queue in self.queues {
             if overlay.corrections.is_watching() {
                 queue.extend_holds(step.now);
             }
-            if queue.split.is_some()
+            if queue.sorter.is_some()
                 || queue.header != Header::default()
                 || queue.header != queue.before
             {
                 let task = queue.deferral.task;
-                bill.charge(step, task, || {
-                    queue.finish((step, partition), overlay, &mut owed, outbox)
-                })?;
+                bill.charge(step, task, || queue.finish(step, overlay, &mut owed, outbox));
             }
             queue.remembered.streak =
                 if queue.has_rows { queue.remembered.streak.saturating_add(1) } else { 0 };
             queue.remembered.rows = queue.header.stripes.iter().map(|stripe| stripe.rows).sum();
             resident.queues.insert(queue.deferral.queue, queue.remembered);
         }
-        Ok(owed)
+        owed
     }
 }
 
@@ -211,8 +248,9 @@ impl Queue {
             excluded,
             is_closed,
             has_rows: false,
-            is_claimed: false,
-            split: None,
+            sorter: None,
+            drained: BTreeMap::new(),
+            fault: None,
         })
     }
 
@@ -239,7 +277,7 @@ impl Queue {
         self.remembered.prefilter = prefilter;
     }
 
-    fn splitter(&mut self, step: &Step, key: &[usize], rows: usize) -> Option<Splitter> {
+    fn sorter(&mut self, step: &Step, key: &[usize], rows: usize) -> Option<Arc<Mutex<Sorter>>> {
         let (terms, held) = (&self.header.terms, self.header.held(key));
         self.has_rows |= rows >= MIN_ROWS;
         let is_enough = self.has_rows && self.remembered.streak + 1 >= MIN_EPOCHS
@@ -250,7 +288,7 @@ impl Queue {
         };
         let is_paused =
             self.is_closed || step.now < self.remembered.paused_until || held == u64::MAX;
-        if !is_wanted || is_paused || std::mem::replace(&mut self.is_claimed, true) {
+        if !is_wanted || is_paused || self.sorter.is_some() {
             return None;
         }
         let intent = Intent {
@@ -259,17 +297,17 @@ impl Queue {
             excluded: self.excluded.clone(),
             held,
         };
-        Some(Splitter::new(step, &self.deferral, intent, self.remembered.prefilter.take()))
+        let sorter = Sorter::new(step, &self.deferral, intent, self.remembered.prefilter.take());
+        Some(Arc::clone(self.sorter.insert(Arc::new(Mutex::new(sorter)))))
     }
 
     /// Counts an epoch in which deferring cost more than it saved.
-    fn judge(&mut self, step: &Step, spent: Duration) {
-        let Some(split) = &self.split else { return };
+    fn judge(&mut self, step: &Step, split: &Split) {
         let (waiting, rows) = (split.starts[STRIPES], split.starts[STRIPES + 1]);
         let groups = split.keys * split.terms.owed.len();
         let pays = waiting * 2 >= rows
             && rows <= groups * ROWS_PER_GROUP
-            && spent <= MAX_EXPRESSIONS_PER_ROW * rows.max(BATCH_ROWS) as u32;
+            && split.spent <= MAX_EXPRESSIONS_PER_ROW * rows.max(BATCH_ROWS) as u32;
         self.remembered.strikes = if pays { 0 } else { self.remembered.strikes + 1 };
         if self.remembered.strikes >= MAX_STRIKES {
             self.pause(step);
@@ -301,7 +339,7 @@ impl Queue {
         };
         // An epoch that defers nothing has time for more.
         let mut spare_rows =
-            if policy.is_selective && !self.is_claimed { policy.stripe_rows } else { 0 };
+            if policy.is_selective && self.sorter.is_none() { policy.stripe_rows } else { 0 };
         let gap = step.now.since(step.previous_now).min(LONGEST_GAP).as_micros() as i64;
         let (mut allowed, mut due) = (2 + STRIPES as i64 * gap * 5 / 4 / cycle, Vec::new());
         for number in (0..STRIPES).filter(|&it| stripes[it].rows > 0).sorted_by_key(due_at) {
@@ -317,101 +355,32 @@ impl Queue {
         due
     }
 
-    fn finish(
-        &mut self,
-        (step, partition): (&Step, PartitionId),
-        overlay: &Overlay,
-        owed: &mut Owed,
-        outbox: &mut Outbox,
-    ) -> Result<()> {
-        let (split, deferral, mut drained) =
-            (self.split.take(), Arc::clone(&self.deferral), BTreeMap::new());
-        let terms = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()).cloned();
-        if let Some(terms) = &terms {
-            let targets = || deferral.targets.iter().filter(|it| terms.owes(it.state));
-            owed.targets.extend(targets().map(|it| it.state));
-            let due = self.due(step, partition);
-            let mut drain = |outbox: &mut Outbox| {
-                self.drain(step, overlay, (terms, &due, split.as_ref()), outbox)
-            };
-            // Where bugs are isolated no rows are new, and a drain that fails leaves its rows waiting.
-            let rehearse = || env::contain(|| drain(&mut Outbox::new(step.partitions)));
-            match step.duties.isolates_bugs.then(rehearse) {
-                Some(Err(bug)) if bug.code == Code::INTERNAL => {
-                    owed.faults
-                        .extend(targets().map(|it| (it.task, SUSPENDED.error(&bug.message))));
-                }
-                _ => drained = drain(outbox)?,
+    fn finish(&mut self, step: &Step, overlay: &Overlay, owed: &mut Owed, outbox: &mut Outbox) {
+        let (deferral, mut split) = (Arc::clone(&self.deferral), None);
+        if let Some(sorter) = self.sorter.take() {
+            (self.remembered.prefilter, split) = sorter.lock().finish();
+        }
+        if let Some(split) = &split {
+            self.judge(step, split);
+            split.send_news(&deferral, outbox);
+        }
+        if let Some(terms) = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()) {
+            for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
+                owed.targets.insert(target.state);
+                owed.faults.extend(self.fault.clone().map(|fault| (target.task, fault)));
             }
         }
-        let run = self.header.update(&self.before, &drained, (split.as_ref(), step.now));
+        let run = self.header.update(&self.before, &self.drained, (split.as_ref(), step.now));
         overlay.arrangement(deferral.queue).write_run(run);
+        if step.now < self.remembered.paused_until {
+            self.remembered.prefilter = None;
+        } else if split.is_some() || self.header.terms.is_some() {
+            owed.active.push(deferral.queue);
+        }
         for kept in split.into_iter().flat_map(|split| split.facts) {
             let target = deferral.targets.iter().find(|it| it.member() == Some(kept.member));
             owed.facts.entry(target.expect("it is owed").state).or_default().push(kept);
         }
-        if step.now < self.remembered.paused_until {
-            self.remembered.prefilter = None;
-        } else if terms.is_some() && (self.is_claimed || self.header.terms.is_some()) {
-            owed.active.push(deferral.queue);
-        }
-        Ok(())
-    }
-
-    /// Gives the owed targets the prompt rows and those of some stripes. Returns their chunks' keys.
-    fn drain(
-        &mut self,
-        step: &Step,
-        overlay: &Overlay,
-        (terms, due, split): (&Terms, &[usize], Option<&Split>),
-        outbox: &mut Outbox,
-    ) -> Result<BTreeMap<usize, ByteRows>> {
-        let deferral = Arc::clone(&self.deferral);
-        let within = |scope| Combiner::within(&deferral.combine, deferral.task, scope);
-        let mut combiner = within(deferral.owed_scope(terms));
-        let push = |combiner: &mut Combiner, columns: &[ArrayRef], rows, outbox: &mut Outbox| {
-            let frame = Frame::new(&deferral.combine.program, columns, rows);
-            combiner.push(&frame, &vec![1; rows], outbox);
-        };
-        let (reads, mut keys) =
-            (terms.columns.iter().map(|it| it.0).collect_vec(), BTreeMap::new());
-        for &number in due {
-            let stripe = self.header.stripes[number];
-            let chunks = Chunks::load(overlay.committed(), deferral.queue, (number, &stripe))?;
-            chunks.for_each((terms, &reads), |columns, rows| {
-                push(&mut combiner, &columns, rows, outbox);
-                Ok(())
-            })?;
-            keys.insert(number, chunks.keys);
-            let is_ripe = step.now.since(stripe.since) * 2 >= step.duties.limits.deferral.cycle;
-            let is_sparse = combiner.mean_groups() as f64 > MAX_GROUPS_PER_ROW * stripe.rows as f64;
-            if is_ripe && is_sparse && stripe.rows >= MIN_ROWS as u64 {
-                self.pause(step);
-            }
-            if Some(&number) != due.last() {
-                combiner.flush(outbox);
-            }
-        }
-        if let Some(Split { columns, starts, .. }) = split {
-            for start in (starts[STRIPES]..starts[STRIPES + 1]).step_by(BATCH_ROWS) {
-                let rows = BATCH_ROWS.min(starts[STRIPES + 1] - start);
-                let columns =
-                    in_place(&reads, columns.iter().map(|column| column.slice(start, rows)));
-                push(&mut combiner, &columns, rows, outbox);
-            }
-        }
-        combiner.flush(outbox);
-        if let Some(records) = split.map(|it| &it.records).filter(|it| !it[0].is_empty()) {
-            let mut combiner = within(deferral.record_scope(terms));
-            push(
-                &mut combiner,
-                &in_place(&reads, records.iter().cloned()),
-                records[0].len(),
-                outbox,
-            );
-            combiner.flush(outbox);
-        }
-        Ok(keys)
     }
 }
 

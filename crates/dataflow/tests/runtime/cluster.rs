@@ -61,7 +61,7 @@ impl Cluster {
                 .map(|id| {
                     Owner::new(
                         PartitionId(id),
-                        Threads { most: 3 - id as usize % 3, bytes_each: 1 },
+                        Threads { most: 3 - id as usize % 3, bytes_each: 1, rows_each: 50 },
                     )
                 })
                 .collect(),

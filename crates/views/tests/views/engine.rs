@@ -88,8 +88,11 @@ pub struct Costs {
 impl Engine {
     pub fn new(seed: u64, readers: usize, partitions: usize, now: Timestamp) -> Self {
         // Every other partition runs its tasks side by side, unless there are many, as in a profile.
-        let threads =
-            |p| Threads { most: 1 + 2 * usize::from(p % 2 == 0 && partitions < 12), bytes_each: 1 };
+        let threads = |p| Threads {
+            most: 1 + 2 * usize::from(p % 2 == 0 && partitions < 12),
+            bytes_each: 1,
+            rows_each: 50,
+        };
         // Most seeds defer whatever can be, for a long or a short while.
         let mut random = fastrand::Rng::with_seed(!seed);
         let deferral = DeferralPolicy {
