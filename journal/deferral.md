@@ -42,7 +42,7 @@ The `profile` example of `views`. Entries and bytes are exact. The machine was s
 |---|---|---|
 | The first epoch, which still merges every key | 1,820,000 | 45 |
 | Deferring, 17 s into the run | 1,100,000 | 27 |
-| Of which the operators after latest rows, which [chains.md](chains.md) cuts | 940,000 | 15 |
+| Of which the operators after latest rows, which [copies.md](copies.md) cuts | 940,000 | 15 |
 
 | the 131 views that ClickHouse can keep; a quarter of the keys, 112,500 rows an epoch | entries | KiB staged |
 |---|---|---|
@@ -59,8 +59,12 @@ most of what is left, and it makes each read dearer. Forwarded rows are packed t
 - **The rows that followers see are too few to matter.** They are under 1% of rows. But each went to 13 targets, at keys scattered
   over old layers, and those entries were twice the drains'.
 - **A view's errors could be judged from its stored groups.** Those hold a subset of the rows that never existed as an epoch, so
-  `sum(a) / sum(b)` can divide by zero where the view does not. An error of a deferred view is now checked with the waiting rows
-  before it is reported, and the view is not deferred for a minute.
+  `sum(a) / sum(b)` can divide by zero where the view does not. So we checked such an error with the waiting rows
+  before reporting it. That missed the opposite case, an error that only the waiting rows cause, which a read met while the view
+  was shown as healthy. A view is now deferred only if its last expressions cannot fail, short of an overflow.
+- **A drain needs only the keys of the aggregates that it feeds.** Aggregates that differ in a time bucket share their keys' columns. When only the one
+  without a bucket was owed rows, its keys were missing, and the view was suspended. Our tests always had both. An independent check, which drew mixes of views, found it.
+- **Our estimates of a row's cost.** In a running node the first stage takes about 750 ns a row, twice what we had added up.
 - **Counts of rows could lag freely.** After one large write `system.views` showed none for 12 s, which a test noticed. A queue now starts
   only under a steady load, and an epoch without rows drains more.
 - **An extreme that did not change passed nothing on.** Its count changed, so two joins got two equal rows for every substation in every epoch.

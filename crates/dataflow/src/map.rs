@@ -23,18 +23,23 @@ pub(crate) struct Mapper {
     pub copies: Vec<Option<usize>>,
     /// Every input column that is read.
     pub reads: Vec<usize>,
+    /// Whether it cannot fail, but by a result beyond the range of a double.
+    pub is_tame: bool,
 }
 
 impl Mapper {
     pub fn new(types: &[DataType], filter: &[Expr], columns: &[Expr]) -> Result<Self> {
         let mut program = Program::new(types);
+        let schema = crate::schema_of(types);
+        let is_tame =
+            filter.iter().chain(columns).all(|expr| crate::deferral::is_tame(expr, &schema));
         let copies = columns.iter().map(position_of).collect();
         let signs = filter.iter().filter_map(required_positive).collect();
         let others = filter.iter().filter(|condition| required_positive(condition).is_none());
         let other_filter = others.map(|condition| program.add(condition)).collect::<Result<_>>()?;
         let (filter, columns) = (program.add_all(filter)?, program.add_all(columns)?);
         let reads = program.reads(&[&filter[..], &columns].concat());
-        Ok(Self { program, filter, signs, other_filter, columns, copies, reads })
+        Ok(Self { program, filter, signs, other_filter, columns, copies, reads, is_tame })
     }
 
     pub fn identity(types: &[DataType]) -> Result<Self> {

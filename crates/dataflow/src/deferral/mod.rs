@@ -25,8 +25,8 @@
 //! 3. A rollup gets each row's partial results in the row's epoch, and never from a drain.
 //! 4. No row is retracted while rows of its stripe wait. Its correction is postponed, the stripe is
 //!    drained, and it is *held*: its rows are prompt until the correction has had time to return.
-//! 5. A row whose expressions fail does not wait. An error that only finishing a group raises is
-//!    found by any read of that group, and by the epoch that drains it.
+//! 5. A row whose expressions fail does not wait, nor does any row of a view whose last expressions
+//!    [can fail](tame). Only a result beyond its type's range is found later, by a read or the drain.
 //!
 //! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt.
 
@@ -36,6 +36,7 @@ mod queue;
 mod read;
 mod scopes;
 mod split;
+mod tame;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +56,7 @@ use crate::{Batch, Plan, VertexId, codec};
 pub(crate) use drain::{Drain, Drained};
 pub(crate) use read::{Deferred, Source};
 pub(crate) use split::Splitter;
+pub(crate) use tame::is_tame;
 pub(crate) use turn::{Deferring, Owed, Splitters, post_retractions};
 
 /// A partition's queue has this many stripes. It is part of the stored format.
@@ -78,7 +80,7 @@ impl DeferralPolicy {
     pub fn within(memory_bytes: usize) -> Self {
         Self {
             cycle: Duration::from_secs(12),
-            stripe_rows: 96 << 10,
+            stripe_rows: 64 << 10,
             bytes: (memory_bytes / 4).min(64 << 20) as u64,
             is_selective: true,
         }
@@ -173,7 +175,12 @@ impl Plan {
                 let index = members.position(|it| Arc::ptr_eq(&it.schema, &merge.schema))?;
                 let (keys, parts) = (combine.members[index].keys.all(), &merge.schema.layout.parts);
                 let exprs = parts.iter().flat_map(|(it, _)| it.filter.iter().chain(&it.argument));
-                let exprs = exprs.chain(&keys).copied().collect();
+                // Its letters have the keys of its family, whichever of these that is in a later plan.
+                let kin = combine
+                    .members
+                    .iter()
+                    .filter(|it| it.keys.leading == combine.members[index].keys.leading);
+                let exprs = exprs.copied().chain(kin.flat_map(|it| it.keys.all())).collect();
                 (Kind::Member(index), keys, merge.schema.partition_keys, exprs)
             }
             Work::Top(ranking, _) => {
@@ -200,7 +207,11 @@ impl Plan {
             && target.exprs.iter().map(|&it| combine.program.scalar(it)).all(|it| it.is_trivial() || !it.handles_text() && !it.is_lazy());
         for &follower in followers {
             match (&self.tasks[follower].work, kind) {
-                (Work::View { stored, .. }, _) if stored.index.is_some() => can_wait = false,
+                (Work::View { stored, .. }, _)
+                    if stored.index.is_some() || !stored.mapper.is_tame =>
+                {
+                    can_wait = false
+                }
                 (Work::View { is_imported: false, .. }, _) => target.views.push(follower),
                 (Work::Probe(_), _) => target.is_facts = true,
                 (work, Kind::Member(member)) if let Some((mapper, wanted)) = work.mapping() => {

@@ -213,7 +213,7 @@ impl Sorter {
         self.started = Some(Started {
             least_time: terms.time.map_or(i64::MIN, |column| least_usual(&rows.columns[column])),
             batches: Vec::new(),
- records: Vec::new(),
+            records: Vec::new(),
             stripes: Vec::new(),
         });
     }

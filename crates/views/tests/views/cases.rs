@@ -184,6 +184,7 @@ fn state_does_not_grow_with_a_streams_rows() {
         ("seen", "SELECT id FROM t WHERE id IN (SELECT k FROM s)"),
         ("recent", "SELECT k, count(*) AS n FROM s WHERE ts > now() - interval '3s' GROUP BY 1"),
     ]);
+    world.engine.limits = Default::default();
     (0..4).for_each(|id| put(&mut world, id, Some(id), 0.0));
     let mut sizes = (0..20).map(|epoch| {
         append(&mut world, (0..100).map(|row| (row % 4, 100 * epoch + row)));

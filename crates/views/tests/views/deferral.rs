@@ -190,30 +190,35 @@ fn new_views_over_deferred_ones_and_whole_reads_end_the_waiting() {
 
 #[test]
 fn a_view_fails_by_all_of_its_rows_and_not_by_those_that_are_merged() {
-    let views = "CREATE MATERIALIZED VIEW ratio AS SELECT k, 6 / sum(x) AS r, sum(6 / g) AS s FROM s GROUP BY 1;
+    let views = "CREATE MATERIALIZED VIEW ratio AS SELECT k, sum(f) * 1e300 / nullif(count(*)::float8, 0) AS r, sum(6 / g) AS s FROM s GROUP BY 1;
+                 CREATE MATERIALIZED VIEW share AS SELECT k, g, 6 / sum(x) AS r FROM s GROUP BY 1, 2;
                  CREATE MATERIALIZED VIEW keys AS SELECT count(DISTINCT k) AS n FROM s;";
     let mut world = world(4, views, false);
-    let row =
-        |k: i32, g: i16, x: i32| vec![time(START.0), k.into(), g.into(), x.into(), 0.0.into()];
+    let row = |g: i16, x: i32, f: f64| vec![time(START.0), 1.into(), g.into(), x.into(), f.into()];
     let fault =
-        |world: &World| world.engine.errors.get(&world.engine.id("ratio")).map(|it| it.code);
-    // Only the first row is merged at once, and by itself it divides by zero.
-    world.insert("s", vec![row(1, 1, 0), row(1, 1, 2)]);
+        |world: &World, view| world.engine.errors.get(&world.engine.id(view)).map(|it| it.code);
+    // Only the first row is merged at once, and by itself it overflows.
+    world.insert("s", vec![row(1, 1, 1e10), row(1, 1, -1e10)]);
     world.commit_and_check(SECOND);
-    assert!(world.engine.is_deferring() && fault(&world).is_none());
+    assert!(world.engine.is_deferring() && fault(&world, "ratio").is_none());
     drain(&mut world);
-    // Now it is the row that waits which makes the sum zero.
-    world.insert("s", vec![row(1, 1, 1), row(1, 1, -3)]);
+    // A view that divides by a sum fails in the very epoch in which that is zero.
+    world.insert("s", vec![row(1, 1, 0.0), row(1, -3, 0.0)]);
     world.commit_and_check(SECOND);
-    assert_eq!(world.engine.rows("ratio").unwrap_err().code, Code::DIVISION_BY_ZERO);
+    assert!(world.engine.is_deferring());
+    assert_eq!(fault(&world, "share"), Some(Code::DIVISION_BY_ZERO));
+    // An overflow is found by any read of its group, and then by the drain.
+    world.insert("s", vec![row(1, 1, 1e10)]);
+    world.commit_and_check(SECOND);
+    assert_eq!(world.engine.rows("ratio").unwrap_err().code, Code::OUT_OF_RANGE);
     drain(&mut world);
-    assert_eq!(fault(&world), Some(Code::DIVISION_BY_ZERO));
-    world.insert("s", vec![row(1, 1, 5)]);
+    assert_eq!(fault(&world, "ratio"), Some(Code::OUT_OF_RANGE));
+    world.insert("s", vec![row(1, 1, -1e10)]);
     drain(&mut world);
     // A row's own error never waits.
-    world.insert("s", vec![row(1, 1, 1), row(1, 0, 1)]);
+    world.insert("s", vec![row(1, 1, 0.0), row(0, 1, 0.0)]);
     world.commit_and_check(SECOND);
-    assert_eq!(fault(&world), Some(Code::DIVISION_BY_ZERO));
+    assert_eq!(fault(&world, "ratio"), Some(Code::DIVISION_BY_ZERO));
 }
 
 #[test]

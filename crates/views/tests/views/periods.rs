@@ -53,6 +53,7 @@ fn a_read_by_name_or_by_period_takes_only_its_rows() {
 #[test]
 fn a_late_row_changes_every_share_with_a_few_entries() {
     let mut world = world_with(&VIEWS[..3]);
+    world.engine.limits = Default::default();
     append(&mut world, (0..500).map(|k| (k, 1)));
     world.commit_and_check(MINUTE);
     world.insert("s", vec![vec![time(START.0), 7.into(), 1.into()]]);
