@@ -23,7 +23,8 @@ const HISTORY_EIGHTHS: usize = 6;
 const NEWEST_EIGHTHS: usize = 7;
 const FILTER_EIGHTHS: usize = 8;
 
-/// History is seldom read, so however large the budget is, its large layers go to disk above this.
+/// History is seldom read, so above this its large layers leave memory once they are on disk anyway.
+/// Writing the others too would stall the log's syncs; `journal/rounds.md` has the figures.
 const AMPLE_BYTES: usize = if cfg!(test) { 100_000 } else { 2 << 30 };
 const LARGE_LAYER_BYTES: u64 = if cfg!(test) { 300 } else { 32 << 10 };
 
@@ -47,7 +48,7 @@ impl Spill {
         self.file = None;
     }
 
-    /// The size from which layers are worth spilling now, if any are.
+    /// The size from which layers may have to leave memory now, if any may.
     pub fn least_bytes(budget: &Budget) -> Option<u64> {
         match room_below(budget, HISTORY_EIGHTHS) {
             None => Some(0),
@@ -64,8 +65,7 @@ impl Spill {
         newest: &[Arc<Layer>],
     ) -> Result<()> {
         let is_over = |eighths| room_below(budget, eighths).is_none();
-        let is_due = || Self::least_bytes(budget).is_some();
-        if is_due() {
+        if Self::least_bytes(budget).is_some() {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
             let (newest, history): (Vec<_>, Vec<_>) =
                 layers.iter().partition(|layer| is_newest.contains(&Arc::as_ptr(layer)));
@@ -76,7 +76,7 @@ impl Spill {
             let cold =
                 newest.iter().filter(|layer| layer.origin == Origin::Merge && is_saved(layer));
             cold.take_while(|_| is_over(HISTORY_EIGHTHS)).for_each(|layer| layer.evict(true));
-            for layer in history.iter().rev().take_while(|_| is_due()) {
+            for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {
                 self.evict(files, layer, false)?;
             }
             for layer in history.iter().rev().take_while(|_| is_over(HISTORY_EIGHTHS)) {

@@ -459,7 +459,7 @@ fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
 }
 
 #[test]
-fn a_long_history_goes_to_disk_however_large_the_budget_is() {
+fn under_a_large_budget_history_is_not_written_but_leaves_memory_once_it_is_saved() {
     let (dir, budget) = (TempDir::new().unwrap(), Budget::new("tests", 1 << 30));
     let (store, mut log) = (Store::open(dir.path(), budget.clone()).unwrap(), Vec::new());
     let value = |attempt| Vec::from_iter(std::iter::repeat_n(attempt, 9000));
@@ -469,8 +469,14 @@ fn a_long_history_goes_to_disk_however_large_the_budget_is() {
         let runs = [(ArrangementId(0), run.finish())].into();
         let (changes, version) = (Changes { runs, ..Changes::default() }, Attempt(attempt.into()));
         apply_all(&store, &mut log, &changes.entries(version, Attempt(version.0 - 1)));
+        let written_bytes = store.stats().written_bytes;
         store.maintain(Attempt(0)).unwrap();
-        assert!(budget.used_bytes() < 150_000, "{} bytes", budget.used_bytes());
+        assert_eq!(store.stats().written_bytes, written_bytes);
+        if attempt > 30 {
+            store.checkpoint().unwrap();
+            store.maintain(Attempt(0)).unwrap();
+            assert!(budget.used_bytes() < 150_000, "{} bytes", budget.used_bytes());
+        }
     }
     for attempt in 1..40u8 {
         let (state, mut seen) = (store.at(Attempt(attempt.into())).unwrap(), Vec::new());
