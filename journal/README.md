@@ -7,6 +7,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 |---|---|
 | [write-path](write-path.md) | How rows are encoded, and how a retry is told from a new write |
 | [ingest-cost](ingest-cost.md) | Sharing packets and syncs, and encoding a segment once for three replicas |
+| [write-batching](write-batching.md) | One wait for a busy node's writes, flushing in less memory, and measuring side by side |
 | [log-files](log-files.md) | Direct I/O into recycled files, built and taken out; what the stalls were |
 | [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |
 | [corrections](corrections.md) | Deleting rows from many regions and every view in one epoch |
@@ -26,8 +27,11 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |
 | [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
 | [pacing](pacing.md) | How often epochs come, and how soon they resume |
+| [failover](failover.md) | Where a fault's seconds go: a lost zone, a restart, a slow node, and the clients' share |
+| [rounds](rounds.md) | What an epoch costs whatever its rows: packets, a forwarder, and queues that are never merged |
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
 | [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
+| [small-writes](small-writes.md) | What a large cluster costs outside its views; triples with one leader |
 | [memory](memory.md) | Keeping a node within its cap, and repairing damage |
 
 | views | the decision |
@@ -42,6 +46,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [readers](readers.md) | What a row costs before the exchange |
 | [owners](owners.md) | What an epoch costs after it |
 | [deferral](deferral.md) | Queueing rows at their owners, so that an epoch does not rewrite every key |
+| [copies](copies.md) | Operators that keep no copy of their input, and views that are not stored |
 | [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
 | [archives](archives.md) | History of view state on disk, built and taken out |
