@@ -462,23 +462,22 @@ fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
 fn under_a_large_budget_history_is_not_written_but_leaves_memory_once_it_is_saved() {
     let (dir, budget) = (TempDir::new().unwrap(), Budget::new("tests", 1 << 30));
     let (store, mut log) = (Store::open(dir.path(), budget.clone()).unwrap(), Vec::new());
-    let value = |attempt| Vec::from_iter(std::iter::repeat_n(attempt, 9000));
-    for attempt in 1..40u8 {
+    let value = |attempt| Vec::from_iter(std::iter::repeat_n(attempt, 30_000));
+    // Too few attempts for a checkpoint to be due.
+    for attempt in 1..12u8 {
         let mut run = RunBuilder::transient(0);
         run.push(b"key", Some(&value(attempt)));
         let runs = [(ArrangementId(0), run.finish())].into();
         let (changes, version) = (Changes { runs, ..Changes::default() }, Attempt(attempt.into()));
         apply_all(&store, &mut log, &changes.entries(version, Attempt(version.0 - 1)));
-        let written_bytes = store.stats().written_bytes;
         store.maintain(Attempt(0)).unwrap();
-        assert_eq!(store.stats().written_bytes, written_bytes);
-        if attempt > 30 {
-            store.checkpoint().unwrap();
-            store.maintain(Attempt(0)).unwrap();
-            assert!(budget.used_bytes() < 150_000, "{} bytes", budget.used_bytes());
-        }
     }
-    for attempt in 1..40u8 {
+    assert_eq!(store.stats().written_bytes, 0);
+    assert!(budget.used_bytes() > 300_000, "{} bytes", budget.used_bytes());
+    store.checkpoint().unwrap();
+    store.maintain(Attempt(0)).unwrap();
+    assert!(budget.used_bytes() < 150_000, "{} bytes", budget.used_bytes());
+    for attempt in 1..12u8 {
         let (state, mut seen) = (store.at(Attempt(attempt.into())).unwrap(), Vec::new());
         state.get_many(ArrangementId(0), &[b"key"], &mut |_, it| seen = it.to_vec()).unwrap();
         assert_eq!(seen, value(attempt));
