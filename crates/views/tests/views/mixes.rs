@@ -78,3 +78,18 @@ fn views_are_right_whichever_of_them_are_deferred() {
         }
     }
 }
+
+#[test]
+fn a_total_is_deferred_without_the_time_buckets_that_share_its_work() {
+    let views = "CREATE MATERIALIZED VIEW total AS SELECT k, count(*) AS n FROM s GROUP BY 1;
+                 CREATE MATERIALIZED VIEW minutes AS SELECT k, date_trunc('minute', ts) AS m, count(*) AS n FROM s GROUP BY 1, 2;";
+    let mut world = world(1, views, false);
+    world.engine.commit(Duration::ZERO);
+    let minutes = Diff::new(&world.engine.state().0, world.engine.id("minutes")).unwrap();
+    world.engine.read_whole.insert(minutes.arrangement());
+    for _ in 0..4 {
+        write(&mut world, 12, 100);
+        world.commit_and_check(Duration::from_secs(25));
+        assert!(world.engine.defers("total"));
+    }
+}
