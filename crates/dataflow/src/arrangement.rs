@@ -1,9 +1,10 @@
 //! A partition's state during an epoch: the committed version, under this epoch's edits.
 
 mod chunk;
+mod mirror;
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -12,6 +13,8 @@ use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
 
 pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
+use self::mirror::Lagging;
+pub(crate) use self::mirror::Mirror;
 use crate::byte_rows::ByteRows;
 use crate::correct::Corrections;
 use crate::deferral::{Owed, Resident};
@@ -97,15 +100,14 @@ impl Edits {
     }
 
     fn overlaid_by(&self, newer: &Self) -> Self {
-        let (mut merged, mut old) = (Self::default(), 0);
+        let larger = if self.len() > newer.len() { self } else { newer };
+        let value_bytes = larger.values.size_bytes().div_ceil(larger.len().max(1));
+        let (mut merged, mut old) = (Self::with_room(&larger.keys, value_bytes), 0);
         for (new, key) in newer.keys.iter().enumerate() {
-            while old < self.len() && self.keys.get(old) <= key {
-                if self.keys.get(old) < key {
-                    merged.push(self.keys.get(old), self.value(old));
-                }
-                old += 1;
-            }
+            let (end, is_replaced) = self.seek(old, key);
+            (old..end).for_each(|old| merged.push(self.keys.get(old), self.value(old)));
             merged.push(key, newer.value(new));
+            old = end + usize::from(is_replaced);
         }
         (old..self.len()).for_each(|old| merged.push(self.keys.get(old), self.value(old)));
         merged
@@ -167,6 +169,9 @@ impl Edits {
 pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
     written: Mutex<BTreeMap<ArrangementId, Arc<Written>>>,
+    /// The arrangements whose runs have been given out before the epoch's end.
+    ahead: BTreeSet<ArrangementId>,
+    lagging: Option<Lagging>,
     pub corrections: Corrections,
     pub owed: Owed,
     pub resident: Resident,
@@ -175,16 +180,24 @@ pub(crate) struct Overlay {
 /// An arrangement's edits in this epoch. Most are written once, in order, and never read back, so
 /// they go straight into the run that is staged.
 struct Written {
-    run: Option<Run>,
-    /// The same edits, if there is a run.
+    run: OnceLock<Run>,
+    /// The same edits. At least one of the two is present.
     edits: OnceLock<Edits>,
 }
 
 impl Written {
+    fn of(sorted: Edits) -> Self {
+        Self { run: OnceLock::new(), edits: sorted.into() }
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.run.get().map_or_else(|| self.edits().size_bytes(), Run::encoded_bytes)
+    }
+
     fn edits(&self) -> &Edits {
         self.edits.get_or_init(|| {
             let mut edits = Edits::default();
-            if let Some(run) = &self.run {
+            if let Some(run) = self.run.get() {
                 run.for_each(|key, value| edits.push(key, value)).expect("it was built here");
             }
             edits
@@ -192,14 +205,14 @@ impl Written {
     }
 
     fn to_run(&self) -> Run {
-        self.run.clone().unwrap_or_else(|| self.edits().run().finish())
+        self.run.get_or_init(|| self.edits().run().finish()).clone()
     }
 }
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        let (written, corrections, owed, resident) = Default::default();
-        Self { state, written, corrections, owed, resident }
+        let (written, ahead, lagging, corrections, owed, resident) = Default::default();
+        Self { state, written, ahead, lagging, corrections, owed, resident }
     }
 
     /// The state without this epoch's edits.
@@ -228,6 +241,19 @@ impl Overlay {
     pub(crate) fn stored_bytes(&self, first: ArrangementId) -> u64 {
         let end = ArrangementId(first.0 + u64::from(crate::Context::ARRANGEMENTS));
         self.state.stored_bytes(first..end)
+    }
+
+    /// The edits so far of the arrangements that it has not given before, if they take `min_bytes`.
+    pub(crate) fn runs_ahead(&mut self, min_bytes: usize) -> BTreeMap<ArrangementId, Run> {
+        let written = self.written.lock();
+        let new =
+            written.iter().filter(|(id, _)| !self.ahead.contains(id) && !self.is_mirrored(**id));
+        if new.clone().map(|(_, it)| it.size_bytes()).sum::<usize>() < min_bytes {
+            return BTreeMap::new();
+        }
+        let runs = BTreeMap::from_iter(new.map(|(id, written)| (*id, written.to_run())));
+        self.ahead.extend(runs.keys());
+        runs
     }
 
     pub(crate) fn finish(self) -> BTreeMap<ArrangementId, Run> {
@@ -293,20 +319,20 @@ impl Arrangement<'_> {
     /// key.
     pub fn write(&mut self, edits: Edits) {
         if !edits.is_empty() {
-            self.put(Written { run: None, edits: edits.sorted().into() });
+            self.put(Written::of(edits.sorted()));
         }
     }
 
     /// As [`Self::write`]. It is the quicker way, unless the edits are read in this epoch.
     pub fn write_run(&mut self, run: RunBuilder) {
         if !run.is_empty() {
-            self.put(Written { run: Some(run.finish()), edits: OnceLock::new() });
+            self.put(Written { run: run.finish().into(), edits: OnceLock::new() });
         }
     }
 
     fn put(&mut self, mut newer: Written) {
         if let Some(older) = &self.written {
-            newer = Written { run: None, edits: older.edits().overlaid_by(newer.edits()).into() };
+            newer = Written::of(older.edits().overlaid_by(newer.edits()));
         }
         let written = self.written.insert(Arc::new(newer));
         self.all_written.lock().insert(self.id, Arc::clone(written));

@@ -35,6 +35,7 @@ pub(crate) fn take_in(
     inbox: &mut Inbox,
     outbox: &mut Outbox,
 ) -> Result<()> {
+    deferring.review_mirrors(step, overlay);
     let letters = |(&stream, route): (_, &Vec<_>)| (stream, inbox.take(Address::new(route[0], 0)));
     let (letters, mut all): (Vec<_>, _) =
         (step.plan.routes.iter().map(letters).collect(), Vec::new());
@@ -76,9 +77,7 @@ pub(crate) fn take_in(
         outbox.absorb(own);
         std::mem::replace(&mut last_bill, bill).post(outbox);
     }
-    let mut resident = std::mem::take(&mut overlay.resident);
-    overlay.owed = deferring.finish(step, overlay, &mut resident, (&mut last_bill, outbox));
-    overlay.resident = resident;
+    deferring.finish((step, threads.most), overlay, (&mut last_bill, outbox))?;
     last_bill.post(outbox);
     post_fatal(step, outbox);
     Ok(())

@@ -117,6 +117,14 @@ impl Context<'_> {
         self.overlay.arrangement(ArrangementId(self.first_arrangement.0 + u64::from(number)))
     }
 
+    /// The stored form of its first arrangement, if that is a mirror's and lags.
+    pub(crate) fn lagging(&self) -> Result<Option<Arrangement<'_>>> {
+        match self.overlay.lagging(self.first_arrangement) {
+            Some(_) if self.mending.is_some() => Err(Error::internal("a mirror is being mended")),
+            lagging => Ok(lagging),
+        }
+    }
+
     /// Adds `weight` rows that fail with `error`. Their retraction must raise the same error with
     /// the opposite weight, in the same partition.
     pub fn raise(&mut self, error: Error, weight: i64) {

@@ -5,7 +5,7 @@
 //! stage runs its tasks, each after its inputs. A letter to the owner's own partition is delivered at once, so a
 //! task whose rows are already in place costs no stage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -71,9 +71,7 @@ impl Owner {
     /// very attempt that committed it left.
     pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, resident: Resident) {
         let (tasks, mut overlay) = (step.plan.tasks.len(), Overlay::new(state));
-        if step.keeps_plan() {
-            overlay.resident = resident;
-        }
+        overlay.resident = if step.keeps_plan() { resident } else { resident.for_another_plan() };
         self.run = Some(Run {
             partition: self.partition,
             overlay,
@@ -108,6 +106,9 @@ impl Owner {
             for (task, fault) in std::mem::take(&mut run.overlay.owed.faults) {
                 run.tally.suspend(task, fault);
             }
+            for (task, fault) in std::mem::take(&mut run.overlay.owed.losses) {
+                run.tally.lose(task, fault);
+            }
             run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
             Clocks::announce(&run.step, &run.ledger, &mut run.outbox);
             work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
@@ -121,6 +122,12 @@ impl Owner {
         run.next_stage += 1;
         parcels.extend(run.outbox.take_all());
         Ok(parcels)
+    }
+
+    /// Edits that the outcome will probably have as they are, once those that have not been given yet
+    /// take `min_bytes`.
+    pub fn runs_ahead(&mut self, min_bytes: usize) -> BTreeMap<ArrangementId, tidemark_state::Run> {
+        self.run.as_mut().map(|run| run.overlay.runs_ahead(min_bytes)).unwrap_or_default()
     }
 
     pub fn finish(&mut self) -> Result<Outcome> {
@@ -138,11 +145,14 @@ impl Owner {
         let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;
         let effects = Corrections::finish(&mut run.overlay);
         let mut resident = std::mem::take(&mut run.overlay.resident);
+        let transplants = crate::transplant::receive(&mut run.inbox)?;
+        resident.mirrors = run.overlay.settle_mirrors();
+        resident.mirrors.retain(|_, _| transplants.is_empty());
         let mut runs = run.overlay.finish();
         resident.partners.get_mut().retain(|_, (dimension, _)| !runs.contains_key(dimension));
-        resident.settle(&run.step.duties.limits.memory);
+        resident.settle(&run.step.duties.limits.memory, run.step.now);
         let internal = run.step.internal(runs.keys());
-        runs.extend(crate::transplant::receive(&mut run.inbox)?);
+        runs.extend(transplants);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         Ok(Outcome {
             changes: Changes { internal, runs, dropped: run.step.dropped() },

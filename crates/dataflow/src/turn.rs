@@ -319,7 +319,12 @@ impl Turn<'_, '_> {
                 changes
             }
             (Work::Top(ranking, port), _) => {
-                let letters = letters(*port).unwrap_or_default();
+                let [all, owed, others] = [Audience::All, Audience::Owed, Audience::Others]
+                    .map(|it| letters(it.port(*port)));
+                if let Some(mut stored) = context.lagging()? {
+                    ranking.update(&mut stored, &all.iter().cloned().chain(owed).collect())?;
+                }
+                let letters = all.into_iter().chain(others).collect();
                 let mended = mend_top(context, &letters)?;
                 let (rows, weights) = ranking.update(&mut context.arrangement(0), &letters)?;
                 Batch::concat(

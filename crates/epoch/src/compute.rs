@@ -101,12 +101,17 @@ pub trait Fragment: Send + 'static {
     /// Stage 0 gets the readers' parcels, and each later one those that the stage before returned.
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>>;
 
+    /// Entries that are ready after a stage. They are logged while the later stages run, in order.
+    fn entries_ahead(&mut self) -> Vec<Bytes> {
+        Vec::new()
+    }
+
     fn finish(self: Box<Self>) -> Result<Finished>;
 }
 
 #[derive(Debug, Default)]
 pub struct Finished {
-    /// The entries that stage the changes in the partition's log. None if nothing changed.
+    /// The remaining entries that stage the changes in the partition's log. None if nothing changed.
     pub entries: Vec<Bytes>,
     /// The protocol fills in `consumed` and `staged_at`.
     pub report: OwnerReport,

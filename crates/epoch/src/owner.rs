@@ -1,12 +1,14 @@
 //! An owner's part: run the stages in lockstep with the other owners, and stage the changes.
+//!
+//! Most of the changes are known after the first two stages, and are logged while the others run.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::future::{join, try_join, try_join_all};
+use futures::future::{join, try_join_all, try_join3};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use tidemark_base::{Code, Error, GroupId, Parcel, PartitionId, Result};
+use tidemark_base::{Code, Error, GroupId, Parcel, PartitionId, Position, Result};
 use tidemark_meta::{OwnerReport, Staged, digest};
 use tokio::time::Instant;
 
@@ -23,11 +25,37 @@ const LEADERLESS_FOR: Duration = Duration::from_secs(2);
 /// A stage that takes less than this, in all of a node's partitions, is not worth waking a thread for each.
 const BRIEF_STAGE: Duration = Duration::from_millis(1);
 
-type Numbered = (PartitionId, Box<dyn Fragment>);
+/// So many lists of entries that wait are proposed together.
+const MAX_PARTS: usize = 16;
+
+/// One partition's fragment, and where its entries go.
+struct Owned {
+    partition: PartitionId,
+    fragment: Box<dyn Fragment>,
+    log: mpsc::UnboundedSender<Vec<Bytes>>,
+}
+
+impl Owned {
+    /// Whoever takes the entries stops only if the attempt has failed.
+    fn log(log: &mpsc::UnboundedSender<Vec<Bytes>>, entries: Vec<Bytes>) {
+        if !entries.is_empty() {
+            _ = log.unbounded_send(entries);
+        }
+    }
+
+    /// Runs the last stage. Also returns when it ended.
+    fn finish(mut self, inputs: Vec<Bytes>) -> Result<(OwnerReport, Instant)> {
+        self.fragment.run_stage(self.fragment.stages() - 1, inputs)?;
+        let Finished { entries, report } = self.fragment.finish()?;
+        Self::log(&self.log, entries);
+        Ok((report, Instant::now()))
+    }
+}
+
 /// Ascending.
-type Fragments = Vec<Numbered>;
+type Fragments = Vec<Owned>;
 /// Fragments with their inputs.
-type Waiting = Vec<(Numbered, Vec<Bytes>)>;
+type Waiting = Vec<(Owned, Vec<Bytes>)>;
 
 /// What one thread did of a stage.
 struct Turn {
@@ -50,16 +78,28 @@ impl Participant {
         // It ends only after the last exchange has, so it also watches over those.
         let sends = sends.map(Ok).try_for_each_concurrent(None, |send| send);
         let sends = while_reachable(self.cluster.net(), &owners, None, sends);
+        let (fragments, logs): (Fragments, Vec<_>) = fragments
+            .into_iter()
+            .map(|(partition, fragment)| {
+                let (log, entries) = mpsc::unbounded();
+                (Owned { partition, fragment, log }, self.log(partition, entries))
+            })
+            .unzip();
         let work = async {
             let (fragments, mut received, waiting) =
                 self.run_stages(&job, fragments, received, background).await?;
-            let (inputs, consumed) = (inputs_of(&fragments, &mut received)?, digest(pins));
-            let stage = |(fragment, inputs)| self.stage(fragment, inputs, consumed);
-            let staged = fragments.into_iter().zip(inputs).map(stage).collect::<Vec<_>>();
-            Ok((try_join_all(staged).await?, waiting))
+            let inputs = inputs_of(&fragments, &mut received)?;
+            let finish = |(it, inputs): (Owned, _)| compute_off_thread(move || it.finish(inputs));
+            let finished = fragments.into_iter().zip(inputs).map(finish).collect::<Vec<_>>();
+            Ok((try_join_all(finished).await?, waiting))
         };
-        let ((staged, waiting), ()) = try_join(work, sends).await?;
-        let (mut reports, finished): (Vec<_>, Vec<_>) = staged.into_iter().unzip();
+        let ((finished, waiting), (), logged) = try_join3(work, sends, try_join_all(logs)).await?;
+        let (mut reports, finished): (Vec<_>, Vec<_>) = finished.into_iter().unzip();
+        let consumed = digest(pins);
+        for (report, last) in reports.iter_mut().zip(logged) {
+            last.iter().try_for_each(|(_, reply)| self.compute.check_staged(reply))?;
+            (report.consumed, report.staged_at) = (consumed, last.map(|(position, _)| position));
+        }
         OwnerReport::fold_views(&mut reports, job.open.slice);
         let computed = finished.into_iter().max().unwrap_or(started) - started;
         let total = started.elapsed();
@@ -85,18 +125,20 @@ impl Participant {
         mut received: Received,
         background: Background<'a>,
     ) -> Result<(Fragments, Received, Duration)> {
-        let stages = fragments.first().map_or(1, |(_, fragment)| fragment.stages());
+        let stages = fragments.first().map_or(1, |it| it.fragment.stages());
         let open = |stage| {
             let (ours, place) = ((job, self.cluster.id()), (stage, stage + 2 == stages));
             Shuffle::open(&self.exchange, ours, place, background.clone())
         };
         let (shuffles, mut waited) = (Vec::from_iter((0..stages - 1).map(open)), Duration::ZERO);
         for (stage, shuffle) in shuffles.into_iter().enumerate() {
-            let running = self.run_stage(stage, fragments, received);
+            let (started, running) = (Instant::now(), self.run_stage(stage, fragments, received));
             let running = running.map_ok(|(ran, parcels)| ((ran, Instant::now()), parcels));
             let ran_at;
             ((fragments, ran_at), received) = shuffle.run(running).await?;
             waited += ran_at.elapsed();
+            let (ran, waited) = (ran_at - started, ran_at.elapsed());
+            tracing::trace!(attempt = %job.attempt(), stage, ?ran, ?waited, "a stage has ended");
         }
         Ok((fragments, received, waited))
     }
@@ -127,26 +169,19 @@ impl Participant {
             fragments.extend(turn.ran);
             parcels.extend(turn.parcels);
         }
-        fragments.sort_by_key(|(partition, _)| *partition);
+        fragments.sort_by_key(|it| it.partition);
         Ok((fragments, parcels))
     }
 
-    /// Runs a partition's last stage, and saves its changes. Also returns when it began to save.
-    async fn stage(
+    /// Appends a partition's entries as they come. Returns the position of the last, and its reply.
+    async fn log(
         &self,
-        (partition, mut fragment): Numbered,
-        inputs: Vec<Bytes>,
-        consumed: u64,
-    ) -> Result<(OwnerReport, Instant), Failure> {
-        let finish = move || {
-            fragment.run_stage(fragment.stages() - 1, inputs)?;
-            fragment.finish()
-        };
-        let Finished { entries, report } = compute_off_thread(finish).await?;
-        let finished = Instant::now();
-        let mut staged_at = None;
-        if !entries.is_empty() {
-            let group = GroupId::State(partition);
+        partition: PartitionId,
+        entries: mpsc::UnboundedReceiver<Vec<Bytes>>,
+    ) -> Result<Option<(Position, Bytes)>, Failure> {
+        let (group, mut entries) = (GroupId::State(partition), entries.ready_chunks(MAX_PARTS));
+        let mut last = None;
+        while let Some(entries) = entries.next().await.map(|parts| parts.concat()) {
             let proposed = tokio::select! {
                 biased;
                 proposed = self.cluster.propose(group, &entries) => proposed,
@@ -154,10 +189,9 @@ impl Participant {
             };
             let refused = |why: Error| Code::RETRY.error(format!("cannot stage changes: {why}"));
             let applied = proposed.map_err(|why| refused(why.cause))?;
-            self.compute.check_staged(&applied.reply)?;
-            staged_at = Some(applied.position);
+            last = Some((applied.position, applied.reply));
         }
-        Ok((OwnerReport { consumed, staged_at, ..report }, finished))
+        Ok(last)
     }
 
     async fn until_cut_off(&self, group: GroupId) -> Failure {
@@ -177,18 +211,19 @@ impl Participant {
 /// Runs one stage of some fragments in turn, until its time is up.
 fn run_in_turn(stage: usize, mut waiting: Waiting) -> Result<Turn> {
     let (started, mut ran, mut parcels) = (Instant::now(), Fragments::new(), Vec::new());
-    while let Some(((partition, mut fragment), inputs)) =
+    while let Some((mut owned, inputs)) =
         waiting.pop_if(|_| ran.is_empty() || started.elapsed() < BRIEF_STAGE)
     {
-        parcels.extend(fragment.run_stage(stage, inputs)?);
-        ran.push((partition, fragment));
+        parcels.extend(owned.fragment.run_stage(stage, inputs)?);
+        Owned::log(&owned.log, owned.fragment.entries_ahead());
+        ran.push(owned);
     }
     Ok(Turn { ran, parcels, waiting, took: started.elapsed() })
 }
 
 /// One list for each fragment.
 fn inputs_of(fragments: &Fragments, received: &mut Received) -> Result<Vec<Vec<Bytes>>> {
-    let take = |(partition, _): &_| received.parcels.remove(partition).unwrap_or_default();
+    let take = |it: &Owned| received.parcels.remove(&it.partition).unwrap_or_default();
     let inputs = fragments.iter().map(take).collect();
     match received.parcels.is_empty() {
         true => Ok(inputs),

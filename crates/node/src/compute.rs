@@ -12,6 +12,7 @@ use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
+use tidemark_state::Staging;
 use tokio::time::Instant;
 
 use crate::crashes::Crashes;
@@ -29,6 +30,8 @@ const STAGE_THREAD_BYTES: usize = 32 << 10;
 const STAGE_THREAD_ROWS: usize = 16 << 10;
 /// More would only wait for the stage's longest chain of tasks.
 const MAX_STAGE_THREADS: usize = 4;
+/// Changes are logged ahead of the last stage once there are enough to be worth a sync of their own.
+const AHEAD_BYTES: usize = 128 << 10;
 
 pub(crate) struct Dataflow {
     pub cluster: Arc<Cluster>,
@@ -151,7 +154,7 @@ impl Compute for Dataflow {
         Ok(Box::new(Partition {
             id: partition,
             attempt,
-            base,
+            staging: Staging::new(attempt, base.version),
             stages,
             owner,
             replicas,
@@ -171,7 +174,7 @@ impl Compute for Dataflow {
 struct Partition {
     id: PartitionId,
     attempt: Attempt,
-    base: Staged,
+    staging: Staging,
     stages: usize,
     owner: Owner,
     replicas: Arc<Replicas>,
@@ -190,13 +193,17 @@ impl Fragment for Partition {
         self.replicas.watch_for_damage(GroupId::State(self.id), parcels)
     }
 
+    fn entries_ahead(&mut self) -> Vec<Bytes> {
+        self.staging.ahead(self.owner.runs_ahead(AHEAD_BYTES))
+    }
+
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
         let Outcome { changes, rejected, effects, views, errors, queues, resident } = outcome?;
         self.residents.put(self.id, self.attempt, resident);
-        let entries = match changes.is_empty() {
+        let entries = match changes.is_empty() && !self.staging.has_begun() {
             true => Vec::new(),
-            false => changes.entries(self.attempt, self.base.version),
+            false => self.staging.finish(&changes),
         };
         let Effects { enacted, decided, homed } = effects;
         let views = views.into_iter().filter(ViewReport::has_news).collect();

@@ -1,7 +1,10 @@
 //! What one attempt changes in one partition, and its form in the log.
 //!
-//! The changes are laid out as `outline | run | run | ...` and cut into chunks. An entry is
-//! `header | chunk`, sealed. The outline ends with a list of the transient runs, if there are any.
+//! The changes are laid out in *parts* of `outline | run | run | ...`, and each is cut into chunks. An
+//! entry is `header | chunk`, sealed. An outline ends with a list of the transient runs, if there are any.
+//!
+//! Parts may be logged while the rest is still being computed. A later part's run takes the place of
+//! an earlier one's, and a run of no bytes withdraws it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,10 +51,13 @@ pub(crate) struct Header {
     pub attempt: Attempt,
     pub base: Attempt,
     pub chunk: u32,
+    /// How many the attempt has, or [`MORE_TO_COME`].
     pub chunks: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+const MORE_TO_COME: u32 = u32::MAX;
+
+#[derive(Default, Serialize, Deserialize)]
 struct Outline {
     dropped: Vec<Range<ArrangementId>>,
     internal: Vec<ArrangementId>,
@@ -72,41 +78,112 @@ impl Changes {
     /// `base` is the partition's last committed version. It promotes the pending attempt if that
     /// is `base`, and drops it otherwise.
     pub fn entries(&self, attempt: Attempt, base: Attempt) -> Vec<Bytes> {
-        let runs = || self.runs.iter().filter(|(_, run)| !run.is_empty());
-        let run_bytes = runs().map(|(id, run)| (*id, run.encoded_bytes())).collect();
-        let (dropped, internal) = (self.dropped.clone(), self.internal.clone());
-        let mut outline = codec::to_vec(&Outline { dropped, internal, run_bytes });
-        let transient = Vec::from_iter(runs().filter(|it| it.1.is_transient).map(|(id, _)| *id));
-        if !transient.is_empty() {
-            outline = codec::append(outline, &transient);
-        }
-        let outline_bytes = (outline.len() as u32).to_le_bytes();
-        let mut parts = vec![&outline_bytes[..], &outline];
-        parts.extend(runs().map(|(_, run)| &run.encoded()[..]));
-        let mut rest = Concatenation::new(parts);
-        let chunks = rest.remaining_bytes.div_ceil(CHUNK_BYTES) as u32;
-        let entry = |chunk| {
-            let mut entry = codec::to_vec(&Header { attempt, base, chunk, chunks });
-            let bytes = rest.remaining_bytes.min(CHUNK_BYTES);
-            entry.reserve_exact(bytes + 8);
-            rest.copy_into(&mut entry, bytes);
-            codec::seal(entry)
-        };
-        (0..chunks).map(entry).collect()
+        Staging::new(attempt, base).finish(self)
     }
 
     /// Rebuilds the changes from all their chunks. Each run gets an allocation of its own, so that
     /// a small one that lives long does not hold a whole entry.
     pub(crate) fn from_chunks(chunks: &[Bytes]) -> Result<Self> {
         let mut rest = Concatenation::new(chunks.iter().map(|chunk| &chunk[..]).collect());
-        let outline_bytes = rest.take(4)?.get_u32_le();
-        let outline = rest.take(outline_bytes as usize)?;
-        let (outline, transient) = codec::split::<Outline>(&outline)?;
-        let transient: Vec<ArrangementId> =
-            if transient.is_empty() { Vec::new() } else { codec::from_slice(transient)? };
-        let run = |(id, bytes)| Ok((id, Run::decode(rest.take(bytes)?, transient.contains(&id))?));
-        let runs = outline.run_bytes.into_iter().map(run).collect::<Result<_>>()?;
-        Ok(Self { runs, dropped: outline.dropped, internal: outline.internal })
+        let mut changes = Self::default();
+        loop {
+            let outline_bytes = rest.take(4)?.get_u32_le();
+            let outline = rest.take(outline_bytes as usize)?;
+            let (outline, transient) = codec::split::<Outline>(&outline)?;
+            let transient: Vec<ArrangementId> =
+                if transient.is_empty() { Vec::new() } else { codec::from_slice(transient)? };
+            for (id, bytes) in outline.run_bytes {
+                match bytes {
+                    0 => changes.runs.remove(&id),
+                    _ => changes
+                        .runs
+                        .insert(id, Run::decode(rest.take(bytes)?, transient.contains(&id))?),
+                };
+            }
+            if rest.remaining_bytes == 0 {
+                return Ok(Self {
+                    dropped: outline.dropped,
+                    internal: outline.internal,
+                    ..changes
+                });
+            }
+        }
+    }
+}
+
+/// Makes one attempt's log entries, a part at a time. They must be logged in order.
+pub struct Staging {
+    /// That of the next entry.
+    header: Header,
+    sent: BTreeMap<ArrangementId, Run>,
+}
+
+impl Staging {
+    /// See [`Changes::entries`].
+    pub fn new(attempt: Attempt, base: Attempt) -> Self {
+        Self {
+            header: Header { attempt, base, chunk: 0, chunks: MORE_TO_COME },
+            sent: BTreeMap::new(),
+        }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.header.chunk > 0
+    }
+
+    /// The entries for runs that the changes will probably have. None if there are no runs.
+    pub fn ahead(&mut self, mut runs: BTreeMap<ArrangementId, Run>) -> Vec<Bytes> {
+        runs.retain(|_, run| !run.is_empty());
+        if runs.is_empty() {
+            return Vec::new();
+        }
+        let entries = self.part(Outline::default(), &Vec::from_iter(&runs), false);
+        self.sent.extend(runs);
+        entries
+    }
+
+    /// The remaining entries, at least one.
+    pub fn finish(mut self, changes: &Changes) -> Vec<Bytes> {
+        let mut runs = Vec::from_iter(changes.runs.iter().filter(|(_, run)| !run.is_empty()));
+        runs.retain(|(id, run)| {
+            self.sent
+                .remove(id)
+                .is_none_or(|sent| !std::ptr::eq(&sent.encoded()[..], &run.encoded()[..]))
+        });
+        let (dropped, internal) = (changes.dropped.clone(), changes.internal.clone());
+        let run_bytes = self.sent.keys().map(|&withdrawn| (withdrawn, 0)).collect();
+        self.part(Outline { dropped, internal, run_bytes }, &runs, true)
+    }
+
+    fn part(
+        &mut self,
+        mut outline: Outline,
+        runs: &[(&ArrangementId, &Run)],
+        is_last: bool,
+    ) -> Vec<Bytes> {
+        outline.run_bytes.extend(runs.iter().map(|(id, run)| (**id, run.encoded_bytes())));
+        let mut outline = codec::to_vec(&outline);
+        let transient = Vec::from_iter(runs.iter().filter(|it| it.1.is_transient).map(|it| *it.0));
+        if !transient.is_empty() {
+            outline = codec::append(outline, &transient);
+        }
+        let outline_bytes = (outline.len() as u32).to_le_bytes();
+        let mut parts = vec![&outline_bytes[..], &outline];
+        parts.extend(runs.iter().map(|(_, run)| &run.encoded()[..]));
+        let mut rest = Concatenation::new(parts);
+        let chunks = rest.remaining_bytes.div_ceil(CHUNK_BYTES) as u32;
+        if is_last {
+            self.header.chunks = self.header.chunk + chunks;
+        }
+        let entry = |_| {
+            let mut entry = codec::to_vec(&self.header);
+            let bytes = rest.remaining_bytes.min(CHUNK_BYTES);
+            entry.reserve_exact(bytes + 8);
+            rest.copy_into(&mut entry, bytes);
+            self.header.chunk += 1;
+            codec::seal(entry)
+        };
+        (0..chunks).map(entry).collect()
     }
 }
 

@@ -27,7 +27,7 @@ mod tests;
 mod version;
 mod writer;
 
-pub use changes::{Changes, Staged};
+pub use changes::{Changes, Staged, Staging};
 pub use ledger::Tip;
 pub use memory::MemoryState;
 pub use order::{compare, same};

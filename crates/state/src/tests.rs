@@ -96,6 +96,29 @@ fn apply_all(store: &Store, log: &mut Vec<Bytes>, entries: &[Bytes]) -> Option<S
     entries.iter().map(apply).fold(None, |_, reply| Staged::decode(&reply).ok())
 }
 
+#[test]
+fn changes_that_are_logged_in_parts_are_those_of_the_last_word() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), Budget::new("state", 1 << 30)).unwrap();
+    let (mut model, mut log) = (MemoryState::default(), Vec::new());
+    for seed in 0..100 {
+        let (mut random, attempt) = (Rng::with_seed(seed), Attempt(seed + 1));
+        let (changes, mut staging) =
+            (random_changes(&mut random), crate::Staging::new(attempt, Attempt(seed)));
+        // Some of these runs stay, some are replaced, and some are withdrawn.
+        let kept = changes.runs.clone().into_iter().filter(|_| random.bool()).collect();
+        for runs in [random_changes(&mut random).runs, kept] {
+            let entries = staging.ahead(runs);
+            for _ in 0..random.u8(1..3) {
+                assert_ne!(apply_all(&store, &mut log, &entries), Some(Staged::Yes));
+            }
+        }
+        assert_eq!(apply_all(&store, &mut log, &staging.finish(&changes)), Some(Staged::Yes));
+        model.apply(&changes);
+        assert_eq!(observe(&*store.at(attempt).unwrap(), seed), observe(&model, seed));
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Op {
     /// Starts an attempt, and applies up to this many of its entries.

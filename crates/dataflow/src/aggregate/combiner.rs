@@ -42,7 +42,7 @@ const LETTER_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct Scope {
     pub sendings: Vec<Sending>,
-    pub tops: Vec<usize>,
+    pub tops: Vec<(usize, Audience)>,
     /// The members whose partial results are [kept](Combiner::take_kept), each with the parts wanted.
     pub kept: Vec<(usize, Arc<Layout>)>,
 }
@@ -62,7 +62,11 @@ impl Scope {
             audience: Audience::All,
         };
         let sendings = combine.families.iter().enumerate().map(whole).collect();
-        Self { sendings, tops: (0..combine.tops.len()).collect(), kept: Vec::new() }
+        Self {
+            sendings,
+            tops: (0..combine.tops.len()).map(|top| (top, Audience::All)).collect(),
+            kept: Vec::new(),
+        }
     }
 
     fn families<'a>(
@@ -100,7 +104,7 @@ struct Pending {
     memory: Memory,
     /// Finer ones first.
     tables: Vec<(Table, Tally)>,
-    /// Each with its top.
+    /// Each with its port.
     shortlists: Vec<(usize, Shortlist)>,
 }
 
@@ -214,9 +218,8 @@ impl Combiner {
                 self.kept.push(Kept { member, columns, states });
             }
         }
-        for (top, shortlist) in shortlists {
-            let from = Address::new(self.task, self.combine.port_of_top(top));
-            shortlist.send(&mut numbering, from, outbox);
+        for (port, shortlist) in shortlists {
+            shortlist.send(&mut numbering, Address::new(self.task, port), outbox);
         }
     }
 }
@@ -269,8 +272,11 @@ impl Pending {
             tables.push((Table { keys, key, layout, parts, purpose, finer }, tally));
         }
         let shortlist =
-            |(index, top)| (index, Shortlist::new(top, &combine.program, &mut memory.numbering));
-        let tops = scope.tops.iter().map(|&index| (index, &combine.tops[index]));
+            |(port, top)| (port, Shortlist::new(top, &combine.program, &mut memory.numbering));
+        let tops = scope
+            .tops
+            .iter()
+            .map(|&(top, it)| (it.port(combine.port_of_top(top)), &combine.tops[top]));
         Self { shortlists: tops.map(shortlist).collect(), memory, tables }
     }
 

@@ -166,12 +166,26 @@ impl Groups {
         added: &Added,
     ) -> Result<Self> {
         Self::add_only_key(context, schema, keys);
-        let mut groups = Self::empty(schema, 0);
         let frozen = context.expiry.map(|expiry| {
             let types = &schema.key_types[..=expiry.column];
             expiry.expired(&codec::decode_keys(types, &mut keys.slices())?[expiry.column])
         });
-        let (frozen, mut arrangement) = (frozen.transpose()?, context.arrangement(0));
+        Self::add(
+            &mut context.arrangement(0),
+            (schema, interest),
+            (keys, frozen.transpose()?),
+            added,
+        )
+    }
+
+    /// The same in any arrangement. The groups that are `frozen` stay as they are.
+    pub fn add(
+        arrangement: &mut Arrangement,
+        (schema, interest): (&Arc<Schema>, Option<&Interest>),
+        (keys, frozen): (&ByteRows, Option<BooleanBuffer>),
+        added: &Added,
+    ) -> Result<Self> {
+        let mut groups = Self::empty(schema, 0);
         let stored = arrangement.values_of(&keys.slices())?;
         let (mut edits, mut targets) =
             (groups.run_for(keys.len()), added.targets.iter().peekable());

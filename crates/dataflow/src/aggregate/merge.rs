@@ -152,6 +152,16 @@ impl Merge {
         gathering: &Gathering,
         is_queued: bool,
     ) -> Result<Groups> {
+        if let Some(mut stored) = context.lagging()? {
+            let (keys, added) =
+                self.coarsen(gathering.owed.as_ref().unwrap_or(&gathering.all), false)?;
+            Groups::add(
+                &mut stored,
+                (&self.schema, Some(&Interest::default())),
+                (&keys, None),
+                &added,
+            )?;
+        }
         let needs_all = self.is_ordered || context.is_mending();
         let is_owed = context.overlay.owed.targets.contains(&context.first_arrangement);
         let own = if is_owed { &gathering.owed } else { &gathering.others };

@@ -13,6 +13,7 @@
 //! | Which accumulators get a row when | [`scopes`] |
 //! | An owner's turn: corrections, what is due, and appending | [`turn`] |
 //! | Combining the rows that are due | [`drain`] |
+//! | Targets of which later tasks see every change | [`mirrors`] |
 //! | Reading stored groups together with the rows that wait | [`read`] |
 //!
 //! Invariants:
@@ -22,15 +23,17 @@
 //! 2. No waiting row can change what a later task sees of a target. A row that starts a followed
 //!    group is *prompt*: it is merged in its epoch, and does not wait. A followed extreme gets a row
 //!    that beats it at once, and again with the drain. A followed count or sum is *paid* at once.
+//!    A *mirrored* target is exempt: later tasks see its mirror, which gets every row at once.
 //! 3. A rollup gets each row's partial results in the row's epoch, and never from a drain.
 //! 4. No row is retracted while rows of its stripe wait. Its correction is postponed, the stripe is
 //!    drained, and it is *held*: its rows are prompt until the correction has had time to return.
 //! 5. A row whose expressions fail does not wait, nor does any row of a view whose last expressions
 //!    [can fail](tame). Only a result beyond its type's range is found later, by a read or the drain.
 //!
-//! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt.
+//! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt, and mirrors are made again.
 
 mod drain;
+mod mirrors;
 mod prefilter;
 mod queue;
 mod read;
@@ -48,6 +51,7 @@ use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Timestamp};
 use tidemark_catalog::Relation;
 
 use crate::aggregate::{Combine, Interest, Partners, Slot};
+use crate::arrangement::Mirror;
 use crate::backlog::Name;
 use crate::frame::ExprId;
 use crate::task::{Sender, TaskId, Work};
@@ -109,6 +113,8 @@ struct Target {
     followed: Interest,
     /// Whether a rollup takes its partial results.
     is_facts: bool,
+    /// Whether later tasks see too much of it for rows to wait, unless it has a mirror.
+    needs_mirror: bool,
     exprs: Vec<ExprId>,
     views: Vec<TaskId>,
 }
@@ -125,6 +131,10 @@ impl Deferral {
     pub fn keys(&self) -> BTreeSet<&[usize]> {
         self.targets.iter().filter_map(|target| target.key.as_deref()).collect()
     }
+}
+
+fn after(time: Timestamp, wait: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(wait.as_micros() as i64))
 }
 
 /// The partition and stripe of each row's key.
@@ -199,19 +209,18 @@ impl Plan {
             key: key.collect::<Option<Vec<_>>>().filter(|key| !key.is_empty()),
             followed: Interest::default(),
             is_facts: false,
+            needs_mirror: false,
             exprs,
             views: Vec::new(),
         };
         let mut can_wait = !self.sweeps.contains_key(&target.state)
             // A drain cannot be stopped, and one value of text can take any time.
             && target.exprs.iter().map(|&it| combine.program.scalar(it)).all(|it| it.is_trivial() || !it.handles_text() && !it.is_lazy());
+        let mut sees_all = false;
         for &follower in followers {
             match (&self.tasks[follower].work, kind) {
-                (Work::View { stored, .. }, _)
-                    if stored.index.is_some() || !stored.mapper.is_tame =>
-                {
-                    can_wait = false
-                }
+                (Work::View { stored, .. }, _) if stored.index.is_some() => can_wait = false,
+                (Work::View { stored, .. }, _) if !stored.mapper.is_tame => sees_all = true,
                 (Work::View { is_imported: false, .. }, _) => target.views.push(follower),
                 (Work::Probe(_), _) => target.is_facts = true,
                 (work, Kind::Member(member)) if let Some((mapper, wanted)) = work.mapping() => {
@@ -221,10 +230,21 @@ impl Plan {
                         &mut target.followed,
                     );
                 }
-                _ => can_wait = false,
+                _ => sees_all = true,
             }
         }
-        can_wait &= !target.followed.slots.iter().any(|slot| matches!(slot, Slot::Long(_)));
+        sees_all |= target.followed.slots.iter().any(|slot| matches!(slot, Slot::Long(_)));
+        let member = target.member().map(|member| &combine.members[member]);
+        let mut parts = member.iter().flat_map(|it| &it.schema.layout.parts);
+        let sees_each_row =
+            parts.any(|(part, slot)| part.filter.is_empty() && target.followed.adds_up(*slot));
+        // The groups of past times would soon make a mirror too large.
+        let can_mirror = !target.is_facts && member.is_none_or(|it| it.keys.time.is_none());
+        if can_mirror && (sees_all || sees_each_row) {
+            (target.needs_mirror, target.followed) = (true, Interest::default());
+        } else {
+            can_wait &= !sees_all;
+        }
         target.key.take_if(|_| !can_wait);
         Some(target)
     }
@@ -238,6 +258,9 @@ pub struct Resident {
     queues: BTreeMap<ArrangementId, Remembered>,
     /// By the task that probes them: the arrangement of a rollup's dimension, and its rows.
     pub(crate) partners: Mutex<BTreeMap<TaskId, (ArrangementId, Partners)>>,
+    pub(crate) mirrors: BTreeMap<ArrangementId, Mirror>,
+    /// No mirror is made before this, since memory was short.
+    mirrorless_until: Timestamp,
     reserved: Option<Reservation>,
 }
 
@@ -252,8 +275,8 @@ struct Remembered {
     streak: u32,
     /// For how many epochs in a row it has not paid.
     strikes: u32,
-    /// The targets whose views had errors, and until when they are not deferred.
-    failing: BTreeMap<ArrangementId, Timestamp>,
+    /// The targets whose views had errors or that could not have a mirror, and until when they are not deferred.
+    excluded: BTreeMap<ArrangementId, Timestamp>,
 }
 
 impl Resident {
@@ -261,16 +284,28 @@ impl Resident {
         self.queues.values().map(|queue| queue.rows).sum()
     }
 
+    /// What still holds if the next epoch has other tasks.
+    pub(crate) fn for_another_plan(self) -> Self {
+        Self { queues: BTreeMap::new(), partners: Mutex::default(), ..self }
+    }
+
     /// Reserves its memory, or forgets what there is no room for.
-    pub(crate) fn settle(&mut self, memory: &Budget) {
+    pub(crate) fn settle(&mut self, memory: &Budget, now: Timestamp) {
         let prefilters = self.queues.values().filter_map(|it| it.prefilter.as_ref());
         let partners = self.partners.get_mut().values().map(|it| it.1.size_bytes());
-        let bytes: usize = prefilters.map(prefilter::Prefilter::size_bytes).chain(partners).sum();
+        let bytes: usize = prefilters
+            .map(prefilter::Prefilter::size_bytes)
+            .chain(partners)
+            .chain(self.mirrors.values().map(Mirror::size_bytes))
+            .sum();
         self.reserved = None;
         // The rest of the budget is for what the epoch's tasks make.
         let has_room = memory.used_bytes() + bytes <= memory.limit_bytes() / 2;
         self.reserved = memory.try_reserve(bytes).ok().filter(|_| has_room);
         if self.reserved.is_none() {
+            if !std::mem::take(&mut self.mirrors).is_empty() {
+                self.mirrorless_until = after(now, mirrors::PAUSE);
+            }
             self.partners.get_mut().clear();
             self.queues.values_mut().for_each(|it| it.prefilter = None);
         }

@@ -48,6 +48,8 @@ pub(super) struct Debt {
     pub followed: Interest,
     /// The counts and sums that have had the rows already.
     pub paid: Vec<Slot>,
+    /// Whether later tasks have had the rows, through a [mirror](super::mirrors).
+    pub is_mirrored: bool,
 }
 
 impl Terms {
@@ -61,6 +63,10 @@ impl Terms {
 
     pub fn owes(&self, target: ArrangementId) -> bool {
         self.debt(target).is_some()
+    }
+
+    pub fn mirrors(&self, target: ArrangementId) -> bool {
+        self.debt(target).is_some_and(|debt| debt.is_mirrored)
     }
 }
 

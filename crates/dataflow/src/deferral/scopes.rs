@@ -13,12 +13,13 @@ impl Target {
 }
 
 impl Deferral {
-    /// What every row gets in its epoch: the targets that are not owed, the parts that are paid at
-    /// once, and the owed facts for their rollups.
+    /// What every row gets in its epoch: the targets that are not owed, the mirrors, the parts that are
+    /// paid at once, and the owed facts for their rollups.
     pub(super) fn eager_scope(&self, terms: &Terms) -> Scope {
         let (owed, others): (Vec<&Target>, Vec<_>) =
             self.targets.iter().partition(|it| terms.owes(it.state));
-        let mut sendings = self.sendings(Audience::Others, |target, _| !terms.owes(target.state));
+        let mut sendings = self
+            .sendings(Audience::Others, |it, _| !terms.owes(it.state) || terms.mirrors(it.state));
         let members =
             || owed.iter().filter_map(|it| Some((it, &self.combine.members[it.member()?])));
         // A whole family's letters may go to another partition, which defers other targets.
@@ -31,7 +32,9 @@ impl Deferral {
         let facts = members().filter(|(target, _)| target.is_facts);
         let kept = facts
             .filter_map(|(it, member)| Some((it.member()?, Arc::clone(&member.schema.layout))));
-        Scope { sendings, tops: tops_of(others), kept: kept.collect() }
+        let mirrored = owed.iter().copied().filter(|it| terms.mirrors(it.state));
+        let tops = tops_of(others, Audience::All).chain(tops_of(mirrored, Audience::Others));
+        Scope { sendings, tops: tops.collect(), kept: kept.collect() }
     }
 
     /// The extremes that later tasks follow. It does no harm that a row reaches them twice.
@@ -45,8 +48,10 @@ impl Deferral {
     /// All that a waiting row has yet to reach.
     pub(super) fn owed_scope(&self, terms: &Terms) -> Scope {
         let sendings = self.owed_sendings(terms, |debt, slot| !debt.paid.contains(&slot));
-        let tops = tops_of(self.targets.iter().filter(|it| terms.owes(it.state)));
-        Scope { sendings, tops, kept: Vec::new() }
+        let owed = self.targets.iter().filter(|it| terms.owes(it.state));
+        let (mirrored, plain): (Vec<_>, Vec<_>) = owed.partition(|it| terms.mirrors(it.state));
+        let tops = tops_of(plain, Audience::All).chain(tops_of(mirrored, Audience::Owed));
+        Scope { sendings, tops: tops.collect(), kept: Vec::new() }
     }
 
     /// The same for one target, whose results are kept if it is an aggregate.
@@ -54,7 +59,7 @@ impl Deferral {
         let mut parts = Layout::default();
         self.add_parts(&mut parts, target, |slot| !debt.paid.contains(&slot));
         let kept = Vec::from_iter(target.member().map(|member| (member, Arc::new(parts))));
-        Scope { sendings: Vec::new(), tops: tops_of([target]), kept }
+        Scope { sendings: Vec::new(), tops: tops_of([target], Audience::All).collect(), kept }
     }
 
     fn owed_sendings(&self, terms: &Terms, is_sent: impl Fn(&Debt, Slot) -> bool) -> Vec<Sending> {
@@ -92,7 +97,10 @@ impl Deferral {
     }
 }
 
-fn tops_of<'a>(targets: impl IntoIterator<Item = &'a Target>) -> Vec<usize> {
+fn tops_of<'a>(
+    targets: impl IntoIterator<Item = &'a Target>,
+    audience: Audience,
+) -> impl Iterator<Item = (usize, Audience)> {
     let top = |target: &Target| if let Kind::Top(top) = target.kind { Some(top) } else { None };
-    targets.into_iter().filter_map(top).collect()
+    targets.into_iter().filter_map(top).map(move |top| (top, audience))
 }

@@ -240,6 +240,7 @@ impl Sorter {
         let debt = |it: &&'a Target| Debt {
             state: it.state,
             followed: it.followed.clone(),
+            is_mirrored: it.needs_mirror,
             paid: parts(*it)
                 .iter()
                 .filter(|(part, _)| paid.contains(&part))

@@ -12,9 +12,10 @@ use tidemark_base::{
 };
 use tidemark_catalog::SUSPENDED;
 
+use super::mirrors::{self, Needed};
 use super::queue::{Debt, Header, Hold, Stripe, Terms};
 use super::split::{Intent, Sorter, Split};
-use super::{Deferral, Drain, Drained, Remembered, Resident, STRIPES, Splitter, stripes_of};
+use super::{Deferral, Drain, Drained, Remembered, STRIPES, Splitter, after, stripes_of};
 use crate::aggregate::Kept;
 use crate::arrangement::Overlay;
 use crate::backlog::Mode;
@@ -47,6 +48,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Owed {
     /// The targets that take the letters for [those that are owed](crate::aggregate::Audience::Owed).
+    /// Of a mirrored one, only the stored form does.
     pub targets: BTreeSet<ArrangementId>,
     /// The partial results of the epoch's rows, for the rollups of those targets.
     pub facts: BTreeMap<ArrangementId, Vec<Kept>>,
@@ -54,6 +56,8 @@ pub(crate) struct Owed {
     pub active: Vec<ArrangementId>,
     /// The tasks whose rows could not be drained, because of a bug.
     pub faults: Vec<(TaskId, Error)>,
+    /// Those whose mirrors could not be made, because of a bug.
+    pub losses: Vec<(TaskId, Error)>,
 }
 
 /// Tells the owners of a guarded write's deleted rows which stripes those are in.
@@ -109,10 +113,6 @@ impl Splitters {
     }
 }
 
-fn after(time: Timestamp, wait: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_add(wait.as_micros() as i64))
-}
-
 impl Deferring {
     pub fn open(step: &Step, overlay: &mut Overlay, inbox: &mut Inbox) -> Result<Self> {
         let letters = inbox.take(Port::Retractions.into());
@@ -133,6 +133,20 @@ impl Deferring {
             this.queues.push(queue);
         }
         Ok(this)
+    }
+
+    /// Leaves out the targets that cannot have their mirrors, once the corrections have been judged.
+    pub fn review_mirrors(&mut self, step: &Step, overlay: &Overlay) {
+        for queue in &mut self.queues {
+            let has_corrections =
+                !queue.header.holds.is_empty() || overlay.corrections.is_watching();
+            for target in queue.deferral.without_mirrors((step, overlay), has_corrections) {
+                queue.remembered.excluded.insert(target.state, after(step.now, mirrors::PAUSE));
+                queue.excluded.insert(target.state);
+                queue.is_closed |=
+                    queue.header.terms.as_ref().is_some_and(|it| it.owes(target.state));
+            }
+        }
     }
 
     /// Who may take so many rows of a stream that were forwarded by `key`, by their tasks.
@@ -186,15 +200,14 @@ impl Deferring {
         Ok(())
     }
 
-    /// Sends the prompt rows, and stores what has been drained and deferred.
+    /// Sends the prompt rows, stores what has been drained and deferred, and readies the mirrors.
     pub fn finish(
         self,
-        step: &Step,
-        overlay: &Overlay,
-        resident: &mut Resident,
+        (step, threads): (&Step, usize),
+        overlay: &mut Overlay,
         (bill, outbox): (&mut Bill, &mut Outbox),
-    ) -> Owed {
-        let mut owed = Owed::default();
+    ) -> Result<()> {
+        let (mut owed, mut needed) = (Owed::default(), Vec::new());
         for mut queue in self.queues {
             if overlay.corrections.is_watching() {
                 queue.extend_holds(step.now);
@@ -206,12 +219,14 @@ impl Deferring {
                 let task = queue.deferral.task;
                 bill.charge(step, task, || queue.finish(step, overlay, &mut owed, outbox));
             }
+            needed.extend(queue.mirrors());
             queue.remembered.streak =
                 if queue.has_rows { queue.remembered.streak.saturating_add(1) } else { 0 };
             queue.remembered.rows = queue.header.stripes.iter().map(|stripe| stripe.rows).sum();
-            resident.queues.insert(queue.deferral.queue, queue.remembered);
+            overlay.resident.queues.insert(queue.deferral.queue, queue.remembered);
         }
-        owed
+        overlay.owed = owed;
+        mirrors::install(step, overlay, needed, threads)
     }
 }
 
@@ -225,7 +240,7 @@ impl Queue {
         let before = Header::load(overlay.committed(), deferral.queue)?;
         let mut header = before.clone();
         header.holds.retain(|hold| hold.until > step.now);
-        remembered.failing.retain(|_, until| *until > step.now);
+        remembered.excluded.retain(|_, until| *until > step.now);
         if header.terms.is_some() {
             let stored = overlay.arrangement(errors_of(cohort_of(deferral.queue)));
             let sites = errors::first_of_each_site(&stored)?;
@@ -233,9 +248,9 @@ impl Queue {
                 step.plan.tasks[view].site.is_some_and(|it| sites.contains_key(&it))
             };
             let failing = deferral.targets.iter().filter(|it| it.views.iter().any(fails));
-            remembered.failing.extend(failing.map(|it| (it.state, after(step.now, PAUSE))));
+            remembered.excluded.extend(failing.map(|it| (it.state, after(step.now, PAUSE))));
         }
-        let excluded = remembered.failing.keys().chain(&step.duties.read_whole).copied().collect();
+        let excluded = remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
         let is_closed = is_blocked(step, deferral)
             || header.terms.as_ref().is_some_and(|terms| !deferral.allows(terms, &excluded));
         remembered.prefilter.take_if(|_| is_closed);
@@ -252,6 +267,17 @@ impl Queue {
             drained: BTreeMap::new(),
             fault: None,
         })
+    }
+
+    /// The mirrors of the rows that waited before this epoch, or that wait after it.
+    fn mirrors(&self) -> impl Iterator<Item = Needed> {
+        let (terms, lags) = (
+            self.before.terms.as_ref().or(self.header.terms.as_ref()),
+            self.header.terms.is_some(),
+        );
+        let targets = self.deferral.targets.iter();
+        let mirrored = targets.filter(move |it| terms.is_some_and(|terms| terms.mirrors(it.state)));
+        mirrored.map(move |it| Needed { state: it.state, task: it.task, lags })
     }
 
     /// Holds stripes for a retraction, and says whether rows wait in any of them.
@@ -366,7 +392,7 @@ impl Queue {
         }
         if let Some(terms) = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()) {
             for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
-                owed.targets.insert(target.state);
+                owed.targets.extend((!terms.mirrors(target.state)).then_some(target.state));
                 owed.faults.extend(self.fault.clone().map(|fault| (target.task, fault)));
             }
         }
@@ -400,10 +426,13 @@ fn is_blocked(step: &Step, deferral: &Deferral) -> bool {
 impl Deferral {
     /// Whether rows that were deferred under these terms may go on waiting.
     fn allows(&self, terms: &Terms, excluded: &BTreeSet<ArrangementId>) -> bool {
-        let holds = |Debt { state, followed, .. }: &Debt| {
+        let holds = |Debt { state, followed, is_mirrored, .. }: &Debt| {
             let target = self.targets.iter().find(|it| it.state == *state);
-            target.is_some_and(|it| it.key.as_ref() == Some(&terms.key) && it.followed == *followed)
-                && !excluded.contains(state)
+            target.is_some_and(|it| {
+                it.key.as_ref() == Some(&terms.key)
+                    && it.followed == *followed
+                    && it.needs_mirror == *is_mirrored
+            }) && !excluded.contains(state)
         };
         terms.owed.iter().all(holds) && terms.excluded.iter().all(|it| excluded.contains(it))
     }

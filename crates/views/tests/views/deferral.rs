@@ -25,7 +25,13 @@ CREATE MATERIALIZED VIEW reporting AS SELECT date_trunc('minute', ts) AS m, coun
 CREATE MATERIALIZED VIEW low AS SELECT k, date_trunc('hour', ts) AS m, min(f) AS lo FROM s GROUP BY 1, 2 HAVING min(f) < 3;
 CREATE MATERIALIZED VIEW often AS SELECT k, date_trunc('hour', ts) AS m, count(*) AS n FROM s WHERE x < 5 GROUP BY 1, 2 HAVING count(*) > 1;
 CREATE MATERIALIZED VIEW over AS SELECT s.k, t.cap, max(x) AS hi FROM s JOIN t ON t.k = s.k GROUP BY 1, 2 HAVING max(x) > t.cap;
-CREATE MATERIALIZED VIEW teams AS SELECT team, date_trunc('minute', ts) AS m, sum(f) AS s, max(x) AS hi, min(f) AS lo FROM s JOIN t ON t.k = s.k GROUP BY 1, 2;";
+CREATE MATERIALIZED VIEW teams AS SELECT team, date_trunc('minute', ts) AS m, sum(f) AS s, max(x) AS hi, min(f) AS lo FROM s JOIN t ON t.k = s.k GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW newest AS SELECT DISTINCT ON (k, g) k, g, ts, f FROM s WHERE x > 9 ORDER BY k, g, ts DESC, f;
+CREATE MATERIALIZED VIEW spread AS SELECT k, sum(f) AS s, max(f) - min(f) AS width FROM newest GROUP BY 1;
+CREATE MATERIALIZED VIEW last_three AS SELECT k, ts, x FROM (SELECT k, ts, x, row_number() OVER (PARTITION BY k ORDER BY ts DESC, x) AS place FROM s) ranked WHERE place <= 3;
+CREATE MATERIALIZED VIEW of_last_three AS SELECT count(*) AS n, sum(x) AS xs FROM last_three;
+CREATE MATERIALIZED VIEW seen AS SELECT k, count(*) AS n, sum(x) AS xs, max(ts) AS last FROM s GROUP BY 1;
+CREATE MATERIALIZED VIEW busiest AS SELECT k, n FROM seen ORDER BY n DESC, k LIMIT 3;";
 const KEYS: i32 = 40;
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -99,6 +105,35 @@ fn views_are_right_in_every_epoch_while_few_of_their_groups_are_rewritten() {
 }
 
 #[test]
+fn views_that_others_follow_in_full_are_seldom_rewritten_too() {
+    let views: String = VIEWS.split_inclusive(';').skip(8).collect();
+    let (mut world, mut changed) = (world(8, &views, false), 0);
+    for _ in 0..30 {
+        write(&mut world, KEYS, 600);
+        world.commit_and_check(2 * SECOND);
+        changed += ["newest", "last_three", "seen"]
+            .iter()
+            .map(|it| entries_changed(&world, it))
+            .sum::<usize>();
+    }
+    // Each epoch changes nearly all of their groups, which are six for each key.
+    assert!(changed < 30 * 6 * KEYS as usize / 3, "{changed} entries changed");
+    // The rows that waited count once when their followers come and go.
+    world.engine.shares_cohort = false;
+    for view in ["spread", "busiest", "of_last_three"] {
+        world.engine.drop(view);
+        write(&mut world, KEYS, 600);
+        world.commit_and_check(SECOND);
+    }
+    world.create_view("again", "SELECT sum(n) AS n, max(xs) AS xs FROM seen");
+    for _ in 0..4 {
+        write(&mut world, KEYS, 600);
+        world.commit_and_check(SECOND);
+    }
+    drain(&mut world);
+}
+
+#[test]
 fn a_read_of_some_keys_or_times_has_their_rows() {
     // No task follows this one, so even the first rows of a minute wait.
     let mut world = world(1, VIEWS.split_inclusive(';').next().unwrap(), false);
@@ -139,7 +174,7 @@ fn the_changes_between_epochs_add_up_to_the_view() {
         write(&mut world, KEYS, 300);
         world.engine.commit(7 * SECOND);
         let (plan, after) = world.engine.state();
-        for view in ["by_minute", "latest"] {
+        for view in ["by_minute", "latest", "newest", "seen"] {
             assert!(world.engine.defers(view));
             let (diff, rows) =
                 (Diff::new(&plan, world.engine.id(view)).unwrap(), rows.entry(view).or_default());
