@@ -17,7 +17,9 @@ use crate::{Batch, ByteRows, take_rows};
 pub(crate) const NONE: u32 = u32::MAX;
 /// The cache of words has this many slots for each value, within these bounds.
 const SLOTS_PER_VALUE: usize = 8;
-const SLOTS: std::ops::RangeInclusive<usize> = 64..=1 << 15;
+const SLOTS: std::ops::RangeInclusive<usize> = 256..=1 << 15;
+/// So many rows at a time are checked for having one value.
+const STRETCH_ROWS: usize = 128;
 
 /// Numbers values from zero, in the order in which they are first seen. Equal keys are one value.
 pub(crate) struct Dictionary {
@@ -93,22 +95,25 @@ impl Dictionary {
         let (values, nulls) = (&mut self.values, column.nulls());
         let (words, strings) = (&mut self.words, &mut self.strings);
         let numbers = match Class::of(&self.data_type) {
-            Some(Class::Boolean) => {
-                words.assign(values, nulls, column.as_boolean().values().iter().map(u64::from))
-            }
+            Some(Class::Boolean) => words.assign(
+                values,
+                nulls,
+                &Vec::from_iter(column.as_boolean().values()),
+                u64::from,
+            ),
             Some(Class::Signed(2)) => {
-                words.assign(values, nulls, natives::<u16>(column).iter().map(|&v| v.into()))
+                words.assign(values, nulls, &natives::<u16>(column), u64::from)
             }
             Some(Class::Signed(4)) => {
-                words.assign(values, nulls, natives::<u32>(column).iter().map(|&v| v.into()))
+                words.assign(values, nulls, &natives::<u32>(column), u64::from)
             }
             Some(Class::Signed(8)) => {
-                words.assign(values, nulls, natives::<u64>(column).iter().copied())
+                words.assign(values, nulls, &natives::<u64>(column), |word| word)
             }
             Some(Class::Float(8)) => {
                 // Whole numbers differ only in their first bits, where the cache sees little.
-                let word = |value: &f64| float_order(value + 0.0).rotate_left(24);
-                words.assign(values, nulls, natives::<f64>(column).iter().map(word))
+                let word = |value: f64| float_order(value + 0.0).rotate_left(24);
+                words.assign(values, nulls, &natives::<f64>(column), word)
             }
             _ if self.data_type == DataType::Utf8 => {
                 let texts = column.as_string::<i32>();
@@ -146,28 +151,49 @@ struct Words {
 }
 
 impl Words {
-    #[inline]
-    fn assign(
+    #[inline(never)]
+    fn assign<T: Copy + PartialEq>(
         &mut self,
         values: &mut Values,
         nulls: Option<&NullBuffer>,
-        words: impl ExactSizeIterator<Item = u64>,
+        column: &[T],
+        word_of: impl Fn(T) -> u64,
     ) -> Vec<u32> {
-        let expected = if self.all.is_empty() { words.len() / 16 } else { self.all.len() };
+        let expected = if self.all.is_empty() { column.len() / 16 } else { self.all.len() };
         let slots = (expected * SLOTS_PER_VALUE).clamp(*SLOTS.start(), *SLOTS.end());
         if slots > self.cache.len() {
+            // An empty slot has a word that belongs in another.
             self.cache = vec![(0, NONE); slots.next_power_of_two()];
+            self.cache[0].0 = 1;
         }
         let (cache, all) = (&mut self.cache[..], &mut self.all);
         let shift = 64 - cache.len().ilog2();
-        values.number(words, nulls, |values, row, word| {
+        let mut number = |values: &mut Values, row, value| {
+            let word = word_of(value);
             // Multiples of the golden ratio spread neighbouring words evenly.
             let slot = &mut cache[(word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
-            if slot.0 != word || slot.1 == NONE {
+            if slot.0 != word {
                 *slot = (word, Self::find(all, values, row, word));
             }
             slot.1
-        })
+        };
+        if nulls.is_some_and(|nulls| nulls.null_count() > 0) {
+            return values.number(column.iter().copied(), nulls, number);
+        }
+        let mut numbers = Vec::with_capacity(column.len());
+        for stretch in column.chunks(STRETCH_ROWS) {
+            let (first, start) = (stretch[0], numbers.len());
+            // A time bucket is the same for long stretches.
+            let is_same = || stretch.iter().fold(true, |is_same, &it| is_same & (it == first));
+            if first == stretch[stretch.len() - 1] && is_same() {
+                numbers.resize(start + stretch.len(), number(values, start, first));
+            } else {
+                numbers.extend(
+                    stretch.iter().enumerate().map(|(row, &it)| number(values, start + row, it)),
+                );
+            }
+        }
+        numbers
     }
 
     #[cold]

@@ -15,6 +15,7 @@ mod backlog;
 mod batch;
 mod bucket;
 mod byte_rows;
+mod choice;
 pub mod codec;
 mod comparison;
 pub mod correct;

@@ -14,6 +14,7 @@ use tidemark_sql::batch::batch_of;
 
 use crate::batch::joined;
 use crate::bucket::Bucket;
+use crate::choice::Choice;
 use crate::comparison::Comparison;
 
 /// The input's column at this position.
@@ -58,6 +59,7 @@ pub struct Scalar {
     column: Option<usize>,
     bucket: Option<Bucket>,
     comparison: Option<Comparison>,
+    choice: Option<Choice>,
     handles_text: bool,
     is_lazy: bool,
 }
@@ -91,6 +93,7 @@ impl Scalar {
             physical,
             reads,
             schema,
+            choice: Choice::of(expr, types, &data_type),
             data_type,
             column: position_of(expr),
             bucket,
@@ -167,6 +170,9 @@ impl Scalar {
         }
         if let Some(comparison) = &self.comparison {
             return Ok(comparison.evaluate(&part(comparison.column)));
+        }
+        if let Some(choice) = &self.choice {
+            return Ok(choice.evaluate(part));
         }
         let columns = self.reads.iter().map(|&column| part(column)).collect();
         let batch = batch_of(&self.schema, columns, rows)?;

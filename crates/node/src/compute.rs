@@ -27,7 +27,7 @@ const BUGS_ISOLATED_AFTER: u64 = 8;
 /// A partition's stage gets a thread for each so many bytes of letters, which is about a millisecond of work.
 const STAGE_THREAD_BYTES: usize = 32 << 10;
 /// The first stage gets one for each so many rows. Threads that share keys each make their groups.
-const STAGE_THREAD_ROWS: usize = 16 << 10;
+const STAGE_THREAD_ROWS: usize = 10 << 10;
 /// More would only wait for the stage's longest chain of tasks.
 const MAX_STAGE_THREADS: usize = 4;
 /// Changes are logged ahead of the last stage once there are enough to be worth a sync of their own.

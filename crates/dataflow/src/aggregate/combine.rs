@@ -1,7 +1,7 @@
 //! The plan for turning the rows of one input into partial results for every aggregate and top
 //! over it. A [`Combiner`](super::Combiner) carries it out.
 //!
-//! Aggregates that differ only in a last time bucket form a [`Family`]: one partial result is sent,
+//! Aggregates that differ only in the width of a last time bucket form a [`Family`]: one partial result is sent,
 //! and the owner derives the members.
 
 use std::collections::BTreeSet;
@@ -151,6 +151,7 @@ impl Combine {
                 && is_open(&alone)
                 && (&family.keys.leading, family.partition_keys)
                     == (&alone.keys.leading, alone.partition_keys)
+                && family.keys.time.is_some() == alone.keys.time.is_some()
                 && family.keys.times_nest(&alone.keys)
         };
         let Some(index) = self.families.iter().position(is_kin) else {

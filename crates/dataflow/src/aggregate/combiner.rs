@@ -228,7 +228,7 @@ impl Pending {
     fn new((combine, scope): (&Combine, &Scope), frame: &Frame, is_sharing: bool) -> Self {
         let own = |(family, it): (&Family, &Sending)| {
             let purpose = Purpose::Family(it.family, it.audience);
-            (family.keys.clone(), Arc::clone(&family.layout), Arc::clone(&it.parts), purpose)
+            (family.keys.clone(), Arc::clone(&it.parts), Arc::clone(&it.parts), purpose)
         };
         let whole =
             |keys, layout: Arc<Layout>, purpose| (keys, Arc::clone(&layout), layout, purpose);
@@ -374,27 +374,38 @@ impl Finished {
         from: Address,
         outbox: &mut Outbox,
     ) {
-        let masked = mask.map(|(slots, _)| {
-            let mut masked = States::new(&family.layout, self.states.len());
-            (0..masked.len()).for_each(|it| masked.merge(it, &self.states, it, slots, 1));
-            masked
-        });
+        let own = &self.table.layout;
+        let slots = own
+            .parts
+            .iter()
+            .map(|(part, from)| (*from, family.layout.slot(part).expect("it is the family's")));
+        let is_whole = mask.is_none() && Arc::ptr_eq(own, &family.layout);
+        let sent: Mapping = slots
+            .filter(|(_, to)| mask.is_none_or(|mask| mask.0.slots.contains(&(*to, *to))))
+            .collect();
         let is_sent = |&(_, mut entry): &(usize, &[u8])| {
             let mut extreme = || codec::take_varint(&mut entry).expect("it was listed here");
             mask.is_none_or(|(_, extremes)| extremes[extreme() as usize])
         };
-        let (states, nothing) =
-            (masked.as_ref().unwrap_or(&self.states), States::new(&family.layout, 1));
-        let whole = family.layout.mapping_from(&family.layout);
+        let mut widened = States::new(&family.layout, 0);
         let (mut entries, partitions) =
             (candidates.by_group().filter(is_sent).peekable(), outbox.partitions());
         let post = |group, key: &[u8], owner| {
-            let mut accumulators = states.contributes(group, &whole).then_some((states, group));
+            let mut has_parts = self.states.contributes(group, &sent);
             let is_own = |entry: &(usize, &[u8])| entry.0 == group;
-            while accumulators.is_some() || entries.peek().is_some_and(is_own) {
+            while has_parts || entries.peek().is_some_and(is_own) {
                 outbox.post(from, owner, key, |value| {
-                    let (states, group) = accumulators.take().unwrap_or((&nothing, 0));
-                    states.encode(group, value);
+                    if has_parts && is_whole {
+                        self.states.encode(group, value);
+                    } else {
+                        widened.resize(0);
+                        widened.resize(1);
+                        if has_parts {
+                            widened.merge(0, &self.states, group, &sent, 1);
+                        }
+                        widened.encode(0, value);
+                    }
+                    has_parts = false;
                     let full_bytes = value.len() + LETTER_BYTES;
                     while value.len() < full_bytes
                         && let Some((_, entry)) = entries.next_if(is_own)
@@ -404,6 +415,6 @@ impl Finished {
                 });
             }
         };
-        route_groups(&self.columns, family.partition_keys, states.len(), partitions, post);
+        route_groups(&self.columns, family.partition_keys, self.states.len(), partitions, post);
     }
 }

@@ -27,7 +27,7 @@ pub(crate) enum Kind {
 }
 
 /// An accumulator over the rows that pass `filter` and whose `argument` is not NULL.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Eq)]
 pub(crate) struct Part {
     pub kind: Kind,
     /// Ascending, so that equal filters compare equal.
@@ -35,6 +35,16 @@ pub(crate) struct Part {
     pub argument: Option<ExprId>,
     /// In a rollup, the conditions on the joined row.
     pub joined_filter: Vec<ExprId>,
+}
+
+impl PartialEq for Part {
+    /// Most filters are empty, and `memcmp` takes a hundred nanoseconds over an empty vector's address.
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        (self.kind, self.argument) == (other.kind, other.argument)
+            && self.filter.iter().eq(&other.filter)
+            && self.joined_filter.iter().eq(&other.joined_filter)
+    }
 }
 
 /// Where a group keeps a part.

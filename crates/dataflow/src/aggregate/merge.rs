@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_base::Result;
 
-use super::combine::{Combine, Keys};
+use super::combine::Combine;
 use super::groups::{self, Added, Facts, Groups, Schema};
 use super::interest::Interest;
 use super::layout::{Layout, Mapping};
@@ -107,7 +107,6 @@ impl Gathering {
 enum Time {
     Same,
     Coarser(Bucket),
-    Dropped,
 }
 
 /// One stored aggregate, fed by its family.
@@ -127,10 +126,9 @@ impl Merge {
     pub fn new(combine: &Combine, member: usize, is_facts: bool) -> Self {
         let member = &combine.members[member];
         let family = &combine.families[member.family];
-        let time = match &member.keys {
-            keys if *keys == family.keys => Time::Same,
-            Keys { time: Some((_, bucket)), .. } => Time::Coarser(*bucket),
-            _ => Time::Dropped,
+        let time = match member.keys.time {
+            Some((_, bucket)) if member.keys != family.keys => Time::Coarser(bucket),
+            _ => Time::Same,
         };
         let mapping = Arc::new(member.schema.layout.mapping_from(&family.layout));
         Self {
@@ -230,12 +228,13 @@ impl Merge {
             if !keeps_all && !family.states.contributes(from, &self.mapping) {
                 continue;
             }
-            let split = || key.split_last_chunk::<TIME_KEY_BYTES>().ok_or_else(codec::malformed);
+
             match self.time {
                 Time::Same => keys.push(key),
-                Time::Dropped => drop(keys.push_distinct(split()?.0)),
+
                 Time::Coarser(bucket) => {
-                    let (leading, &fine) = split()?;
+                    let (leading, &fine) =
+                        key.split_last_chunk::<TIME_KEY_BYTES>().ok_or_else(codec::malformed)?;
                     let known = last_time.filter(|(known, _)| *known == fine);
                     let (_, coarse) = *last_time.insert(known.unwrap_or_else(|| {
                         (fine, codec::map_time_key(fine, |micros| bucket.start(micros)))

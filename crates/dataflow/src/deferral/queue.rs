@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, NullArray};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 use tidemark_catalog::ColumnType;
-use tidemark_state::{KeyRange, Next, RunBuilder, StateRead};
+use tidemark_state::{RunBuilder, StateRead};
 
 use super::STRIPES;
 use super::split::Split;
@@ -77,6 +77,8 @@ pub(super) struct Stripe {
     /// When its first row came.
     pub since: Timestamp,
     pub least_time: i64,
+    /// The numbers of its first and last chunk.
+    chunks: (u64, u64),
 }
 
 /// Stripes of a key, as bits, whose rows are prompt for a while.
@@ -123,8 +125,10 @@ impl Header {
                 *stripe = Stripe::default();
             }
             if let Some(split) = split.filter(|it| it.starts[number] < it.starts[number + 1]) {
-                let key = [&[number as u8][..], &self.next_chunk.to_be_bytes()].concat();
-                run.put_with(&key, |value| stripe.append((split, number), now, value));
+                let chunk = self.next_chunk;
+                run.put_with(&key_of(number, chunk), |value| {
+                    stripe.append((split, number, chunk), now, value)
+                });
             }
         }
         self.next_chunk += u64::from(split.is_some());
@@ -151,24 +155,38 @@ impl Header {
 
 impl Stripe {
     /// Takes its part of an epoch's rows, and writes their chunk.
-    fn append(&mut self, (split, number): (&Split, usize), now: Timestamp, out: &mut Vec<u8>) {
+    fn append(
+        &mut self,
+        (split, number, chunk): (&Split, usize, u64),
+        now: Timestamp,
+        out: &mut Vec<u8>,
+    ) {
         let (first, least_time, start) = (split.starts[number], split.least_time, out.len());
         let rows = split.starts[number + 1] - first;
         if self.rows == 0 {
-            *self = Self { since: now, least_time, ..Self::default() };
+            *self = Self { since: now, least_time, chunks: (chunk, chunk), ..Self::default() };
         }
         let columns = split.columns.iter().zip(&split.terms.columns);
         pack(rows, columns.map(|(values, column)| (values.slice(first, rows), column.1)), out);
         self.rows += rows as u64;
+        self.chunks.1 = chunk;
         self.bytes += (out.len() - start).max(rows * LEAST_ROW_BYTES) as u64;
         self.least_time = self.least_time.min(least_time);
     }
 }
 
+fn key_of(stripe: usize, chunk: u64) -> [u8; 9] {
+    let mut key = [stripe as u8; 9];
+    key[1..].copy_from_slice(&chunk.to_be_bytes());
+    key
+}
+
 /// The chunks of one stripe.
 #[derive(Default)]
 pub(super) struct Chunks {
+    /// Ascending.
     pub keys: ByteRows,
+    /// In no order.
     values: ByteRows,
 }
 
@@ -178,14 +196,17 @@ impl Chunks {
         queue: ArrangementId,
         (number, stripe): (usize, &Stripe),
     ) -> Result<Self> {
-        let values = ByteRows::with_capacity(0, stripe.bytes as usize);
-        let mut chunks = Self { values, ..Self::default() };
-        state.scan(queue, &[KeyRange::prefix(&[number as u8])], &mut |_, key, value| {
-            chunks.keys.push(key);
-            chunks.values.push(value);
-            Next::Continue
+        // Each is in a layer of its own, so a scan would compare all layers for every chunk.
+        let keys = Vec::from_iter((stripe.chunks.0..=stripe.chunks.1).map(|it| key_of(number, it)));
+        let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
+        let (mut values, mut found) =
+            (ByteRows::with_capacity(keys.len(), stripe.bytes as usize), Vec::new());
+        state.get_many(queue, &keys, &mut |index, value| {
+            found.push(index);
+            values.push(value);
         })?;
-        Ok(chunks)
+        found.sort_unstable();
+        Ok(Self { keys: found.into_iter().map(|index| keys[index]).collect(), values })
     }
 
     /// Gives `visit` about a batch of rows at a time, and their number. It gets the stream's columns

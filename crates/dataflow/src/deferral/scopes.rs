@@ -80,9 +80,16 @@ impl Deferral {
             self.add_parts(parts, target, |slot| is_sent(target, slot));
         }
         let layouts = layouts.into_iter().enumerate().filter(|(_, parts)| !parts.parts.is_empty());
-        layouts
-            .map(|(family, parts)| Sending { family, parts: Arc::new(parts), audience })
-            .collect()
+        let sending = |(family, parts): (usize, Layout)| {
+            let whole = &self.combine.families[family].layout;
+            let is_whole = parts.parts.len() == whole.parts.len();
+            Sending {
+                family,
+                parts: if is_whole { Arc::clone(whole) } else { Arc::new(parts) },
+                audience,
+            }
+        };
+        layouts.map(sending).collect()
     }
 
     fn add_parts(&self, parts: &mut Layout, target: &Target, is_wanted: impl Fn(Slot) -> bool) {
