@@ -35,7 +35,6 @@ pub(crate) fn take_in(
     inbox: &mut Inbox,
     outbox: &mut Outbox,
 ) -> Result<()> {
-    deferring.review_mirrors(step, overlay);
     let letters = |(&stream, route): (_, &Vec<_>)| (stream, inbox.take(Address::new(route[0], 0)));
     let (letters, mut all): (Vec<_>, _) =
         (step.plan.routes.iter().map(letters).collect(), Vec::new());

@@ -118,11 +118,8 @@ impl Context<'_> {
     }
 
     /// The stored form of its first arrangement, if that is a mirror's and lags.
-    pub(crate) fn lagging(&self) -> Result<Option<Arrangement<'_>>> {
-        match self.overlay.lagging(self.first_arrangement) {
-            Some(_) if self.mending.is_some() => Err(Error::internal("a mirror is being mended")),
-            lagging => Ok(lagging),
-        }
+    pub(crate) fn lagging(&self) -> Option<Arrangement<'_>> {
+        self.overlay.lagging(self.first_arrangement)
     }
 
     /// Adds `weight` rows that fail with `error`. Their retraction must raise the same error with

@@ -179,6 +179,7 @@ impl Tasks<'_> {
     ) -> Result<Output> {
         let (step, task) = (self.step, &self.step.plan.tasks[id]);
         let expiry_clock = self.clocks.of(step, task.state);
+        let mended = mending.as_ref().map(Mending::keys).unwrap_or_default();
         let context = Context {
             plan: &step.plan,
             overlay: self.overlay,
@@ -197,6 +198,7 @@ impl Tasks<'_> {
         };
         let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
         let flow = turn.run()?;
+        self.overlay.write_through(task.state, &mended)?;
         *mending = turn.context.mending;
         if let Some(oldest) = turn.context.oldest {
             self.shared.lock().tally.oldest.insert(id, oldest);
@@ -321,7 +323,7 @@ impl Turn<'_, '_> {
             (Work::Top(ranking, port), _) => {
                 let [all, owed, others] = [Audience::All, Audience::Owed, Audience::Others]
                     .map(|it| letters(it.port(*port)));
-                if let Some(mut stored) = context.lagging()? {
+                if let Some(mut stored) = context.lagging() {
                     ranking.update(&mut stored, &all.iter().cloned().chain(owed).collect())?;
                 }
                 let letters = all.into_iter().chain(others).collect();

@@ -150,7 +150,7 @@ impl Merge {
         gathering: &Gathering,
         is_queued: bool,
     ) -> Result<Groups> {
-        if let Some(mut stored) = context.lagging()? {
+        if let Some(mut stored) = context.lagging() {
             let (keys, added) =
                 self.coarsen(gathering.owed.as_ref().unwrap_or(&gathering.all), false)?;
             Groups::add(

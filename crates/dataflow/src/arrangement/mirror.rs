@@ -12,6 +12,7 @@ use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, StateRead, Visit};
 
 use super::{Arrangement, Edits, Overlay, Written};
+use crate::ByteRows;
 
 /// All entries of one arrangement.
 pub(crate) struct Mirror(Edits);
@@ -103,6 +104,19 @@ impl Overlay {
         state.mirrors.get(&id).filter(|(_, lags)| *lags)?;
         let (state, written) = (&*state.stored, all_written.lock().get(&id).cloned());
         Some(Arrangement { id, state, all_written, written, is_committed: false })
+    }
+
+    /// Gives the stored form of an arrangement that lags the mirror's entries for ascending keys. No
+    /// rows of those may wait.
+    pub(crate) fn write_through(&self, id: ArrangementId, keys: &ByteRows) -> Result<()> {
+        let Some(mut stored) = (!keys.is_empty()).then(|| self.lagging(id)).flatten() else {
+            return Ok(());
+        };
+        let (values, mut edits) =
+            (self.arrangement(id).values_of(&keys.slices())?, Edits::default());
+        keys.iter().enumerate().for_each(|(index, key)| edits.push(key, values.get(index)));
+        stored.write(edits);
+        Ok(())
     }
 
     /// Leaves only the edits that are to be staged, and returns the mirrors that go on. No task may

@@ -92,6 +92,13 @@ pub(crate) struct Mending {
     pub(super) mends: BTreeMap<Vec<u8>, Replacement>,
 }
 
+impl Mending {
+    /// Those of the groups that are mended, ascending.
+    pub fn keys(&self) -> crate::ByteRows {
+        self.mends.keys().map(Vec::as_slice).collect()
+    }
+}
+
 impl Context<'_> {
     /// Whether this vertex has groups that are watched, or are mended in this epoch.
     pub(crate) fn is_mending(&self) -> bool {

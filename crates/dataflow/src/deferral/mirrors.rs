@@ -5,7 +5,8 @@
 //! form gets the row with the drain, like any other that is owed, and readers add the waiting rows to it.
 //! A new owner makes the mirror in that same way.
 //!
-//! A correction mends groups in ways that no row repeats, so it ends the queue and its mirrors first.
+//! A correction mends groups in ways that no row repeats, so those are copied from the mirror to the
+//! stored form. No rows of theirs wait, since their stripes are held.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,15 +41,15 @@ impl Deferral {
     /// The targets that need a mirror and cannot have one now.
     pub(super) fn without_mirrors<'a>(
         &'a self,
-        (step, overlay): (&'a Step, &'a Overlay),
-        has_corrections: bool,
+        step: &'a Step,
+        overlay: &'a Overlay,
     ) -> impl Iterator<Item = &'a Target> {
         let (resident, bytes) = (&overlay.resident, step.duties.limits.deferral.bytes);
         let is_large = move |it: &Target| match resident.mirrors.get(&it.state) {
             Some(mirror) => mirror.size_bytes() as u64 > bytes / PART_OF_QUEUE,
             None => overlay.stored_bytes(it.state) > bytes / STORED_PART_OF_QUEUE,
         };
-        let are_barred = has_corrections || step.now < resident.mirrorless_until;
+        let are_barred = step.now < resident.mirrorless_until;
         self.targets.iter().filter(move |it| it.needs_mirror && (are_barred || is_large(it)))
     }
 }

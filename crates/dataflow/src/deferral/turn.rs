@@ -135,20 +135,6 @@ impl Deferring {
         Ok(this)
     }
 
-    /// Leaves out the targets that cannot have their mirrors, once the corrections have been judged.
-    pub fn review_mirrors(&mut self, step: &Step, overlay: &Overlay) {
-        for queue in &mut self.queues {
-            let has_corrections =
-                !queue.header.holds.is_empty() || overlay.corrections.is_watching();
-            for target in queue.deferral.without_mirrors((step, overlay), has_corrections) {
-                queue.remembered.excluded.insert(target.state, after(step.now, mirrors::PAUSE));
-                queue.excluded.insert(target.state);
-                queue.is_closed |=
-                    queue.header.terms.as_ref().is_some_and(|it| it.owes(target.state));
-            }
-        }
-    }
-
     /// Who may take so many rows of a stream that were forwarded by `key`, by their tasks.
     pub fn splitters(
         &mut self,
@@ -250,6 +236,10 @@ impl Queue {
             let failing = deferral.targets.iter().filter(|it| it.views.iter().any(fails));
             remembered.excluded.extend(failing.map(|it| (it.state, after(step.now, PAUSE))));
         }
+        let without_mirrors = deferral.without_mirrors(step, overlay);
+        remembered
+            .excluded
+            .extend(without_mirrors.map(|it| (it.state, after(step.now, mirrors::PAUSE))));
         let excluded = remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
         let is_closed = is_blocked(step, deferral)
             || header.terms.as_ref().is_some_and(|terms| !deferral.allows(terms, &excluded));
