@@ -87,6 +87,11 @@ pub fn check_type(data_type: &DataType) -> Result<()> {
     Class::of(data_type).map(drop).ok_or_else(refusal)
 }
 
+/// The size of an encoded value, unless it is text.
+pub(crate) fn fixed_bytes(data_type: &DataType) -> Option<usize> {
+    Some(Class::checked(data_type)).filter(|it| *it != Class::Text).map(|it| 1 + it.width())
+}
+
 /// Whether a key gives back exactly the value that it was made from.
 pub fn key_is_lossless(data_type: &DataType) -> bool {
     !matches!(Class::checked(data_type), Class::Float(_) | Class::Interval)

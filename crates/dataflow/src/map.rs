@@ -67,6 +67,16 @@ impl Mapper {
             .collect()
     }
 
+    /// The input's columns that one column is made from.
+    pub fn reads_of(&self, column: usize) -> Vec<usize> {
+        self.program.reads(&self.columns[column..=column])
+    }
+
+    /// One column for all rows, whether or not they pass. Where it fails it has any value.
+    pub fn column(&self, column: usize, input: &[ArrayRef], rows: usize) -> ArrayRef {
+        self.program.evaluate(self.columns[column], (input, rows), None).values
+    }
+
     /// The columns `wanted` of the rows that pass. A row that fails is left out.
     pub fn map_rows(
         &self,

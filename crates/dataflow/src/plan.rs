@@ -130,6 +130,7 @@ impl Plan {
             pairs: None,
             store: Store::Table(table.clone()),
             keys: keys.to_vec(),
+            key_types: keys.iter().map(|&key| types[key].clone()).collect(),
             partition_keys: keys.len(),
             mapper: Mapper::identity(&types)?,
             schema: relation.schema(),
@@ -270,8 +271,14 @@ impl Plan {
         }
     }
 
+    /// For each column by which a view or keyed table is stored, the relation's own, if it has it.
+    pub fn key_columns(&self, relation: RelationId) -> Vec<Option<usize>> {
+        let Some((_, stored)) = self.relations.get(&relation) else { return Vec::new() };
+        (0..stored.keys.len()).map(|place| stored.key_column(place)).collect()
+    }
+
     /// Prepares to read a view or keyed table at an epoch pinned at `now`. `filters` name its columns; they prune partitions
-    /// and key ranges, and may let extra rows pass.
+    /// and entries, and may let extra rows pass.
     pub fn read(
         &self,
         relation: RelationId,
@@ -285,7 +292,7 @@ impl Plan {
         };
         let stored = &self.relations.get(&relation).ok_or_else(missing)?.1;
         Read::new(
-            (stored, self.deferred.get(&stored.state)),
+            (relation, stored, self.deferred.get(&stored.state)),
             projection,
             filters,
             partitions,

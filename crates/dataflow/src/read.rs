@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::utils::{split_binary, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::Expr;
 use itertools::Itertools;
-use tidemark_base::{ArrangementId, Budget, Error, PartitionId, Result};
+use tidemark_base::{ArrangementId, Budget, Error, PartitionId, RelationId, Result};
 use tidemark_sql::batch::batch_of;
-use tidemark_state::{KeyRange, StateRead, Visit};
+use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead, Test, Visit};
 
 use crate::aggregate::{Groups, Schema};
 use crate::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
+use crate::column_test::ColumnTest;
+use crate::conditions::Limits;
 use crate::deferral::{Deferred, Source};
 use crate::limits::unlimited;
 use crate::map::Mapper;
@@ -25,8 +26,12 @@ use crate::task::{BATCH_ROWS, Flow};
 use crate::top::Ranking;
 use crate::{Arrangement, Batch, Entries, Errors, Expiry, Multiset, codec};
 
-/// A read scans at most this many ranges. Conditions that would make more are not used.
+/// A read scans at most this many ranges. Conditions that would make more are left to a skip scan.
 const MAX_RANGES: usize = 4096;
+/// Each takes a sketch, and the first ones mostly leave little for more to rule out.
+const MAX_TESTS: usize = 3;
+/// In less state than this, even a skip scan that passes nothing is quick.
+const MIN_SKETCHED_BYTES: u64 = 1 << 20;
 
 /// Where a relation's rows are kept, and how they are made from what is there.
 #[derive(Debug)]
@@ -39,6 +44,7 @@ pub(crate) struct Stored {
     pub store: Store,
     /// The columns of the stored vertex that its keys begin with.
     pub keys: Vec<usize>,
+    pub key_types: Vec<DataType>,
     pub partition_keys: usize,
     pub mapper: Mapper,
     pub schema: SchemaRef,
@@ -132,17 +138,24 @@ impl Stored {
     }
 
     /// The view's column that is this one of its keys.
-    fn key_column(&self, place: usize) -> Option<KeyColumn<'_>> {
-        let field = self.schema.field(self.mapper.follow(&[*self.keys.get(place)?])?[0]);
-        Some(KeyColumn { name: field.name(), data_type: field.data_type() })
+    pub fn key_column(&self, place: usize) -> Option<usize> {
+        Some(self.mapper.follow(&[*self.keys.get(place)?])?[0])
     }
 
-    /// For conditions that name a few values of the second key, and not of the first.
-    fn skip_scan(&self, conditions: &[&Expr]) -> Option<SkipScan> {
-        let Store::Rows(rows) = &self.store else { return None };
-        let values = self.key_column(1)?.least_values(conditions)?;
-        let prefix_bytes = 1 + rows.layout().types()[self.keys[0]].primitive_width()?;
-        (values.len() <= SkipScan::MAX_VALUES).then_some(SkipScan { prefix_bytes, values })
+    fn limits_of_key(&self, place: usize, conditions: &[&Expr]) -> Limits {
+        let field = self.key_column(place).map(|column| self.schema.field(column));
+        field.map(|field| Limits::of(field, conditions)).unwrap_or_default()
+    }
+
+    /// The tests that should rule out the most, if entries can be judged alone and in any order.
+    fn tests(&self, relation: RelationId, conditions: &[&Expr]) -> Vec<ColumnTest> {
+        if self.index.is_some() || self.pairs.is_some() || conditions.is_empty() {
+            return Vec::new();
+        }
+        let fields = self.schema.fields().iter().enumerate();
+        let tests = fields
+            .filter_map(|(at, field)| ColumnTest::new(relation, at, Limits::of(field, conditions)));
+        tests.sorted_by_key(ColumnTest::looseness).take(MAX_TESTS).collect()
     }
 }
 
@@ -157,6 +170,8 @@ pub struct Read {
     /// Ascending and disjoint.
     ranges: Vec<KeyRange>,
     skip: Option<SkipScan>,
+    tests: Vec<ColumnTest>,
+    sketches: Option<Arc<Sketches>>,
     partitions: Vec<PartitionId>,
     /// With the number of all partitions.
     deferred: Option<(Deferred, u32)>,
@@ -165,7 +180,7 @@ pub struct Read {
 
 impl Read {
     pub(crate) fn new(
-        (stored, deferred): (&Arc<Stored>, Option<&Deferred>),
+        (relation, stored, deferred): (RelationId, &Arc<Stored>, Option<&Deferred>),
         projection: &[usize],
         filters: &[Expr],
         partitions: u32,
@@ -174,8 +189,8 @@ impl Read {
         let conditions: Vec<&Expr> = filters.iter().flat_map(split_conjunction).collect();
         let mut prefixes = vec![Vec::new()];
         let mut owners = (0..partitions).map(PartitionId).collect();
-        let mut bounds = Bounds::default();
-        for known in 0..=stored.keys.len() {
+        let (mut known, mut limits) = (0, stored.limits_of_key(0, &conditions));
+        loop {
             if known == stored.partition_keys {
                 owners = prefixes
                     .iter()
@@ -184,11 +199,8 @@ impl Read {
                     .dedup()
                     .collect();
             }
-            let Some(key) = stored.key_column(known) else { break };
-            let values = key.least_values(&conditions);
-            let Some(values) = values.filter(|values| values.len() * prefixes.len() <= MAX_RANGES)
+            let Some(values) = limits.values.take_if(|it| it.len() * prefixes.len() <= MAX_RANGES)
             else {
-                conditions.iter().for_each(|condition| key.tighten(&mut bounds, condition));
                 break;
             };
             prefixes = prefixes
@@ -196,15 +208,26 @@ impl Read {
                 .cartesian_product(values)
                 .map(|(prefix, value)| [&prefix[..], &value].concat())
                 .collect();
+            known += 1;
+            limits = stored.limits_of_key(known, &conditions);
         }
-        let ranges = prefixes.iter().map(|prefix| bounds.range(prefix));
+        let ranges = prefixes.iter().map(|prefix| limits.range(prefix));
+        let ranges = ranges.filter(|range| range.reaches(&range.start)).collect_vec();
+        // The ranges leave only the later columns to a skip scan, and a list too long for them.
+        let first_left = known + usize::from(limits.values.is_none());
+        let wanted = (0..stored.keys.len()).map(|place| {
+            (place >= first_left).then(|| stored.limits_of_key(place, &conditions).stretches())?
+        });
+        let is_whole = ranges == [KeyRange::all()];
         Ok(Self {
             stored: Arc::clone(stored),
             projection: projection.iter().copied().chain(expiry.map(|it| it.column)).collect(),
             expiry: expiry.map(|expiry| Expiry { column: projection.len(), ..expiry }),
             schema: Arc::new(stored.schema.project(projection).map_err(Error::internal)?),
-            ranges: ranges.filter(|range| range.reaches(&range.start)).collect(),
-            skip: stored.skip_scan(&conditions).filter(|_| prefixes.iter().all(Vec::is_empty)),
+            ranges,
+            skip: SkipScan::new(&stored.key_types, wanted.collect()),
+            tests: if is_whole { stored.tests(relation, &conditions) } else { Vec::new() },
+            sketches: None,
             partitions: owners,
             memory: unlimited(),
             deferred: deferred.map(|it| (it.clone(), partitions)),
@@ -215,6 +238,12 @@ impl Read {
     #[must_use]
     pub fn within(self, memory: Budget) -> Self {
         Self { memory, ..self }
+    }
+
+    /// Lets it make and use sketches, after which its rows come in no order.
+    #[must_use]
+    pub fn with_sketches(self, sketches: Arc<Sketches>) -> Self {
+        Self { sketches: Some(sketches), ..self }
     }
 
     /// The partitions that may hold wanted rows.
@@ -266,22 +295,48 @@ impl Read {
     }
 
     fn scan(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
-        let scanned = self.stored.index.unwrap_or(self.stored.state);
-        match (&self.skip, &self.ranges[..]) {
-            (_, ranges)
-                if let (None, Some((deferred, all))) = (self.stored.index, &self.deferred) =>
-            {
-                deferred.scan(
-                    Source { state, partitions: *all, memory: &self.memory },
-                    ranges,
-                    visit,
-                )
-            }
-            (Some(skip), [range]) => {
-                skip.run(|ranges, visit| state.scan(scanned, ranges, visit), range, visit)
-            }
-            (_, ranges) => state.scan(scanned, ranges, visit),
+        let deferred = self.deferred.as_ref().filter(|_| self.stored.index.is_none());
+        let Some((deferred, partitions)) = deferred else { return self.search(state, visit) };
+        let source = Source { state, partitions: *partitions, memory: &self.memory };
+        let (edits, _reserved) = deferred.edits(source, &self.ranges)?;
+        if self.tests.is_empty() || edits.is_empty() {
+            return edits.scan_over(|visit| self.search(state, visit), &self.ranges, visit);
         }
+        // A sketch knows only what is stored, so every edited entry is a candidate.
+        let mut next = Next::Continue;
+        self.search(state, &mut |range, key, value| {
+            if edits.get(key).is_none() {
+                next = visit(range, key, value);
+            }
+            next
+        })?;
+        match next {
+            Next::Continue => edits.scan_over(|_| Ok(()), &self.ranges, visit),
+            _ => Ok(()),
+        }
+    }
+
+    /// Visits the stored entries that may be wanted.
+    fn search(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
+        let (stored, id) = (&*self.stored, self.stored.index.unwrap_or(self.stored.state));
+        let mut sketches = self.sketches.as_deref().filter(|_| !self.tests.is_empty());
+        if let (Some(skip), Some(_)) = (&self.skip, sketches)
+            && (state.stored_bytes(id..id.next()) < MIN_SKETCHED_BYTES || skip.pays(state, id)?)
+        {
+            sketches = None;
+        }
+        let measures = self.tests.iter().map(|test| -> Box<Measure> {
+            Box::new(move |scan, readings| test.measure(stored, scan, readings))
+        });
+        let measures = measures.collect_vec();
+        let tests = self.tests.iter().zip(&measures);
+        let tests = tests.map(|(it, measure)| Test { name: it.name, measure, wanted: &it.wanted });
+        let tests = tests.collect_vec();
+        let guide = self.skip.as_ref().map(|skip| -> Box<Guide> {
+            Box::new(move |key, target| skip.guide(key, target))
+        });
+        let search = Search { guide: guide.as_deref(), tests: sketches.map(|it| (it, &tests[..])) };
+        state.search(id, &self.ranges, search, visit)
     }
 
     fn record_batch(&self, rows: Batch) -> Result<RecordBatch> {
@@ -290,103 +345,3 @@ impl Read {
     }
 }
 
-/// The least and greatest encoded values, both included, that a key's column may have.
-#[derive(Default)]
-struct Bounds {
-    least: Option<Vec<u8>>,
-    greatest: Option<Vec<u8>>,
-}
-
-impl Bounds {
-    fn range(&self, prefix: &[u8]) -> KeyRange {
-        let extended =
-            |bound: &Option<Vec<u8>>| [prefix, bound.as_deref().unwrap_or_default()].concat();
-        KeyRange {
-            start: extended(&self.least),
-            end: KeyRange::prefix(&extended(&self.greatest)).end,
-        }
-    }
-}
-
-/// Recognizes conditions on one column.
-struct KeyColumn<'a> {
-    name: &'a str,
-    data_type: &'a DataType,
-}
-
-impl KeyColumn<'_> {
-    /// Whether `expr` is the column, perhaps as a wider integer.
-    fn is(&self, expr: &Expr) -> bool {
-        match expr {
-            Expr::Column(column) => column.name == self.name,
-            Expr::Cast(cast) => {
-                self.data_type.is_integer()
-                    && *cast.field.data_type() == DataType::Int64
-                    && self.is(&cast.expr)
-            }
-            // A key is a numeric's canonical form.
-            Expr::ScalarFunction(call) if *self.data_type == DataType::Binary => {
-                call.name() == "canonical" && self.is(&call.args[0])
-            }
-            _ => false,
-        }
-    }
-
-    /// A constant as a key, if the column's type holds it exactly.
-    fn encode(&self, expr: &Expr) -> Option<Vec<u8>> {
-        let value: &ScalarValue = expr.as_literal()?;
-        let (from, to) = (&value.data_type(), self.data_type);
-        let is_text = |data_type| codec::Class::of(data_type) == Some(codec::Class::Text);
-        let is_exact =
-            from == to || from.is_integer() && to.is_integer() || is_text(from) && is_text(to);
-        let value: ArrayRef = is_exact.then(|| value.cast_to(to).ok()?.to_array().ok())??;
-        Some(codec::encode_keys(&[value], 1).get(0).to_vec())
-    }
-
-    fn comparison(&self, condition: &Expr) -> Option<(Operator, Vec<u8>)> {
-        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
-        match (self.is(left), self.is(right)) {
-            (true, _) => Some((*op, self.encode(right)?)),
-            (_, true) => Some((op.swap()?, self.encode(left)?)),
-            _ => None,
-        }
-    }
-
-    /// The fewest values to which one of the conditions limits it, ascending.
-    fn least_values(&self, conditions: &[&Expr]) -> Option<Vec<Vec<u8>>> {
-        let values = conditions.iter().filter_map(|it| self.values(it)).min_by_key(Vec::len)?;
-        Some(values.into_iter().sorted().dedup().collect())
-    }
-
-    /// The only values that can pass a condition.
-    fn values(&self, condition: &Expr) -> Option<Vec<Vec<u8>>> {
-        let values = |option: &Expr| match option {
-            Expr::InList(list) if !list.negated && self.is(&list.expr) => {
-                list.list.iter().map(|value| self.encode(value)).collect()
-            }
-            _ => self
-                .comparison(option)
-                .filter(|(op, _)| *op == Operator::Eq)
-                .map(|(_, value)| vec![value]),
-        };
-        Some(
-            split_binary(condition, Operator::Or)
-                .into_iter()
-                .map(values)
-                .collect::<Option<Vec<_>>>()?
-                .concat(),
-        )
-    }
-
-    fn tighten(&self, bounds: &mut Bounds, condition: &Expr) {
-        match self.comparison(condition) {
-            Some((Operator::Gt | Operator::GtEq, value)) => {
-                bounds.least = bounds.least.take().max(Some(value))
-            }
-            Some((Operator::Lt | Operator::LtEq, value)) => {
-                bounds.greatest = bounds.greatest.take().into_iter().chain([value]).min()
-            }
-            _ => {}
-        }
-    }
-}

@@ -1,5 +1,8 @@
 //! How a node's memory is shared out.
 
+use std::sync::Arc;
+
+use tidemark_state::Sketches;
 use tidemark_base::{Budget, Code, Result};
 use tidemark_catalog::{Catalog, Change, Kind, Relation, TransactionStep};
 
@@ -19,7 +22,7 @@ const VIEW_BYTES: usize = 160 << 10;
 const COLUMN_BYTES: usize = 512;
 const BYTES_PER_QUERY_BYTE: usize = 64;
 
-/// The shares leave a quarter for the exchange, the log's buffers, and flushes and merges.
+/// The shares leave a fifth for the exchange, the log's buffers, and flushes and merges.
 #[derive(Clone)]
 pub(crate) struct Budgets {
     /// Writes that are saved but not yet in segments.
@@ -27,6 +30,8 @@ pub(crate) struct Budgets {
     /// Recent versions of view state.
     pub state: Budget,
     pub queries: Budget,
+    /// What lets reads of view state skip entries by any column.
+    pub sketches: Arc<Sketches>,
     pub writes: Budget,
     pub uploads: Budget,
     /// The epoch's own share, for what views make beyond the size of their input.
@@ -57,6 +62,7 @@ impl Budgets {
             tails: share("unflushed writes", 15),
             state: share("view state", 28),
             queries: share("queries", 20),
+            sketches: Arc::new(Sketches::new(share("sketches", 4))),
             writes: share("clients' writes", 6),
             uploads: share("forwarded writes", 6),
             changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 8)),
@@ -72,6 +78,10 @@ impl Budgets {
 }
 
 impl Node {
+    pub fn sketches(&self) -> &Arc<Sketches> {
+        &self.budgets.sketches
+    }
+
     /// Fails with `53200` if a change would make the catalog too large for this node's memory.
     pub(crate) fn check_room_for(&self, change: &Change) -> Result<()> {
         let (more_bytes, limit) = (added_bytes(change), self.budgets.catalog_bytes);

@@ -60,13 +60,14 @@ const STACK_BYTES: usize = 16 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Class {
     Cheap,
-    /// It reads large streams only at given values of their `shard_by`.
+    /// It reads large streams only at given values of their `shard_by`, and large views and keyed
+    /// tables only at given keys or times.
     Lookup,
     Scan,
 }
 
 impl Class {
-    pub(crate) fn of(plan: &LogicalPlan, snapshot: Option<&Snapshot>) -> Self {
+    pub(crate) fn of(plan: &LogicalPlan, node: &Node, snapshot: Option<&Snapshot>) -> Self {
         let (mut conditions, mut scans, mut rows) = (Vec::new(), Vec::new(), 0u64);
         let mut multiplies = false;
         visit(plan, |node| match node {
@@ -90,12 +91,21 @@ impl Class {
             else {
                 continue;
             };
-            let total = if prune::fixes_shard(relation, &scan.table_name, &conditions) {
-                &mut looked_up_rows
-            } else {
-                &mut rows
+            let (name, stored_rows) = (&scan.table_name, snapshot.estimated_rows(relation.id));
+            let is_looked_up = match relation.is_stream() {
+                true => prune::fixes_shard(relation, name, &conditions),
+                // Two large ones without a join's key would multiply, however narrow each is.
+                false => {
+                    stored_rows > CHEAP_ROWS
+                        && !multiplies
+                        && node.plan(snapshot).is_ok_and(|plan| {
+                            let keys = plan.key_columns(relation.id);
+                            prune::fixes_keys((relation, name), &keys, &conditions, snapshot.pinned_at)
+                        })
+                }
             };
-            *total = total.saturating_add(snapshot.estimated_rows(relation.id));
+            let total = if is_looked_up { &mut looked_up_rows } else { &mut rows };
+            *total = total.saturating_add(stored_rows);
         }
         match if multiplies { rows.saturating_mul(rows) } else { rows } {
             rows if rows > CHEAP_ROWS => Self::Scan,

@@ -6,13 +6,15 @@ use arrow::array::{ArrayRef, Int64Array, StringArray};
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use tidemark_catalog::{Kind, Relation};
+use tidemark_base::Timestamp;
+use tidemark_catalog::{ColumnType, Kind, Relation};
 use tidemark_storage::{Condition, Filter, Test, Value};
 
 use crate::tables::scan_schema;
 
-/// A lookup names at most this many values of `shard_by`.
+/// A lookup names at most this many values of a key.
 const MAX_LOOKUP_VALUES: usize = 16;
+const DAY_US: i64 = 86_400_000_000;
 
 pub(crate) fn storage_filter(relation: &Relation, conjuncts: &[Expr]) -> Filter {
     let schema = scan_schema(relation);
@@ -41,6 +43,36 @@ pub(crate) fn fixes_shard(relation: &Relation, scan: &TableReference, conjuncts:
         column.relation.as_ref() == Some(scan)
             && column.name == relation.columns[shard_by].name
             && matches!(test, Test::OneOf(values) if values.len() <= MAX_LOOKUP_VALUES)
+    })
+}
+
+/// Whether the conditions confine a view or keyed table to a few values of its first key, or to
+/// a day of a time among its keys. Such a read does not grow with the relation's age.
+pub(crate) fn fixes_keys(
+    (relation, scan): (&Relation, &TableReference),
+    keys: &[Option<usize>],
+    conjuncts: &[Expr],
+    now: Timestamp,
+) -> bool {
+    let is_own = |it: &&Expr| test(it).is_some_and(|it| it.0.relation.as_ref() == Some(scan));
+    let own: Vec<_> = conjuncts.iter().filter(is_own).cloned().collect();
+    storage_filter(relation, &own).conditions.into_iter().any(|Condition { column, test }| {
+        let Some(place) = keys.iter().position(|key| *key == Some(column)) else { return false };
+        let unit_us = match relation.columns[column].data_type {
+            ColumnType::Timestamp | ColumnType::TimestampTz => Some(1),
+            ColumnType::Date => Some(DAY_US),
+            _ => None,
+        };
+        match (test, unit_us) {
+            (Test::OneOf(values), _) => {
+                values.len() <= MAX_LOOKUP_VALUES && (place == 0 || unit_us.is_some())
+            }
+            (Test::Between { low: Some(Value::Int(low)), high }, Some(unit_us)) => {
+                let high = if let Some(Value::Int(high)) = high { high } else { now.0 / unit_us };
+                high.saturating_sub(low) <= DAY_US / unit_us
+            }
+            _ => false,
+        }
     })
 }
 

@@ -245,7 +245,7 @@ impl Run {
             plan = confinement.filter(plan)?;
         }
         let is_direct = prepared.explain.is_none() && direct::applies(&plan);
-        let class = if is_direct { Class::Cheap } else { Class::of(&plan, snapshot.as_deref()) };
+        let class = if is_direct { Class::Cheap } else { Class::of(&plan, &engine.node, snapshot.as_deref()) };
         let context = Context::new(engine, entry.id, class, snapshot, prepared.explain);
         let (turn, has_sent) = (None, false);
         Ok(Self { context, prepared, plan, is_direct, confinement, entry, sender, turn, has_sent })

@@ -13,7 +13,7 @@ use datafusion::datasource::TableType;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidemark_base::{Code, Error, GroupId, PartitionId, Position, RegionId, Result, env};
+use tidemark_base::{Code, Error, GroupId, PartitionId, Position, RegionId, Result, Stop, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
 use tidemark_node::Cutoff;
@@ -216,7 +216,7 @@ pub(crate) fn plan_read(
         snapshot.partitions(),
         snapshot.pinned_at,
     );
-    Ok(read?.within(node.query_budget().clone()))
+    Ok(read?.within(node.query_budget().clone()).with_sketches(node.sketches().clone()))
 }
 
 /// The rows of some partitions of a view or keyed table. State is read through a callback, so that
@@ -235,7 +235,8 @@ pub(crate) fn read_state(context: Arc<Context>, read: Arc<Read>, partitions: Vec
             states.push((group, state.map_err(|error| context.replica_failed(group, error))?));
         }
         let (sender, mut receiver) = tokio::sync::mpsc::channel(READ_AHEAD_BATCHES);
-        let reading = context.lane().threads.clone().spawn_blocking(move || {
+        let (threads, stop) = (context.lane().threads.clone(), Stop::current().unwrap_or_default());
+        let reading = move || {
             let admit = &|bytes| {
                 if context.lane().turns.is_some() {
                     return Ok(());
@@ -256,7 +257,8 @@ pub(crate) fn read_state(context: Arc<Context>, read: Arc<Read>, partitions: Vec
                 rows.map_err(|error| context.replica_failed(*group, error))?;
             }
             Ok(())
-        });
+        };
+        let reading = threads.spawn_blocking(move || stop.during(reading));
         let batches = stream::poll_fn(move |task| receiver.poll_recv(task)).map(Ok);
         Ok::<_, Error>(batches.chain(crate::run::failure_of(
             reading.map(|outcome| outcome.map_err(crate::run::task_failed).flatten()),

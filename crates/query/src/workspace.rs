@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, Code, Reservation, Result};
-use tidemark_state::{KeyRange, Next, StateRead, Visit};
+use tidemark_state::{KeyRange, Next, Search, StateRead, Visit};
 
 /// A batch of this size needs no reservation, and one of over that size is wide.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
@@ -119,8 +119,12 @@ impl StateRead for Admitting<'_> {
     }
 
     fn scan(&self, id: ArrangementId, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        self.search(id, ranges, Search::default(), visit)
+    }
+
+    fn search(&self, id: ArrangementId, ranges: &[KeyRange], search: Search, visit: &mut Visit) -> Result<()> {
         let (mut rows, mut bytes, mut admitted) = (0, 0, Ok(()));
-        self.state.scan(id, ranges, &mut |range, key, value| {
+        self.state.search(id, ranges, search, &mut |range, key, value| {
             if bytes <= SMALL_BATCH_BYTES {
                 (rows, bytes) = (rows + 1, bytes + key.len() + value.len());
                 if bytes > SMALL_BATCH_BYTES {

@@ -20,6 +20,8 @@ mod order;
 mod read;
 mod run;
 mod scrub;
+mod search;
+mod sketch;
 mod spill;
 mod store;
 #[cfg(test)]
@@ -33,4 +35,6 @@ pub use memory::MemoryState;
 pub use order::{compare, same};
 pub use read::{KeyRange, Next, StateRead, Visit};
 pub use run::{Run, RunBuilder};
+pub use search::{Guide, Search};
+pub use sketch::{Measure, Reading, Sketches, Test, Wanted};
 pub use store::{Stats, Store};

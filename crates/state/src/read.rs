@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use tidemark_base::{ArrangementId, Result};
 
+use crate::Search;
 use crate::order::compare;
 
 /// One version of one partition. It never changes. Reads may block on the disk.
@@ -24,6 +25,24 @@ pub trait StateRead: Send + Sync {
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()>;
+
+    /// As [`Self::scan`], but it may leave out what `search` rules out. If that has tests, the
+    /// entries come in no particular order.
+    fn search(
+        &self,
+        arrangement: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let mut unused = Vec::new();
+        self.scan(arrangement, ranges, &mut |range, key, value| {
+            match search.guide.is_none_or(|is_wanted| is_wanted(key, &mut unused)) {
+                true => visit(range, key, value),
+                false => Next::Continue,
+            }
+        })
+    }
 
     /// The size of some arrangements, with the entries that wait to be merged away.
     fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64;

@@ -12,7 +12,9 @@ use tempfile::TempDir;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{ArrangementId, Attempt, Budget, Code, Position, codec};
 
-use crate::{Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Staged, StateRead, Store};
+use crate::{Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Sketches, Staged, StateRead, Store};
+
+mod searches;
 
 const ARRANGEMENTS: u64 = 3;
 const KEYS: u16 = 2000;
@@ -163,6 +165,7 @@ struct Harness {
     dirs: [TempDir; 2],
     store: Store,
     budget: Budget,
+    sketches: Sketches,
     log: Vec<Bytes>,
     /// The committed versions that must be readable.
     models: BTreeMap<Attempt, MemoryState>,
@@ -182,6 +185,7 @@ impl Harness {
             dirs,
             store,
             budget,
+            sketches: Sketches::new(Budget::new("tests", 3000 + budget_bytes / 8)),
             log: Vec::new(),
             models,
             attempt: Attempt(0),
@@ -274,6 +278,7 @@ impl Harness {
             states.chain(self.held.iter().map(|(state, model)| (state.clone(), model)))
         {
             assert!(observe(&*state, seed).unwrap() == observe(model, seed).unwrap());
+            searches::compare(&*state, model, &self.sketches, seed);
         }
     }
 }

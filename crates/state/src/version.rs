@@ -6,11 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_base::{ArrangementId, Code, Error, Result, Set};
 
-use crate::heads::Heads;
 use crate::layer::Layer;
-use crate::order::{compare, same};
+use crate::order::same;
 use crate::run::{Cursor, filter};
-use crate::{KeyRange, Next, StateRead, Visit};
+use crate::{KeyRange, Search, StateRead, Visit};
 
 /// Stepping over this many entries costs less than a search.
 const NEAR_ENTRIES: usize = 8;
@@ -127,25 +126,17 @@ impl StateRead for Version {
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()> {
-        let mut heads = Heads::new(self.readable(arrangement)?)?;
-        for (index, range) in ranges.iter().enumerate() {
-            let has_passed = |last: &KeyRange| {
-                last.reaches(&range.start) || compare(&range.start, &last.start).is_lt()
-            };
-            if ranges[..index].last().is_some_and(has_passed) {
-                heads.rewind()?;
-            }
-            heads.catch_up(&range.start)?;
-            while heads.key().is_some_and(|key| range.reaches(key)) {
-                let (key, value) = heads.winner().entry()?;
-                match value.map_or(Next::Continue, |value| visit(index, key, value)) {
-                    Next::Continue => heads.advance()?,
-                    Next::NextRange => break,
-                    Next::Stop => return Ok(()),
-                }
-            }
-        }
-        Ok(())
+        Search::default().scan(self.readable(arrangement)?, ranges, visit)
+    }
+
+    fn search(
+        &self,
+        arrangement: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        search.run(self.readable(arrangement)?, ranges, visit)
     }
 }
 

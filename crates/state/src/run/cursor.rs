@@ -122,6 +122,25 @@ impl<S: Source> Cursor<S> {
         self.skip_block()
     }
 
+    /// Moves forwards by `count` entries, and reads no block that it passes.
+    #[inline]
+    pub fn pass(&mut self, mut count: usize) -> Result<()> {
+        while count > 0 {
+            let entries = self.block().ok_or_else(bad_block)?.shape.entries as usize;
+            let left = self.keys.as_ref().map_or(entries - 1, KeyReader::left);
+            if count <= left {
+                if self.keys.is_none() {
+                    self.read_keys()?;
+                }
+                let keys = self.keys.as_mut();
+                return keys.and_then(|keys| keys.pass(&mut self.key, count)).ok_or_else(bad_block);
+            }
+            count -= left + 1;
+            self.skip_block()?;
+        }
+        Ok(())
+    }
+
     /// Moves back to the first entry.
     pub fn rewind(&mut self) -> Result<()> {
         self.turn_to(0)

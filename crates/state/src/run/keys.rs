@@ -150,6 +150,27 @@ impl KeyReader {
         self.read >= self.entries
     }
 
+    /// How many entries follow the current one.
+    #[inline]
+    pub fn left(&self) -> usize {
+        self.entries - self.read
+    }
+
+    /// Moves forwards by `count` entries, which this block has.
+    #[inline]
+    pub fn pass(&mut self, key: &mut Key, count: usize) -> Option<()> {
+        let read = self.read + count;
+        let restart = (read - 1) / RESTART_ENTRIES;
+        if restart * RESTART_ENTRIES > self.read {
+            [self.next_start, self.value_start] = self.restart(restart)?;
+            (self.read, self.value_tag) = (restart * RESTART_ENTRIES, 0);
+        }
+        while self.read < read {
+            self.step(key)?;
+        }
+        Some(())
+    }
+
     /// Where the current value is among the block's, unless this is a delete.
     #[inline]
     pub fn value(&self) -> Option<std::ops::Range<usize>> {

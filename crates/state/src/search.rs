@@ -1,0 +1,103 @@
+//! Scans that pass over the entries which a reader has no use for.
+//!
+//! A *guide* tells from a key where the next wanted one can be. A *test* rules entries out by the
+//! [sketches](crate::sketch) of large layers. Either may let other entries pass.
+
+use std::sync::Arc;
+
+use tidemark_base::{Result, stop};
+
+use crate::heads::Heads;
+use crate::layer::Layer;
+use crate::order::{compare, same};
+use crate::sketch::{Candidates, Sketches, Test};
+use crate::{KeyRange, Next, Visit};
+
+/// A scan asks whether it should stop once in so many seeks.
+const SEEKS_PER_CHECK: usize = 4096;
+
+/// Says whether a key is wanted. If not, it sets the buffer to a later key before which none is.
+pub type Guide<'a> = dyn Fn(&[u8], &mut Vec<u8>) -> bool + 'a;
+
+/// What a scan may leave out.
+#[derive(Clone, Copy, Default)]
+pub struct Search<'a> {
+    pub guide: Option<&'a Guide<'a>>,
+    /// Wanted entries pass all of these. They serve only a scan of all keys.
+    pub tests: Option<(&'a Sketches, &'a [Test<'a>])>,
+}
+
+impl Search<'_> {
+    pub(crate) fn run(
+        &self,
+        layers: &[Arc<Layer>],
+        ranges: &[KeyRange],
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let sketched = match self.tests {
+            Some((sketches, tests)) if *ranges == [KeyRange::all()] => sketches.of(layers, tests),
+            _ => Vec::new(),
+        };
+        let mut goes_on = true;
+        self.scan(&layers[sketched.len()..], ranges, &mut |range, key, value| {
+            let next = visit(range, key, value);
+            goes_on = next == Next::Continue;
+            next
+        })?;
+        for (at, candidates) in sketched.into_iter().enumerate().rev() {
+            goes_on = goes_on && visit_unshadowed(candidates, &layers[at + 1..], visit)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn scan(&self, layers: &[Arc<Layer>], ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        let (mut heads, mut target, mut seeks) = (Heads::new(layers)?, Vec::new(), 0usize);
+        for (index, range) in ranges.iter().enumerate() {
+            let has_passed = |last: &KeyRange| {
+                last.reaches(&range.start) || compare(&range.start, &last.start).is_lt()
+            };
+            if ranges[..index].last().is_some_and(has_passed) {
+                heads.rewind()?;
+            }
+            heads.catch_up(&range.start)?;
+            while let Some(key) = heads.key().filter(|key| range.reaches(key)) {
+                if self.guide.is_some_and(|is_wanted| !is_wanted(key, &mut target)) {
+                    if !range.reaches(&target) {
+                        break;
+                    }
+                    seeks += 1;
+                    if seeks.is_multiple_of(SEEKS_PER_CHECK) {
+                        stop::check()?;
+                    }
+                    heads.catch_up(&target)?;
+                    continue;
+                }
+                let (key, value) = heads.winner().entry()?;
+                match value.map_or(Next::Continue, |value| visit(index, key, value)) {
+                    Next::Continue => heads.advance()?,
+                    Next::NextRange => break,
+                    Next::Stop => return Ok(()),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Visits the candidates whose keys no `newer` layer has. Returns whether more are wanted.
+fn visit_unshadowed(
+    candidates: Candidates,
+    newer: &[Arc<Layer>],
+    visit: &mut Visit,
+) -> Result<bool> {
+    let mut newer = Heads::new(newer)?;
+    candidates.for_each(|cursor| {
+        let key = cursor.key().expect("a candidate is an entry");
+        newer.catch_up(key)?;
+        if newer.key().is_some_and(|shadow| same(shadow, key)) {
+            return Ok(true);
+        }
+        let (key, value) = cursor.entry()?;
+        Ok(value.is_none_or(|value| visit(0, key, value) == Next::Continue))
+    })
+}
