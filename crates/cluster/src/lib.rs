@@ -17,6 +17,7 @@ mod proposals;
 mod relay;
 mod replicas;
 mod roster;
+mod rounds;
 mod routing;
 mod slow;
 

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use tidemark_catalog::Catalog;
 use tidemark_meta::{EpochRecord, MetaState, RelationStats, Setting, Settings};
 use tokio::time::Instant;
 
+use crate::rounds::Rounds;
 use crate::{Cluster, requests};
 
 const CACHED_CATALOGS: usize = 4;
@@ -93,9 +93,7 @@ requests! {
 
 #[derive(Default)]
 pub(crate) struct Lookups {
-    sent: AtomicU64,
-    /// The last look-up's number and answer. Locked while one is in flight.
-    last: tokio::sync::Mutex<Option<(u64, Result<Confirmed>)>>,
+    confirmations: Rounds<Result<Confirmed>>,
     /// Locked while a record is fetched, so that a new epoch's readers fetch it once.
     fetching: tokio::sync::Mutex<()>,
     epochs: Mutex<BTreeMap<Epoch, Weak<Committed>>>,
@@ -131,14 +129,7 @@ fn too_old(epoch: Epoch) -> Error {
 
 impl Cluster {
     async fn confirm(&self) -> Result<Confirmed> {
-        let sent_before = self.lookups.sent.load(SeqCst);
-        let mut last = self.lookups.last.lock().await;
-        if let Some((_, answer)) = last.as_ref().filter(|(number, _)| *number > sent_before) {
-            return answer.clone();
-        }
-        let number = self.lookups.sent.fetch_add(1, SeqCst) + 1;
-        let answer = self.ask(Confirm).await;
-        last.insert((number, answer)).1.clone()
+        self.lookups.confirmations.share(self.ask(Confirm)).await
     }
 
     /// An epoch no older than any that was committed before this call.

@@ -6,10 +6,10 @@ use tidemark_state::{Reading, Visit, Wanted};
 
 use crate::aggregate::groups;
 use crate::arrangement::{Chunk, scan_chunks};
+use crate::codec;
 use crate::conditions::Limits;
 use crate::read::{Store, Stored};
 use crate::task::Flow;
-use crate::codec;
 
 #[derive(Debug)]
 pub(crate) struct ColumnTest {

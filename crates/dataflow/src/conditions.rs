@@ -47,7 +47,8 @@ impl Limits {
             }
             Self { least: None, greatest: None, .. } => None,
             Self { least, greatest, .. } => {
-                let ends = (least.unwrap_or_default(), greatest.unwrap_or(vec![codec::PRESENT + 1]));
+                let ends =
+                    (least.unwrap_or_default(), greatest.unwrap_or(vec![codec::PRESENT + 1]));
                 Some(Vec::from_iter(Some(ends).filter(|(least, greatest)| least <= greatest)))
             }
         }
@@ -74,8 +75,10 @@ impl Column<'_> {
                     && *cast.field.data_type() == DataType::Int64
                     && self.is(&cast.expr)
             }
-            // A key is a numeric's canonical form.
-            Expr::ScalarFunction(call) if *self.data_type == DataType::Binary => {
+            // A key is the canonical form of a numeric or a float.
+            Expr::ScalarFunction(call)
+                if *self.data_type == DataType::Binary || self.data_type.is_floating() =>
+            {
                 call.name() == "canonical" && self.is(&call.args[0])
             }
             _ => false,
@@ -94,11 +97,31 @@ impl Column<'_> {
 
     fn comparison(&self, condition: &Expr) -> Option<(Operator, Vec<u8>)> {
         let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
-        match (self.is(left), self.is(right)) {
-            (true, _) => Some((*op, self.encode(right)?)),
-            (_, true) => Some((op.swap()?, self.encode(left)?)),
-            _ => None,
-        }
+        let key = |column: &Expr, constant: &Expr| match self.is(column) {
+            true => self.encode(constant),
+            false => self.rounded(column, constant.as_literal()?),
+        };
+        key(left, right).map(|key| (*op, key)).or_else(|| op.swap().zip(key(right, left)))
+    }
+
+    /// A constant as a key, if `cast` is the column in the constant's wider type. Rounding passes no
+    /// value that the column can have, so a limit that includes its end loses no row.
+    fn rounded(&self, cast: &Expr, constant: &ScalarValue) -> Option<Vec<u8>> {
+        use DataType::*;
+        let operand = match cast {
+            Expr::Cast(cast) => &cast.expr,
+            Expr::ScalarFunction(call) if call.name() == "cast" => call.args.first()?,
+            _ => return None,
+        };
+        let is_wider = match (self.data_type, constant.data_type()) {
+            (Int16 | Int32 | Float32, Float64) => true,
+            (Int16 | Int32 | Int64, Decimal128(_, scale)) => scale >= 0,
+            (Decimal128(_, own_scale), Decimal128(_, scale)) => scale >= *own_scale,
+            _ => false,
+        };
+        let is_column = operand.try_as_col().is_some_and(|it| it.name == self.name);
+        let value = (is_wider && is_column).then(|| constant.cast_to(self.data_type).ok())??;
+        value.to_array().ok().filter(|_| !value.is_null()).map(key_of)
     }
 
     /// The fewest values to which one of the conditions limits it, ascending.

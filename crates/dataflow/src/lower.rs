@@ -572,7 +572,10 @@ impl<'a> Lowering<'a> {
             index,
             pairs: Pairs::of(self.graph.vertex(output.vertex), state),
             store,
-            key_types: keys.iter().map(|&it| self.graph.rows(output.vertex).types[it].clone()).collect(),
+            key_types: keys
+                .iter()
+                .map(|&it| self.graph.rows(output.vertex).types[it].clone())
+                .collect(),
             keys,
             partition_keys,
             mapper,

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::utils::split_conjunction;
 use itertools::Itertools;
 use tidemark_base::{ArrangementId, Budget, Error, PartitionId, RelationId, Result};
-use tidemark_sql::batch::batch_of;
+use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead, Test, Visit};
 
 use crate::aggregate::{Groups, Schema};
@@ -28,6 +28,8 @@ use crate::{Arrangement, Batch, Entries, Errors, Expiry, Multiset, codec};
 
 /// A read scans at most this many ranges. Conditions that would make more are left to a skip scan.
 const MAX_RANGES: usize = 4096;
+/// So much needs no reservation on its way to a client.
+const FEW_BYTES: usize = 32 << 10;
 /// Each takes a sketch, and the first ones mostly leave little for more to rule out.
 const MAX_TESTS: usize = 3;
 /// In less state than this, even a skip scan that passes nothing is quick.
@@ -169,6 +171,7 @@ pub struct Read {
     schema: SchemaRef,
     /// Ascending and disjoint.
     ranges: Vec<KeyRange>,
+    fixes_keys: bool,
     skip: Option<SkipScan>,
     tests: Vec<ColumnTest>,
     sketches: Option<Arc<Sketches>>,
@@ -225,6 +228,7 @@ impl Read {
             expiry: expiry.map(|expiry| Expiry { column: projection.len(), ..expiry }),
             schema: Arc::new(stored.schema.project(projection).map_err(Error::internal)?),
             ranges,
+            fixes_keys: known > 0,
             skip: SkipScan::new(&stored.key_types, wanted.collect()),
             tests: if is_whole { stored.tests(relation, &conditions) } else { Vec::new() },
             sketches: None,
@@ -257,41 +261,93 @@ impl Read {
         is_whole.then_some(self.stored.state)
     }
 
+    /// Whether it has a value for the first key, and so reads a few stretches of entries.
+    pub fn fixes_keys(&self) -> bool {
+        self.fixes_keys
+    }
+
+    /// Whether it may pass over any number of entries between those that it gives.
+    pub fn skips(&self) -> bool {
+        self.skip.is_some()
+    }
+
+    /// Whether it needs no disk, no slow expression, and no rows that wait in one of these queues.
+    pub fn is_at_hand(&self, state: &dyn StateRead, queues: &BTreeSet<ArrangementId>) -> bool {
+        self.stored.mapper.is_tame
+            && self.deferred.as_ref().is_none_or(|(it, _)| !queues.contains(&it.queue()))
+            && self.stored.arrangements().into_iter().all(|id| state.is_in_memory(id))
+    }
+
+    /// The rows of some partitions, unless those have over `limit` entries or rows, or wide ones.
+    pub fn few_rows(
+        &self,
+        states: &[Arc<dyn StateRead>],
+        limit: usize,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let (mut batches, mut entries, mut bytes, mut rows) = (Vec::new(), 0, 0, 0);
+        for state in states {
+            let mut chunk = Chunk::default();
+            self.scan(&**state, &mut |_, key, value| {
+                (entries, bytes) = (entries + 1, bytes + key.len() + value.len());
+                if entries > limit || bytes > FEW_BYTES {
+                    return Next::Stop;
+                }
+                chunk.keys.push(key);
+                chunk.values.push(value);
+                Next::Continue
+            })?;
+            let mut keep = |batch: RecordBatch| {
+                rows += batch.num_rows();
+                batches.push(batch);
+                rows <= limit
+            };
+            let mut take = |chunk| self.emit(chunk, &mut keep);
+            if entries > limit
+                || bytes > FEW_BYTES
+                || !(chunk.keys.is_empty() || self.stored.resolve(&**state, chunk, &mut take)?)
+            {
+                return Ok(None);
+            }
+        }
+        let bytes: usize = batches.iter().map(size_bytes).sum();
+        Ok(Some(batches).filter(|_| bytes <= 2 * FEW_BYTES))
+    }
+
     /// Gives one partition's rows to `emit`, until it returns false.
     pub fn rows(
         &self,
         state: &dyn StateRead,
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
-        let mut take = |chunk: Chunk| {
-            let entries = chunk.keys.iter().zip(chunk.values.iter());
-            let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
-            let mut errors = Errors::new();
-            let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
-            if let Some((error, _)) = errors.pop_first() {
-                return Err(error);
-            }
-            if let Some(expiry) = self.expiry {
-                rows = expiry.unexpired(&rows)?;
-                rows.columns.pop();
-            }
-            if rows.weights.iter().all(|&weight| weight == 1) {
-                return Ok(rows.is_empty() || emit(self.record_batch(rows)?));
-            }
-            let copies = rows
-                .weights
-                .iter()
-                .zip(0..)
-                .flat_map(|(&weight, row)| (0..weight).map(move |_| row));
-            let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
-            for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
-                if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
-                    return Ok(false);
-                }
-            }
-            Ok(true)
-        };
+        let mut take = |chunk| self.emit(chunk, emit);
         scan_chunks(|visit| self.scan(state, visit), |it| self.stored.resolve(state, it, &mut take))
+    }
+
+    /// Decodes entries, and returns whether `emit` wants more.
+    fn emit(&self, chunk: Chunk, emit: &mut dyn FnMut(RecordBatch) -> bool) -> Result<bool> {
+        let entries = chunk.keys.iter().zip(chunk.values.iter());
+        let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
+        let mut errors = Errors::new();
+        let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
+        if let Some((error, _)) = errors.pop_first() {
+            return Err(error);
+        }
+        if let Some(expiry) = self.expiry {
+            rows = expiry.unexpired(&rows)?;
+            rows.columns.pop();
+        }
+        if rows.weights.iter().all(|&weight| weight == 1) {
+            return Ok(rows.is_empty() || emit(self.record_batch(rows)?));
+        }
+        let copies =
+            rows.weights.iter().zip(0..).flat_map(|(&weight, row)| (0..weight).map(move |_| row));
+        let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
+        for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
+            if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn scan(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
@@ -332,9 +388,10 @@ impl Read {
         let tests = self.tests.iter().zip(&measures);
         let tests = tests.map(|(it, measure)| Test { name: it.name, measure, wanted: &it.wanted });
         let tests = tests.collect_vec();
-        let guide = self.skip.as_ref().map(|skip| -> Box<Guide> {
-            Box::new(move |key, target| skip.guide(key, target))
-        });
+        let guide = self
+            .skip
+            .as_ref()
+            .map(|skip| -> Box<Guide> { Box::new(move |key, target| skip.guide(key, target)) });
         let search = Search { guide: guide.as_deref(), tests: sketches.map(|it| (it, &tests[..])) };
         state.search(id, &self.ranges, search, visit)
     }
@@ -344,4 +401,3 @@ impl Read {
         batch_of(&self.schema, rows.columns, count)
     }
 }
-

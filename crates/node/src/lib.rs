@@ -303,8 +303,7 @@ impl Node {
     pub fn replicas(&self, group: GroupId) -> Vec<NodeId> {
         let Ok(cluster) = self.cluster() else { return Vec::new() };
         let mut nodes = cluster.replicas_up_first(group);
-        let is_current = cluster.host().status(group).is_some_and(|status| !status.on_probation)
-            && !self.replicas.is_damaged(group);
+        let is_current = self.is_fit_to_read(group);
         nodes.sort_by_key(|node| (*node == self.id()) != is_current);
         nodes
     }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_state::Sketches;
 use tidemark_base::{Budget, Code, Result};
 use tidemark_catalog::{Catalog, Change, Kind, Relation, TransactionStep};
+use tidemark_state::Sketches;
 
 use crate::Node;
 use crate::upkeep::num_cores;

@@ -18,9 +18,13 @@ pub(crate) struct Plans {
 }
 
 impl Plans {
+    pub fn known(&self, catalog: &Catalog) -> Option<Arc<Plan>> {
+        self.cached.lock().get(&catalog.version).cloned()
+    }
+
     pub fn of(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
-        if let Some(plan) = self.cached.lock().get(&catalog.version) {
-            return Ok(plan.clone());
+        if let Some(plan) = self.known(catalog) {
+            return Ok(plan);
         }
         let plan = env::contain(|| self.planner.plan(catalog))?;
         let mut cached = self.cached.lock();

@@ -1,11 +1,12 @@
 //! Choosing the epoch that a read sees, and opening the local replicas at it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{
-    Code, Epoch, Error, GroupId, NodeId, PartitionId, Position, RegionId, RelationId, Result,
-    Timestamp, WriteAt,
+    ArrangementId, Code, Epoch, Error, GroupId, NodeId, PartitionId, Position, RegionId,
+    RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::{Committed, Need, News};
@@ -49,6 +50,11 @@ impl Snapshot {
     /// Whether a view has just begun to fail, so that its streams are on hold from the next epoch.
     pub(crate) fn lacks_holds(&self) -> bool {
         !self.catalog.missing_holds(&self.committed.record.view_errors).is_empty()
+    }
+
+    /// The queues in which rows may wait.
+    pub fn queues(&self) -> &BTreeSet<ArrangementId> {
+        &self.committed.record.queues
     }
 
     pub(crate) fn record(&self) -> &EpochRecord {
@@ -193,6 +199,17 @@ impl Node {
     /// How the snapshot's views and keyed tables are stored.
     pub fn plan(&self, snapshot: &Snapshot) -> Result<Arc<Plan>> {
         self.plans.of(&snapshot.catalog)
+    }
+
+    /// The same, if it takes no planning.
+    pub fn known_plan(&self, snapshot: &Snapshot) -> Option<Arc<Plan>> {
+        self.plans.known(&snapshot.catalog)
+    }
+
+    /// Whether this node has a replica of a group that is neither damaged nor on probation.
+    pub fn is_fit_to_read(&self, group: GroupId) -> bool {
+        let status = self.cluster().ok().and_then(|cluster| cluster.host().status(group));
+        status.is_some_and(|status| !status.on_probation) && !self.replicas.is_damaged(group)
     }
 
     async fn reach(&self, group: GroupId, position: Position) -> Result<()> {

@@ -186,7 +186,7 @@ fn rows_of(
 }
 
 /// How many rows a limit skips, and then gives.
-fn window(limit: &Limit) -> Option<(usize, usize)> {
+pub(crate) fn window(limit: &Limit) -> Option<(usize, usize)> {
     match (limit.get_skip_type().ok()?, limit.get_fetch_type().ok()?) {
         (SkipType::Literal(skip), FetchType::Literal(fetch)) => {
             Some((skip, fetch.unwrap_or(usize::MAX)))

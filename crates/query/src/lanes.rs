@@ -100,7 +100,12 @@ impl Class {
                         && !multiplies
                         && node.plan(snapshot).is_ok_and(|plan| {
                             let keys = plan.key_columns(relation.id);
-                            prune::fixes_keys((relation, name), &keys, &conditions, snapshot.pinned_at)
+                            prune::fixes_keys(
+                                (relation, name),
+                                &keys,
+                                &conditions,
+                                snapshot.pinned_at,
+                            )
                         })
                 }
             };

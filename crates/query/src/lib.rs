@@ -1,12 +1,13 @@
 //! Distributed queries at one epoch.
 //!
-//! A statement is bound once ([`Engine::prepare`]) and run many times. A run takes one of two paths:
+//! A statement is bound once ([`Engine::prepare`]) and run many times. A run takes one of three paths:
+//! - `small`: a few rows of a view or keyed table that this node has are read by the caller.
 //! - `direct`: a filter, projection and limit over a view, a keyed table or constants needs no
 //!   optimizer. Dashboards and plain INSERTs go this way.
 //! - `plan`: DataFusion optimizes the plan, and it is cut into *fragments*, which run where the
 //!   data is, and a rest, which runs on the gateway.
 //!
-//! Either runs its fragments as the tasks of `task`. A result is complete or ends in an error. A
+//! The last two run their fragments as the tasks of `task`. A result is complete or ends in an error. A
 //! task that loses its replica moves to another. A run that loses the rows of a stage starts
 //! again, at the same epoch, unless it has already given rows.
 
@@ -24,6 +25,7 @@ mod registry;
 mod run;
 mod scan;
 mod sessions;
+mod small;
 mod spill;
 mod stopping;
 mod system;
@@ -56,6 +58,7 @@ use crate::sessions::functions::{self, Signals};
 pub use crate::sessions::{
     Client, Kept, OpenSession, Protocol, Rest, Session, Sessions, Standing, Working,
 };
+use crate::small::SmallRead;
 use crate::tables::Names;
 use crate::task::holdings::{Holdings, Leases};
 use crate::task::pile::Piles;
@@ -97,6 +100,7 @@ pub struct Prepared {
     signals: Signals,
     /// Whether it is a few constants, which take no time to compute.
     is_trivial: bool,
+    small: Option<Arc<SmallRead>>,
     /// Whether it reads or writes the progress of loads.
     uses_ledger: bool,
 }
@@ -202,8 +206,12 @@ impl Engine {
         };
         let (reads, lists_catalog) = tables::read_by(&bound.plan);
         let inserts_progress = matches!(&bound.action, Action::Insert(it) if it.is_load_ledger());
+        let is_plain_read = matches!(bound.action, Action::Read)
+            && explain.is_none()
+            && signals.columns(bound.columns.len()).next().is_none();
         Ok(Arc::new(Prepared {
             is_trivial: explain.is_none() && run::is_trivial(&bound.plan),
+            small: SmallRead::of(&bound.plan).filter(|_| is_plain_read).map(Arc::new),
             uses_ledger: inserts_progress || reads.iter().any(|read| read.is_load_ledger()),
             needs_snapshot: bound.uses_epoch || lists_catalog || !reads.is_empty(),
             lists_catalog,

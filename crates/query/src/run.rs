@@ -173,6 +173,36 @@ pub(crate) fn start(
         let rows = async move { checked(&prepared, direct::constants(&values)?) };
         return Ok(stream::once(rows).boxed());
     }
+    let small = prepared.small.as_ref().zip(snapshot.as_deref()).and_then(|(small, snapshot)| {
+        small.open(&engine.node, &arguments(&prepared, &parameters, Some(snapshot)), snapshot)
+    });
+    // A session that leaves results open has their rows counted.
+    let Some(small) = small.filter(|_| !prepared.session.has_open_results()) else {
+        return Ok(spawn(engine, prepared, parameters, snapshot));
+    };
+    let result = prepared.session.open_result();
+    let rows = async move {
+        match small.run(&engine, &prepared.schema).await {
+            Some(rows) => {
+                let rows = stream::iter((rows.num_rows() > 0).then_some(Ok(rows)));
+                keeping(rows.boxed(), result)
+            }
+            None => {
+                drop(result);
+                spawn(engine, prepared, parameters, snapshot)
+            }
+        }
+    };
+    Ok(stream::once(rows).flatten().boxed())
+}
+
+/// Starts a run on the threads for queries.
+fn spawn(
+    engine: Arc<Engine>,
+    prepared: Arc<Prepared>,
+    parameters: Vec<ScalarValue>,
+    snapshot: Option<Arc<Snapshot>>,
+) -> Rows {
     let (entry, result) = (engine.registry.enter(&prepared), prepared.session.open_result());
     let interest = Interest { engine: engine.clone(), query: entry.id, stop: Stop::new() };
     let workspace = engine.workspaces.of(entry.id);
@@ -192,7 +222,16 @@ pub(crate) fn start(
         in_hand = kept;
         std::task::Poll::Ready(batch.map(Ok))
     });
-    Ok(keeping(batches.chain(failure_of(task)).boxed(), (interest, result, workspace)))
+    keeping(batches.chain(failure_of(task)).boxed(), (interest, result, workspace))
+}
+
+fn arguments<'a>(
+    prepared: &Prepared,
+    parameters: &'a [ScalarValue],
+    snapshot: Option<&Snapshot>,
+) -> Arguments<'a> {
+    let (epoch, now) = snapshot.map(|it| (it.epoch, it.pinned_at)).unwrap_or_default();
+    Arguments { parameters, epoch, now, zone: prepared.zone }
 }
 
 fn applied(
@@ -200,8 +239,7 @@ fn applied(
     parameters: &[ScalarValue],
     snapshot: Option<&Snapshot>,
 ) -> Result<LogicalPlan> {
-    let (epoch, now) = snapshot.map(|it| (it.epoch, it.pinned_at)).unwrap_or_default();
-    Arguments { parameters, epoch, now, zone: prepared.zone }.apply(prepared.plan.clone())
+    arguments(prepared, parameters, snapshot).apply(prepared.plan.clone())
 }
 
 /// Stops a query on every node when it is dropped. The query's own tasks cannot be left to do so,
@@ -245,7 +283,11 @@ impl Run {
             plan = confinement.filter(plan)?;
         }
         let is_direct = prepared.explain.is_none() && direct::applies(&plan);
-        let class = if is_direct { Class::Cheap } else { Class::of(&plan, &engine.node, snapshot.as_deref()) };
+        let class = if is_direct {
+            Class::Cheap
+        } else {
+            Class::of(&plan, &engine.node, snapshot.as_deref())
+        };
         let context = Context::new(engine, entry.id, class, snapshot, prepared.explain);
         let (turn, has_sent) = (None, false);
         Ok(Self { context, prepared, plan, is_direct, confinement, entry, sender, turn, has_sent })

@@ -122,7 +122,13 @@ impl StateRead for Admitting<'_> {
         self.search(id, ranges, Search::default(), visit)
     }
 
-    fn search(&self, id: ArrangementId, ranges: &[KeyRange], search: Search, visit: &mut Visit) -> Result<()> {
+    fn search(
+        &self,
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
         let (mut rows, mut bytes, mut admitted) = (0, 0, Ok(()));
         self.state.search(id, ranges, search, &mut |range, key, value| {
             if bytes <= SMALL_BATCH_BYTES {

@@ -229,13 +229,19 @@ impl Arguments<'_> {
     /// The plan with constants for its parameters, `now()` and `current_epoch()`, and for what
     /// follows from them.
     pub fn apply(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let replace = |expr| self.replace(expr).map_err(external);
-        let applied = plan.transform_up_with_subqueries(|node| {
-            node.map_expressions(|expr| {
-                expr.transform_up(replace)?.transform_data(|it| it.transform_up(with_constants))
-            })
-        });
+        let applied = plan
+            .transform_up_with_subqueries(|node| node.map_expressions(|expr| self.transform(expr)));
         Ok(applied.map_err(error)?.data)
+    }
+
+    /// The same for one expression without subqueries.
+    pub fn apply_to(&self, expr: Expr) -> Result<Expr> {
+        Ok(self.transform(expr).map_err(error)?.data)
+    }
+
+    fn transform(&self, expr: Expr) -> datafusion::error::Result<Transformed<Expr>> {
+        let replace = |expr| self.replace(expr).map_err(external);
+        expr.transform_up(replace)?.transform_data(|it| it.transform_up(with_constants))
     }
 
     fn replace(&self, expr: Expr) -> Result<Transformed<Expr>> {

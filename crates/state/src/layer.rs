@@ -93,6 +93,10 @@ impl Layer {
         self.totals.deletes
     }
 
+    pub fn is_in_memory(&self) -> bool {
+        self.place.read().memory.is_some()
+    }
+
     pub fn extent(&self) -> Option<Extent> {
         self.place.read().disk.clone()
     }

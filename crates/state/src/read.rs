@@ -36,12 +36,18 @@ pub trait StateRead: Send + Sync {
         visit: &mut Visit,
     ) -> Result<()> {
         let mut unused = Vec::new();
-        self.scan(arrangement, ranges, &mut |range, key, value| {
-            match search.guide.is_none_or(|is_wanted| is_wanted(key, &mut unused)) {
-                true => visit(range, key, value),
-                false => Next::Continue,
-            }
+        self.scan(arrangement, ranges, &mut |range, key, value| match search
+            .guide
+            .is_none_or(|is_wanted| is_wanted(key, &mut unused))
+        {
+            true => visit(range, key, value),
+            false => Next::Continue,
         })
+    }
+
+    /// Whether reading an arrangement is known not to wait for the disk, as things stand.
+    fn is_in_memory(&self, _arrangement: ArrangementId) -> bool {
+        false
     }
 
     /// The size of some arrangements, with the entries that wait to be merged away.

@@ -50,7 +50,12 @@ impl Search<'_> {
         Ok(())
     }
 
-    pub(crate) fn scan(&self, layers: &[Arc<Layer>], ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+    pub(crate) fn scan(
+        &self,
+        layers: &[Arc<Layer>],
+        ranges: &[KeyRange],
+        visit: &mut Visit,
+    ) -> Result<()> {
         let (mut heads, mut target, mut seeks) = (Heads::new(layers)?, Vec::new(), 0usize);
         for (index, range) in ranges.iter().enumerate() {
             let has_passed = |last: &KeyRange| {

@@ -149,7 +149,10 @@ impl Sketches {
         };
         let stretches = (0..stretches).map(|_| OnceLock::new()).collect();
         let sketch = Arc::new(Sketch { stretches, _memory });
-        all.insert(name, Kept { layer: Arc::downgrade(layer), sketch: sketch.clone(), used_at: now });
+        all.insert(
+            name,
+            Kept { layer: Arc::downgrade(layer), sketch: sketch.clone(), used_at: now },
+        );
         Some(sketch)
     }
 }

@@ -12,7 +12,9 @@ use tempfile::TempDir;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{ArrangementId, Attempt, Budget, Code, Position, codec};
 
-use crate::{Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Sketches, Staged, StateRead, Store};
+use crate::{
+    Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Sketches, Staged, StateRead, Store,
+};
 
 mod searches;
 

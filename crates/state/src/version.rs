@@ -90,6 +90,10 @@ impl StateRead for Version {
         self.stacks.range(arrangements).flat_map(|(_, stack)| stack.iter()).map(|it| it.bytes).sum()
     }
 
+    fn is_in_memory(&self, arrangement: ArrangementId) -> bool {
+        self.stack(arrangement).iter().all(|layer| layer.is_in_memory())
+    }
+
     fn arrangements(&self) -> Result<Vec<ArrangementId>> {
         self.internal.iter().try_for_each(|id| self.readable(*id).map(drop))?;
         Ok(self.stacks.keys().copied().collect())

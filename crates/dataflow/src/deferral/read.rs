@@ -51,6 +51,10 @@ impl Deferred {
         &self.0.targets[self.1]
     }
 
+    pub fn queue(&self) -> ArrangementId {
+        self.0.queue
+    }
+
     /// Whether it may be owed one of these queues, and these ranges are not of single values of its key.
     pub fn is_whole(&self, ranges: &[KeyRange], queues: &BTreeSet<ArrangementId>) -> bool {
         self.target().key.as_ref().filter(|_| queues.contains(&self.0.queue)).is_some_and(|key| {

@@ -22,6 +22,7 @@ mod lists;
 mod naming;
 mod own_rows;
 mod parking;
+mod plain;
 mod plan;
 mod rights;
 mod savepoint;

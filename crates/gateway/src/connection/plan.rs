@@ -9,11 +9,12 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, RelationId, Result, WriteAt};
+use tidemark_base::{Code, Error, RelationId, Result, WriteAt, env};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan, Rows};
 
+use super::plain::binds_quickly;
 use super::{Connection, Output, Settings, lists, offload, show};
 use crate::pg_catalog::{self, Description};
 use crate::statement::Statement;
@@ -192,7 +193,9 @@ impl Connection {
         let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
         let (draft, session) = (&self.transaction.draft, self.session().clone());
         let (catalog, draft) = (draft.over(catalog.clone()), draft.version());
-        offload(move || {
+        let is_quick = statement.query().is_some_and(|query| binds_quickly(query, &catalog))
+            && lists.is_empty();
+        let bind = move || {
             let mut query = statement.query().ok_or_else(has_no_plan)?.clone();
             lists::write_out(&mut query, &lists, hints.len());
             let description = pg_catalog::expand(&mut query, &catalog, &settings)?;
@@ -203,8 +206,8 @@ impl Connection {
             let plan = if description.is_some() { plan.map_err(pg_catalog::excuse) } else { plan }?;
             let description = description.map(|description| (settings, description));
             Ok(Bound { plan, zone, draft, lists, description })
-        })
-        .await
+        };
+        if is_quick { env::contain(bind) } else { offload(bind).await }
     }
 
     pub(super) async fn read(

@@ -42,7 +42,8 @@ pub(super) fn compare(state: &dyn StateRead, model: &MemoryState, sketches: &Ske
     let between = low..=low + (random.u128(..200) << 40);
     let wanted = [Wanted::Between(between.clone()), Wanted::one_of(lengths)];
     let measures = [0, 1].map(|name| measure(name, &measured));
-    let tests = [0, 1].map(|at| Test { name: at as u64, measure: &measures[at], wanted: &wanted[at] });
+    let tests =
+        [0, 1].map(|at| Test { name: at as u64, measure: &measures[at], wanted: &wanted[at] });
     let tests = &tests[random.choice([0..0, 0..1, 1..2, 0..2]).unwrap()];
     // It wants the keys whose second byte is at least this.
     let least = random.choice([0, 100]).unwrap();
