@@ -6,6 +6,8 @@
 #[path = "queries/funnels.rs"]
 mod funnels;
 mod harness;
+#[path = "queries/narrow_reads.rs"]
+mod narrow_reads;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -166,6 +166,23 @@ fn a_read_of_some_keys_or_times_has_their_rows() {
 }
 
 #[test]
+fn a_filter_on_a_total_sees_the_rows_that_wait() {
+    let mut world = world(1, VIEWS.split_inclusive(';').next().unwrap(), false);
+    world.engine.limits.deferral.cycle *= 10;
+    for _ in 0..8 {
+        write(&mut world, KEYS, 400);
+        world.engine.commit(25 * SECOND);
+        assert!(world.engine.defers("by_minute"));
+        let [some, all] = [&[col("n").gt(lit(12i64))][..], &[]].map(|filters| {
+            let rows = rows_of(&world.engine.rows_within("by_minute", filters).unwrap());
+            sorted(rows.into_iter().filter(|row| row[2] > 12i64.into()).collect())
+        });
+        assert_eq!(some, all);
+    }
+    world.check();
+}
+
+#[test]
 fn the_changes_between_epochs_add_up_to_the_view() {
     let memory = Budget::new("reads", 1 << 20);
     let (mut world, mut rows) = (world(2, VIEWS, false), BTreeMap::<_, Vec<Batch>>::new());
