@@ -17,9 +17,7 @@ use crate::{Next, Visit};
 
 const STRETCH_ENTRIES: usize = if cfg!(test) { 70 } else { 4096 };
 /// A smaller layer is scanned in about the time of a query's other work.
-const MIN_MERGED_ENTRIES: u64 = if cfg!(test) { 60 } else { 8 << 10 };
-/// A layer from the log is usually gone within a second, unless it came with a bulk load.
-const MIN_LOGGED_ENTRIES: u64 = 8 * MIN_MERGED_ENTRIES;
+const MIN_ENTRIES: u64 = if cfg!(test) { 60 } else { 4 << 10 };
 /// Only a sketch that has been unused for this long gives way to another. Otherwise two filters that
 /// do not fit together would each be sketched again and again.
 const IDLE: Duration = Duration::from_secs(60);
@@ -75,6 +73,8 @@ fn code_of_hash(hash: u128) -> u16 {
 pub struct Sketches {
     memory: Budget,
     kept: Mutex<Map<Name, Kept>>,
+    /// The layers from the log that have been searched, by their addresses.
+    met: Mutex<Map<usize, Weak<Layer>>>,
 }
 
 /// A layer's address, a test's name, and whether it is of hashes.
@@ -105,22 +105,31 @@ struct Stretch {
 
 impl Sketches {
     pub fn new(memory: Budget) -> Self {
-        Self { memory, kept: Mutex::default() }
+        Self { memory, kept: Mutex::default(), met: Mutex::default() }
     }
 
     /// The candidates of as many of a stack's first layers as are worth sketching, and have room.
     pub(crate) fn of<'a>(&self, layers: &[Arc<Layer>], tests: &'a [Test]) -> Vec<Candidates<'a>> {
-        let is_large = |layer: &Arc<Layer>| {
-            layer.entries()
-                >= if layer.is_from_log() { MIN_LOGGED_ENTRIES } else { MIN_MERGED_ENTRIES }
+        // One from the log is usually gone within a second, unless the writes have paused.
+        let is_worth_it = |layer: &&Arc<Layer>| {
+            layer.entries() >= MIN_ENTRIES && (!layer.is_from_log() || self.meets_again(layer))
         };
-        let count = layers.iter().rposition(is_large).map_or(0, |last| last + 1);
+        let worth = (1..).zip(layers).filter(|(_, layer)| is_worth_it(layer));
+        let count = worth.map(|(count, _)| count).max().unwrap_or(0);
         let candidates = |layer: &Arc<Layer>| {
             let sketched = |test| Some((test, self.sketch(layer, test)?));
             let tests: Vec<_> = tests.iter().filter_map(sketched).collect();
             (!tests.is_empty()).then(|| Candidates { layer: layer.clone(), tests })
         };
         layers[..count].iter().map_while(candidates).collect()
+    }
+
+    fn meets_again(&self, layer: &Arc<Layer>) -> bool {
+        let mut met = self.met.lock();
+        if met.len() == met.capacity() {
+            met.retain(|_, layer| layer.strong_count() > 0);
+        }
+        met.insert(Arc::as_ptr(layer) as usize, Arc::downgrade(layer)).is_some()
     }
 
     fn sketch(&self, layer: &Arc<Layer>, test: &Test) -> Option<Arc<Sketch>> {

@@ -81,6 +81,6 @@ fn a_layer_is_measured_once_and_then_gives_only_its_matches() {
         found(&*state, 0, Search { guide: None, tests: Some((sketches, &tests)) }).len()
     };
     let [roomy, tight] = [1 << 20, 100].map(|bytes| Sketches::new(Budget::new("tests", bytes)));
-    assert_eq!([count(&roomy, 7), count(&roomy, 8), count(&roomy, 101)], [20, 20, 0]);
-    assert_eq!((count(&tight, 7), measured.get()), (KEYS.into(), KEYS.into()));
+    assert_eq!([7, 7, 8, 101].map(|length| count(&roomy, length)), [KEYS.into(), 20, 20, 0]);
+    assert_eq!([count(&tight, 7), count(&tight, 7), measured.get()], [KEYS.into(); 3]);
 }

@@ -6,7 +6,7 @@ use tokio_postgres::Client;
 use crate::harness::{Cluster, rows};
 
 /// In one partition, so many make a layer that is sketched.
-const ROWS: usize = 70_000;
+const ROWS: usize = 21_000;
 const COLUMNS: &str = "i, 'site ' || i % 7, timestamptz '2020-01-01' + i / 7 * interval '1 minute', \
     nullif(i * 31 % 1009, 5), (i * 17 % 2003 - 1000) / 8.0, i * 13 % 997 / 100.0, i % 501 / 10.0, i % 900 = 0";
 const VIEWS: [&str; 5] = [
@@ -21,13 +21,13 @@ const VIEWS: [&str; 5] = [
 const CONDITIONS: [&str; 22] = [
     "id = 1",
     "id = 77 AND n > 2000",
-    "id IN (3, 4, 69999, -1) AND flag = false",
+    "id IN (3, 4, 20999, -1) AND flag = false",
     "id BETWEEN 100 AND 103",
     "site = 'site 3' AND ts = '2020-01-01 00:05'",
     "site IN ('site 1', 'none') AND ts < '2020-01-01 00:09'",
     "site > 'site 4' AND ts BETWEEN '2020-01-02' AND '2020-01-02 00:03'",
-    "ts > '2020-01-07 22:30'",
-    "ts = '2020-01-03' OR ts = '2020-01-04'",
+    "ts > '2020-01-03 01:30'",
+    "ts = '2020-01-02' OR ts = '2020-01-03'",
     "n = 17",
     "n IS NULL",
     "n > 1006.5",
