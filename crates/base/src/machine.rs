@@ -34,6 +34,22 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Durably replaces the whole state with another replica's checkpoint, moving its files, which
     /// are synced and keep their names, into place. Blocks.
     fn restore(&self, checkpoint: Checkpoint) -> Result<()>;
+
+    /// The files of another replica's checkpoint that can be told by their contents, so that none
+    /// has to be sent twice. Blocks.
+    fn recognize(&self, _manifest: &Bytes) -> Result<Vec<KnownFile>> {
+        Ok(Vec::new())
+    }
+}
+
+/// A file of a checkpoint that is on offer.
+#[derive(Clone, Debug)]
+pub struct KnownFile {
+    pub name: String,
+    /// Files of one group that have the same fingerprint have the same contents.
+    pub fingerprint: u64,
+    /// Where this replica may have such a file.
+    pub own: Option<PathBuf>,
 }
 
 /// A machine's whole state at one position.

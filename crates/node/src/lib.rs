@@ -45,7 +45,7 @@ use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs
 use tidemark_cluster::Cluster;
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
-use tidemark_replication::{DiskLog, Limits as LogLimits};
+use tidemark_replication::{STOCK_FOLDER, DiskLog, Limits as LogLimits};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -138,16 +138,29 @@ enum Phase {
     Joined,
 }
 
+/// The folder, within the scratch folder, for other replicas' checkpoints.
+const ARRIVING: &str = "checkpoints";
+
+fn empty_but_for(dir: &Path, kept: &Path) -> std::io::Result<()> {
+    for entry in dir.read_dir()? {
+        match entry?.path() {
+            path if path == kept => {}
+            path if kept.starts_with(&path) => empty_but_for(&path, kept)?,
+            path if path.is_dir() => std::fs::remove_dir_all(path)?,
+            path => std::fs::remove_file(path)?,
+        }
+    }
+    Ok(())
+}
+
 impl Node {
     /// Starts listening, and joins the cluster in the background.
     /// Replication and its connections run on the runtime `raft`.
     pub async fn start(config: Config, raft: Handle) -> Result<Arc<Self>> {
         let Config { dir, listen, advertise, join, zone, memory_bytes, secret } = config;
         let (log_dir, scratch_dir) = (dir.join("log"), dir.join("scratch"));
-        if scratch_dir.exists() {
-            std::fs::remove_dir_all(&scratch_dir)?;
-        }
         fs::create_dir(&scratch_dir)?;
+        empty_but_for(&scratch_dir, &scratch_dir.join(ARRIVING).join(STOCK_FOLDER))?;
         let budgets = Budgets::within(memory_bytes);
         let log = env::blocking(move || DiskLog::open(&log_dir)).await?;
         let log = Arc::new(log.with_limits(LogLimits::for_memory(budgets.shared_bytes)));
@@ -188,7 +201,7 @@ impl Node {
             tenant: node.replicas.clone(),
             identity: Shelf::File(dir.join(IDENTITY)),
             meta: Shelf::File(dir.join("meta")),
-            scratch_dir: node.scratch_dir.join("checkpoints"),
+            scratch_dir: node.scratch_dir.join(ARRIVING),
             uploads: node.budgets.uploads.clone(),
             direct_nodes: tidemark_cluster::DIRECT_NODES,
         }));

@@ -7,13 +7,14 @@
 //! A machine's own schedule of checkpoints begins anew at each start. So each saves one as soon as
 //! it has replayed the log that the start found, or a node that keeps restarting would keep it all.
 
+use std::sync::Arc;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::Entry;
-use tidemark_base::machine::Checkpoint;
+use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result};
 use tidemark_net::Pace;
 
@@ -335,6 +336,11 @@ impl Core {
             }
         };
         self.done.push((done, Err(Code::WRONG_STATE.error(refusal))));
+    }
+
+    pub fn machine_of(&self, group: GroupId) -> Option<Arc<dyn StateMachine>> {
+        let Slot::Running(replica) = self.slots.get(&group)? else { return None };
+        Some(replica.machine.clone())
     }
 
     pub fn install(&mut self, offer: Offer, checkpoint: Checkpoint, done: Done) {

@@ -23,6 +23,7 @@ use tidemark_base::{Code, NodeId, Position, Result, env};
 use tidemark_net::{Lane, Net, Request, Service};
 use tokio::time::{Instant, sleep};
 
+use crate::stock::Stock;
 use crate::wire;
 
 const CHUNK_BYTES: u64 = 512 << 10;
@@ -44,6 +45,10 @@ pub struct Loan {
 }
 
 impl Loan {
+    pub(crate) fn manifest(&self) -> &Bytes {
+        &self.manifest
+    }
+
     pub fn bytes(&self) -> usize {
         self.files.iter().map(|(_, length)| *length as usize).sum()
     }
@@ -106,7 +111,7 @@ pub struct Courier {
 }
 
 /// A folder that goes when the files in it have been installed or given up.
-struct Scratch(PathBuf);
+pub(crate) struct Scratch(pub PathBuf);
 
 impl Drop for Scratch {
     fn drop(&mut self) {
@@ -195,33 +200,53 @@ impl Courier {
     }
 
     /// Pulls and syncs a loan's files. They last as long as the result does, unless they are moved.
+    /// Also returns how many bytes did not have to be pulled, since the stock had them.
     pub(crate) async fn fetch(
         &self,
         from: NodeId,
         loan: &Loan,
         priority: Priority,
-    ) -> Result<Checkpoint> {
+        stock: Option<&Arc<Stock>>,
+    ) -> Result<(Checkpoint, u64)> {
         let (position, manifest) = (loan.position, loan.manifest.clone());
         let mut fetched = Checkpoint { position, manifest, files: Vec::new(), hold: None };
         if loan.files.is_empty() {
-            return Ok(fetched);
+            return Ok((fetched, 0));
         }
         let dir = self.scratch_dir.join(format!("{:016x}", env::random()));
         fetched.hold = Some(Arc::new(Scratch(dir.clone())));
-        for (index, (name, length)) in loan.files.iter().enumerate() {
-            if Path::new(name).file_name().is_none_or(|plain| plain != name.as_str()) {
-                return Err(Code::PROTOCOL_VIOLATION.error("a file that is offered has a bad name"));
-            }
-            let path = dir.join(name);
-            fetched.files.push(path.clone());
-            let file = Arc::new(env::blocking(move || create(&path)).await?);
-            for offset in (0..*length).step_by(CHUNK_BYTES as usize) {
-                let pull = Pull { loan: loan.number, file: index, offset };
-                self.paced(priority, self.copy_chunk(from, pull, file.clone(), *length)).await?;
-            }
-            env::blocking(move || file.sync_all()).await?;
+        let is_plain = |name: &str| Path::new(name).file_name().is_some_and(|plain| plain == name);
+        if !loan.files.iter().all(|(name, _)| is_plain(name)) {
+            return Err(Code::PROTOCOL_VIOLATION.error("a file that is offered has a bad name"));
         }
-        Ok(fetched)
+        fetched.files = loan.files.iter().map(|(name, _)| dir.join(name)).collect();
+        // All are linked at once, before the machine's own upkeep can delete any.
+        let (files, own_stock) = (loan.files.clone(), stock.cloned());
+        let are_supplied = env::blocking(move || -> Result<Vec<bool>> {
+            std::fs::create_dir_all(&dir)?;
+            own_stock.iter().for_each(|stock| stock.prune());
+            let supply = |(name, length): &(String, u64)| {
+                own_stock.as_ref().is_some_and(|it| it.supply(name, *length, &dir.join(name)))
+            };
+            Ok(files.iter().map(supply).collect())
+        });
+        let mut spared_bytes = 0;
+        for (index, is_supplied) in are_supplied.await?.into_iter().enumerate() {
+            let ((name, length), path) = (loan.files[index].clone(), fetched.files[index].clone());
+            if is_supplied {
+                spared_bytes += length;
+                continue;
+            }
+            let (new_path, stock) = (path.clone(), stock.cloned());
+            let file = Arc::new(env::blocking(move || File::create_new(new_path)).await?);
+            for offset in (0..length).step_by(CHUNK_BYTES as usize) {
+                let pull = Pull { loan: loan.number, file: index, offset };
+                self.paced(priority, self.copy_chunk(from, pull, file.clone(), length)).await?;
+            }
+            let keep = move |()| stock.iter().for_each(|stock| stock.add(&name, &path));
+            env::blocking(move || file.sync_all().map(keep)).await?;
+        }
+        Ok((fetched, spared_bytes))
     }
 
     async fn paced<T>(&self, priority: Priority, work: impl Future<Output = T>) -> T {
@@ -249,11 +274,6 @@ impl Courier {
     }
 }
 
-fn create(path: &Path) -> std::io::Result<File> {
-    std::fs::create_dir_all(path.parent().expect("it is in a folder"))?;
-    File::create_new(path)
-}
-
 fn describe(path: &Path) -> Result<(String, u64)> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     Ok((name.into(), path.metadata()?.len()))
@@ -271,7 +291,11 @@ fn read_chunk(path: &Path, offset: u64) -> Result<Chunk> {
 mod tests {
     use tidemark_net::sim::{Faults, Network};
 
+    use tidemark_base::GroupId;
+    use tidemark_base::machine::KnownFile;
+
     use super::*;
+    use crate::stock::Stocks;
 
     #[tokio::test(start_paused = true)]
     async fn background_copies_take_a_third_of_the_time() {
@@ -287,8 +311,8 @@ mod tests {
         let files = Checkpoint { position, manifest, files: vec![path], hold: None };
         let copy = async |priority| {
             let (started, receiver) = (Instant::now(), &receiver);
-            let fetch = |loan| async move { receiver.fetch(NodeId(1), &loan, priority).await };
-            let fetched = sender.lend(files.clone(), fetch).await.unwrap();
+            let fetch = |loan| async move { receiver.fetch(NodeId(1), &loan, priority, None).await };
+            let (fetched, _) = sender.lend(files.clone(), fetch).await.unwrap();
             assert!(std::fs::read(&fetched.files[0]).unwrap() == contents);
             started.elapsed().as_secs_f64()
         };
@@ -296,6 +320,41 @@ mod tests {
         let alone = copy(Priority::Foreground).await;
         let (a, b) = tokio::join!(copy(Priority::Background), copy(Priority::Background));
         assert!((5.5..6.5).contains(&(a.max(b) / alone)), "{a} and {b} against {alone}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_broke_off_goes_on_after_a_restart_with_what_is_missing() {
+        env::simulate(tidemark_base::Timestamp(0));
+        let (network, dir) = (Network::new(0), tempfile::tempdir().unwrap());
+        let (path, scratch) = (|name: &str| dir.path().join(name), dir.path().join("scratch"));
+        let [sender, receiver] =
+            [1, 2].map(|node| Courier::start(network.node(NodeId(node)), scratch.clone()));
+        let (names, contents) = (["a", "b", "c", "d"], |at: usize| vec![at as u8; 1 << at]);
+        (0..4).for_each(|at| std::fs::write(path(names[at]), contents(at)).unwrap());
+        std::fs::write(path("own"), contents(3)).unwrap();
+        let (files, manifest) = (names.map(path).to_vec(), Bytes::new());
+        let files = Checkpoint { position: Position(1), manifest, files, hold: None };
+        let copy = async |stocks: &Stocks, lost: Option<&str>| {
+            let known = (0..).zip(names).map(|(fingerprint, name)| {
+                let own = Some(path(if name == "d" { "own" } else { "gone" }));
+                KnownFile { name: name.into(), fingerprint, own }
+            });
+            let stock = stocks.of(GroupId::Meta, known.collect()).map(Arc::new);
+            let fetch = async |loan| {
+                lost.into_iter().for_each(|name| std::fs::remove_file(path(name)).unwrap());
+                receiver.fetch(NodeId(1), &loan, Priority::Foreground, stock.as_ref()).await
+            };
+            sender.lend(files.clone(), fetch).await
+        };
+        assert!(copy(&Stocks::open(&scratch), Some("c")).await.is_err());
+        std::fs::write(path("c"), contents(2)).unwrap();
+        let (fetched, spared_bytes) = copy(&Stocks::open(&scratch), None).await.unwrap();
+        assert_eq!(spared_bytes, 1 + 2 + 8);
+        assert!((0..4).all(|at| std::fs::read(&fetched.files[at]).unwrap() == contents(at)));
+        let kept = || scratch.join(crate::STOCK_FOLDER).read_dir().unwrap().count();
+        assert_eq!(kept(), 1);
+        sleep(Duration::from_secs(3600)).await;
+        assert_eq!(kept(), 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ use crate::driver::{Board, Driver, Inbox, TICK};
 use crate::lifecycle::Done;
 use crate::log::{Log, Stored, Write};
 use crate::membership::Membership;
+use crate::stock::Stocks;
 use crate::store::Record;
 use crate::transfer::{Offer, Transfers};
 use crate::{Applied, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Status};
@@ -74,20 +75,23 @@ impl Host {
             core.reopen(group, record, positions, done);
             opening.push(async { opened.await.unwrap_or_else(|_| Err(stopped())) });
         }
+        let stocks = Stocks::open(&scratch_dir);
         let courier = Courier::start(net.clone(), scratch_dir);
-        let transfers = Transfers::new(net.clone(), courier.clone());
+        let transfers = Transfers::new(net.clone(), courier.clone(), stocks);
         let (inbox, board) = Driver::start(core, net.clone(), log, machines, transfers.clone());
         let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board, courier }));
         net.serve(move |from, offer: Offer| {
             let (transfers, inbox) = (transfers.clone(), inbox.clone());
             async move {
-                let checkpoint = transfers.receive(from, &offer).await?;
-                // What is left of its files is deleted off the driver's thread.
-                let hold = checkpoint.hold.clone();
-                let result =
-                    request(&inbox, |core, done| core.install(offer, checkpoint, done)).await;
-                env::blocking(|| drop(hold)).await;
-                result
+                let (group, (tell, told)) = (offer.group, oneshot::channel());
+                let machine = async {
+                    inbox.post(move |driver| _ = tell.send(driver.core.machine_of(group)));
+                    told.await.ok().flatten()
+                };
+                let install = |offer, checkpoint| {
+                    request(&inbox, move |core, done| core.install(offer, checkpoint, done))
+                };
+                transfers.receive((from, offer), machine, install).await
             }
         });
         try_join_all(opening).await?;

@@ -3,18 +3,22 @@
 //! The leader makes one long call, the offer, and holds the checkpoint until it returns. Meanwhile
 //! the follower fetches the files in the background, and installs them. So every way in which a
 //! transfer can end is the end of that call.
+//!
+//! The follower fetches only the files that it lacks. If the log has moved past a long transfer's
+//! checkpoint, the next one is of what was written meanwhile, so they get shorter until one meets it.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::machine::Checkpoint;
-use tidemark_base::{GroupId, NodeId, Position, Result};
+use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::{Code, GroupId, NodeId, Position, Result, env};
 use tidemark_net::{Lane, Net, Request, Service};
 use tokio::sync::Semaphore;
 
 use crate::context::Errand;
 use crate::courier::{Courier, Loan, Priority};
 use crate::membership::ReplicaId;
+use crate::stock::Stocks;
 use crate::store::Base;
 use crate::wire;
 
@@ -40,12 +44,13 @@ impl Request for Offer {
 pub(crate) struct Transfers {
     net: Net,
     courier: Courier,
+    stocks: Stocks,
     receiving: Arc<Semaphore>,
 }
 
 impl Transfers {
-    pub fn new(net: Net, courier: Courier) -> Self {
-        Self { net, courier, receiving: Arc::new(Semaphore::new(MAX_RECEIVING)) }
+    pub fn new(net: Net, courier: Courier, stocks: Stocks) -> Self {
+        Self { net, courier, stocks, receiving: Arc::new(Semaphore::new(MAX_RECEIVING)) }
     }
 
     /// Resolves when the follower's log goes on from the checkpoint.
@@ -55,13 +60,46 @@ impl Transfers {
         self.courier.lend(checkpoint, offer).await
     }
 
-    pub async fn receive(&self, from: NodeId, offer: &Offer) -> Result<Checkpoint> {
+    /// Fetches what `machine` and earlier transfers lack of an offer, and has it installed.
+    pub async fn receive<F: Future<Output = Result<()>>>(
+        &self,
+        (from, offer): (NodeId, Offer),
+        machine: impl Future<Output = Option<Arc<dyn StateMachine>>>,
+        install: impl FnOnce(Offer, Checkpoint) -> F,
+    ) -> Result<()> {
         offer.base.membership.check()?;
-        let _turn = self.receiving.acquire().await.expect("it is never closed");
+        let turn = self.receiving.acquire().await.expect("it is never closed");
+        let (group, manifest) = (offer.group, offer.loan.manifest().clone());
+        let known = match machine.await.filter(|_| offer.loan.bytes() > 0) {
+            Some(machine) => env::blocking(move || machine.recognize(&manifest)).await?,
+            None => Vec::new(),
+        };
+        let stock = self.stocks.of(group, known).map(Arc::new);
         // Epochs may be waiting for the other groups, whose state is small beside the regions'.
-        let is_region = matches!(offer.group, GroupId::Region(_));
+        let is_region = matches!(group, GroupId::Region(_));
         let priority = if is_region { Priority::Background } else { Priority::Foreground };
-        let fetched = self.courier.fetch(from, &offer.loan, priority).await?;
-        Ok(Checkpoint { position: Position(offer.base.mark.position), ..fetched })
+        let fetched = self.courier.fetch(from, &offer.loan, priority, stock.as_ref()).await;
+        drop(turn);
+        let clear = async |has_ended: bool| {
+            if let Some(stock) = stock.clone().filter(|_| has_ended) {
+                env::blocking(move || stock.clear()).await;
+            }
+        };
+        clear(fetched.as_ref().is_err_and(|error| error.code == Code::DISK_FULL)).await;
+        let (fetched, spared_bytes) = fetched?;
+        let fetched_bytes = offer.loan.bytes() as u64 - spared_bytes;
+        tracing::info!(%group, fetched_bytes, spared_bytes, "a checkpoint has arrived");
+        // What is left of its files is deleted off the driver's thread.
+        let (hold, position) = (fetched.hold.clone(), Position(offer.base.mark.position));
+        let installed = install(offer, Checkpoint { position, ..fetched }).await;
+        env::blocking(|| drop(hold)).await;
+        clear(!installed.as_ref().is_err_and(|error| error.code == Code::RETRY)).await;
+        match installed {
+            // The damage may be in a file from here. The replica is empty now, so the next try tells.
+            Err(error) if error.code == Code::CORRUPTED && spared_bytes > 0 => {
+                Err(Code::RETRY.error(error.message))
+            }
+            outcome => outcome,
+        }
     }
 }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::fs::PacedFile;
+use tidemark_base::machine::KnownFile;
 use tidemark_base::{Budget, Result, env};
 
 use crate::run::malformed;
@@ -26,6 +27,12 @@ pub const PIECE_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
 pub struct FileName(u64);
 
 impl FileName {
+    /// A file keeps its name on every replica, and never changes once a checkpoint names it.
+    pub fn known_in(self, dir: &Path) -> KnownFile {
+        let name = self.in_dir(Path::new("")).to_string_lossy().into();
+        KnownFile { name, fingerprint: self.0, own: Some(self.in_dir(dir)) }
+    }
+
     pub fn in_dir(self, dir: &Path) -> PathBuf {
         dir.join(format!("{:016x}.{EXTENSION}", self.0))
     }

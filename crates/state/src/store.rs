@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
 
 use crate::checkpoint::{self, Saved};
@@ -294,6 +294,11 @@ impl StateMachine for Store {
         let (position, Saved { manifest, files }) = self.save(upkeep)?;
         let paths = files.keys().map(|name| name.in_dir(&upkeep.files.dir)).collect();
         Ok(Checkpoint { position, manifest, files: paths, hold: Some(Arc::new(files)) })
+    }
+
+    fn recognize(&self, manifest: &Bytes) -> Result<Vec<KnownFile>> {
+        let dir = self.upkeep.lock().files.dir.clone();
+        Ok(checkpoint::file_names(manifest)?.into_iter().map(|name| name.known_in(&dir)).collect())
     }
 
     fn restore(&self, checkpoint: Checkpoint) -> Result<()> {

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::machine::Checkpoint;
+use tidemark_base::machine::{Checkpoint, KnownFile};
 use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, codec, fs};
 
 use crate::expiry::Expired;
@@ -37,6 +38,11 @@ pub struct Segments {
 impl Segments {
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.tables.values().flatten()
+    }
+
+    /// Those in which no read has found damage.
+    fn sound(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.iter().filter(|segment| !segment.is_damaged.load(SeqCst))
     }
 
     pub fn remove(&mut self, is_dead: impl Fn(&Arc<Segment>) -> bool) {
@@ -107,7 +113,8 @@ impl Saved {
     }
 
     /// Moves in and checks another replica's files. Damage must not spread by repair.
-    pub fn adopt(dir: &Path, region: RegionId, checkpoint: &Checkpoint) -> Result<(Self, Tail)> {
+    /// Those that are links to this replica's `own` are left to the scrub, as they were before.
+    pub fn adopt(dir: &Path, region: RegionId, checkpoint: &Checkpoint, own: &Segments) -> Result<(Self, Tail)> {
         let files: BTreeMap<_, _> =
             checkpoint.files.iter().map(|path| (path.file_name(), path)).collect();
         let adopt = |name: &str, extension: &str| match files.get(&Some(OsStr::new(name))) {
@@ -115,8 +122,21 @@ impl Saved {
             None => Err(Code::CORRUPTED.error(format!("the checkpoint lacks the file {name}"))),
         };
         let (saved, tail) = Self::open(region, codec::decode(&checkpoint.manifest)?, adopt)?;
-        saved.segments.iter().try_for_each(Segment::verify)?;
+        let own: BTreeSet<_> = own.sound().filter_map(|segment| segment.file.inode()).collect();
+        let is_new = |it: &&Arc<Segment>| !it.file.inode().is_some_and(|it| own.contains(&it));
+        saved.segments.iter().filter(is_new).try_for_each(Segment::verify)?;
         Ok((saved, tail))
+    }
+
+    /// The segments that another replica's manifest names, and which of `own` are the same.
+    pub fn recognize(manifest: &Bytes, own: &Segments) -> Result<Vec<KnownFile>> {
+        let own: BTreeMap<_, _> = own.sound().map(|it| (it.info.fingerprint(), it)).collect();
+        let known = |(name, info): (String, Info)| {
+            let fingerprint = info.fingerprint();
+            let own = own.get(&fingerprint).map(|segment| segment.file.path().to_owned());
+            KnownFile { name, fingerprint, own }
+        };
+        Ok(codec::decode::<Manifest>(manifest)?.segments.into_iter().map(known).collect())
     }
 
     fn open(

@@ -1,6 +1,7 @@
 //! A region's immutable files, which live as long as a checkpoint, a scan or a transfer needs them.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -78,6 +79,11 @@ impl OwnedFile {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// The same for all links to it.
+    pub fn inode(&self) -> Option<u64> {
+        self.path.metadata().ok().map(|metadata| metadata.ino())
     }
 
     pub fn name(&self) -> String {

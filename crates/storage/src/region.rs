@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
 use tidemark_base::{
     Budget, Code, Cut, Position, RegionId, Reservation, Result, Timestamp, codec, env, fs,
 };
@@ -277,11 +277,15 @@ impl StateMachine for Region {
 
     fn restore(&self, checkpoint: Checkpoint) -> Result<()> {
         let mut disk = self.disk.lock();
-        let (saved, tail) = Saved::adopt(&self.dir, self.id, &checkpoint)?;
+        let (saved, tail) = Saved::adopt(&self.dir, self.id, &checkpoint, &self.segments())?;
         let segments = self.commit(&mut disk, saved)?.segments.clone();
         let contents = Contents::new(tail, segments, &self.budget);
         let replaced = std::mem::replace(&mut *self.contents.lock(), contents);
         drop(replaced);
         Ok(())
+    }
+
+    fn recognize(&self, manifest: &Bytes) -> Result<Vec<KnownFile>> {
+        Saved::recognize(manifest, &self.segments())
     }
 }

@@ -12,6 +12,7 @@ use tidemark_net::Pace;
 
 use super::Replica;
 use super::messages::ESSENTIAL_APPEND_BYTES;
+use super::transfers::Transfer;
 use crate::context::{Answer, Context};
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
@@ -220,7 +221,9 @@ impl Replica {
             None => self.floor.max(for_dead),
             Some(leader) => {
                 let needs = leader.followers.iter().map(|follower| {
-                    let limit = if follower.is_alive(context) { for_live } else { for_dead };
+                    // One that installs a checkpoint answers nothing meanwhile.
+                    let is_live = follower.is_alive(context) || follower.transfer == Transfer::Running;
+                    let limit = if is_live { for_live } else { for_dead };
                     follower.acknowledged.max(limit)
                 });
                 needs.min().unwrap_or(u64::MAX)

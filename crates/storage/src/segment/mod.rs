@@ -30,7 +30,7 @@ mod write;
 use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Position, RelationId};
+use tidemark_base::{Position, RelationId, codec, stable_hash};
 use tidemark_catalog::Column;
 
 pub use keys::place as filter_place;
@@ -92,6 +92,11 @@ pub struct ColumnInfo {
 }
 
 impl Info {
+    /// It stands for the file's contents, since the checksums here cover every byte of them.
+    pub fn fingerprint(&self) -> u64 {
+        stable_hash(&codec::to_vec(self))
+    }
+
     pub fn file_bytes(&self) -> u64 {
         self.footer.offset + self.footer.bytes
     }

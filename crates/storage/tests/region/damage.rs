@@ -67,6 +67,36 @@ fn damage_does_not_spread_by_a_checkpoint() {
 }
 
 #[test]
+fn a_replica_that_is_behind_offers_its_own_copies_unless_they_are_damaged() {
+    let (mut source, target, scratch) = (flushed(5000), flushed(2), TempDir::new().unwrap());
+    let own_copies = |checkpoint: &Checkpoint| {
+        let known = target.region.recognize(&checkpoint.manifest).unwrap();
+        known.into_iter().map(|file| file.own).collect::<Vec<_>>()
+    };
+    let first = send(&source.region, &scratch);
+    assert_eq!(own_copies(&first), [None]);
+    target.region.restore(first).unwrap();
+    source.save(numbered(5000..6000), None);
+    source.flush();
+    let (second, own) = (send(&source.region, &scratch), target.files("parquet").remove(0));
+    assert_eq!(own_copies(&second), [Some(own.clone()), None]);
+    fs::remove_file(&second.files[0]).unwrap();
+    fs::hard_link(own, &second.files[0]).unwrap();
+    target.region.restore(second.clone()).unwrap();
+    let scan = || target.region.scan(&source.table(), &Cut::through(source.applied())).unwrap();
+    let read = || -> Result<Vec<_>> {
+        let all = Filter::default();
+        scan().iter().flat_map(|piece| piece.read(&source.table(), &ID_AND_POSITION, &all)).collect()
+    };
+    assert!(pairs(&read().unwrap()).into_iter().map(|(id, _)| id).eq(0..6000));
+    assert_eq!(target.files("parquet").len(), 2);
+
+    fs::write(own_copies(&second)[0].as_ref().unwrap(), "PAR1").unwrap();
+    assert!(read().is_err());
+    assert_eq!(own_copies(&second).iter().map(Option::is_some).collect::<Vec<_>>(), [false, true]);
+}
+
+#[test]
 fn a_segment_is_ordinary_parquet() {
     let replica = flushed(10_000);
     let file = fs::File::open(replica.files("parquet").remove(0)).unwrap();
