@@ -14,12 +14,14 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{CatalogVersion, Code, Epoch, Error, GroupId, RelationId, Result, WriteAt};
 use tidemark_catalog::Catalog;
 use tidemark_meta::{EpochRecord, MetaState, RelationStats, Setting, Settings};
-use tokio::time::Instant;
+use tidemark_replication::Refusal;
+use tokio::time::{Instant, timeout};
 
 use crate::rounds::Rounds;
 use crate::{Cluster, requests};
 
 const CACHED_CATALOGS: usize = 4;
+const OWN_PATIENCE: Duration = Duration::from_millis(100);
 const CACHED_RECORDS: usize = 8;
 /// One page of the list of epochs holds about this many pins.
 const PINS_PER_PAGE: usize = 1 << 20;
@@ -129,7 +131,28 @@ fn too_old(epoch: Epoch) -> Error {
 
 impl Cluster {
     async fn confirm(&self) -> Result<Confirmed> {
-        self.lookups.confirmations.share(self.ask(Confirm)).await
+        let ask = async {
+            // The leader spares itself a call, unless it is about to learn that it has been deposed.
+            if self.meta_term().is_ok()
+                && let Ok(Ok(confirmed)) = timeout(OWN_PATIENCE, self.confirm_as_leader()).await
+            {
+                return Ok(confirmed);
+            }
+            Box::pin(self.ask(Confirm)).await
+        };
+        self.lookups.confirmations.share(ask).await
+    }
+
+    async fn confirm_as_leader(&self) -> Result<Confirmed, Refusal> {
+        self.host.read_index(GroupId::Meta).await?;
+        self.read_as_leader(|state| {
+            let history = state.settings.get(Setting::EpochHistory);
+            Confirmed {
+                current: state.epochs.current().epoch,
+                oldest_in_history: state.epochs.current_within(history),
+                settings: state.settings,
+            }
+        })
     }
 
     /// An epoch no older than any that was committed before this call.
@@ -281,17 +304,7 @@ impl Cluster {
     }
 
     pub(crate) fn serve_lookups(self: &Arc<Self>) {
-        self.answer(|cluster, _, _: Confirm| async move {
-            cluster.host.read_index(GroupId::Meta).await?;
-            cluster.read_as_leader(|state| {
-                let history = state.settings.get(Setting::EpochHistory);
-                Confirmed {
-                    current: state.epochs.current().epoch,
-                    oldest_in_history: state.epochs.current_within(history),
-                    settings: state.settings,
-                }
-            })
-        });
+        self.answer(|cluster, _, _: Confirm| async move { cluster.confirm_as_leader().await });
         self.answer(|cluster, _, need: Need| async move {
             Ok(cluster.wait_as_leader(need).await?.ok_or_else(|| cluster.leader.trouble()))
         });

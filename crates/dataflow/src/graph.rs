@@ -21,6 +21,7 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{CohortId, Error, RelationId, Result};
 use tidemark_catalog::Relation;
 
+use crate::map::Mapper;
 use crate::{Batch, Operator, Scalar, aggregate, codec};
 
 /// A vertex of one graph. Its inputs have lower ids.
@@ -189,17 +190,29 @@ pub struct Graph {
     pub(crate) cohort: CohortId,
     pub(crate) vertices: Vec<(Vertex, Rows)>,
     pub(crate) outputs: BTreeMap<RelationId, Output>,
+    /// Its maps and its views' last expressions. They are compiled once, for all the plans that
+    /// the graph comes to be in.
+    pub(crate) maps: BTreeMap<VertexId, Mapper>,
+    pub(crate) endings: BTreeMap<RelationId, Mapper>,
 }
 
 impl Graph {
     pub fn new(cohort: CohortId) -> Self {
-        Self { cohort, vertices: Vec::new(), outputs: BTreeMap::new() }
+        let (vertices, outputs, maps, endings) = Default::default();
+        Self { cohort, vertices, outputs, maps, endings }
     }
 
     /// Checks a vertex and adds it. Refuses, with `0A000`, what cannot be kept.
     pub fn add(&mut self, vertex: Vertex) -> Result<VertexId> {
-        let rows = self.check(&vertex)?;
+        let map = match &vertex {
+            Vertex::Map { input, filter, columns } => {
+                Some(Mapper::new(&self.rows(*input).types, filter, columns)?)
+            }
+            _ => None,
+        };
+        let rows = self.check(&vertex, map.as_ref())?;
         rows.types.iter().try_for_each(codec::check_type)?;
+        self.maps.extend(map.map(|map| (VertexId(self.vertices.len()), map)));
         self.vertices.push((vertex, rows));
         Ok(VertexId(self.vertices.len() - 1))
     }
@@ -212,7 +225,7 @@ impl Graph {
         };
         require(is_readable, "a view is read from a stored vertex")?;
         let types = &self.rows(output.vertex).types;
-        types_of(&output.filter, types).and(types_of(&output.columns, types))?;
+        self.endings.insert(view, Mapper::new(types, &output.filter, &output.columns)?);
         self.outputs.insert(view, output);
         Ok(())
     }
@@ -233,7 +246,7 @@ impl Graph {
         &self.outputs
     }
 
-    fn check(&self, vertex: &Vertex) -> Result<Rows> {
+    fn check(&self, vertex: &Vertex, map: Option<&Mapper>) -> Result<Rows> {
         let inputs: Vec<Rows> = vertex.inputs().iter().map(|&id| self.rows(id).clone()).collect();
         let append_only = inputs.iter().all(|input| input.append_only);
         let (types, append_only) = match vertex {
@@ -242,10 +255,7 @@ impl Graph {
                 relation.is_stream(),
             ),
             Vertex::Values(rows) => (rows.types(), false),
-            Vertex::Map { filter, columns, .. } => {
-                types_of(filter, &inputs[0].types)?;
-                (types_of(columns, &inputs[0].types)?, append_only)
-            }
+            Vertex::Map { .. } => (map.expect("it is compiled").types(), append_only),
             Vertex::Union(_) => {
                 let alike = inputs.windows(2).all(|pair| pair[0].types == pair[1].types);
                 require(alike && !inputs.is_empty(), "a union's inputs have the same types")?;

@@ -248,8 +248,8 @@ impl<'a> Lowering<'a> {
             Vertex::Values(rows) => {
                 (self.push(Work::Values(rows.clone()), Vec::new(), true), Some(Vec::new()))
             }
-            Vertex::Map { input, filter, columns } => {
-                let mapper = Mapper::new(&self.graph.rows(*input).types, filter, columns)?;
+            Vertex::Map { input, .. } => {
+                let mapper = self.graph.maps[&id].clone();
                 let input = self.tasks[input];
                 let placed_by = self.placed_by(input).and_then(|columns| mapper.follow(&columns));
                 (self.push(Work::Map(mapper), vec![input], false), placed_by)
@@ -561,8 +561,7 @@ impl<'a> Lowering<'a> {
     fn publish(&mut self, view: &Arc<Relation>, output: &Output) -> Result<()> {
         let (input, (store, keys, partition_keys)) =
             (self.tasks[&output.vertex], self.store(output.vertex));
-        let mapper =
-            Mapper::new(&self.graph.rows(output.vertex).types, &output.filter, &output.columns)?;
+        let mapper = self.graph.endings[&view.id].clone();
         let (types, placed_by) = (mapper.types(), mapper.follow(&keys[..partition_keys]));
         let state = state_of(self.graph.cohort, output.vertex);
         let (index, schema) =

@@ -1,18 +1,23 @@
 //! Filters and projections, over rows or over stored groups.
 
+use std::sync::Arc;
+
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use tidemark_base::Result;
 
 use crate::aggregate::{Groups, Interest, Schema, groups};
+use crate::deferral::is_tame;
 use crate::frame::{ExprId, Frame, Program, keep_least, take_columns};
+use crate::lower::only_compares;
 use crate::meter::Meter;
+use crate::scalar::{columns_of, schema_at};
 use crate::{Batch, Errors, position_of};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Mapper {
-    program: Program,
+    program: Arc<Program>,
     filter: Vec<ExprId>,
     /// The columns that the filter only requires to be above zero, and its other conditions. Nearly
     /// every view asks that of a count, which grows without changing the answer.
@@ -30,16 +35,24 @@ pub(crate) struct Mapper {
 impl Mapper {
     pub fn new(types: &[DataType], filter: &[Expr], columns: &[Expr]) -> Result<Self> {
         let mut program = Program::new(types);
-        let schema = crate::schema_of(types);
-        let is_tame =
-            filter.iter().chain(columns).all(|expr| crate::deferral::is_tame(expr, &schema));
         let copies = columns.iter().map(position_of).collect();
         let signs = filter.iter().filter_map(required_positive).collect();
         let others = filter.iter().filter(|condition| required_positive(condition).is_none());
         let other_filter = others.map(|condition| program.add(condition)).collect::<Result<_>>()?;
+        let mut computed = filter.iter().chain(columns).filter(|expr| !only_compares(expr));
         let (filter, columns) = (program.add_all(filter)?, program.add_all(columns)?);
         let reads = program.reads(&[&filter[..], &columns].concat());
-        Ok(Self { program, filter, signs, other_filter, columns, copies, reads, is_tame })
+        let is_tame = computed.all(|expr| is_tame(expr, &schema_at(types, columns_of([expr]))));
+        Ok(Self {
+            program: Arc::new(program),
+            filter,
+            signs,
+            other_filter,
+            columns,
+            copies,
+            reads,
+            is_tame,
+        })
     }
 
     pub fn identity(types: &[DataType]) -> Result<Self> {

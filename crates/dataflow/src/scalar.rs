@@ -42,9 +42,16 @@ pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<usize> {
 
 /// The schema that [`col`] refers to. Every column may be NULL.
 pub fn schema_of(types: &[DataType]) -> DFSchema {
-    let field =
-        |(i, data_type): (usize, &DataType)| Field::new(format!("c{i}"), data_type.clone(), true);
-    let schema = Schema::new(types.iter().enumerate().map(field).collect::<Vec<_>>());
+    schema_at(types, 0..types.len())
+}
+
+/// The same for only some distinct positions. A shared aggregate has hundreds.
+pub(crate) fn schema_at(
+    types: &[DataType],
+    positions: impl IntoIterator<Item = usize>,
+) -> DFSchema {
+    let field = |i: usize| Field::new(format!("c{i}"), types[i].clone(), true);
+    let schema = Schema::new(positions.into_iter().map(field).collect::<Vec<_>>());
     DFSchema::try_from(schema).expect("the names differ")
 }
 
@@ -82,8 +89,10 @@ impl Scalar {
     /// Compiles an expression in which `now()` is `now`.
     pub fn at(expr: &Expr, types: &[DataType], now: Timestamp) -> Result<Self> {
         let reads = columns_of([expr]);
-        let schema = schema_of(types).as_arrow().project(&reads).map_err(Error::internal)?;
-        let schema = DFSchema::try_from(schema).map_err(Error::internal)?;
+        if reads.last().is_some_and(|last| *last >= types.len()) {
+            return Err(Error::internal("an expression reads a column that its input lacks"));
+        }
+        let schema = schema_at(types, reads.iter().copied());
         let physical = tidemark_sql::physical_expr(expr, &schema, now)?;
         let data_type = physical.data_type(schema.as_arrow()).map_err(tidemark_sql::error)?;
         let bucket = Bucket::of(expr, types).filter(|bucket| types[bucket.column] == data_type);

@@ -45,7 +45,7 @@ use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs
 use tidemark_cluster::Cluster;
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
-use tidemark_replication::{STOCK_FOLDER, DiskLog, Limits as LogLimits};
+use tidemark_replication::{DiskLog, Limits as LogLimits, STOCK_FOLDER};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;

@@ -14,7 +14,7 @@ use tidemark_dataflow::Plan;
 use tidemark_meta::EpochRecord;
 use tidemark_meta::Topology;
 use tidemark_state::StateRead;
-use tidemark_storage::{NamesThrough, Piece};
+use tidemark_storage::{Filter, NamesThrough, Piece};
 
 use crate::Node;
 
@@ -164,13 +164,24 @@ impl Node {
         region: RegionId,
         table: &Relation,
     ) -> Result<Vec<Piece>> {
+        self.scan_region_where(snapshot, region, table, &Filter::default()).await
+    }
+
+    /// The same, without the pieces of which no row can pass a filter.
+    pub async fn scan_region_where(
+        &self,
+        snapshot: &Snapshot,
+        region: RegionId,
+        table: &Relation,
+        filter: &Filter,
+    ) -> Result<Vec<Piece>> {
         let record = &snapshot.committed.record;
         if region.index() >= record.ends.len() {
             return Err(Error::internal("no such region"));
         }
         let cut = record.cut(region);
         self.reach(GroupId::Region(region), cut.reach()).await?;
-        self.replicas.region(region)?.scan(table, &cut)
+        self.replicas.region(region)?.scan_where(table, &cut, filter)
     }
 
     /// The names of the writes that an epoch has, from the local replica of a region.

@@ -132,11 +132,9 @@ struct StreamScan {
 impl StreamScan {
     async fn pieces_of(&self, region: RegionId) -> Result<Vec<Piece>> {
         let Self { context, relation, filter, .. } = self;
-        let all = context.engine.node.scan_region(context.snapshot()?, region, relation).await;
-        let mut all =
-            all.map_err(|error| context.replica_failed(GroupId::Region(region), error))?;
-        all.retain(|piece| piece.may_match(relation, filter));
-        Ok(all)
+        let (node, snapshot) = (&context.engine.node, context.snapshot()?);
+        let pieces = node.scan_region_where(snapshot, region, relation, filter).await;
+        pieces.map_err(|error| context.replica_failed(GroupId::Region(region), error))
     }
 
     /// About the size of a piece's batches.

@@ -7,9 +7,9 @@
 //! A machine's own schedule of checkpoints begins anew at each start. So each saves one as soon as
 //! it has replayed the log that the start found, or a node that keeps restarting would keep it all.
 
-use std::sync::Arc;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;

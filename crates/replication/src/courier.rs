@@ -311,7 +311,8 @@ mod tests {
         let files = Checkpoint { position, manifest, files: vec![path], hold: None };
         let copy = async |priority| {
             let (started, receiver) = (Instant::now(), &receiver);
-            let fetch = |loan| async move { receiver.fetch(NodeId(1), &loan, priority, None).await };
+            let fetch =
+                |loan| async move { receiver.fetch(NodeId(1), &loan, priority, None).await };
             let (fetched, _) = sender.lend(files.clone(), fetch).await.unwrap();
             assert!(std::fs::read(&fetched.files[0]).unwrap() == contents);
             started.elapsed().as_secs_f64()

@@ -35,6 +35,6 @@ mod writer;
 pub use courier::{Courier, Loan};
 pub use host::Host;
 pub use log::{DiskLog, Limits, Log, MemoryLog, Space, Stored, Write};
-pub use tidemark_net::Pace;
 pub use stock::STOCK_FOLDER;
+pub use tidemark_net::Pace;
 pub use types::*;

@@ -19,6 +19,7 @@ use crate::expiry::Expired;
 use crate::file::{Caching, OwnedFile};
 use crate::name_file::{self, NameFile, NameFileInfo};
 use crate::segment::{self, Info, Segment};
+use crate::survey::LazySurvey;
 use crate::tail::Tail;
 
 const MANIFEST: &str = "manifest";
@@ -33,6 +34,7 @@ pub struct Segments {
     pub purged: BTreeSet<RelationId>,
     /// For each stream that retention has taken rows from.
     pub(crate) expired: BTreeMap<RelationId, Expired>,
+    pub(crate) survey: LazySurvey,
 }
 
 impl Segments {
@@ -114,7 +116,12 @@ impl Saved {
 
     /// Moves in and checks another replica's files. Damage must not spread by repair.
     /// Those that are links to this replica's `own` are left to the scrub, as they were before.
-    pub fn adopt(dir: &Path, region: RegionId, checkpoint: &Checkpoint, own: &Segments) -> Result<(Self, Tail)> {
+    pub fn adopt(
+        dir: &Path,
+        region: RegionId,
+        checkpoint: &Checkpoint,
+        own: &Segments,
+    ) -> Result<(Self, Tail)> {
         let files: BTreeMap<_, _> =
             checkpoint.files.iter().map(|path| (path.file_name(), path)).collect();
         let adopt = |name: &str, extension: &str| match files.get(&Some(OsStr::new(name))) {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Cut, Epoch, Position, RelationId, Timestamp};
+use tidemark_base::{Cut, Epoch, Position, RelationId, Set, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
 
 use crate::checkpoint::Segments;
@@ -63,19 +63,28 @@ pub(crate) struct Expired {
     gap: Option<Reach>,
 }
 
+/// Where a stream's time is in its own segments, or in those of its guests.
+fn time_column(stream: &Relation, table: RelationId) -> Option<usize> {
+    let index = stream.time_column?;
+    Some(if table == stream.id { index } else { guests::column(stream, index) })
+}
+
+/// After this, a row with this value of the time column has expired.
+fn live_until(stream: &Relation, time: i64) -> Option<Timestamp> {
+    let (index, retention) = stream.time_column.zip(stream.retention)?;
+    let micros = match stream.columns[index].data_type {
+        ColumnType::Date => (time + 1).saturating_mul(MICROS_PER_DAY),
+        _ => time,
+    };
+    Some(Timestamp(micros.saturating_add(retention.as_micros().try_into().ok()?)))
+}
+
 impl Reach {
     /// Absent for rows that never expire, such as those without a time.
     fn of(segment: &Segment, stream: &Relation) -> Option<Self> {
-        let (index, retention) = stream.time_column.zip(stream.retention)?;
-        let is_own = segment.info.table == stream.id;
-        let column =
-            &segment.info.columns[if is_own { index } else { guests::column(stream, index) }];
+        let column = &segment.info.columns[time_column(stream, segment.info.table)?];
         let Bounds::Between(_, Value::Int(newest)) = column.bounds else { return None };
-        let micros = match stream.columns[index].data_type {
-            ColumnType::Date => (newest + 1).saturating_mul(MICROS_PER_DAY),
-            _ => newest,
-        };
-        let live_until = Timestamp(micros.saturating_add(retention.as_micros().try_into().ok()?));
+        let live_until = live_until(stream, newest)?;
         (!column.has_nulls).then_some(Self { newest, live_until, last: segment.info.last })
     }
 
@@ -134,9 +143,14 @@ impl Segments {
         stream: &'a Relation,
         time: Timestamp,
     ) -> impl Iterator<Item = (&'a Arc<Segment>, Reach)> {
-        let own =
-            [stream.id, guests_of(stream.id)].into_iter().filter_map(|id| self.tables.get(&id));
-        let all = own.flatten().filter_map(|segment| Some((segment, Reach::of(segment, stream)?)));
+        let has_expired = move |end| live_until(stream, end).is_some_and(|until| until < time);
+        let own = [stream.id, guests_of(stream.id)].into_iter().flat_map(move |id| {
+            let column = time_column(stream, id);
+            self.on_shelves(id, move |shelf| {
+                column.is_some_and(|it| shelf.may_end(it, has_expired))
+            })
+        });
+        let all = own.filter_map(|segment| Some((segment, Reach::of(segment, stream)?)));
         all.filter(move |(_, reach)| reach.live_until < time)
     }
 }
@@ -167,13 +181,13 @@ impl Region {
         let undoubted =
             summarize.map_or(oldest, |_| oldest.min(contents.earliest_doubt(stream.id)));
         let decided = Cut { epoch: Epoch(u64::MAX), ..cut.clone() };
-        let (mut dead, mut pieces, mut reach) = (Vec::new(), Vec::new(), None);
+        let (mut dead, mut pieces, mut reach) = (Set::default(), Vec::new(), None);
         for (segment, own) in before.expired_at(stream, undoubted).filter(|it| it.1.last <= cut.end)
         {
             let deleted = contents.tail.intents.deleted(self.id, segment.info.table, &decided);
             let piece = Piece::of_segment(self.id, segment, cut.end).with_deleted(deleted);
             pieces.extend(piece.within(stream.start_in(self.id), cut.end));
-            dead.push(Arc::as_ptr(segment));
+            dead.insert(Arc::as_ptr(segment));
             reach = Some(own.and(reach));
         }
         drop(contents);

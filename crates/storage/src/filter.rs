@@ -105,6 +105,22 @@ impl Bounds {
         }
     }
 
+    /// The narrowest that take in all of these, which are of one column.
+    pub fn around<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        let mut ends = None::<(&Value, &Value)>;
+        for bounds in all {
+            match bounds {
+                Self::Unknown => return Self::Unknown,
+                Self::Empty => {}
+                Self::Between(least, greatest) => {
+                    let (low, high) = ends.unwrap_or((least, greatest));
+                    ends = Some((low.min(least), high.max(greatest)));
+                }
+            }
+        }
+        ends.map_or(Self::Empty, |(least, greatest)| Self::Between(least.clone(), greatest.clone()))
+    }
+
     pub fn integers(least: i64, greatest: i64) -> Self {
         Self::Between(Value::Int(least), Value::Int(greatest))
     }

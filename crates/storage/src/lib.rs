@@ -36,6 +36,7 @@ mod scan;
 mod segment;
 mod ship;
 mod slice;
+mod survey;
 mod tail;
 mod tokens;
 mod upkeep;

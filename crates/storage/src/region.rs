@@ -20,7 +20,8 @@ use tidemark_catalog::Relation;
 use crate::checkpoint::{Saved, Segments};
 use crate::dedup::NamesThrough;
 use crate::file::Caching;
-use crate::guests::guests_of;
+use crate::filter::Filter;
+use crate::guests::{self, guests_of};
 use crate::policy::Schedule;
 use crate::scan::Piece;
 use crate::tail::{Range, Tail};
@@ -128,6 +129,11 @@ impl Region {
 
     /// A stream's rows at a cut. Fails with `40001` if this replica has not reached it.
     pub fn scan(&self, table: &Relation, cut: &Cut) -> Result<Vec<Piece>> {
+        self.scan_where(table, cut, &Filter::default())
+    }
+
+    /// As [`Self::scan`], without the pieces of which no row can pass a filter.
+    pub fn scan_where(&self, table: &Relation, cut: &Cut, filter: &Filter) -> Result<Vec<Piece>> {
         *self.scanned_at.lock() = Some(Instant::now());
         let contents = self.contents.lock();
         let tail = &contents.tail;
@@ -147,11 +153,16 @@ impl Region {
                 let message = format!("relation \"{}\" was dropped", table.name);
                 return Err(Code::UNDEFINED_TABLE.error(message));
             }
-            let flushed = segments.tables.get(&id).into_iter().flatten();
+            let of_guests = (id != table.id).then(|| guests::filter(table, filter));
+            let flushed = segments.on_shelves(id, |shelf| match &of_guests {
+                Some(filter) => shelf.may_match(filter, usize::MAX),
+                None => shelf.may_match(filter, table.columns.len()),
+            });
             let flushed = flushed.map(|segment| Piece::of_segment(self.id, segment, cut.end));
             let all = flushed.chain(Piece::of_tail(self.id, &parts));
             let visible = all.filter_map(|piece| piece.within(table.start_in(self.id), cut.end));
-            pieces.extend(visible.map(|piece| piece.with_deleted(deleted.clone())));
+            let wanted = visible.filter(|piece| piece.may_match(table, filter));
+            pieces.extend(wanted.map(|piece| piece.with_deleted(deleted.clone())));
         }
         Ok(pieces)
     }

@@ -246,9 +246,17 @@ impl Region {
 
     /// Does at most one merge for each table.
     fn merge(&self, tables: &Tables) -> Result<()> {
-        let capacity = Capacity::new(&self.budget);
-        for (id, own) in &self.segments().tables {
-            let Fate::Live(table) = tables.fate(*id) else { continue };
+        let (capacity, before) = (Capacity::new(&self.budget), self.segments());
+        let is_merged = &before.survey().is_merged;
+        if is_merged.load(SeqCst) {
+            return Ok(());
+        }
+        let mut knows_all = true;
+        for (id, own) in &before.tables {
+            let Fate::Live(table) = tables.fate(*id) else {
+                knows_all = false;
+                continue;
+            };
             let size = |segment: &Arc<Segment>| match segment.is_damaged.load(SeqCst) {
                 true => (usize::MAX / 2, 0),
                 false => (segment.info.rows, segment.info.plain_bytes),
@@ -264,6 +272,8 @@ impl Region {
             segments.tables.entry(*id).or_default().splice(range, [merged]);
             self.set_segments(segments);
         }
+        // After a merge, this is said of a list that is no longer the region's.
+        is_merged.store(knows_all, SeqCst);
         Ok(())
     }
 
@@ -278,7 +288,9 @@ impl Region {
         };
         let before = self.segments();
         let is_dropped = |id: &RelationId| matches!(tables.fate(*id), Fate::Dropped);
-        if !before.iter().any(is_dead) && !before.expired.keys().any(is_dropped) {
+        // The dead segments of a table are its first.
+        let mut firsts = before.tables.values().filter_map(|own| own.first());
+        if !firsts.any(is_dead) && !before.expired.keys().any(is_dropped) {
             return;
         }
         let mut segments = Segments::clone(&before);

@@ -222,7 +222,8 @@ impl Replica {
             Some(leader) => {
                 let needs = leader.followers.iter().map(|follower| {
                     // One that installs a checkpoint answers nothing meanwhile.
-                    let is_live = follower.is_alive(context) || follower.transfer == Transfer::Running;
+                    let is_live =
+                        follower.is_alive(context) || follower.transfer == Transfer::Running;
                     let limit = if is_live { for_live } else { for_dead };
                     follower.acknowledged.max(limit)
                 });

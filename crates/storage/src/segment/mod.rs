@@ -17,7 +17,6 @@ mod checked;
 mod encodings;
 mod keys;
 mod layout;
-mod listing;
 mod numbering;
 mod pages;
 mod read;

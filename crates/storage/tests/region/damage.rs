@@ -86,7 +86,10 @@ fn a_replica_that_is_behind_offers_its_own_copies_unless_they_are_damaged() {
     let scan = || target.region.scan(&source.table(), &Cut::through(source.applied())).unwrap();
     let read = || -> Result<Vec<_>> {
         let all = Filter::default();
-        scan().iter().flat_map(|piece| piece.read(&source.table(), &ID_AND_POSITION, &all)).collect()
+        scan()
+            .iter()
+            .flat_map(|piece| piece.read(&source.table(), &ID_AND_POSITION, &all))
+            .collect()
     };
     assert!(pairs(&read().unwrap()).into_iter().map(|(id, _)| id).eq(0..6000));
     assert_eq!(target.files("parquet").len(), 2);

@@ -1,0 +1,120 @@
+//! What a list of segments comes to, so that neither a scan nor a round of upkeep visits them all.
+//!
+//! It is worked out when it is first needed after the list has changed, which a flush does at most
+//! every few seconds. Each table's segments are summed up in *shelves* of neighbours in the log,
+//! which are mostly neighbours in time too.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use tidemark_base::RelationId;
+
+use crate::checkpoint::Segments;
+use crate::filter::{Bounds, Condition, Filter, Value};
+use crate::region::Region;
+use crate::segment::{ColumnInfo, Segment};
+
+const SHELF_SEGMENTS: usize = 64;
+/// About what a segment's path takes, and a column's name and bounds.
+const SEGMENT_HEAP_BYTES: usize = 128;
+const COLUMN_HEAP_BYTES: usize = 64;
+/// A checkpoint copies the list.
+const COPIES: usize = 2;
+
+/// A list is copied in order to be changed, so a copy of this is empty.
+#[derive(Debug, Default)]
+pub(crate) struct LazySurvey(OnceLock<Survey>);
+
+impl Clone for LazySurvey {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Survey {
+    shelves: BTreeMap<RelationId, Vec<Shelf>>,
+    list_bytes: usize,
+    /// Set once upkeep has found no segments to merge.
+    pub is_merged: AtomicBool,
+}
+
+/// It has the columns that all its segments have.
+#[derive(Debug)]
+pub(crate) struct Shelf(Vec<ShelfColumn>);
+
+#[derive(Debug)]
+struct ShelfColumn {
+    bounds: Bounds,
+    /// The least of the segments' greatest integers, leaving out those with a NULL.
+    earliest_end: Option<i64>,
+}
+
+impl Shelf {
+    fn of(segments: &[Arc<Segment>]) -> Self {
+        let width = segments.iter().map(|segment| segment.info.columns.len()).min().unwrap_or(0);
+        let column = |index: usize| {
+            let all = segments.iter().map(|segment| &segment.info.columns[index]);
+            let end = |column: &ColumnInfo| match column.bounds {
+                Bounds::Between(_, Value::Int(end)) if !column.has_nulls => Some(end),
+                _ => None,
+            };
+            let earliest_end = all.clone().filter_map(end).min();
+            ShelfColumn { bounds: Bounds::around(all.map(|column| &column.bounds)), earliest_end }
+        };
+        Self((0..width).map(column).collect())
+    }
+
+    /// As [`Segment::may_match`].
+    pub fn may_match(&self, filter: &Filter, width: usize) -> bool {
+        filter.conditions.iter().all(|Condition { column, test }| {
+            let own = self.0.get(*column).filter(|_| *column < width);
+            own.is_none_or(|own| test.may_match(&own.bounds))
+        })
+    }
+
+    /// Whether some segment may have no NULL in a column, and a greatest value that is early enough.
+    pub fn may_end(&self, column: usize, is_early: impl Fn(i64) -> bool) -> bool {
+        self.0.get(column).is_none_or(|own| own.earliest_end.is_some_and(is_early))
+    }
+}
+
+impl Segments {
+    pub(crate) fn survey(&self) -> &Survey {
+        self.survey.0.get_or_init(|| {
+            let shelves =
+                |own: &[Arc<Segment>]| own.chunks(SHELF_SEGMENTS).map(Shelf::of).collect();
+            let bytes = self.iter().map(|segment| {
+                let column_bytes = size_of::<ColumnInfo>() + COLUMN_HEAP_BYTES;
+                size_of::<Segment>()
+                    + SEGMENT_HEAP_BYTES
+                    + segment.info.columns.len() * column_bytes
+            });
+            Survey {
+                shelves: self.tables.iter().map(|(id, own)| (*id, shelves(own))).collect(),
+                list_bytes: bytes.sum::<usize>() * COPIES,
+                is_merged: false.into(),
+            }
+        })
+    }
+
+    /// A table's segments on the wanted shelves, in log order.
+    pub(crate) fn on_shelves(
+        &self,
+        table: RelationId,
+        is_wanted: impl Fn(&Shelf) -> bool,
+    ) -> impl Iterator<Item = &Arc<Segment>> {
+        let own = self.tables.get(&table).map_or(&[][..], Vec::as_slice);
+        let shelves = self.survey().shelves.get(&table).into_iter().flatten();
+        let wanted = shelves.zip(own.chunks(SHELF_SEGMENTS)).filter(move |it| is_wanted(it.0));
+        wanted.flat_map(|(_, segments)| segments)
+    }
+}
+
+impl Region {
+    /// About how much memory its list of segments takes.
+    pub fn list_bytes(&self) -> usize {
+        self.segments().survey().list_bytes
+    }
+}
