@@ -236,6 +236,5 @@ fn horizon(state: &MetaState, roster: &Roster) -> Option<Horizon> {
     let epoch = roster.oldest_held(oldest(history))?.max(oldest(history.max(LONGEST_HOLD)));
     let (pinned_at, staged) = state.epochs.staged_in(epoch)?;
     let versions = staged.iter().map(|staged| staged.version).collect();
-    let pinned_at = state.filling_since().into_iter().fold(pinned_at, Ord::min);
     Some(Horizon { pinned_at, versions })
 }

@@ -406,6 +406,10 @@ impl Epochs {
         self.listing.current_mut().staged.resize(partitions as usize, Staged::default());
     }
 
+    pub(crate) fn forget_recent_strays(&mut self) {
+        self.listing.current_mut().strays.forget_recent();
+    }
+
     /// Takes dropped tables out of the record that has just been made.
     pub(crate) fn retain_tables(&mut self, exists: impl Fn(RelationId) -> bool) {
         self.listing.current_mut().strays.retain(exists);

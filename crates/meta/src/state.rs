@@ -251,8 +251,9 @@ impl MetaState {
             self.stats.entry(*table).or_default().intake.add(totals);
         }
         self.account(commit, &catalog);
-        if !self.is_replaying_format_1 {
-            self.revise_holds(commit);
+        match self.is_replaying_format_1 {
+            true => self.epochs.forget_recent_strays(),
+            false => self.revise_holds(commit),
         }
         self.advance_transactions(commit);
         self.stats.retain(|id, _| !catalog.was_dropped(*id));

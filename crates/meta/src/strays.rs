@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, RegionId, RelationId};
 
+/// A move that takes more epochs than this may have to be followed by an empty one.
+const PERIOD_EPOCHS: u64 = 32;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Strays {
     tables: BTreeMap<RelationId, Bits>,
@@ -15,7 +18,15 @@ pub struct Strays {
     newest: BTreeMap<RelationId, Epoch>,
     /// Regions with rows that no reader has seen, after a loss of data.
     unread: Bits,
+    /// So that a stream's new strays in one region do not keep all its others listed.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
+    recent: BTreeMap<RelationId, Recent>,
 }
+
+/// The regions that took in a stray in each of the last two periods, and the periods' first epochs.
+/// An epoch for each region would make the record of a large cluster several times as large.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Recent([(Epoch, Bits); 2]);
 
 /// One bit for each region, up to the last that is set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,15 +62,33 @@ impl Strays {
         self.newest.get(&table).copied().unwrap_or_default()
     }
 
+    /// Whether a region is known to have taken in no stray of a stream after an epoch.
+    pub fn has_none_after(&self, table: RelationId, region: RegionId, epoch: Epoch) -> bool {
+        let is_spared = |Recent(periods): &Recent| {
+            periods[0].0 <= epoch && periods.iter().all(|(_, regions)| !regions.has(region))
+        };
+        self.newest(table) <= epoch || self.recent.get(&table).is_some_and(is_spared)
+    }
+
     pub(crate) fn add(&mut self, table: RelationId, region: RegionId, epoch: Epoch) {
         self.tables.entry(table).or_default().set(region);
         self.newest.insert(table, epoch);
+        let period = || (epoch, Bits::default());
+        let Recent([older, newer]) =
+            self.recent.entry(table).or_insert_with(|| Recent([period(), period()]));
+        if epoch.0 >= newer.0.0 + PERIOD_EPOCHS {
+            *older = std::mem::replace(newer, period());
+        }
+        newer.1.set(region);
     }
 
     /// Notes that all strays which a region had at `epoch` are gone. It may have later ones.
     pub(crate) fn clear(&mut self, table: RelationId, region: RegionId, epoch: Epoch) {
-        if self.newest(table) <= epoch && self.has(table, region) {
+        if self.has_none_after(table, region, epoch) && self.has(table, region) {
             self.tables.entry(table).or_default().0[region.index() / 8] &= !(1 << (region.0 % 8));
+        }
+        if self.newest(table) <= epoch {
+            self.recent.remove(&table);
         }
     }
 
@@ -70,5 +99,38 @@ impl Strays {
     pub(crate) fn retain(&mut self, exists: impl Fn(RelationId) -> bool) {
         self.tables.retain(|table, _| exists(*table));
         self.newest.retain(|table, _| exists(*table));
+        self.recent.retain(|table, _| exists(*table));
+    }
+
+    /// Format 1 kept none, and a replica that replays its epochs must agree with one that does not.
+    pub(crate) fn forget_recent(&mut self) {
+        self.recent.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steady_writer_keeps_only_its_own_region_listed() {
+        let (table, mut strays) = (RelationId(1), Strays::default());
+        let mut last = BTreeMap::new();
+        for epoch in 1..300 {
+            let takes = [(0, true), (9, epoch <= 40), (20, epoch % 150 == 3)];
+            for (region, _) in takes.into_iter().filter(|it| it.1) {
+                strays.add(table, RegionId(region), Epoch(epoch));
+                last.insert(RegionId(region), epoch);
+            }
+            for (&region, &last) in &last {
+                for read_at in epoch.saturating_sub(80)..epoch {
+                    let mut after = strays.clone();
+                    after.clear(table, region, Epoch(read_at));
+                    let is_due =
+                        last + 2 * PERIOD_EPOCHS <= read_at && read_at + PERIOD_EPOCHS >= epoch;
+                    assert!(if after.has(table, region) { !is_due } else { last <= read_at });
+                }
+            }
+        }
     }
 }

@@ -94,11 +94,6 @@ impl MetaState {
                 .any(|id| !self.catalog().suspended.contains_key(id))
     }
 
-    /// The time by which the oldest fill counts retention. Rows must not be deleted before it ends.
-    pub fn filling_since(&self) -> Option<Timestamp> {
-        self.catalog().fillings().map(|(_, filling)| filling.since).min()
-    }
-
     /// Makes a change that no statement asked for.
     pub(crate) fn amend<T>(&mut self, change: impl FnOnce(&mut Catalog, &Self) -> T) -> T {
         let mut next = self.catalog().successor();

@@ -118,3 +118,6 @@ impl Region {
         self.segments().survey().list_bytes
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -50,7 +50,8 @@ impl Expirer {
         let max_bytes = MAX_SUMMARY_BYTES.min(self.memory_bytes / regions.max(1));
         let streams = catalog.live().filter(|it| it.is_stream() && it.retention.is_some());
         for stream in streams.filter(|stream| region.has_expired_rows(stream, oldest)) {
-            // Which views have these rows is known only afterwards.
+            // A fill counts retention from its start, and which views have these rows is known
+            // only afterwards.
             if catalog.is_restoring() || catalog.is_frozen(stream.id) {
                 continue;
             }

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{
-    GroupId, Ordinals, Position, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt, codec,
-    env,
+    Epoch, GroupId, Ordinals, Position, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
+    codec, env,
 };
 use tidemark_catalog::Relation;
 use tidemark_cluster::{Cluster, Committed};
@@ -48,7 +48,7 @@ const MOVES_PER_BUDGET: usize = 16;
 const SLIVERS: (usize, u64) = (256, 32);
 /// The wait before slivers are looked at again doubles at most this often.
 const MAX_DOUBLINGS: u32 = 5;
-/// A region is reported free of strays only once its stream has had no new one for so many epochs.
+/// A region is reported free of strays only once it has had no new one for so many epochs.
 const SETTLED_EPOCHS: u64 = 2;
 /// After a failure, the mover waits this long.
 const SETBACK: Duration = Duration::from_secs(2);
@@ -129,8 +129,11 @@ impl Mover {
         for (stream, region) in work {
             let Some(known) = cluster.newest_known() else { break };
             self.watch_load(&known, node.live_nodes().len());
-            if self.debt > 0.0 || known.catalog.is_filling() {
+            if self.debt > 0.0 {
                 break;
+            }
+            if known.catalog.is_frozen(stream) {
+                continue;
             }
             let delay = cluster.news().settings.get(Setting::CompactionDelay);
             let takes_all = self.busy_at.elapsed() + LOOK_EVERY >= delay;
@@ -199,8 +202,9 @@ impl Mover {
         }
         let through = departure.rest_from.map_or(end, |first| Position(first.0 - 1));
         let is_last = is_thorough && departure.rest_from.is_none() && progress.slivers.is_none();
-        let newest = snapshot.record().strays.newest(id);
-        if departure.count() > 0 || is_last && newest.0 + SETTLED_EPOCHS <= snapshot.epoch.0 {
+        let settled = Epoch(snapshot.epoch.0.saturating_sub(SETTLED_EPOCHS));
+        let is_settled = snapshot.record().strays.has_none_after(id, region, settled);
+        if departure.count() > 0 || is_last && is_settled {
             self.debt += departure.count() as f64;
             let homed = is_last.then_some((id, snapshot.epoch));
             let note = Note {

@@ -1,0 +1,114 @@
+//! A region that lists many segments. Only the first has a file, and none is read.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{Int32Array, RecordBatch, TimestampMicrosecondArray};
+use tempfile::TempDir;
+use tidemark_base::machine::StateMachine;
+use tidemark_base::{Budget, Cut, Position, RegionId, Timestamp};
+use tidemark_catalog::{Catalog, Change, Column, ColumnType, Kind, Op, Relation};
+
+use crate::checkpoint::Segments;
+use crate::file::OwnedFile;
+use crate::filter::Bounds;
+use crate::segment::{MAX_ROWS, Segment};
+use crate::{Condition, Filter, Header, Region, Test, Token, Value, WriteBuilder};
+
+const RETENTION_US: i64 = 1 << 40;
+
+struct Aged {
+    region: Region,
+    catalog: Catalog,
+    table: Arc<Relation>,
+    cut: Cut,
+    _dir: TempDir,
+}
+
+/// Segment `n` is at position `n`, and has the times of `times(n)`, in a table of ten columns.
+fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
+    let mut columns = vec![Column::new("at", ColumnType::Timestamp, true)];
+    columns.extend((1..10).map(|at| Column::new(format!("c{at}"), ColumnType::Int, false)));
+    let mut table = Relation::new("events", columns, Kind::Stream { shard_by: Some(1) });
+    (table.time_column, table.retention) =
+        (Some(0), Some(Duration::from_micros(RETENTION_US as u64)));
+    let catalog = Catalog::default().with(Change::Create(table), |_| true).unwrap();
+    let (table, dir) = (catalog.find("events").unwrap().clone(), TempDir::new().unwrap());
+    let region = Region::open(dir.path(), RegionId(0), Budget::new("tests", 1 << 30)).unwrap();
+
+    let mut row = vec![Arc::new(TimestampMicrosecondArray::from(vec![0])) as _];
+    row.resize(10, Arc::new(Int32Array::from(vec![0])) as arrow::array::ArrayRef);
+    let mut write = WriteBuilder::new();
+    write.push(&table, Op::Insert, &RecordBatch::try_new(table.schema(), row).unwrap()).unwrap();
+    let (name, logged_at, name_retention, tables, version, oldest_open) = Default::default();
+    let token = Token { source: 1, sequence: 1 };
+    let header =
+        Header { name, token, logged_at, name_retention, tables, catalog: version, oldest_open };
+    let entries =
+        write.finish().entries(&header).into_iter().chain(std::iter::repeat(<_>::default()));
+    (1..=count as u64).zip(entries).for_each(|(at, entry)| _ = region.apply(Position(at), entry));
+    let model = region.flush(Position(count as u64), &catalog).unwrap().segments[0].info.clone();
+
+    let mut segments = Segments::default();
+    for number in 1..=count {
+        let (mut info, position) = (model.clone(), Position(number as u64));
+        (info.first, info.last, info.rows) = (position, position, MAX_ROWS);
+        info.columns[0].bounds = times(number);
+        segments.push(Segment::new(info, OwnedFile::listed(dir.path(), &number.to_string())));
+    }
+    region.set_segments(segments);
+    Aged { region, catalog, table, cut: Cut::through(Position(count as u64)), _dir: dir }
+}
+
+fn between(low: i64, high: i64) -> Filter {
+    let test = Test::Between { low: Some(Value::Int(low)), high: Some(Value::Int(high)) };
+    Filter { conditions: vec![Condition { column: 0, test }] }
+}
+
+#[test]
+fn shelves_hide_no_segment_from_a_scan_or_from_its_expiry() {
+    let Aged { region, table, cut, .. } = &aged(500, |number| match number {
+        100 => Bounds::Unknown,
+        192..=270 => Bounds::Empty,
+        300 => Bounds::integers(-5, 3000),
+        400 => Bounds::integers(1, 4),
+        _ => Bounds::integers(10 * number - 5, 10 * number + 5),
+    });
+    let found = |low, high| -> Vec<u64> {
+        let pieces = region.scan_where(table, cut, &between(low, high)).unwrap();
+        pieces.iter().map(|piece| piece.positions().start().0).collect()
+    };
+    assert_eq!(found(2, 3), [100, 300, 400]);
+    assert_eq!(found(645, 645), [64, 65, 100, 300]);
+    assert_eq!(found(1915, 2705), [100, 191, 271, 300]);
+    assert_eq!(found(5000, 9000), [100, 500]);
+    let at = |time| Timestamp(RETENTION_US + time);
+    assert_eq!([4, 5].map(|time| region.has_expired_rows(table, at(time))), [false, true]);
+    region.expire(table, cut, at(26), None);
+    assert_eq!((found(2, 26), region.stats().segments), (vec![3, 100, 300], 497));
+}
+
+#[test]
+#[ignore = "it only prints times"]
+fn costs_by_the_number_of_segments() {
+    fn micros(mut work: impl FnMut()) -> u128 {
+        let began = Instant::now();
+        (0..20).for_each(|_| work());
+        began.elapsed().as_micros() / 20
+    }
+    for count in [1250, 12_500, 150_000] {
+        let Aged { region, catalog, table, cut, .. } = &aged(count, |it| Bounds::integers(it, it));
+        let upkeep = || {
+            assert!(!region.has_expired_rows(table, Timestamp(0)) && region.list_bytes() > 0);
+            region.maintain(cut.end, catalog, Timestamp(0)).unwrap();
+        };
+        let change = micros(|| {
+            region.set_segments(Segments::clone(&region.segments()));
+            upkeep();
+        });
+        let last = between(count - 59, count);
+        let scan = micros(|| assert_eq!(region.scan_where(table, cut, &last).unwrap().len(), 60));
+        let idle = micros(upkeep);
+        println!("{count} segments: scan {scan} µs, upkeep {idle} µs, after a change {change} µs");
+    }
+}
