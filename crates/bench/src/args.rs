@@ -17,6 +17,9 @@ use crate::workload::SUBSTATIONS;
 const SECONDS_AROUND_OUTAGE: u32 = 12;
 const THINK_S: u16 = 60;
 
+const AGED_S: u64 = 30 * 86_400;
+const AGED_ONE_IN: u32 = 200_000;
+
 /// The size of the cluster and of the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -27,6 +30,8 @@ pub enum Profile {
     Dense,
     /// 600 nodes, 12,000 regions, 3,000,000 rows/s: coordination.
     Fleet,
+    /// As dense, after 30 days of thinned history whose oldest rows expire during the run.
+    Aged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -121,8 +126,8 @@ pub struct Args {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub preload: Option<Duration>,
     /// Thins that history to one write in N.
-    #[arg(long, value_name = "N", default_value = "1", requires = "preload")]
-    pub preload_one_in: NonZero<u32>,
+    #[arg(long, value_name = "N")]
+    pub preload_one_in: Option<NonZero<u32>>,
     /// Updates or deletes one substation's readings of one past minute every 10 s.
     #[arg(long)]
     pub corrections: bool,
@@ -244,7 +249,7 @@ impl Settings {
     pub fn of(profile: Profile, seconds: u32) -> Self {
         let (offered_rows_per_s, producers, writes_per_producer_per_s, analysts) = match profile {
             Profile::Small => (50_000, 48, 5.0, 4),
-            Profile::Dense => (3_000_000, 480, 5.0, 40),
+            Profile::Dense | Profile::Aged => (3_000_000, 480, 5.0, 40),
             Profile::Fleet => (3_000_000, 48_000, 1.0, 400),
         };
         Self {
@@ -258,8 +263,8 @@ impl Settings {
             think_s: THINK_S,
             mixed: false,
             corrections: false,
-            preload_s: 0,
-            preload_one_in: 1,
+            preload_s: if profile == Profile::Aged { AGED_S } else { 0 },
+            preload_one_in: if profile == Profile::Aged { AGED_ONE_IN } else { 1 },
             writer: Writer::Copy,
             failover: Failover::Slow,
             no_readers: false,
@@ -317,8 +322,8 @@ impl Args {
             think_s: self.think,
             mixed: self.mixed,
             corrections: self.corrections,
-            preload_s: self.preload.map_or(0, |preload| preload.as_secs()),
-            preload_one_in: self.preload_one_in.get(),
+            preload_s: self.preload.map_or(profile.preload_s, |preload| preload.as_secs()),
+            preload_one_in: self.preload_one_in.map_or(profile.preload_one_in, NonZero::get),
             writer: self.writer,
             failover: self.failover,
             no_readers: self.no_readers,

@@ -116,7 +116,7 @@ async fn create(bench: &Bench, client: &mut Client) -> anyhow::Result<Vec<String
         let sql = format!("ALTER SYSTEM SET epoch_interval = '{interval_ms}ms'");
         client.insist(&Execute(&sql), PATIENCE).await.context(sql.clone())?;
     }
-    for table in workload::tables() {
+    for table in workload::tables_for(&bench.settings) {
         match define(client, &table).await {
             Err(failure) if failure.has_code("42P07") => {
                 bail!("the cluster already has the workload's tables; use a new one ({failure})")

@@ -133,8 +133,7 @@ impl Ledger {
             producer: (producer + 1).to_string(),
             first_name: start,
             entries: generator
-                .batches(producer, start, seconds.clone())
-                .filter(|batch| (batch.number + i64::from(producer)) % i64::from(one_in) == 0)
+                .thinned(producer, start, seconds.clone(), one_in)
                 .map(|batch| Entry::new(batch.due, Content::Readings(batch)))
                 .collect(),
         };

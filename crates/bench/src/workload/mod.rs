@@ -22,7 +22,7 @@ pub use grid::{
 pub use readings::{Batch, COPY_READINGS, Generator, Reading, encode_copy};
 use serde::{Deserialize, Serialize};
 
-use crate::args::Settings;
+use crate::args::{Profile, Settings};
 use crate::clock::Micros;
 
 /// The whole input of one run.
@@ -91,6 +91,16 @@ pub fn random(seed: u64, purpose: Purpose, numbers: &[u64]) -> SmallRng {
 
 pub fn tables() -> Vec<String> {
     statements(include_str!("../../halvard/schema.sql"))
+}
+
+/// The same, but an aged run keeps its readings only for as long as its history is.
+pub fn tables_for(settings: &Settings) -> Vec<String> {
+    let retention = format!("retention = '{} seconds'", settings.preload_s.max(86_400));
+    let adapt = |sql: String| match settings.profile {
+        Profile::Aged => sql.replace("retention = '90 days'", &retention),
+        _ => sql,
+    };
+    tables().into_iter().map(adapt).collect()
 }
 
 /// Each view's name and CREATE statement, in the order of creation.

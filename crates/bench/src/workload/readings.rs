@@ -146,8 +146,22 @@ impl Generator {
         start: Micros,
         seconds: Range<i64>,
     ) -> impl Iterator<Item = Batch> {
+        self.thinned(producer, start, seconds, 1)
+    }
+
+    /// One in every so many of those. Producers take turns.
+    pub fn thinned(
+        &self,
+        producer: u32,
+        start: Micros,
+        seconds: Range<i64>,
+        one_in: u32,
+    ) -> impl Iterator<Item = Batch> {
         let number = |second: i64| (second * SECOND).div_euclid(self.period);
-        self.numbered(producer, start, number(seconds.start)..number(seconds.end))
+        let turn = i64::from(producer) * i64::from(one_in.div_ceil(self.producers));
+        let first = number(seconds.start);
+        let first = first + (-first - turn).rem_euclid(one_in.into());
+        self.numbered(producer, start, (first..number(seconds.end)).step_by(one_in as usize))
     }
 
     /// The same writes in less room, if each producer's come together and in order.
