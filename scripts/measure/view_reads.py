@@ -34,8 +34,9 @@ def report(connection: Connection, size: str, select: str, condition: str, rest:
         raise SystemExit(f"wrong answer for {condition}")
     first, *later = (ms for ms, _ in runs)
     print(
-        f"{size}: {len(expected):6} rows, first {first:7.1f} ms, then {statistics.median(later):7.1f}"
-        f" (worst {max(later):7.1f}), full scan {scan_ms:7.1f}: {condition} {rest}",
+        f"{size}: {len(expected):6} rows, first {first:7.1f} ms,"
+        f" then {statistics.median(later):7.1f} (worst {max(later):7.1f}),"
+        f" full scan {scan_ms:7.1f}: {condition} {rest}",
         flush=True,
     )
 
@@ -71,8 +72,9 @@ def other_columns(connection: Connection, millions: list[int]) -> None:
         " price numeric(12, 2), installed timestamptz)"
     )
     row = (
-        "i, 'M-' || i::int8 * 48271 % 2147483647, i::int8 * 7919 % 50021, i::int8 * 104729 % 1000003,"
-        " i::int8 * 31 % 999983 / 100.0, timestamptz '2020-01-01' + i * interval '1 second'"
+        "i, 'M-' || i::int8 * 48271 % 2147483647, i::int8 * 7919 % 50021,"
+        " i::int8 * 104729 % 1000003, i::int8 * 31 % 999983 / 100.0,"
+        " timestamptz '2020-01-01' + i * interval '1 second'"
     )
     stored = 0
     for size in millions:
@@ -80,7 +82,7 @@ def other_columns(connection: Connection, millions: list[int]) -> None:
         stored = size * 1_000_000
         time.sleep(3)
         for condition in [
-            "serial = 'M-59590549'",
+            "serial = 'M-59566414'",
             "site IN (7, 4000, 31000)",
             "rating > 999990",
             "price BETWEEN 50 AND 50.10",
@@ -95,14 +97,18 @@ def rate(url: str, script: Path, mode: str, seconds: int) -> float:
     return float(re.findall(r"tps = ([\d.]+)", output.stdout)[0])
 
 
-def points(urls: dict[str, str], folder: Path, thousands: int, seconds: int) -> None:
+def points(nodes: cluster.Cluster, folder: Path, thousands: int, seconds: int) -> None:
     """A read that finds no row, or a wrong one, stops pgbench."""
+    urls = {"Tidemark": nodes.url(0)}
+    if "TIDEMARK_POSTGRES" in os.environ:
+        urls["PostgreSQL"] = os.environ["TIDEMARK_POSTGRES"]
     keys, view = thousands * 1000, f"totals_{thousands}"
     for name, url in urls.items():
         with psycopg.connect(url, autocommit=True) as connection:
             connection.execute(f"CREATE TABLE {view}_rows (meter int, kwh int)")
             connection.execute(
-                f"INSERT INTO {view}_rows SELECT i % {keys}, i FROM generate_series(0, {2 * keys - 1}) s (i)"
+                f"INSERT INTO {view}_rows SELECT i % {keys}, i"
+                f" FROM generate_series(0, {2 * keys - 1}) s (i)"
             )
             connection.execute(
                 f"CREATE MATERIALIZED VIEW {view} AS"
@@ -115,10 +121,16 @@ def points(urls: dict[str, str], folder: Path, thousands: int, seconds: int) -> 
         f"\\set k random(0, {keys - 1})\nSELECT * FROM {view} WHERE meter = :k \\gset\n"
         f"\\set right 1 / (CASE WHEN :kwh = 2 * :k + {keys} THEN 1 ELSE 0 END)\n"
     )
-    for mode in ["prepared", "extended", "simple"]:
+    for mode in ["prepared", "simple"]:
+        cpu_before_s = nodes.cpu_s()
         runs = [[rate(url, script, mode, seconds) for url in urls.values()] for _ in range(3)]
+        cpu_us = (nodes.cpu_s() - cpu_before_s) * 1e6 / sum(run[0] * seconds for run in runs)
+        print(f"{keys:8} rows, {mode:8}, the nodes' CPU for a read: {cpu_us:.0f} µs")
         for name, rates in zip(urls, zip(*runs, strict=True), strict=True):
-            print(f"{keys:8} rows, {mode:8}, {name:10}: {sorted(map(round, rates))} reads/s", flush=True)
+            print(
+                f"{keys:8} rows, {mode:8}, {name:10}: {sorted(map(round, rates))} reads/s",
+                flush=True,
+            )
 
 
 def main() -> None:
@@ -132,17 +144,17 @@ def main() -> None:
     parser.add_argument("--nodes", default="3")
     parser.add_argument("--seconds", type=int, default=5, help="of each run of point reads")
     options = parser.parse_args()
-    program, arguments = binary.prepare(options), ["--memory", options.memory, "--nodes", options.nodes]
+    program, arguments = (
+        binary.prepare(options),
+        ["--memory", options.memory, "--nodes", options.nodes],
+    )
     with (
         tempfile.TemporaryDirectory(dir=options.dir) as folder,
         cluster.start(program, Path(folder) / "data", *arguments) as nodes,
     ):
         if options.case == "points":
-            urls = {"Tidemark": nodes.url(0)}
-            if "TIDEMARK_POSTGRES" in os.environ:
-                urls["PostgreSQL"] = os.environ["TIDEMARK_POSTGRES"]
             for size in options.sizes:
-                points(urls, Path(folder), size, options.seconds)
+                points(nodes, Path(folder), size, options.seconds)
             return
         cases: dict[str, Callable[[Connection, list[int]], None]] = {
             "last-hour": last_hour,

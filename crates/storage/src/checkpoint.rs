@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, KnownFile};
-use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, codec, fs};
+use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, Set, codec, fs};
 
 use crate::expiry::Expired;
 use crate::file::{Caching, OwnedFile};
@@ -185,9 +185,10 @@ impl Saved {
         // If the next step fails, either manifest may be the one on disk, so both keep their files.
         self.files().for_each(|file| file.set_listed(true));
         fs::write_atomically(&path, &self.manifest())?;
-        let kept: BTreeSet<_> = self.files().map(OwnedFile::path).collect();
+        // A file has one handle, and those are much quicker to compare than paths.
+        let kept: Set<_> = self.files().map(std::ptr::from_ref).collect();
         let old = previous.into_iter().flat_map(Self::files);
-        old.filter(|file| !kept.contains(file.path())).for_each(|file| file.set_listed(false));
+        old.filter(|file| !kept.contains(&std::ptr::from_ref(*file))).for_each(|file| file.set_listed(false));
         Ok(())
     }
 
