@@ -32,6 +32,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
 | [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
 | [small-writes](small-writes.md) | What a large cluster costs outside its views; triples with one leader |
+| [ageing](ageing.md) | Costs that followed a cluster's age: copies of replicas, lists of segments, strays, and definitions |
 | [memory](memory.md) | Keeping a node within its cap, and repairing damage |
 
 | views | the decision |
@@ -49,6 +50,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [copies](copies.md) | Operators that keep no copy of their input, and views that are not stored |
 | [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
+| [view-reads](view-reads.md) | Seeks and sketches in place of indexes, and where a point read's time goes |
 | [archives](archives.md) | History of view state on disk, built and taken out |
 | [view-sql](view-sql.md) | Finding the SQL that views lacked, and judging their answers |
 | [subscribe](subscribe.md) | Subscribers pull, so epochs pay nothing |

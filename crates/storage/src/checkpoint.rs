@@ -188,7 +188,8 @@ impl Saved {
         // A file has one handle, and those are much quicker to compare than paths.
         let kept: Set<_> = self.files().map(std::ptr::from_ref).collect();
         let old = previous.into_iter().flat_map(Self::files);
-        old.filter(|file| !kept.contains(&std::ptr::from_ref(*file))).for_each(|file| file.set_listed(false));
+        old.filter(|file| !kept.contains(&std::ptr::from_ref(*file)))
+            .for_each(|file| file.set_listed(false));
         Ok(())
     }
 

@@ -1,0 +1,55 @@
+# Costs that followed a cluster's age
+
+[Reading old views](view-reads.md) has its own entry. Figures are single runs on a busy 32-core machine.
+
+## Copying a replica
+
+A transfer that broke off started again from nothing. So did one whose group logged over 1 GiB meanwhile, which for a large and busy region is every one.
+
+We could have kept the log for as long as a transfer runs. But all groups share one log, so one slow copy would pin every group's files, and a broken
+transfer would still start over. Instead the receiver asks its machine which of the offered files it knows by their contents, and links those. Each transfer is then
+of what was written during the last. A segment is known by the hash of its description, which has all its checksums. A file of view state is known by its random name.
+
+| an emptied replica of one region, killed at 70% of its copy | written after the restart | ready after |
+|---|---|---|
+| 367 MiB, before | 366 MiB | 6.8 s |
+| 367 MiB, now | 122 MiB | 2.9 s |
+| 1,468 MiB, now | 500 MiB | 10.1 s |
+
+- A linked file of the replica's own is not checked again, or each round would read the whole region. The scrub covers it as before.
+- If a checkpoint with reused files turns out damaged, the leader is not blamed. The next try reuses nothing, and tells.
+- Replicas of a slow region cut their segments at different places, and so share none. Matching them by positions would have to know which deletions each has purged. Not built.
+
+That a copy ends under full load follows from the above, and has not been seen at a size where the log moves on by 1 GiB.
+
+## Lists of segments
+
+Each scan, and each round of upkeep several times a second, visited every segment. Now a list is summed up in shelves of 64 when it changes.
+`cargo test --lib costs_by_the_number -- --ignored --nocapture` gave these, in a development build:
+
+| segments in one region | 1,250 | 12,500 | 150,000 |
+|---|---|---|---|
+| Finding the newest 60 | 13 µs | 14 µs | 52 µs |
+| A round of upkeep with nothing to do | 1 µs | 3 µs | 26 µs |
+| A round after a change, with its checkpoint | 15 ms | 116 ms | 1,553 ms |
+
+The last is not flat: a checkpoint still writes the whole manifest. With 60 regions of 2,500 that each flush once a minute, that comes to about 3% of a core.
+A file for each full shelf would end it, and would change the stored form.
+
+## Strays
+
+A region was taken off the list of those with strays only if the whole stream had had none since the move read it. So one steady writer kept every region listed.
+An epoch for each region would make each record of a large cluster several times as large. Two sets of bits, for the last two periods of 32 epochs, say enough.
+
+## Fills
+
+A fill held back the time by which all regions expire and purge rows, and stopped all moves. Both were already guarded for the streams that it reads, so the wider guards are gone.
+Corrections of those streams still wait.
+
+## Many views
+
+A new view is planned with its whole cohort, and the node then lowers the old cohort once and the new one twice. Most of that was compiling the same expressions, each
+against a schema of all the shared aggregate's hundreds of columns. A graph now compiles its maps once, and each expression sees only its own columns.
+
+The cost still grows with the number of views. To make it flat, a plan would have to be made of cohorts' own plans, and a cohort that takes new views would have to be capped. A cap would leave
+the views of a new cluster unshared until a merge, just as its load begins.
