@@ -7,6 +7,8 @@
 
 #![allow(unsafe_code)]
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::CStr;
 use std::ops::Range;
@@ -19,14 +21,15 @@ use mimalloc::MiMalloc;
 use nix::libc;
 
 use crate::process::warn;
+use recent::Recent;
 
 /// Below this, what mimalloc holds in reserve would be much of a node's resident memory.
 const AMPLE_MEMORY_BYTES: u64 = 8 << 30;
 /// `system`, `mimalloc` or `both`. A node sets it for itself, unless it is set.
 const CHOICE: &CStr = c"TIDEMARK_ALLOCATOR";
-/// mimalloc gives each thread 4 MiB for each class of these sizes, which many of an epoch's
-/// buffers have. With `both` they go to the system's allocator, which packs them together.
-const MIDDLING_SIZES: Range<usize> = (80 << 10) + 1..(512 << 10) + 1;
+/// mimalloc gives each thread from 512 KiB to 4 MiB for each class of these sizes, which many of an
+/// epoch's buffers have. With `both` they go to the system's allocator, which packs them together.
+const MIDDLING_SIZES: Range<usize> = (10 << 10) + 1..(512 << 10) + 1;
 /// For those: few arenas, which grow by huge pages and keep what is freed.
 const MIDDLING_TUNABLES: [&str; 5] = [
     "glibc.malloc.arena_max=16",
@@ -64,48 +67,78 @@ static SYSTEM_SIZES: LazyLock<Range<usize>> = LazyLock::new(|| {
 
 pub struct Chosen;
 
+/// The system's allocator or mimalloc, by a block's size.
+struct BySize;
+
 #[inline]
 fn is_system(bytes: usize) -> bool {
     SYSTEM_SIZES.contains(&bytes)
 }
 
-macro_rules! by_size {
-    ($layout:ident, $($call:tt)*) => {
-        // SAFETY: the caller keeps this same contract.
-        unsafe { if is_system($layout.size()) { System.$($call)* } else { MiMalloc.$($call)* } }
+/// Implements the allocator's calls with `$if_so` where `$test` holds for the size, and else with `$if_not`.
+macro_rules! either {
+    ($test:expr, $if_so:expr, $if_not:expr) => {
+        #[inline]
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            // SAFETY: here and below, the caller keeps this same contract.
+            unsafe {
+                if $test(layout.size()) { $if_so.alloc(layout) } else { $if_not.alloc(layout) }
+            }
+        }
+
+        #[inline]
+        unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+            match $test(layout.size()) {
+                true => unsafe { $if_so.alloc_zeroed(layout) },
+                false => unsafe { $if_not.alloc_zeroed(layout) },
+            }
+        }
+
+        #[inline]
+        unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+            match $test(layout.size()) {
+                true => unsafe { $if_so.dealloc(block, layout) },
+                false => unsafe { $if_not.dealloc(block, layout) },
+            }
+        }
+
+        #[inline]
+        unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+            match [layout.size(), bytes].map($test) {
+                [true, true] => unsafe { $if_so.realloc(block, layout, bytes) },
+                [false, false] => unsafe { $if_not.realloc(block, layout, bytes) },
+                _ => unsafe { move_block(self, block, layout, bytes) },
+            }
+        }
     };
 }
 
 // SAFETY: for a process's whole life, a block's size alone says which allocator has it.
+unsafe impl GlobalAlloc for BySize {
+    either!(is_system, System, MiMalloc);
+}
+
+// SAFETY: the choice never changes. A node with little memory has none to spare for each thread.
 unsafe impl GlobalAlloc for Chosen {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        by_size!(layout, alloc(layout))
-    }
+    either!(|_| is_system(1), System, Recent);
+}
 
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        by_size!(layout, alloc_zeroed(layout))
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        by_size!(layout, dealloc(block, layout))
-    }
-
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        if is_system(layout.size()) == is_system(bytes) {
-            return by_size!(layout, realloc(block, layout, bytes));
+/// As [`GlobalAlloc::realloc`], always to another block.
+#[inline]
+unsafe fn move_block(
+    allocator: &impl GlobalAlloc,
+    block: *mut u8,
+    layout: Layout,
+    bytes: usize,
+) -> *mut u8 {
+    // SAFETY: the caller promises a live block of `layout`, and that `bytes` suits its alignment.
+    unsafe {
+        let moved = allocator.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+        if !moved.is_null() {
+            moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
+            allocator.dealloc(block, layout);
         }
-        // SAFETY: the caller promises a live block of `layout`, and that `bytes` suits its alignment.
-        unsafe {
-            let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
-            if !moved.is_null() {
-                moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
-                self.dealloc(block, layout);
-            }
-            moved
-        }
+        moved
     }
 }
 
