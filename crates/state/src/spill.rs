@@ -25,7 +25,7 @@ const FILTER_EIGHTHS: usize = 8;
 
 /// History is seldom read, so above this its large layers leave memory once they are on disk anyway.
 /// Writing the others too would stall the log's syncs; `journal/rounds.md` has the figures.
-const AMPLE_BYTES: usize = if cfg!(test) { 100_000 } else { 2 << 30 };
+const AMPLE_BYTES: usize = if cfg!(test) { 100_000 } else { 512 << 20 };
 const LARGE_LAYER_BYTES: u64 = if cfg!(test) { 300 } else { 32 << 10 };
 
 fn room_below(budget: &Budget, eighths: usize) -> Option<usize> {
