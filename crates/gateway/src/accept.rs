@@ -73,14 +73,13 @@ pub struct Acceptor {
     deadlines: Vec<Deadline>,
 }
 
-/// A client's socket, with what its protocol knows of the client.
-pub struct Socket<T = ()> {
+/// A client's socket.
+pub struct Socket {
     stream: Stream,
     identity: Option<Arc<Identity>>,
     needs_tls: bool,
     pub address: SocketAddr,
     pub deadline: Deadline,
-    pub peer: T,
     _place: OwnedSemaphorePermit,
 }
 
@@ -125,8 +124,7 @@ impl Acceptor {
                 self.deadlines.reserve(self.deadlines.len());
             }
             self.deadlines.push(deadline.clone());
-            let socket =
-                Socket { stream, identity, needs_tls, address, deadline, peer: (), _place };
+            let socket = Socket { stream, identity, needs_tls, address, deadline, _place };
             if !socket.can_start_tls() {
                 return socket;
             }
@@ -229,11 +227,6 @@ impl Socket {
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
-
-    pub fn with<T>(self, peer: T) -> Socket<T> {
-        let Self { stream, identity, needs_tls, address, deadline, _place, .. } = self;
-        Socket { stream, identity, needs_tls, address, deadline, peer, _place }
-    }
 }
 
 /// The refusal of a client in the clear, with what it should do.
@@ -255,7 +248,7 @@ impl Stream {
     }
 }
 
-impl<T: Unpin> AsyncRead for Socket<T> {
+impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
@@ -265,7 +258,7 @@ impl<T: Unpin> AsyncRead for Socket<T> {
     }
 }
 
-impl<T: Unpin> AsyncWrite for Socket<T> {
+impl AsyncWrite for Socket {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context,

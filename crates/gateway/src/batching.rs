@@ -107,8 +107,8 @@ impl Batcher {
     }
 }
 
-/// Where one connection's task should run.
-struct Place {
+/// Where one connection's tasks should run.
+pub struct Place {
     batcher: Arc<Batcher>,
     home: Handle,
     is_batched: AtomicBool,
@@ -116,7 +116,7 @@ struct Place {
 
 impl Place {
     /// Runs `work` until it ends, or until it waits after its place has changed.
-    fn spawn(self: Arc<Self>, mut work: BoxFuture<'static, ()>) {
+    pub fn spawn(self: Arc<Self>, mut work: BoxFuture<'static, ()>) {
         let is_batched = self.is_batched.load(SeqCst);
         let runtime = if is_batched { &self.batcher.tasks } else { &self.home }.clone();
         runtime.spawn(async move {
@@ -135,7 +135,16 @@ impl Place {
         });
     }
 
-    fn set(&self, is_batched: bool) {
+    pub fn is_batched(&self) -> bool {
+        self.is_batched.load(SeqCst)
+    }
+
+    /// The runtime that watches the socket in a batch, or outside one.
+    pub fn watcher(&self, is_batched: bool) -> &Handle {
+        if is_batched { &self.batcher.sockets } else { &self.home }
+    }
+
+    pub fn set(&self, is_batched: bool) {
         match (self.is_batched.swap(is_batched, SeqCst), is_batched) {
             (false, true) => {
                 self.batcher.members.fetch_add(1, SeqCst);
@@ -171,8 +180,12 @@ impl Batching {
         place.spawn(serve(own));
     }
 
+    pub fn place(&self) -> &Arc<Place> {
+        &self.place
+    }
+
     pub fn is_batched(&self) -> bool {
-        self.place.is_batched.load(SeqCst)
+        self.place.is_batched()
     }
 
     pub fn note_write(&mut self, is_batched: bool) {
@@ -204,7 +217,7 @@ impl Batching {
     pub async fn go(&mut self, is_batched: bool, socket: &mut Socket) -> io::Result<()> {
         let place = &self.place;
         if self.is_batched() != is_batched {
-            socket.move_to(if is_batched { &place.batcher.sockets } else { &place.home })?;
+            socket.move_to(place.watcher(is_batched))?;
             place.set(is_batched);
             yield_now().await;
         }

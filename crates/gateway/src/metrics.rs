@@ -129,6 +129,14 @@ impl Page {
             "Memory held by writes in progress",
             node.write_budget().used_bytes() as f64,
         );
+        self.put(
+            "tidemark_batched_connections",
+            "Connections that are read once in each batch",
+            shared.batcher.members() as f64,
+        );
+        let [tail_bytes, state_bytes] = node.stored_memory_bytes().map(|bytes| bytes as f64);
+        self.put("tidemark_unflushed_bytes", "Memory held by rows not yet in segments", tail_bytes);
+        self.put("tidemark_view_state_bytes", "Memory held by view state and history", state_bytes);
         let kept_bytes = shared.engine.sessions().kept_bytes();
         self.put(
             "tidemark_connection_bytes",

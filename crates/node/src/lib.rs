@@ -291,6 +291,11 @@ impl Node {
         &self.budgets.queries
     }
 
+    /// The memory that saved writes take until they are in segments, and that view state takes.
+    pub fn stored_memory_bytes(&self) -> [usize; 2] {
+        [&self.budgets.tails, &self.budgets.state].map(Budget::used_bytes)
+    }
+
     /// For writes that clients are still sending.
     pub fn write_budget(&self) -> &Budget {
         &self.budgets.writes

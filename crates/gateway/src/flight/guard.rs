@@ -3,17 +3,12 @@
 use std::task::{Context, Poll};
 
 use tonic::codegen::{BoxFuture, Service, http};
-use tonic::server::NamedService;
 
 use super::socket::Caller;
 use super::status;
 
 #[derive(Clone)]
 pub struct Guarded<S>(pub S);
-
-impl<S: NamedService> NamedService for Guarded<S> {
-    const NAME: &'static str = S::NAME;
-}
 
 impl<S, In, Out> Service<http::Request<In>> for Guarded<S>
 where

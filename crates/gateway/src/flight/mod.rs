@@ -10,6 +10,7 @@ mod ingest;
 mod metadata;
 mod metering;
 mod receipt;
+mod server;
 mod session;
 mod socket;
 
@@ -33,20 +34,20 @@ use prost::Message;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Catalog, Column, ColumnType};
 use tidemark_query::Rows;
+use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::Shared;
+use crate::accept::Acceptor;
+use crate::batching::Batching;
 use guard::Guarded;
-use receipt::WithReceipts;
+use receipt::{Receipt, WithReceipts};
 use session::{Call, Outcome};
 use socket::Peer;
 
 /// The longest gRPC message, and so the largest record batch that a client may send.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// HTTP/2's own limit of 16 KiB would cut a batch into many frames, each read and copied apart.
-const MAX_FRAME_BYTES: u32 = 1 << 20;
-const MAX_CALLS_PER_SOCKET: u32 = 64;
 
 type Reply<T> = Result<Response<T>, Status>;
 type Batches = Request<PeekableFlightDataStream>;
@@ -57,17 +58,13 @@ struct Service;
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let service = FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let memory = shared.node.connection_budget().clone();
-    let closing = shared.closing.clone().cancelled_owned();
-    let mut server = tonic::transport::Server::builder()
-        .max_concurrent_streams(MAX_CALLS_PER_SOCKET)
-        .max_frame_size(MAX_FRAME_BYTES);
-    let sockets = socket::accept(listener, shared);
-    if let Err(error) = server
-        .add_service(Guarded(WithReceipts(service, memory)))
-        .serve_with_incoming_shutdown(sockets, closing)
-        .await
-    {
-        tracing::error!(%error, "the Flight SQL server has stopped");
+    let service = Guarded(WithReceipts(service, memory));
+    let max_sockets = shared.places.flight.max_sockets;
+    let mut acceptor = Acceptor::new(listener, max_sockets, Protocol::Grpc, shared.tls.clone());
+    while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next()).await {
+        Batching::spawn(&shared.batcher, |batching| {
+            Box::pin(shared.track(server::serve(socket, batching, service.clone(), shared.clone())))
+        });
     }
 }
 
@@ -191,6 +188,7 @@ impl FlightSqlService for Service {
         command: CommandStatementIngest,
         request: Batches,
     ) -> Result<i64, Status> {
+        Receipt::of(&request).map_err(status)?.note_ingest();
         let mut call = Call::begin(&request).await?;
         let (interrupt, batches) = (call.interrupt.clone(), batches::decode(request.into_inner()));
         let outcome = interrupt.guard(ingest::run(&mut call, command, batches)).await;

@@ -7,35 +7,66 @@
 //! - A cancelled call's batches end in an error. Tonic would end them as if all had come, and the
 //!   first part of a write would be saved under the name of the whole.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tidemark_base::Budget;
+use tidemark_base::{Budget, Error};
 use tidemark_node::Saved;
-use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
-use tonic::server::NamedService;
+use tonic::{Request, Status};
 
 use super::metering::metered;
+use crate::batching::Place;
 use crate::connection::Notice;
 
 /// Clients refuse a reply whose headers are large.
 const MAX_NOTICES: usize = 8;
 
 /// Comes with each request, for its call to fill in.
-#[derive(Clone, Default)]
-pub struct Receipt(pub Arc<OnceLock<Saved>>, pub Arc<Mutex<Vec<Notice>>>);
+pub struct Receipt {
+    pub saved: OnceLock<Saved>,
+    pub notices: Mutex<Vec<Notice>>,
+    place: Arc<Place>,
+    /// Whether the call has waited in its socket for a batch period to start.
+    pub has_waited: bool,
+    is_ingest: AtomicBool,
+}
+
+impl Receipt {
+    pub fn new(place: Arc<Place>) -> Arc<Self> {
+        let (saved, notices, is_ingest) = Default::default();
+        Arc::new(Self { saved, notices, has_waited: place.is_batched(), place, is_ingest })
+    }
+
+    pub fn of<T>(request: &Request<T>) -> Result<Arc<Self>, Error> {
+        let receipt = request.extensions().get().cloned();
+        receipt.ok_or_else(|| Error::internal("a call has no receipt"))
+    }
+
+    pub fn note_ingest(&self) {
+        self.is_ingest.store(true, SeqCst);
+    }
+
+    pub fn is_ingest(&self) -> bool {
+        self.is_ingest.load(SeqCst)
+    }
+
+    /// Only an ingest takes just as long as its bytes do, so any other call moves off a batch's thread.
+    pub async fn find_place(&self) {
+        if !self.is_ingest() && self.place.is_batched() {
+            self.place.set(false);
+            tokio::task::yield_now().await;
+        }
+    }
+}
 
 /// The budget is for the calls' messages.
 #[derive(Clone)]
 pub struct WithReceipts<S>(pub S, pub Budget);
-
-impl<S: NamedService> NamedService for WithReceipts<S> {
-    const NAME: &'static str = S::NAME;
-}
 
 impl<S, Out> Service<http::Request<Body>> for WithReceipts<S>
 where
@@ -49,19 +80,20 @@ where
         self.0.poll_ready(context)
     }
 
-    fn call(&mut self, mut request: http::Request<Body>) -> Self::Future {
-        let receipt = Receipt::default();
-        request.extensions_mut().insert(receipt.clone());
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
+        let receipt = request.extensions().get::<Arc<Receipt>>().cloned();
         let cut_short = |why: Status| Status::aborted(why.message());
         let request = request.map(|body| metered(Body::new(body.map_err(cut_short)), &self.1));
         let response = self.0.call(request);
         Box::pin(async move {
             let mut response = response.await?;
-            let place = receipt.0.get().map(|it| format!("{}/{}", it.at.region, it.at.position));
+            let Some(receipt) = receipt else { return Ok(response) };
+            let place =
+                receipt.saved.get().map(|it| format!("{}/{}", it.at.region, it.at.position));
             if let Some(Ok(place)) = place.map(http::HeaderValue::try_from) {
                 response.headers_mut().insert("last_write", place);
             }
-            for Notice { code, message, .. } in receipt.1.lock().iter().take(MAX_NOTICES) {
+            for Notice { code, message, .. } in receipt.notices.lock().iter().take(MAX_NOTICES) {
                 let escape = |it: char| match it {
                     ' '..='~' => it.to_string(),
                     _ => it.escape_default().to_string(),
@@ -72,7 +104,7 @@ where
                     response.headers_mut().append("notice", text);
                 }
             }
-            if receipt.0.get().is_some_and(|saved| saved.is_repeat) {
+            if receipt.saved.get().is_some_and(|saved| saved.is_repeat) {
                 response.headers_mut().insert("repeat", http::HeaderValue::from_static("true"));
             }
             Ok(response)

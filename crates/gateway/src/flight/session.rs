@@ -61,7 +61,7 @@ pub struct Call {
     pub interrupt: Interrupt,
     _working: Working,
     has_ended: bool,
-    receipt: Receipt,
+    receipt: Arc<Receipt>,
 }
 
 impl Session {
@@ -136,9 +136,10 @@ impl Call {
     /// Starts a call that only prepares for another.
     pub fn resume<T>(request: &Request<T>) -> impl Future<Output = Result<Self, Status>> + use<T> {
         let peer = Peer::of(request);
-        let receipt = request.extensions().get::<Receipt>().cloned().unwrap_or_default();
+        let receipt = Receipt::of(request);
         async move {
-            let peer = peer.map_err(status)?;
+            let (peer, receipt) = (peer.map_err(status)?, receipt.map_err(status)?);
+            receipt.find_place().await;
             let session = peer.session().await;
             let interrupt = session.connection.interrupt();
             interrupt.session.forget_cancel();
@@ -202,16 +203,18 @@ impl Call {
     pub async fn end<T>(&mut self, outcome: Result<T>) -> Result<T, Status> {
         let is_saving =
             self.connection().has_unsaved_writes() && self.connection().block() == Block::None;
+        self.connection().has_waited = self.receipt.has_waited;
         let committed = match outcome {
             Ok(value) => self.interrupt.guard(self.session.connection.sync()).await.map(|()| value),
             failed => failed,
         };
+        self.connection().has_waited = false;
         if let Err(error) = &committed {
             self.connection().withdraw(error).await;
         }
         if let Some(at) = self.connection().last_write().filter(|_| is_saving && committed.is_ok())
         {
-            _ = self.receipt.0.set(at);
+            _ = self.receipt.saved.set(at);
         }
         self.pause(committed)
     }
@@ -224,7 +227,7 @@ impl Call {
             ));
         }
         self.has_ended = true;
-        self.receipt.1.lock().extend(self.session.connection.take_notices());
+        self.receipt.notices.lock().extend(self.session.connection.take_notices());
         outcome.map_err(|error| self.fail(error))
     }
 

@@ -1,27 +1,22 @@
 //! Ties a session to each socket, and checks who calls on it.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{Stream, stream};
 use pgwire::api::auth::sasl::scram::random_nonce;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::User;
 use tidemark_query::Client;
-use tidemark_tls::Protocol;
-use tokio::net::TcpListener;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::Request;
 use tonic::codegen::http::request::Parts;
-use tonic::transport::server::Connected;
 
 use super::session::Session;
 use crate::Shared;
-use crate::accept::{Acceptor, Socket, tls_required};
+use crate::accept::{Socket, tls_required};
 use crate::connection::Connection;
-use crate::idle::{Deadline, Impatient};
+use crate::idle::Deadline;
 
 /// How long a terminated session's socket stays open, for the running call to report its error.
 const CLOSE_AFTER: Duration = Duration::from_millis(200);
@@ -48,27 +43,18 @@ pub struct Peer {
     pub has_token: bool,
 }
 
-pub fn accept(
-    listener: TcpListener,
-    shared: Arc<Shared>,
-) -> impl Stream<Item = io::Result<Impatient<Socket<Caller>>>> {
-    let max_sockets = shared.places.flight.max_sockets;
-    let acceptor = Acceptor::new(listener, max_sockets, Protocol::Grpc, shared.tls.clone());
-    stream::unfold((acceptor, shared), async |(mut acceptor, shared)| {
-        let socket = acceptor.next().await;
-        let (lacks_tls, deadline) = (socket.lacks_tls(), socket.deadline.clone());
-        let caller = Caller {
-            shared: shared.clone(),
-            address: socket.address,
-            lacks_tls,
-            deadline: deadline.clone(),
-            login: Arc::default(),
-        };
-        Some((Ok(Impatient::new(socket.with(caller), &deadline)), (acceptor, shared)))
-    })
-}
-
 impl Caller {
+    pub fn new(socket: &Socket, shared: Arc<Shared>) -> Self {
+        let (address, lacks_tls) = (socket.address, socket.lacks_tls());
+        Self {
+            shared,
+            address,
+            lacks_tls,
+            deadline: socket.deadline.clone(),
+            login: Arc::default(),
+        }
+    }
+
     /// Lets a call in if it has its socket's token, or a login.
     pub async fn admit(call: &Parts) -> Result<Peer> {
         let caller = call.extensions.get::<Self>();
@@ -132,13 +118,5 @@ impl Peer {
 
     pub async fn session(&self) -> OwnedMutexGuard<Session> {
         self.session.clone().lock_owned().await
-    }
-}
-
-impl Connected for Impatient<Socket<Caller>> {
-    type ConnectInfo = Caller;
-
-    fn connect_info(&self) -> Caller {
-        self.socket.peer.clone()
     }
 }

@@ -82,6 +82,48 @@ async fn an_ingest_is_one_named_write_that_is_checked_like_a_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn steady_writers_are_read_in_batches_and_can_still_do_anything() {
+    const WRITERS: i64 = 60;
+    let (server, _sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let batched = async || server.metric("tidemark_batched_connections").await;
+    let ids = |count| vec![vec![("id", Arc::new(Int64Array::from_value(1, count)) as ArrayRef)]];
+    let mut clients = futures::future::join_all((0..WRITERS).map(|_| connect(&server))).await;
+    let mut rows = 0;
+    let mut write_until_batched = async |clients: &mut [Flight]| {
+        while batched().await == 0.0 {
+            let writes = clients.iter_mut().enumerate().map(async |(index, client)| {
+                assert_eq!(ingest(client, &format!("{index}:{rows}"), ids(1)).await, Ok(1));
+            });
+            futures::future::join_all(writes).await;
+            rows += WRITERS;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        rows
+    };
+    let written = write_until_batched(&mut clients).await;
+    for client in &mut clients {
+        assert!(run(client, "SHOW last_write").await.contains('/'));
+    }
+    assert_eq!(batched().await, 0.0);
+    run(&mut clients[0], "FLUSH").await;
+    assert_eq!(run(&mut clients[0], "SELECT sum(id) FROM t").await, written.to_string());
+
+    write_until_batched(&mut clients).await;
+    for (index, client) in clients.iter_mut().enumerate() {
+        assert_eq!(ingest(client, &format!("{index}:long"), ids(40_000)).await, Ok(40_000));
+    }
+    assert_eq!(batched().await, 0.0);
+
+    let written = write_until_batched(&mut clients).await + WRITERS * 40_000;
+    while batched().await > 0.0 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    run(&mut clients[1], "FLUSH").await;
+    assert_eq!(run(&mut clients[1], "SELECT sum(id) FROM t").await, written.to_string());
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_prepared_statement_runs_for_each_row_of_parameters() {
     let (server, _sql) = Server::with("CREATE TABLE t (word text)").await;
     let mut client = connect(&server).await;

@@ -23,6 +23,14 @@ impl Server {
         (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
     }
 
+    pub async fn metric(&self, name: &str) -> f64 {
+        let (mut socket, mut page) =
+            (TcpStream::connect(self.gateway.http).await.unwrap(), String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost:1\r\n\r\n").await.unwrap();
+        socket.read_to_string(&mut page).await.unwrap();
+        page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+    }
+
     pub async fn sql(&self, sql: &str) -> Value {
         self.post(OWN, json!({"sql": sql})).await.1
     }
