@@ -78,5 +78,4 @@ history check cover those.
 - `sum(r.kwh * t.price)` over a stream and a table still keeps the stream's rows. Summing below the
   join and multiplying above rounds differently for floats.
 - Variances of integers and decimals are exact sums of doubles, shown to 15 digits.
-- A window partition is computed twice for any change. It is by far the dearest operator in
-  `docs/view-sql.md`, and a running sum could be kept for much less.
+- A small window partition is computed twice for any change. [Large ones](windows.md) are kept in blocks.

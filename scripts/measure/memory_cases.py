@@ -370,6 +370,50 @@ def huge_delete(nodes: Limited, rows: int) -> str:
     return outcome
 
 
+@case(2_000, 400, cap_mib=256, disk_gb=0.3)
+def wide_delete(nodes: Limited, rows: int) -> str:
+    """One DELETE of 100 kB values that compress to nothing, which two views keep."""
+    create(nodes, "SELECT n, x FROM s", "CREATE MATERIALIZED VIEW w AS SELECT x, k, n FROM s")
+    insert(nodes, "s", "now(), 1, n, repeat('x', 100000)", rows, each=40)
+    begin(nodes)
+    outcome = right_or_refused(nodes, "DELETE FROM s WHERE k = 1", None)
+    nodes.sql("DELETE FROM s WHERE n <= 70")
+    expect(nodes.sql("SELECT count(*) FROM w"), 0 if outcome == "right" else rows - 70)
+    return outcome
+
+
+@case(900_000, 300_000, disk_gb=0.3)
+def replaced_view(nodes: Limited, rows: int) -> str:
+    """A view gets another query under a reader that has history."""
+    create(nodes, None, "INSERT INTO d VALUES (1, 1, '')")
+    expiring = "WITH (time_column = 'ts', retention = '1 second')"
+    nodes.sql(f"CREATE TABLE brief (ts timestamptz, n int) {expiring}")
+    nodes.sql("CREATE MATERIALIZED VIEW v AS SELECT n, k FROM t")
+    both = "SELECT n FROM brief UNION ALL SELECT k FROM v"
+    nodes.sql(f"CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM ({both}) b")
+    nodes.sql("INSERT INTO brief VALUES (now(), 7)")
+    insert(nodes, "t", "n, 1", rows)
+    time.sleep(2)
+    begin(nodes)
+    replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, k * 2 AS k FROM t"
+    outcome = right_or_refused(nodes, replace, None, "55000")
+    expect(nodes.sql("SELECT n FROM total"), 7 + rows * (2 if outcome == "right" else 1))
+    return outcome
+
+
+@case(2_000, 200, cap_mib=256)
+def dropped_tables(nodes: Limited, count: int) -> str:
+    """A table of 1,600 columns is made and dropped again and again."""
+    columns, made = ", ".join(f"column_{number} int" for number in range(1600)), 0
+    with nodes.connect() as connection, suppress(psycopg.errors.OutOfMemory):
+        while made < count:
+            connection.execute(f"CREATE TABLE t{made} ({columns})".encode())
+            connection.execute(f"DROP TABLE t{made}".encode())
+            made += 1
+    nodes.restart()
+    return how_many(made, count)
+
+
 def right_or_suspended(nodes: Limited, query: str, wanted: object) -> str:
     try:
         return expect(nodes.sql(query), wanted)
@@ -377,11 +421,20 @@ def right_or_suspended(nodes: Limited, query: str, wanted: object) -> str:
         return expect("out of memory" in str(error), True) and "suspended, for memory"
 
 
-@case(3_000_000, 200_000, disk_gb=1)
+@case(3_000_000, 100_000, disk_gb=3)
 def window_partition(nodes: Limited, rows: int) -> str:
     create(nodes, "SELECT n, x, rank() OVER (ORDER BY n) AS r FROM s")
     insert(nodes, "s", "now(), 1, n, md5(n::text)", rows, each=50_000)
-    return right_or_suspended(nodes, "SELECT max(r) FROM v", rows)
+    expect(nodes.sql("SELECT max(r) FROM v"), rows)
+    nodes.sql("INSERT INTO s VALUES (now(), 1, 0, 'before all the others'); FLUSH")
+    return expect(nodes.sql("SELECT sum(r - n) FROM v"), rows + 1)
+
+
+@case(3_000_000, 200_000, disk_gb=0.5)
+def median_group(nodes: Limited, rows: int) -> str:
+    create(nodes, "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) AS n FROM t")
+    insert(nodes, "t", f"n::bigint * 7919 % {rows}, 1", rows)
+    return expect(nodes.sql("SELECT n FROM v"), (rows - 1) / 2)
 
 
 @case(20, 20, cap_mib=256)

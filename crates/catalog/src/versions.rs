@@ -6,17 +6,19 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tidemark_base::{CatalogVersion, CohortId, RelationId};
+use tidemark_base::{CatalogVersion, CohortId, RelationId, codec};
 
 use crate::access::{Access, Grants, Role, RoleId};
 use crate::{Catalog, Cohort, Origin, Relation};
 
 /// An attempt reads two, and a few statements may come between them.
 const WHOLE_VERSIONS: usize = 4;
+/// Definitions take about this many times their encoded size, but for their graphs, which are bytes.
+const DECODED_GROWTH: usize = 6;
 
 /// Never empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ struct Difference {
     origin: Option<Option<Arc<Origin>>>,
     /// Every other field.
     rest: Catalog,
+    #[serde(skip)]
+    size_bytes: OnceLock<usize>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,6 +80,11 @@ impl Versions {
         let oldest_whole = Catalog::clone(self.whole.values().next()?);
         let steps = self.older.range(version..).rev();
         Some(Arc::new(steps.fold(oldest_whole, |newer, (_, step)| step.apply(newer))))
+    }
+
+    /// About the memory that is taken by what the newest versions no longer have.
+    pub fn outdated_bytes(&self) -> usize {
+        self.older.values().map(|difference| difference.size_bytes()).sum()
     }
 
     /// Visits every version.
@@ -154,7 +163,17 @@ impl Difference {
             access,
             origin: Some(rest.origin.take()).filter(|origin| *origin != newer.origin),
             rest,
+            size_bytes: OnceLock::new(),
         }
+    }
+
+    fn size_bytes(&self) -> usize {
+        *self.size_bytes.get_or_init(|| {
+            let graphs = self.cohorts.0.iter().filter_map(|(_, it)| it.as_ref()?.graph.as_ref());
+            let graph_bytes: usize = graphs.map(|graph| graph.len()).sum();
+            let other_bytes = codec::to_vec(self).len().saturating_sub(graph_bytes);
+            size_of::<Self>() + graph_bytes + other_bytes * DECODED_GROWTH
+        })
     }
 
     fn apply(&self, newer: Catalog) -> Catalog {

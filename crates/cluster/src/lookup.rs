@@ -78,6 +78,9 @@ struct FetchVerdict(WriteAt);
 struct FetchStats;
 
 #[derive(Clone, Serialize, Deserialize)]
+struct FetchOutdatedBytes;
+
+#[derive(Clone, Serialize, Deserialize)]
 struct List {
     epochs: RangeInclusive<Epoch>,
     with_pins: bool,
@@ -91,6 +94,7 @@ requests! {
     FetchVerdict => Option<bool>, 334, Control;
     FetchStats => (Epoch, BTreeMap<RelationId, RelationStats>), 335, Control;
     List => Vec<Arc<EpochRecord>>, 336, Bulk;
+    FetchOutdatedBytes => usize, 339, Control;
 }
 
 #[derive(Default)]
@@ -269,6 +273,11 @@ impl Cluster {
         self.ask(FetchStats).await
     }
 
+    /// About the memory that each replica of the meta group needs for earlier catalogs.
+    pub async fn outdated_catalog_bytes(&self) -> Result<usize> {
+        self.ask(FetchOutdatedBytes).await
+    }
+
     /// The listed epochs within a range, oldest first and without gaps, up to the current one.
     /// Without pins, their `ends` are empty.
     pub async fn listed_epochs(
@@ -329,6 +338,9 @@ impl Cluster {
         });
         self.answer(|cluster, _, _: FetchStats| async move {
             cluster.read_as_leader(|state| (state.epochs.current().epoch, state.stats.clone()))
+        });
+        self.answer(|cluster, _, _: FetchOutdatedBytes| async move {
+            cluster.read_as_leader(MetaState::outdated_catalog_bytes)
         });
         self.answer(|cluster, _, List { epochs, with_pins }| async move {
             cluster.host.read_index(GroupId::Meta).await?;

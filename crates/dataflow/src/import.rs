@@ -8,13 +8,15 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::Expr;
-use tidemark_base::Result;
-use tidemark_state::{KeyRange, Next};
+use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_state::{KeyRange, Next, Visit};
 
+use crate::arrangement::Overlay;
+use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::map::Mapper;
 use crate::read::{Store, Stored};
 use crate::task::Flow;
-use crate::{Batch, ByteRows, Context, Edits, Errors, Graph, Output, codec, col};
+use crate::{Batch, ByteRows, Context, Edits, Errors, Graph, Output, Step, codec, col};
 
 /// The most that one partition takes of one source in an epoch.
 const MAX_SLICE_ENTRIES: u64 = 64 << 10;
@@ -29,6 +31,33 @@ pub(crate) fn exchange(context: &Context, [old, new]: [&Stored; 2]) -> Result<Ba
     let lost = old.all_rows(&context.overlay.arrangement(old.state).committed())?.negated();
     let gained = new.all_rows(&context.overlay.arrangement(new.state))?;
     Ok(Batch::concat(&new.mapper.types(), vec![lost, gained]).consolidated())
+}
+
+/// Why a view that is being filled cannot replace one under its readers, if this node lacks the
+/// memory for their [`exchange`]. Any epoch may be its fill's last, so each measures both views.
+pub(crate) fn exchange_fault(
+    (step, overlay): (&Step, &Overlay),
+    (id, name, new): (RelationId, &str, &Stored),
+) -> Result<Option<Error>> {
+    let Some((_, old)) = step.plan.replacing.get(&id).and_then(|it| step.plan.relations.get(it))
+    else {
+        return Ok(None);
+    };
+    let mut fits = true;
+    for view in [new, &**old] {
+        let rows = overlay.arrangement(view.state);
+        let scan = |visit: &mut Visit| rows.scan(&[KeyRange::all()], visit);
+        view.scan_while(&rows, scan, |rows| {
+            fits = step.allowance.may_exchange(rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES);
+            fits
+        })?;
+    }
+    Ok((!fits).then(|| {
+        Code::OUT_OF_MEMORY.error(format!(
+            "out of memory for replacing {name} under readers that have history, since one epoch \
+             must pass on all its old and new rows; give the nodes more --memory, or drop those readers"
+        ))
+    }))
 }
 
 /// A source of a cohort that is filling. Its task's last input is the source's stored vertex.

@@ -5,7 +5,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -36,6 +36,10 @@ pub struct Limits {
     pub free_growth: usize,
     /// How much more it may make, if `memory` has room.
     pub bytes: usize,
+    /// The same for a window, which often changes all rows of a partition for one.
+    pub pausing_bytes: usize,
+    /// A window partition of over twice so many rows is kept in blocks of this size.
+    pub window_block_rows: usize,
     pub memory: Budget,
     /// How much of one vertex's rows a reader's thread sends as they are. Only a huge write has more.
     pub spool_bytes: usize,
@@ -56,6 +60,8 @@ impl Limits {
             free_bytes_per_row: 128,
             free_growth: 4,
             bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 2 / partitions.max(1)),
+            pausing_bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 4),
+            window_block_rows: 64,
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
             write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),
             deferral: DeferralPolicy::within(memory.limit_bytes() / partitions.max(1)),
@@ -88,13 +94,15 @@ pub(crate) struct Allowance {
     pub limits: Limits,
     witness: Option<Arc<dyn Witness>>,
     overruns: AtomicU32,
+    exchanged_bytes: AtomicUsize,
     reserved: Mutex<Reservation>,
 }
 
 impl Allowance {
     pub fn new(limits: Limits, witness: Option<Arc<dyn Witness>>) -> Arc<Self> {
         let reserved = Mutex::new(limits.memory.charge(0));
-        Arc::new(Self { limits, witness, overruns: AtomicU32::new(0), reserved })
+        let (overruns, exchanged_bytes) = Default::default();
+        Arc::new(Self { limits, witness, overruns, exchanged_bytes, reserved })
     }
 
     /// Does the work that a queue is for, in sight of the witness if there is one.
@@ -111,6 +119,12 @@ impl Allowance {
 
     pub fn note_overrun(&self) {
         self.overruns.fetch_add(1, Relaxed);
+    }
+
+    /// Counts rows of views that replace each other, and says whether an epoch could pass all on.
+    pub fn may_exchange(&self, bytes: usize) -> bool {
+        let earlier = self.exchanged_bytes.fetch_add(bytes, Relaxed);
+        earlier + bytes <= self.limits.memory.limit_bytes() / COPIES
     }
 
     /// Sets memory aside, until the attempt ends, for rows of this size.

@@ -53,6 +53,8 @@ pub(crate) struct Meter {
     can_stop: Cell<bool>,
     /// Its input can wait for a later epoch, if only whole.
     can_wait: Cell<bool>,
+    /// More of its input waits than it was given.
+    expects_more: Cell<bool>,
     working: RefCell<Working>,
     has_stopped: Cell<bool>,
     has_overrun: Cell<bool>,
@@ -110,6 +112,7 @@ impl Meter {
             sharers: None,
             can_stop: Cell::new(false),
             can_wait: Cell::new(false),
+            expects_more: Cell::new(false),
             working: RefCell::default(),
             has_stopped: Cell::new(false),
             has_overrun: Cell::new(false),
@@ -151,6 +154,45 @@ impl Meter {
     pub fn allow_stop(&self, can_stop: bool) {
         self.can_stop.set(can_stop);
         self.can_wait.set(can_stop || self.sharers.is_some());
+    }
+
+    pub fn expect_more(&self, expects_more: bool) {
+        self.expects_more.set(expects_more);
+    }
+
+    /// Whether the task has a slice that is not the last of its backlog.
+    pub fn expects_more(&self) -> bool {
+        self.expects_more.get()
+    }
+
+    /// Does work of a slice that a smaller slice would need too. Only lack of memory stops it, and
+    /// it does not make the next slice smaller.
+    pub fn unavoidably<T>(&self, work: impl FnOnce() -> T) -> T {
+        if self.sharers.is_none() {
+            return work();
+        }
+        let (could_stop, made, clock) = (self.can_stop.take(), self.made.get(), Stopwatch::start());
+        let outcome = work();
+        self.earned_cpu.set(self.earned_cpu.get() + clock.elapsed());
+        self.made.set(Made { bytes: made.bytes, ..self.made.get() });
+        self.can_stop.set(could_stop);
+        outcome
+    }
+
+    /// Whether work that can pause at any point is to go on, after it has made so much.
+    pub fn may_go_on(&self, made_bytes: usize) -> bool {
+        let room = self.allowance.limits.pausing_bytes / self.sharers.unwrap_or(1) as usize;
+        made_bytes < self.free_bytes() + room
+            && self.stopwatch.roughly_elapsed() < self.allowed_cpu() * 2 / 3
+    }
+
+    /// Does work whose [held](Self::hold) memory is free again afterwards.
+    pub fn briefly<T>(&self, work: impl FnOnce() -> T) -> T {
+        let held = self.working.borrow().bytes;
+        let outcome = work();
+        let bytes = &mut self.working.borrow_mut().bytes;
+        *bytes = held.min(*bytes);
+        outcome
     }
 
     /// For work that can no longer be discarded.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Timestamp};
 
 use crate::arrangement::{Arrangement, Overlay};
+use crate::backlog::SliceOrder;
 use crate::correct::Mending;
 use crate::meter::Meter;
 use crate::operators::Origin;
@@ -36,6 +37,11 @@ pub trait Operator: Debug + Send + Sync {
 
     /// The columns of an input for which all changes with the same values must come in one slice.
     fn indivisible_by(&self, _input: usize) -> Option<Vec<usize>> {
+        None
+    }
+
+    /// The order in which it takes slices at the least cost, if there is one.
+    fn slice_order(&self) -> Option<SliceOrder> {
         None
     }
 

@@ -20,7 +20,7 @@ use crate::read::{Read, Store, Stored};
 use crate::retention::Sweep;
 use crate::schedule::Schedule;
 use crate::table::Table;
-use crate::task::{READERS, Task, TaskId, Work, narrow_merges};
+use crate::task::{READERS, Sender, Task, TaskId, Work, narrow_merges};
 use crate::{Context, Expiry, Graph, Limits, RowLayout, VertexId, Witness};
 
 /// Tables' arrangements have this bit set. The others are `cohort << 32 | number`.
@@ -56,6 +56,8 @@ pub struct Plan {
     pub(crate) cohorts: BTreeSet<CohortId>,
     /// The view or keyed table that each source vertex reads, by the vertex's first arrangement.
     pub(crate) imports: BTreeMap<ArrangementId, (RelationId, Arc<Stored>)>,
+    /// The views that are being filled to replace one under its readers, each with that one.
+    pub(crate) replacing: BTreeMap<RelationId, RelationId>,
     /// When each cohort that is being filled began.
     fills: BTreeMap<CohortId, Timestamp>,
     /// For each stored vertex whose rows expire, by its first arrangement.
@@ -102,6 +104,9 @@ impl Plan {
     ) -> Result<Self> {
         let fills = catalog.fillings().map(|(id, filling)| (id, filling.since)).collect();
         let mut plan = Self { graphs: cohorts.to_vec(), fills, ..Self::default() };
+        let rewirings =
+            catalog.fillings().flat_map(|(id, _)| catalog.rewirings(catalog.members(id)));
+        plan.replacing = rewirings.map(|[_, old, new]| (new, old)).collect();
         for relation in catalog.live() {
             if let Kind::Keyed { primary_key } = &relation.kind {
                 plan.add_table(relation, primary_key)?;
@@ -117,6 +122,13 @@ impl Plan {
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.index_deferrals();
         Ok(plan)
+    }
+
+    /// How many times the readers pass on a stream's rows one by one, unless no view reads it.
+    pub fn copies_of(&self, stream: RelationId) -> Option<usize> {
+        let sends_rows =
+            |id: &&TaskId| matches!(self.tasks[**id].work, Work::Send(Sender::Rows(_)));
+        self.routes.get(&stream).map(|route| route.iter().filter(sends_rows).count())
     }
 
     fn add_table(&mut self, relation: &Relation, keys: &[usize]) -> Result<()> {

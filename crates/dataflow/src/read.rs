@@ -110,16 +110,26 @@ impl Stored {
         arrangement: &Arrangement,
         scan: impl FnOnce(&mut Visit) -> Result<()>,
     ) -> Result<Batch> {
-        let (columns, mut batches) = (self.mapper.all_columns(), Vec::new());
+        let mut batches = Vec::new();
+        self.scan_while(arrangement, scan, |rows| (batches.push(rows), true).1)?;
+        Ok(Batch::concat(&self.mapper.types(), batches))
+    }
+
+    /// The same, some at a time, for as long as `take` wants more.
+    pub fn scan_while(
+        &self,
+        arrangement: &Arrangement,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+        mut take: impl FnMut(Batch) -> bool,
+    ) -> Result<()> {
+        let columns = self.mapper.all_columns();
         scan_chunks(scan, |mut chunk| {
             if let Some(pairs) = &self.pairs {
                 let get: &GetMany = &|id, keys, found| arrangement.beside(id).get_many(keys, found);
                 chunk = pairs.complete(&chunk, (get, false))?;
             }
-            batches.push(self.decode(chunk, &columns, &mut Errors::new())?);
-            Ok(true)
-        })?;
-        Ok(Batch::concat(&self.mapper.types(), batches))
+            Ok(take(self.decode(chunk, &columns, &mut Errors::new())?))
+        })
     }
 
     /// Gives `take` the entries that a read decodes, for those that it has scanned.

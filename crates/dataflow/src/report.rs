@@ -9,7 +9,7 @@ use tidemark_state::KeyRange;
 
 use crate::arrangement::Overlay;
 use crate::backlog::{Ledger, Unplanned};
-use crate::import::Import;
+use crate::import::{Import, exchange_fault};
 use crate::meter::Charge;
 use crate::plan::errors_of;
 use crate::task::{Task, TaskId, Work};
@@ -109,7 +109,7 @@ impl Tally {
         let (mut reports, mut view_errors) = (Vec::with_capacity(plan.views.len()), Vec::new());
         let has_errors = !(sites.is_empty() && self.faults.is_empty());
         for (&last, tasks) in &plan.views {
-            let (&Work::View { id, ref name, .. }, Some(cohort)) =
+            let (&Work::View { id, ref name, ref stored, .. }, Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
             else {
                 continue;
@@ -128,6 +128,7 @@ impl Tally {
                     suspension.cloned().or_else(behind).or_else(|| errors().next().cloned());
                 view_errors.extend(error.map(|error| (id, error)));
             }
+            let too_large = exchange_fault((step, overlay), (id, name, stored))?;
             let share = |by_task: &Vec<u64>| tasks.iter().map(|&task| by_task[task]).sum::<u64>();
             let time = |spent| Duration::from_nanos(share(spent));
             let by_readers: Vec<_> = self.spent_by_readers.iter().map(time).collect();
@@ -142,9 +143,9 @@ impl Tally {
                 readers_cpu: by_readers.iter().sum(),
                 slowest_reader: by_readers.into_iter().max().unwrap_or_default(),
                 state_bytes: share(&sizes),
-                is_importing: importing.contains(&Some(cohort)),
+                is_importing: importing.contains(&Some(cohort)) || too_large.is_some(),
                 oldest: oldest.map(|(_, oldest)| *oldest).collect(),
-                suspension: suspension.cloned(),
+                suspension: suspension.cloned().or(too_large),
                 is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
                 is_busy: !is_served && backlog.is_some(),
                 backlog: backlog.filter(|_| is_served),

@@ -113,6 +113,11 @@ impl MetaState {
         self.catalogs.get(version)
     }
 
+    /// About the memory that the earlier catalogs of the listed epochs take.
+    pub fn outdated_catalog_bytes(&self) -> usize {
+        self.catalogs.outdated_bytes()
+    }
+
     pub fn apply(&mut self, command: Command) -> Result<Reply> {
         match command {
             Command::Found { topology, at } if !self.is_founded() => {

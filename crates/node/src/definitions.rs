@@ -237,6 +237,7 @@ impl Node {
 
     pub(crate) async fn alter(&self, change: Change) -> Result<CatalogVersion> {
         self.check_room_for(&change)?;
+        self.check_room_for_version(&change).await?;
         loop {
             let command = Command::Alter { request: env::random(), change: change.clone() };
             match self.cluster()?.command(&command).await? {

@@ -36,6 +36,8 @@ pub(crate) struct Budgets {
     pub uploads: Budget,
     /// The epoch's own share, for what views make beyond the size of their input.
     pub changes: Budget,
+    /// What this node's UPDATEs and DELETEs of streams will take in the epochs that apply them.
+    pub corrections: Budget,
     /// Clients' connections and their buffers.
     pub connections: Budget,
     /// What has been spilled, and the kernel may not have written yet.
@@ -66,6 +68,7 @@ impl Budgets {
             writes: share("clients' writes", 6),
             uploads: share("forwarded writes", 6),
             changes: Budget::new("views' changes", (set_aside_bytes / 2).max(memory_bytes / 8)),
+            corrections: Budget::new("the rows that a transaction corrects", memory_bytes / 2),
             connections: Budget::new("connections' buffers", memory_bytes / 8),
             unsynced: Budget::new("unwritten spills", memory_bytes / 8),
             segments: Budget::new("the list of segments", memory_bytes / 8),
@@ -93,6 +96,28 @@ impl Node {
             Code::OUT_OF_MEMORY.error(format!(
                 "out of memory for definitions: {more_bytes} more bytes are needed, and tables and \
                  views take {bytes} of {limit}; drop some, or give the nodes more --memory"
+            ))
+        })
+    }
+
+    /// Fails with `53200` if the catalogs that listed epochs name leave no room for one more.
+    pub(crate) async fn check_room_for_version(&self, change: &Change) -> Result<()> {
+        // What only ends something is never refused, and a REVOKE long after a CREATE is.
+        let limit = match change {
+            // It is refused for its name, which IF NOT EXISTS must hear.
+            Change::Create(it) if self.known_catalog().find(&it.name).is_ok() => return Ok(()),
+            _ if added_bytes(change) > 0 => self.budgets.catalog_bytes / 4 * 3,
+            Change::Drop { .. } | Change::Cancel(_) | Change::StopMerges => return Ok(()),
+            Change::Transaction(step) if !matches!(step, TransactionStep::Prepare(..)) => {
+                return Ok(());
+            }
+            _ => self.budgets.catalog_bytes,
+        };
+        let bytes = self.cluster()?.outdated_catalog_bytes().await?;
+        (bytes <= limit).then_some(()).ok_or_else(|| {
+            Code::OUT_OF_MEMORY.error(format!(
+                "out of memory for definitions: those that were dropped or changed in the last \
+                 minutes take {bytes} bytes of {limit}; wait, or give the nodes more --memory"
             ))
         })
     }

@@ -86,6 +86,7 @@ impl Header {
         let queue = overlay.arrangement(gate.queue);
         let slice = self.waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
         meter.allow_stop(slice.groups > 1);
+        meter.expect_more(slice.queued.len() as u64 != self.waiting.rows);
         Ok(slice)
     }
 

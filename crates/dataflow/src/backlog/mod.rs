@@ -39,6 +39,7 @@ pub(crate) use combining::{Combining, combine_at_owner};
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
 pub(crate) use ledger::{Header, Ledger};
 pub(crate) use passage::{Passage, Terms, Untaken, Verdict};
+pub use queue::SliceOrder;
 pub(crate) use queue::{Layout, Queued};
 pub(crate) use units::{Unit, units_of};
 pub(crate) use unplanned::Unplanned;

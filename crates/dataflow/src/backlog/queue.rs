@@ -2,12 +2,14 @@
 //!
 //! An entry is `input | group | row -> weight`. A long row is in the value instead, after the weight,
 //! and its digest in the key. The rows of one *group* are never split between two slices.
+//! A queue with a [`SliceOrder`] has `input | order | row | the order's length -> weight` instead.
 //!
 //! Rows that wait only because they are so many are kept in *chunks*, each of which is stored as one
 //! long row. That costs a fraction of sorting them. A stream's own rows wait in [packed] chunks,
 //! whose keys have their decoded size before the digest.
 
 use arrow::array::new_null_array;
+use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,16 @@ const MAX_PACKED_BYTES: usize = 1 << 20;
 const GROUPED: u8 = 0x80;
 /// Set there if it is a packed chunk's.
 const PACKED: u8 = 0x40;
+/// Set there if the key sorts as its row does.
+const ORDERED: u8 = 0x20;
+
+/// An order in which the rows of a queue are taken.
+#[derive(Clone, Debug)]
+pub struct SliceOrder {
+    pub by: Vec<(usize, SortOptions)>,
+    /// Whether the rows that tie are a group.
+    pub groups_ties: bool,
+}
 
 /// How the rows of one input of a task are queued.
 #[derive(Clone, Debug)]
@@ -40,6 +52,7 @@ pub(crate) struct Layout {
     pub kept: Vec<usize>,
     /// The columns that make a group. Without them each row is one.
     pub group: Option<Vec<usize>>,
+    pub order: Option<SliceOrder>,
     pub is_chunked: bool,
     /// The types of a stream's columns, if it has packed chunks. It is then of a task's only input.
     pub packed: Option<Vec<ColumnType>>,
@@ -73,7 +86,7 @@ pub(crate) struct Slice {
 impl Layout {
     pub fn whole(types: Vec<DataType>) -> Self {
         let kept = (0..types.len()).collect();
-        Self { kept, types, group: None, is_chunked: false, packed: None }
+        Self { kept, types, group: None, order: None, is_chunked: false, packed: None }
     }
 
     pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {
@@ -105,9 +118,22 @@ impl Layout {
                 1,
             );
         }
+        let sorted = self.order.as_ref().map(|order| {
+            let (columns, options): (Vec<_>, Vec<_>) = order.by.iter().copied().unzip();
+            (codec::encode_ordered(&rows.select(&columns), &options, rows.len()), order.groups_ties)
+        });
         for (index, row) in values.iter().enumerate() {
             let is_long = row.len() > LONGEST_KEY_ROW_BYTES;
             queued.keys.push_with(|key| {
+                if let Some((sorted, groups_ties)) = &sorted {
+                    key.push(input as u8 | ORDERED | if *groups_ties { GROUPED } else { 0 });
+                    key.extend_from_slice(sorted.get(index));
+                    key.extend_from_slice(&row[..row.len().min(LONGEST_KEY_ROW_BYTES)]);
+                    key.extend(
+                        is_long.then(|| digest(&SHA256, row)).iter().flat_map(AsRef::as_ref),
+                    );
+                    return key.extend((sorted.get(index).len() as u32).to_le_bytes());
+                }
                 key.push(input as u8 | if groups.is_some() { GROUPED } else { 0 });
                 groups.iter().for_each(|groups| codec::put_bytes(key, groups.get(index)));
                 match is_long {
@@ -164,7 +190,9 @@ impl Layout {
             return Ok(Batch::concat(&self.types, chunks.collect::<Result<_>>()?));
         }
         let (mut rows, mut weights) = (Vec::new(), Vec::new());
-        let is_own = |key: &[u8]| key.first().is_some_and(|it| usize::from(it & !GROUPED) == input);
+        let is_own = |key: &[u8]| {
+            key.first().is_some_and(|it| usize::from(it & !(GROUPED | ORDERED)) == input)
+        };
         for (key, mut long_row, weight) in queued.iter().filter(|entry| is_own(entry.0)) {
             if !self.is_chunked {
                 rows.push(if long_row.is_empty() { split(key)?.1 } else { long_row });
@@ -189,6 +217,12 @@ impl Layout {
 /// A key's group, and its row or digest.
 fn split(key: &[u8]) -> Result<(&[u8], &[u8])> {
     let (first, mut rest) = key.split_first().ok_or_else(codec::malformed)?;
+    if first & ORDERED != 0 {
+        let (rest, length) = rest.split_last_chunk().ok_or_else(codec::malformed)?;
+        let length = u32::from_le_bytes(*length) as usize;
+        let row = rest.get(length..).ok_or_else(codec::malformed)?;
+        return Ok((if first & GROUPED == 0 { key } else { &key[..=length] }, row));
+    }
     if first & GROUPED == 0 {
         return Ok((key, rest));
     }

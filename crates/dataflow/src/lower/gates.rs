@@ -25,8 +25,11 @@ impl Lowering<'_> {
             }
             // One that ends a retention must see each change when it comes.
             (Vertex::Operator { inputs, operator }, _) if operator.lifetime().is_none() => {
-                let layout =
-                    |(at, input)| Layout { group: operator.indivisible_by(at), ..whole(input) };
+                let layout = |(at, input)| Layout {
+                    group: operator.indivisible_by(at),
+                    order: operator.slice_order(),
+                    ..whole(input)
+                };
                 gate.layouts = inputs.iter().enumerate().map(layout).collect();
                 (gate.is_strict, gate.follows_clock) = (true, operator.follows_clock());
             }

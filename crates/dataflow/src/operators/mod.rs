@@ -1,6 +1,5 @@
 //! Operators that run at the owners, over rows of plain values.
 
-mod frames;
 mod join;
 mod lookup;
 mod moments;

@@ -1,5 +1,7 @@
 //! A multiset that is stored group by group, each group in a stated order.
 
+use std::ops::Range;
+
 use arrow::array::ArrayRef;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
@@ -31,15 +33,53 @@ pub(super) struct Sorted {
     is_set: bool,
 }
 
-/// Rows in stored order, each with its group's number and its weight before and after a change.
+/// The net change of some rows, by ascending entry key.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub keys: ByteRows,
+    pub added: Vec<i64>,
+}
+
+/// The rows of some ranges in stored order, each with its weight before and after a change.
 #[derive(Default)]
 pub(super) struct Revision {
+    pub keys: ByteRows,
     pub columns: Vec<ArrayRef>,
-    pub groups: Vec<u32>,
     pub before: Vec<i64>,
     pub after: Vec<i64>,
-    /// What it takes to work on each row as often as its two weights say.
-    pub copies_bytes: usize,
+}
+
+impl Revision {
+    pub fn is_changed(&self, row: usize) -> bool {
+        self.before[row] != self.after[row]
+    }
+
+    /// Stores the new weights of some of its rows.
+    pub fn save(&self, rows: Range<usize>, edits: &mut Edits) {
+        for row in rows.filter(|&row| self.is_changed(row)) {
+            match self.after[row] {
+                0 => edits.delete(self.keys.get(row)),
+                weight => edits.put_with(self.keys.get(row), |it| codec::put_varint(it, weight)),
+            }
+        }
+    }
+}
+
+/// Where the keys of a range are among ascending ones.
+pub(super) fn span_of(keys: &ByteRows, range: &KeyRange) -> Range<usize> {
+    let start = first_where(0..keys.len(), |at| keys.get(at) >= &range.start[..]);
+    start..first_where(start..keys.len(), |at| !range.reaches(keys.get(at)))
+}
+
+/// The first number that passes a test which all later ones pass too, or else the end.
+pub(super) fn first_where(mut among: Range<usize>, passes: impl Fn(usize) -> bool) -> usize {
+    while !among.is_empty() {
+        match among.start.midpoint(among.end) {
+            middle if passes(middle) => among.end = middle,
+            middle => among.start = middle + 1,
+        }
+    }
+    among.start
 }
 
 impl Sorted {
@@ -143,28 +183,33 @@ impl Sorted {
         Ok((self.decode(&entries)?, next))
     }
 
-    /// Applies changes, and returns every row of the groups that they touch, old or new, unless the
-    /// meter stops it.
-    pub fn revise(
+    pub fn changes(&self, rows: &Batch) -> Changes {
+        let (keys, mut changes) = (self.encode(rows), Changes::default());
+        for same in Order::of(&keys).groups() {
+            let added = same.iter().map(|&row| rows.weights[row as usize]).sum();
+            if added != 0 {
+                changes.keys.push(keys.get(same[0] as usize));
+                changes.added.push(added);
+            }
+        }
+        changes
+    }
+
+    /// Every row of some ascending ranges, old or new, with memory to work on each as often as its
+    /// two weights say, unless the meter stops it. `is_work` if they count towards its limits.
+    pub fn revision(
         &self,
-        arrangement: &mut Arrangement,
-        changes: &Batch,
-        meter: &Meter,
+        arrangement: &Arrangement,
+        (ranges, changes): (&[KeyRange], &Changes),
+        (meter, is_work): (&Meter, bool),
     ) -> Result<Option<Revision>> {
-        let groups = self.groups_of(changes);
-        let (changed, places) = self.encode(changes).distinct();
-        let mut added = vec![0; changed.len()];
-        places.iter().zip(&changes.weights).for_each(|(&at, weight)| added[at as usize] += weight);
         let (mut stored, mut weights) = (ByteRows::default(), Vec::new());
-        arrangement.scan(&groups, |_, key, mut value| {
+        arrangement.scan(ranges, |_, key, mut value| {
             stored.push(key);
             weights.push(codec::take_varint(&mut value).ok());
             let bytes = key.len() + ROW_OVERHEAD_BYTES;
-            if meter.make(bytes / READ_BYTES_PER_MADE) && meter.hold(bytes * WORKING_COPIES) {
-                Next::Continue
-            } else {
-                Next::Stop
-            }
+            let has_room = !is_work || meter.make(bytes / READ_BYTES_PER_MADE);
+            if has_room && meter.hold(bytes * WORKING_COPIES) { Next::Continue } else { Next::Stop }
         })?;
         if meter.has_stopped() {
             return Ok(None);
@@ -172,36 +217,39 @@ impl Sorted {
         let weights =
             weights.into_iter().collect::<Option<Vec<_>>>().ok_or_else(codec::malformed)?;
 
-        let (mut revision, mut keys, mut edits) =
-            (Revision::default(), Vec::new(), Edits::default());
-        let mut group = 0;
-        let (stored, changed) = (stored.iter().zip(weights), changed.iter().zip(added));
-        for row in stored.merge_join_by(changed, |a, b| a.0.cmp(b.0)) {
+        let (mut revision, mut copies_bytes) = (Revision::default(), 0usize);
+        let changed = ranges.iter().flat_map(|range| span_of(&changes.keys, range));
+        let changed = changed.map(|at| (changes.keys.get(at), changes.added[at]));
+        for row in stored.iter().zip(weights).merge_join_by(changed, |a, b| a.0.cmp(b.0)) {
             let (key, before, added) = match row {
                 EitherOrBoth::Left((key, before)) => (key, before, 0),
                 EitherOrBoth::Right((key, added)) => (key, 0, added),
                 EitherOrBoth::Both((key, before), (_, added)) => (key, before, added),
             };
-            match before + added {
-                _ if added == 0 => {}
-                0 => edits.delete(key),
-                weight => edits.put_with(key, |value| codec::put_varint(value, weight)),
-            }
-            while !groups[group].reaches(key) {
-                group += 1;
-            }
             let copies = (before.max(0) + (before + added).max(0)) as usize;
             let bytes = (key.len() + ROW_OVERHEAD_BYTES) * WORKING_COPIES;
-            revision.copies_bytes =
-                revision.copies_bytes.saturating_add(copies.saturating_mul(bytes));
-            keys.push(key);
-            revision.groups.push(group as u32);
+            copies_bytes = copies_bytes.saturating_add(copies.saturating_mul(bytes));
+            revision.keys.push(key);
             revision.before.push(before);
             revision.after.push(before + added);
         }
-        arrangement.write(edits);
-        revision.columns = self.decode_columns(&mut keys)?;
+        if !meter.hold(copies_bytes) {
+            return Ok(None);
+        }
+        revision.columns = self.decode_columns(&mut revision.keys.slices())?;
         Ok(Some(revision))
+    }
+
+    /// The group's columns and then the order's, as the keys have them.
+    pub fn order(&self) -> Vec<(usize, SortOptions)> {
+        self.keys.iter().copied().zip(self.options.iter().copied()).collect()
+    }
+
+    /// The part of an entry key that has its group and its order.
+    pub fn tie_of<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]> {
+        let (types, mut rest) = (self.keys.iter().map(|&it| self.types[it].clone()), [key]);
+        codec::decode_ordered(&types.collect_vec(), &self.options, &mut rest)?;
+        Ok(&key[..key.len() - rest[0].len()])
     }
 
     fn decode(&self, entries: &Entries) -> Result<Batch> {

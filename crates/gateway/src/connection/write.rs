@@ -255,8 +255,11 @@ impl Connection {
         let columns = |range: std::ops::Range<usize>| {
             rows.project(&range.collect::<Vec<_>>()).map_err(Error::internal)
         };
-        let mut unsaved = self.take_unsaved();
-        let added = unsaved.deletions.add(snapshot, stream, rows.columns());
+        let all = (0..width).chain(width + IDENTITY_COLUMNS..rows.num_columns());
+        let values = rows.project(&all.collect::<Vec<_>>()).map_err(Error::internal)?;
+        let reserved = self.shared.node.reserve_correction((&snapshot.catalog, stream.id), &values);
+        let (reserved, mut unsaved) = (reserved.await?, self.take_unsaved());
+        let added = unsaved.deletions.add((snapshot, reserved), stream, rows.columns());
         self.transaction.unsaved = Some(unsaved);
         added?;
         if rows.num_columns() > width + IDENTITY_COLUMNS {

@@ -17,15 +17,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Epoch, Error, GroupId, Map, Ordinals, RegionId, RelationId, Result, RowSet, Timestamp,
-    WriteAt, codec, env, stable_hash,
+    Code, Epoch, Error, GroupId, Map, Ordinals, RegionId, RelationId, Reservation, Result, RowSet,
+    Timestamp, WriteAt, codec, env, stable_hash,
 };
 use tidemark_catalog::{Catalog, Change, Relation};
 use tidemark_dataflow::correct::{LONGEST_CORRECTION, Note};
+use tidemark_epoch::compute_off_thread;
+use tidemark_sql::batch::size_bytes;
 use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry};
 use tokio::time::{Instant, sleep};
 
@@ -45,6 +47,11 @@ const MAX_RESCANS: u32 = 3;
 /// How often, and how long, a correction is sent again while a view of its stream is being filled.
 const FILL_PAUSE: Duration = Duration::from_millis(250);
 const FILL_PATIENCE: Duration = Duration::from_secs(300);
+/// What an epoch holds of a correction: this much for each row, and its values this many times over
+/// if views only aggregate them, and for each time that they are passed on as they are.
+const BYTES_PER_ROW: usize = 32;
+const COPIES_WHEN_AGGREGATED: usize = 2;
+const COPIES_WHEN_KEPT: usize = 8;
 
 /// The rows of streams that a transaction deletes.
 #[derive(Clone, Default)]
@@ -54,6 +61,8 @@ pub struct Deletions {
     definitions: BTreeMap<RelationId, u64>,
     /// A row is listed where it was written, and at its home, where it may have been moved.
     rows: BTreeMap<Place, Map<WriteAt, Vec<u32>>>,
+    /// For the epoch that takes them, which cannot do so in slices.
+    memory: Vec<Arc<Reservation>>,
 }
 
 /// A stream or its guests, in one region.
@@ -84,10 +93,11 @@ impl Deletions {
     /// Adds rows that were read at `snapshot`, given their columns and then their identities.
     pub fn add(
         &mut self,
-        snapshot: &Arc<Snapshot>,
+        (snapshot, memory): (&Arc<Snapshot>, Reservation),
         stream: &Relation,
         columns: &[ArrayRef],
     ) -> Result<()> {
+        self.memory.push(Arc::new(memory));
         self.read.get_or_insert_with(|| snapshot.clone());
         self.definitions.entry(stream.id).or_insert_with(|| fingerprint(&snapshot.catalog, stream));
         let regions = snapshot.record().ends.len() as u32;
@@ -152,6 +162,26 @@ fn not_saved(error: Error) -> Error {
 }
 
 impl Node {
+    /// Reserves what an epoch needs to take some old and new rows of a correction, or fails with `53200`.
+    pub async fn reserve_correction(
+        &self,
+        (catalog, stream): (&Arc<Catalog>, RelationId),
+        rows: &RecordBatch,
+    ) -> Result<Reservation> {
+        let (plans, catalog) = (self.plans.clone(), Arc::clone(catalog));
+        let plan = compute_off_thread(move || plans.of(&catalog)).await?;
+        let (bytes, overhead) = (size_bytes(rows), rows.num_rows() * BYTES_PER_ROW);
+        let needed = match plan.copies_of(stream) {
+            None => overhead,
+            Some(0) => overhead + bytes * COPIES_WHEN_AGGREGATED,
+            Some(times) => (overhead + bytes * COPIES_WHEN_KEPT) * times,
+        };
+        self.budgets
+            .corrections
+            .try_reserve(needed)
+            .map_err(|error| error.code.error(format!("{}; use several statements", error.message)))
+    }
+
     /// As [`Node::save`], for a write whose parts of `Op::Delete` for streams are these rows.
     pub async fn save_correction(
         &self,
@@ -160,7 +190,8 @@ impl Node {
         name: Option<String>,
         connection_producer: &str,
     ) -> Result<Saved> {
-        let (_held, (mut envelope, rows)) = (deletions.read.clone(), deletions.finish());
+        let _held = (deletions.read.clone(), deletions.memory.clone());
+        let (mut envelope, rows) = deletions.finish();
         let (started, mut intended, mut postponed_in, mut rescans) =
             (Instant::now(), None, Epoch(0), 0);
         loop {

@@ -20,7 +20,8 @@ const ROOM_BYTES: usize = 64 << 10;
 
 pub fn with_little_room(views: &[(&str, &str)]) -> World {
     let mut world = world_with(views);
-    world.engine.limits = Limits { free_bytes: ROOM_BYTES, bytes: 0, ..Limits::default() };
+    world.engine.limits =
+        Limits { free_bytes: ROOM_BYTES, bytes: 0, pausing_bytes: 0, ..Limits::default() };
     world
 }
 
@@ -29,7 +30,7 @@ fn without_time() -> Limits {
 }
 
 /// Runs epochs until no view is behind. None may change much, and `other` is right in each.
-fn work_off(world: &mut World, (other, rows): (&str, &str)) {
+pub fn work_off(world: &mut World, (other, rows): (&str, &str)) {
     let first = world.engine.epoch.0;
     while !world.engine.backlogs.is_empty() {
         assert_eq!(after_epoch(world, other), rows);
@@ -222,7 +223,7 @@ fn a_slow_or_wide_join_delays_only_its_view() {
 #[test]
 fn a_step_that_cannot_be_divided_waits_for_memory_and_is_suspended_if_there_is_never_enough() {
     for (query, rows, n) in [
-        ("SELECT sum(r) AS r FROM (SELECT rank() OVER (ORDER BY n) AS r FROM s) w", 40_000, 0),
+        ("SELECT mode() WITHIN GROUP (ORDER BY n) AS n FROM s", 40_000, 0),
         ("SELECT length(repeat('x', n)) AS size FROM s", 1, 5_000_000),
         ("SELECT max(length(repeat('x', n))) AS size FROM s", 1, 5_000_000),
         ("SELECT max(length(repeat('x', n + id))) AS size FROM t", 1, 5_000_000),

@@ -195,11 +195,13 @@ impl Engine {
                 _ => {}
             }
         }
-        let (usual, free_bytes) = (self.limits.clone(), self.random.usize(..2000));
+        let free_bytes = self.random.usize(..2000);
+        let usual = Limits { window_block_rows: 1 + free_bytes % 3, ..self.limits.clone() };
         match self.random.u8(..7) {
             0 => Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..usual },
             1 | 2 => {
-                Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, bytes: 0, ..usual }
+                let usual = Limits { bytes: 0, pausing_bytes: 0, ..usual };
+                Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, ..usual }
             }
             3 => Limits { spool_bytes: free_bytes / 4, write_bytes: free_bytes / 8, ..usual },
             _ => usual,

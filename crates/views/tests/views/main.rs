@@ -23,6 +23,7 @@ mod schema;
 mod shapes;
 mod tpch;
 mod unseen;
+mod windows;
 mod world;
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {

@@ -1,6 +1,6 @@
 //! Window functions whose time or space grows with the square of a partition's rows.
 //!
-//! DataFusion computes a whole partition in one call that nothing can interrupt, so a partition that
+//! A whole partition, or a block of one, is computed in a call that nothing can interrupt, so one that
 //! would exhaust the node is refused beforehand. That depends on its rows alone, so the view heals
 //! when it shrinks.
 
@@ -18,7 +18,7 @@ use crate::position_of;
 const MAX_FRAME_ROWS: usize = 1 << 33;
 const MAX_TEXT_BYTES: usize = 256 << 20;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Frames {
     /// The most rows in one frame, if it is counted in rows from the current one.
     span: Option<usize>,

@@ -1,0 +1,143 @@
+//! Window functions, and the aggregates that need all rows of a group.
+//!
+//! All keep their input in [order](Sorted), compute some of its rows before and after a change, and
+//! pass on the difference. They differ in how many rows that takes:
+//!
+//! | calls | a change costs | see |
+//! |---|---|---|
+//! | Those that can be computed [in pieces](piecewise) | the blocks whose results change | [`sweep`] |
+//! | Percentiles | the changed rows | [`percentiles`] |
+//! | Any other | its window partition | [`whole`] |
+//!
+//! The first two also compute a small partition whole, and store no more for it. So the input alone
+//! is always a valid state, and a large partition gets the rest with its next change.
+
+mod blocks;
+mod frames;
+mod percentiles;
+mod piecewise;
+mod results;
+mod stretch;
+mod sweep;
+mod whole;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::Expr;
+use tidemark_base::Result;
+
+use self::percentiles::Percentiles;
+use self::piecewise::Piecewise;
+use self::whole::Call;
+use super::sorted::Sorted;
+use super::{Describe, ROW_OVERHEAD_BYTES};
+use crate::backlog::SliceOrder;
+use crate::{Batch, Context, Need, Operator, Rows, Shape, position_of, schema_of};
+
+/// The arrangement that has the input.
+const ROWS: u8 = 0;
+
+type Computed<T> = Result<T, DataFusionError>;
+
+/// The input's columns, then one for each call.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Window {
+    pub partition: Vec<usize>,
+    pub order: Vec<(usize, SortOptions)>,
+    /// Window functions over plain columns and literals, ordered by `order`, with no PARTITION BY.
+    /// Or else aggregate functions, and then each window partition gives only its first row.
+    pub calls: Vec<Expr>,
+}
+
+#[derive(Debug)]
+struct Windower {
+    partition: Vec<usize>,
+    rows: Sorted,
+    schema: SchemaRef,
+    calls: Vec<Call>,
+    /// The output's types.
+    types: Vec<DataType>,
+    method: Method,
+}
+
+#[derive(Debug)]
+enum Method {
+    Piecewise(Piecewise),
+    Percentiles(Percentiles),
+    Whole,
+}
+
+impl Describe for Window {
+    fn build(&self, inputs: &[Rows]) -> Result<Arc<dyn Operator>> {
+        let mut types = inputs[0].types.clone();
+        let schema = schema_of(&types);
+        let rows = Sorted::new(&types, &self.partition, &self.order, false);
+        let calls = self.calls.iter().map(|call| Call::new(call, &schema));
+        let calls = calls.collect::<Computed<Vec<_>>>().map_err(tidemark_sql::error)?;
+        let method = (Piecewise::of(&self.calls, &calls).map(Method::Piecewise))
+            .or_else(|| Percentiles::of(&self.calls, &types).map(Method::Percentiles))
+            .unwrap_or(Method::Whole);
+        for call in &calls {
+            types.push(call.data_type().map_err(tidemark_sql::error)?);
+        }
+        let (partition, schema) = (self.partition.clone(), Arc::clone(schema.inner()));
+        Ok(Arc::new(Windower { partition, rows, schema, calls, types, method }))
+    }
+}
+
+impl Operator for Windower {
+    fn shape(&self, _: &[Rows]) -> Result<Shape> {
+        Ok(Shape {
+            rows: Rows { types: self.types.clone(), append_only: false },
+            needs: vec![Need::By(self.partition.clone())],
+            placed_by: Some(self.partition.clone()),
+        })
+    }
+
+    fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch> {
+        let output = match &self.method {
+            Method::Piecewise(calls) => sweep::run(self, calls, context, &inputs[0])?,
+            _ if inputs[0].is_empty() => Vec::new(),
+            Method::Percentiles(calls) => calls.run(self, context, &inputs[0])?,
+            Method::Whole => self.run_whole(context, &inputs[0])?,
+        };
+        context.meter.keep(output.iter().map(bytes_of).sum());
+        Ok(Batch::concat(&self.types, output))
+    }
+
+    fn indivisible_by(&self, _: usize) -> Option<Vec<usize>> {
+        matches!(self.method, Method::Whole).then(|| self.partition.clone())
+    }
+
+    fn slice_order(&self) -> Option<SliceOrder> {
+        let Method::Piecewise(calls) = &self.method else { return None };
+        Some(SliceOrder { by: self.rows.order(), groups_ties: calls.has_peers })
+    }
+}
+
+impl Windower {
+    fn result_types(&self) -> &[DataType] {
+        &self.types[self.rows.types().len()..]
+    }
+}
+
+fn bytes_of(rows: &Batch) -> usize {
+    rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES
+}
+
+fn is_plain(operand: &Expr) -> bool {
+    position_of(operand).is_some() || operand.as_literal().is_some()
+}
+
+/// The values of an operand that [is plain](is_plain).
+fn values_of(operand: &Expr, rows: &RecordBatch) -> Computed<ArrayRef> {
+    match (position_of(operand), operand.as_literal()) {
+        (Some(column), _) => Ok(Arc::clone(rows.column(column))),
+        (_, Some(value)) => value.to_array_of_size(rows.num_rows()),
+        _ => datafusion::common::internal_err!("{operand} is not a plain operand"),
+    }
+}

@@ -1,0 +1,538 @@
+//! Window functions that can be computed for a piece of a partition.
+//!
+//! A piece's results follow from its rows, from the *neighbours* that their frames reach, and from a
+//! [`Setting`]: what each call *carries* over from all earlier rows, and its *total* for all rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, AsArray, BinaryArray, Float64Array, Int64Array, RecordBatch, new_null_array,
+};
+use arrow::compute::{cast, filter, interleave, partition};
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::window_state::WindowFrameContext;
+use datafusion::logical_expr::{
+    Accumulator, Expr, WindowFrame, WindowFrameBound, WindowFrameUnits,
+};
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
+use datafusion::physical_plan::WindowExpr;
+use itertools::Itertools;
+use tidemark_sql::{Phase, external};
+
+use super::frames::Frames;
+use super::{Computed, is_plain, values_of, whole};
+use crate::codec;
+
+/// Some bytes for each call. They are empty, or missing, if it has no state or has seen no row.
+pub(super) type States = Vec<Vec<u8>>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Setting {
+    pub carried: States,
+    pub totals: States,
+}
+
+#[derive(Debug)]
+pub(super) struct Piecewise {
+    calls: Vec<Call>,
+    /// Whether a row's result can depend on its neighbours before it, and on those after it.
+    pub looks_back: bool,
+    pub looks_ahead: bool,
+    /// Rows that tie in the order must be in one piece.
+    pub has_peers: bool,
+}
+
+#[derive(Debug)]
+struct Call {
+    kind: Kind,
+    args: Vec<Expr>,
+    filter: Option<Expr>,
+    /// Absent if it needs none.
+    frame: Option<Arc<WindowFrame>>,
+    physical: Arc<dyn WindowExpr>,
+    limits: Frames,
+    returns: DataType,
+}
+
+#[derive(Debug)]
+enum Kind {
+    /// The value so many rows on, or else a default.
+    Shift(i64, ScalarValue),
+    /// The value at a place in the frame, from its start or else its last.
+    Pick(Option<usize>),
+    /// The partition's first value, and its last.
+    First,
+    Last,
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile(i64),
+    /// An aggregate whose frame starts near its row, at the partition's start, or is the partition.
+    Sliding(AggregateFunctionExpr),
+    Running(AggregateFunctionExpr),
+    Total(AggregateFunctionExpr),
+}
+
+/// Rows in order, with what the calls need of them. They may be a part of their partition.
+pub(super) struct Ordered {
+    rows: RecordBatch,
+    /// By call.
+    operands: Vec<Operands>,
+    /// The rows that tie, if a call ranks them.
+    peers: Vec<Range<usize>>,
+}
+
+struct Operands {
+    args: Vec<ArrayRef>,
+    filter: Option<ArrayRef>,
+    /// For each row, unless the call needs no frames.
+    frames: Vec<Range<usize>>,
+}
+
+impl Piecewise {
+    pub fn of(calls: &[Expr], planned: &[whole::Call]) -> Option<Self> {
+        let call = |pair: (&Expr, &whole::Call)| match pair {
+            (Expr::WindowFunction(call), whole::Call::EachRow(physical, limits)) => {
+                Call::of(call, physical, limits)
+            }
+            _ => None,
+        };
+        let calls: Vec<_> = calls.iter().zip(planned).map(call).collect::<Option<_>>()?;
+        let by_peers = |frame: &Arc<WindowFrame>| frame.units != WindowFrameUnits::Rows;
+        Some(Self {
+            looks_back: calls.iter().any(|call| call.looks().0),
+            looks_ahead: calls.iter().any(|call| call.looks().1),
+            has_peers: calls.iter().any(|it| it.ranks() || it.frame.as_ref().is_some_and(by_peers)),
+            calls,
+        })
+    }
+
+    pub fn has_setting(&self) -> bool {
+        let is_local =
+            |kind: &Kind| matches!(kind, Kind::Shift(..) | Kind::Pick(_) | Kind::Sliding(_));
+        !self.calls.iter().all(|call| is_local(&call.kind))
+    }
+
+    pub fn has_totals(&self) -> bool {
+        self.calls.iter().any(Call::has_total)
+    }
+
+    /// The totals of a partition, given what its last row carries over.
+    pub fn totals(&self, carried: &States) -> States {
+        let total = |(call, state): (&Call, &Vec<u8>)| match call.has_total() {
+            true => state.clone(),
+            false => Vec::new(),
+        };
+        if self.has_totals() { self.calls.iter().zip(carried).map(total).collect() } else { vec![] }
+    }
+
+    /// Whether the same rows have the same results in both settings, for certain.
+    pub fn agree(&self, a: &Setting, b: &Setting) -> bool {
+        let agrees = |(at, call): (usize, &Call)| {
+            matches!(call.kind, Kind::Total(_) | Kind::Last)
+                || state(&a.carried, at) == state(&b.carried, at)
+        };
+        a.totals == b.totals && self.calls.iter().enumerate().all(agrees)
+    }
+
+    pub fn prepare(&self, rows: RecordBatch) -> Computed<Ordered> {
+        let keys = match self.has_peers {
+            true => self.calls[0].physical.order_by_columns(&rows)?,
+            false => Vec::new(),
+        };
+        let options = keys.iter().map(|key| key.options.unwrap_or_default()).collect_vec();
+        let (keys, count) = (keys.into_iter().map(|key| key.values).collect_vec(), rows.num_rows());
+        let peers = match self.calls.iter().any(Call::ranks) {
+            false => Vec::new(),
+            true if keys.is_empty() => std::iter::once(0..count).collect(),
+            true => partition(&keys)?.ranges(),
+        };
+        let operands = |call: &Call| {
+            let mut frames: Vec<Range<usize>> = Vec::new();
+            if let Some(frame) = &call.frame {
+                let mut finder = WindowFrameContext::new(Arc::clone(frame), options.clone());
+                for row in 0..count {
+                    let last = frames.last().unwrap_or(&(0..0));
+                    frames.push(finder.calculate_range(&keys, last, count, row)?);
+                }
+            }
+            let args = call.args.iter().map(|arg| values_of(arg, &rows)).try_collect()?;
+            let filter = call.filter.as_ref().map(|it| values_of(it, &rows)).transpose()?;
+            Ok(Operands { args, filter, frames })
+        };
+        let operands = self.calls.iter().map(operands).collect::<Computed<_>>()?;
+        Ok(Ordered { rows, operands, peers })
+    }
+
+    /// The row and its neighbours. Both ends rise with the row.
+    pub fn reach(&self, rows: &Ordered, row: usize) -> Range<usize> {
+        let (mut start, mut end) = (row, row + 1);
+        for (call, operands) in self.calls.iter().zip(&rows.operands) {
+            let reach = match &call.kind {
+                Kind::Shift(by, _) => {
+                    let other = row.saturating_add_signed(*by as isize);
+                    other..other + 1
+                }
+                _ => operands.frames.get(row).cloned().unwrap_or(row..row),
+            };
+            let (back, ahead) = call.looks();
+            start = if back { start.min(reach.start) } else { start };
+            end = if ahead { end.max(reach.end) } else { end };
+        }
+        start..end.min(rows.rows.num_rows())
+    }
+
+    /// What is carried over the end of a piece.
+    pub fn carry(
+        &self,
+        rows: &Ordered,
+        piece: &Range<usize>,
+        carried: &States,
+    ) -> Computed<States> {
+        let carry = |(at, call): (usize, &Call)| {
+            call.carry((rows, &rows.operands[at]), piece, state(carried, at))
+        };
+        if self.has_setting() {
+            self.calls.iter().enumerate().map(carry).collect()
+        } else {
+            Ok(vec![])
+        }
+    }
+
+    /// The results of a piece, which has rows.
+    pub fn evaluate(
+        &self,
+        rows: &Ordered,
+        piece: &Range<usize>,
+        setting: &Setting,
+    ) -> Computed<Vec<ArrayRef>> {
+        let own = rows.rows.slice(piece.start, piece.len());
+        let evaluate = |(at, call): (usize, &Call)| {
+            call.limits.check(&own).map_err(external)?;
+            let states = [&setting.carried, &setting.totals].map(|it| state(it, at));
+            Ok(cast(&call.evaluate((rows, &rows.operands[at]), piece, states)?, &call.returns)?)
+        };
+        self.calls.iter().enumerate().map(evaluate).collect()
+    }
+}
+
+fn state(states: &States, call: usize) -> &[u8] {
+    states.get(call).map_or(&[], Vec::as_slice)
+}
+
+impl Ordered {
+    fn peers_of(&self, piece: &Range<usize>) -> &[Range<usize>] {
+        let at = |row: usize| self.peers.partition_point(|peers| peers.start < row);
+        &self.peers[at(piece.start)..at(piece.end)]
+    }
+}
+
+impl Operands {
+    /// The arguments of those rows that pass the filter.
+    fn of(&self, rows: Range<usize>) -> Computed<Vec<ArrayRef>> {
+        let slice = |values: &ArrayRef| values.slice(rows.start, rows.len());
+        let passing = |values: &ArrayRef| match &self.filter {
+            Some(test) => Ok(filter(&slice(values), slice(test).as_boolean())?),
+            None => Ok(slice(values)),
+        };
+        self.args.iter().map(passing).collect()
+    }
+}
+
+impl Call {
+    fn of(call: &WindowFunction, physical: &Arc<dyn WindowExpr>, limits: &Frames) -> Option<Self> {
+        let returns = physical.field().ok()?.data_type().clone();
+        let kind = Kind::of(call, &**physical, &returns)?;
+        let is_framed = matches!(kind, Kind::Pick(_) | Kind::Sliding(_) | Kind::Running(_));
+        let frame = is_framed.then(|| Arc::clone(physical.get_window_frame()));
+        let (mut args, filter) = (call.params.args.clone(), call.params.filter.as_deref().cloned());
+        if !matches!(kind, Kind::Sliding(_) | Kind::Running(_) | Kind::Total(_)) {
+            args.truncate(1);
+        }
+        let rises = frame.iter().flat_map(|it| [&it.start_bound, &it.end_bound]).all(rises);
+        let (physical, limits) = (Arc::clone(physical), limits.clone());
+        (rises && args.iter().chain(&filter).all(is_plain)).then_some(Self {
+            kind,
+            args,
+            filter,
+            frame,
+            physical,
+            limits,
+            returns,
+        })
+    }
+
+    fn ranks(&self) -> bool {
+        matches!(self.kind, Kind::Rank | Kind::DenseRank | Kind::PercentRank | Kind::CumeDist)
+    }
+
+    fn has_total(&self) -> bool {
+        use Kind::*;
+        matches!(self.kind, Last | PercentRank | CumeDist | Ntile(_) | Total(_))
+    }
+
+    /// Whether it reads neighbours before its row, and after it. Peers are in the row's own piece.
+    fn looks(&self) -> (bool, bool) {
+        match (&self.kind, &self.frame) {
+            (Kind::Shift(by, _), _) => (*by < 0, *by > 0),
+            (_, Some(frame)) => (
+                matches!(&frame.start_bound, WindowFrameBound::Preceding(it) if !it.is_null()),
+                matches!(frame.end_bound, WindowFrameBound::Following(_)),
+            ),
+            _ => (false, false),
+        }
+    }
+
+    fn carry(
+        &self,
+        (rows, operands): (&Ordered, &Operands),
+        piece: &Range<usize>,
+        carried: &[u8],
+    ) -> Computed<Vec<u8>> {
+        // A NULL must not look as if no row had been seen.
+        let value = |row| [vec![0], encoded(operands.args[0].slice(row, 1))].concat();
+        let counted = |more: usize| {
+            let mut bytes = Vec::new();
+            codec::put_varint(&mut bytes, count(carried)? + more as i64);
+            Ok(bytes)
+        };
+        match &self.kind {
+            _ if piece.is_empty() => Ok(carried.to_vec()),
+            Kind::Shift(..) | Kind::Pick(_) | Kind::Sliding(_) => Ok(Vec::new()),
+            Kind::First if carried.is_empty() => Ok(value(piece.start)),
+            Kind::First => Ok(carried.to_vec()),
+            Kind::Last => Ok(value(piece.end - 1)),
+            Kind::DenseRank => counted(rows.peers_of(piece).len()),
+            Kind::Running(aggregate) | Kind::Total(aggregate) => {
+                let mut accumulator = resumed(aggregate, carried)?;
+                accumulator.update_batch(&operands.of(piece.clone())?)?;
+                Ok(encoded(accumulator.state()?[0].to_array()?))
+            }
+            _ => counted(piece.len()),
+        }
+    }
+
+    fn evaluate(
+        &self,
+        (rows, operands): (&Ordered, &Operands),
+        piece: &Range<usize>,
+        [carried, total]: [&[u8]; 2],
+    ) -> Computed<ArrayRef> {
+        let picked = |default: &ScalarValue, pick: &dyn Fn(usize) -> Option<usize>| {
+            let picks = piece.clone().map(|row| pick(row).map_or((1, 0), |row| (0, row)));
+            Ok(interleave(&[&operands.args[0], &default.to_array()?], &picks.collect_vec())?)
+        };
+        let repeated = |bytes: &[u8]| {
+            let value = decoded(operands.args[0].data_type(), bytes.get(1..).unwrap_or_default())?;
+            ScalarValue::try_from_array(&value, 0)?.to_array_of_size(piece.len())
+        };
+        match &self.kind {
+            Kind::Shift(by, default) => picked(default, &|row| {
+                row.checked_add_signed(*by as isize).filter(|&it| it < rows.rows.num_rows())
+            }),
+            Kind::Pick(place) => picked(&ScalarValue::try_new_null(&self.returns)?, &|row| {
+                let mut frame = operands.frames[row].clone();
+                match place {
+                    Some(place) => frame.nth(*place),
+                    None => frame.next_back(),
+                }
+            }),
+            Kind::First => repeated(&self.carry((rows, operands), piece, carried)?),
+            Kind::Last => repeated(total),
+            Kind::Total(aggregate) => {
+                resumed(aggregate, total)?.evaluate()?.to_array_of_size(piece.len())
+            }
+            Kind::Running(aggregate) => running(resumed(aggregate, carried)?, operands, piece),
+            Kind::Sliding(aggregate) => sliding(aggregate, operands, piece),
+            _ => Ok(self.numbers(rows, piece, count(carried)?, count(total)?)),
+        }
+    }
+
+    /// The results of a ranking function, given its count before the piece and the partition's rows.
+    fn numbers(&self, rows: &Ordered, piece: &Range<usize>, earlier: i64, all: i64) -> ArrayRef {
+        let place = |row: usize| earlier + (row - piece.start) as i64;
+        let peers = rows.peers_of(piece).iter().zip(1..);
+        let peers = peers.flat_map(|each| std::iter::repeat_n(each, each.0.len()));
+        let whole = |it: &mut dyn Iterator<Item = i64>| Arc::new(Int64Array::from_iter_values(it));
+        let share = |parts: &mut dyn Iterator<Item = i64>, of: i64| {
+            Arc::new(Float64Array::from_iter_values(parts.map(|it| it as f64 / of.max(1) as f64)))
+        };
+        match self.kind {
+            Kind::Rank => whole(&mut peers.map(|(peers, _)| place(peers.start) + 1)),
+            Kind::DenseRank => whole(&mut peers.map(|(_, number)| earlier + number)),
+            Kind::PercentRank => share(&mut peers.map(|(peers, _)| place(peers.start)), all - 1),
+            Kind::CumeDist => share(&mut peers.map(|(peers, _)| place(peers.end)), all),
+            Kind::Ntile(tiles) => {
+                // The first tiles have one row more. A total that is not yet current may be too small.
+                let (size, larger) = (all / tiles, all % tiles);
+                let tile = |place: i64| match place - larger * (size + 1) {
+                    ..0 => place / (size + 1) + 1,
+                    rest => larger + rest / size.max(1) + 1,
+                };
+                whole(&mut piece.clone().map(|row| tile(place(row))))
+            }
+            _ => whole(&mut piece.clone().map(|row| place(row) + 1)),
+        }
+    }
+}
+
+impl Kind {
+    fn of(call: &WindowFunction, physical: &dyn WindowExpr, returns: &DataType) -> Option<Self> {
+        use WindowFrameBound::Preceding;
+        let (frame, args) = (&call.params.window_frame, &call.params.args);
+        let unbounded = (frame.start_bound.is_unbounded(), frame.end_bound.is_unbounded());
+        let number = |at: usize| match args.get(at).map(Expr::as_literal) {
+            None => Some(1),
+            Some(Some(&ScalarValue::Int64(number))) => number,
+            Some(_) => None,
+        };
+        let any = physical.as_any();
+        let aggregate = (any.downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr))
+            .or_else(|| any.downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr));
+        let has_own_row = !matches!(frame.end_bound, Preceding(_));
+        if let Some(aggregate) = aggregate.cloned() {
+            let takes_all_earlier =
+                has_own_row || frame.end_bound == Preceding(ScalarValue::UInt64(Some(1)));
+            return match unbounded {
+                (false, false) if call.fun.name() != "string_agg" => Some(Self::Sliding(aggregate)),
+                _ if !can_resume(&aggregate) => None,
+                (true, false) if takes_all_earlier => Some(Self::Running(aggregate)),
+                (true, true) => Some(Self::Total(aggregate)),
+                _ => None,
+            };
+        }
+        Some(match (call.fun.name(), unbounded) {
+            (name @ ("lag" | "lead"), _) => {
+                let default = args.get(2).map_or(Some(&ScalarValue::Null), Expr::as_literal)?;
+                let by = if name == "lag" { -number(1)? } else { number(1)? };
+                Self::Shift(by, default.cast_to(returns).ok()?)
+            }
+            ("first_value", (false, false)) => Self::Pick(Some(0)),
+            ("nth_value", (false, false)) => Self::Pick(Some((number(1)? - 1).try_into().ok()?)),
+            ("last_value", (is_from_start, false)) if !is_from_start || has_own_row => {
+                Self::Pick(None)
+            }
+            ("first_value", (true, _)) if has_own_row => Self::First,
+            ("last_value", (true, true)) => Self::Last,
+            ("row_number", _) => Self::RowNumber,
+            ("rank", _) => Self::Rank,
+            ("dense_rank", _) => Self::DenseRank,
+            ("percent_rank", _) => Self::PercentRank,
+            ("cume_dist", _) => Self::CumeDist,
+            ("ntile", _) => Self::Ntile(number(0).filter(|&tiles| tiles > 0)?),
+            _ => return None,
+        })
+    }
+}
+
+/// Whether a later row's bound is never before an earlier one's. A month before the 31st at one
+/// o'clock may be earlier than a month before the 30th at two.
+fn rises(bound: &WindowFrameBound) -> bool {
+    match bound {
+        WindowFrameBound::CurrentRow => true,
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => match offset {
+            ScalarValue::IntervalMonthDayNano(Some(offset)) => offset.months == 0,
+            ScalarValue::Float64(Some(offset)) => offset.is_finite(),
+            ScalarValue::Float32(Some(offset)) => offset.is_finite(),
+            _ => true,
+        },
+    }
+}
+
+/// Whether an aggregate has a small state, and its result does not depend on where it was resumed.
+/// DataFusion's state for these is the result so far.
+fn can_resume(aggregate: &AggregateFunctionExpr) -> bool {
+    let is_exact = match aggregate.fun().name() {
+        "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" => true,
+        "sum" => !aggregate.field().data_type().is_floating(),
+        _ => Phase::of(aggregate.fun()).is_some(),
+    };
+    is_exact && state_type(aggregate).is_ok_and(|it| codec::check_type(&it).is_ok())
+}
+
+fn state_type(aggregate: &AggregateFunctionExpr) -> Computed<DataType> {
+    match &aggregate.state_fields()?[..] {
+        [field] => Ok(field.data_type().clone()),
+        _ => datafusion::common::internal_err!("{} has several states", aggregate.name()),
+    }
+}
+
+fn resumed(aggregate: &AggregateFunctionExpr, state: &[u8]) -> Computed<Box<dyn Accumulator>> {
+    let mut accumulator = aggregate.create_accumulator()?;
+    if !state.is_empty() {
+        accumulator.merge_batch(&[decoded(&state_type(aggregate)?, state)?])?;
+    }
+    Ok(accumulator)
+}
+
+fn running(
+    mut accumulator: Box<dyn Accumulator>,
+    operands: &Operands,
+    piece: &Range<usize>,
+) -> Computed<ArrayRef> {
+    let (mut end, mut results) = (piece.start, Vec::with_capacity(piece.len()));
+    for frame in &operands.frames[piece.clone()] {
+        if frame.end > end {
+            accumulator.update_batch(&operands.of(end..frame.end)?)?;
+            end = frame.end;
+        }
+        results.push(accumulator.evaluate()?);
+    }
+    ScalarValue::iter_to_array(results)
+}
+
+fn sliding(
+    aggregate: &AggregateFunctionExpr,
+    operands: &Operands,
+    piece: &Range<usize>,
+) -> Computed<ArrayRef> {
+    let mut accumulator = aggregate.create_sliding_accumulator()?;
+    let (first, mut results) =
+        (operands.frames[piece.start].start, Vec::with_capacity(piece.len()));
+    let mut held = first..first;
+    for frame in &operands.frames[piece.clone()] {
+        if frame.is_empty() {
+            results.push(aggregate.default_value(aggregate.field().data_type())?);
+            continue;
+        }
+        if frame.end > held.end {
+            accumulator.update_batch(&operands.of(held.end..frame.end)?)?;
+        }
+        if frame.start > held.start {
+            accumulator.retract_batch(&operands.of(held.start..frame.start)?)?;
+        }
+        held = frame.clone();
+        results.push(accumulator.evaluate()?);
+    }
+    ScalarValue::iter_to_array(results)
+}
+
+fn count(mut state: &[u8]) -> Computed<i64> {
+    if state.is_empty() { Ok(0) } else { codec::take_varint(&mut state).map_err(external) }
+}
+
+/// One value. A NULL may give no bytes.
+fn encoded(value: ArrayRef) -> Vec<u8> {
+    match value.as_binary_opt::<i32>() {
+        // Totals may hold any byte, which a column's values may not.
+        Some(bytes) => bytes.iter().flatten().flat_map(|it| [&[0], it].concat()).collect(),
+        None => codec::encode_values(&[value], 1).get(0).to_vec(),
+    }
+}
+
+fn decoded(data_type: &DataType, bytes: &[u8]) -> Computed<ArrayRef> {
+    match (data_type, bytes) {
+        (_, []) => Ok(new_null_array(data_type, 1)),
+        (DataType::Binary, [_, value @ ..]) => Ok(Arc::new(BinaryArray::from(vec![value]))),
+        _ => {
+            let row = codec::decode_values(std::slice::from_ref(data_type), &mut [bytes]);
+            Ok(row.map_err(external)?.remove(0))
+        }
+    }
+}
