@@ -331,6 +331,25 @@ def wide_scan(nodes: Limited, rows: int) -> str:
     return right_or_refused(nodes, f"SELECT n FROM s ORDER BY x OFFSET {rows - 1}", last)
 
 
+@case(2_000, 2_000, cap_mib=256)
+def wide_query(nodes: Limited, rows: int) -> str:
+    """Values of 100 kB pass through a filter, and through each kind of join."""
+    create(nodes, None, "INSERT INTO d VALUES (1, 1, repeat('y', 100000))")
+    insert(nodes, "s", "now(), 1, n, repeat('x', 100000)", rows, each=40)
+    insert(nodes, "t", "n, 1", rows)
+    sources = (
+        "x FROM s WHERE k = 1",
+        "x FROM s JOIN t USING (n)",
+        "note FROM t LEFT JOIN d USING (k)",
+        "note FROM t, d WHERE t.n >= d.k",
+        "note FROM t, d",
+    )
+    total = "SELECT sum(length(x)) FROM (SELECT {}) z (x) HAVING max(x) > ''"
+    for source in sources:
+        expect(nodes.sql(total.format(source)), rows * 100_000)
+    return "right"
+
+
 def copy_rows(nodes: Limited, table: str, rows: int, line: Callable[[int], str]) -> None:
     with nodes.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN") as to:
         for first in range(0, rows, 1000):

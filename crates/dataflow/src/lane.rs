@@ -22,6 +22,8 @@ use crate::{Batch, Errors, Step, codec, errors};
 
 /// Wide rows make a batch at this size, however few they are.
 const MAX_WAITING_BYTES: usize = 4 << 20;
+/// One partition may get twice its share of what a spool sends, and at least one part in this many.
+const MAX_SKEW: f64 = 12.0;
 
 pub(crate) fn checked(step: &Step, task: TaskId, rows: &RecordBatch) -> Result<Batch> {
     match rows.columns().iter().map(|column| column.data_type()).eq(&step.plan.tasks[task].types) {
@@ -93,6 +95,27 @@ struct Entry {
     has_stopped: bool,
 }
 
+/// How a spool's rows have been spread. One thread takes all that a partition gets, so a hot key
+/// would keep an epoch waiting for many times as long as the same rows would if they were spread.
+#[derive(Default)]
+struct Spread {
+    /// By sender and partition.
+    bytes: BTreeMap<TaskId, Vec<usize>>,
+    /// The most of those, as a share of what one partition may get.
+    load: f64,
+}
+
+impl Spread {
+    fn add(&mut self, step: &Step, sender: TaskId, rows: &Batch, owners: &[PartitionId]) {
+        let row_bytes = rows.size_bytes() / rows.len().max(1) + ROW_OVERHEAD_BYTES;
+        let bytes = self.bytes.entry(sender).or_insert_with(|| vec![0; step.partitions as usize]);
+        owners.iter().for_each(|owner| bytes[owner.0 as usize] += row_bytes);
+        let shares = (f64::from(step.partitions) / 2.0).clamp(1.0, MAX_SKEW);
+        let most = bytes.iter().copied().max().unwrap_or(0) as f64;
+        self.load = self.load.max(most * shares / step.duties.limits.spool_bytes.max(1) as f64);
+    }
+}
+
 /// Streams' rows that may be combined with each other.
 #[derive(Default)]
 pub(crate) struct Lane {
@@ -107,6 +130,8 @@ pub(crate) struct Lane {
     overgrown: BTreeSet<Option<CohortId>>,
     /// By spool, and of huge writes by combine.
     sent_bytes: BTreeMap<TaskId, usize>,
+    /// By spool.
+    spreads: BTreeMap<TaskId, Spread>,
     /// Small pushes wait here until they make a batch, with their rows and bytes.
     waiting: BTreeMap<RelationId, (Vec<Batch>, usize, usize)>,
     forwarders: BTreeMap<RelationId, Forwarder>,
@@ -141,6 +166,12 @@ impl Lane {
     /// Whether some rows of that slice were too much, and were sent back.
     pub fn has_requeued(&self) -> bool {
         self.entry.is_some_and(|entry| entry.has_stopped)
+    }
+
+    /// The most that its rows give one partition, as a share of what one of all owners' slices may.
+    pub fn skew_load(&self, step: &Step) -> f64 {
+        let most = self.spreads.values().map(|spread| spread.load).fold(0.0, f64::max);
+        most * f64::from(step.partitions).min(MAX_SKEW) / 2.0
     }
 
     pub fn push(&mut self, desk: &mut Desk, stream: RelationId, rows: &RecordBatch) -> Result<()> {
@@ -249,7 +280,9 @@ impl Lane {
         }
         let sent_bytes = self.sent_bytes.entry(id).or_default();
         *sent_bytes += bytes;
-        let may_send = self.entry.is_some() || *sent_bytes <= step.duties.limits.spool_bytes;
+        let is_piling_up = self.spreads.get(&id).is_some_and(|spread| spread.load > 1.0);
+        let may_send =
+            self.entry.is_some() || *sent_bytes <= step.duties.limits.spool_bytes && !is_piling_up;
         match may_send {
             true => self.count_sent(step, id, rows),
             false => self.queue(step, gate, rows, outbox),
@@ -322,7 +355,11 @@ impl Lane {
         outbox: &mut Outbox,
     ) {
         let combine = match sender {
-            Sender::Rows(need) => return post_rows(rows, need, Address::new(id, 0), outbox),
+            Sender::Rows(need) => {
+                let owners = post_rows(rows, need, Address::new(id, 0), outbox);
+                let spread = self.spreads.entry(step.plan.tasks[id].inputs[0]).or_default();
+                return spread.add(step, id, rows, &owners);
+            }
             Sender::Combine(combine) => combine,
         };
         let (gates, deletes) = (&step.plan.gates, self.deletes);

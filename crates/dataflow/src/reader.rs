@@ -129,10 +129,10 @@ pub(crate) fn work_off_backlogs(
         for rows in gate.layouts[0].decode(0, &slice.queued)?.split(BATCH_ROWS) {
             lane.run(desk, route, &rows);
         }
-        let has_stopped = lane.has_requeued();
+        let (has_stopped, skew_load) = (lane.has_requeued(), lane.skew_load(step));
         lane.finish(desk);
         // The rows that were too much come back as letters.
-        header.advance(overlay, gate, &slice, bill.meter(gate.task).load());
+        header.advance(overlay, gate, &slice, bill.meter(gate.task).load().max(skew_load));
         ledger.faults.extend(bill.meter(gate.task).fault().map(|why| (id, why)));
         if has_stopped {
             header.shrink(slice.queued.len());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use tidemark_base::{ArrangementId, CohortId, RelationId, Result};
+use tidemark_base::{ArrangementId, CohortId, PartitionId, RelationId, Result};
 
 use crate::aggregate::{Combine, Gathering, Groups, Interest, Layout, Merge, Rollups};
 use crate::import::Import;
@@ -193,7 +193,13 @@ pub(crate) enum Sender {
 }
 
 /// Posts each row as a letter from the row to its weight.
-pub(crate) fn post_rows(rows: &Batch, need: &Need, from: Address, outbox: &mut Outbox) {
+/// Returns each row's partition, unless all get it.
+pub(crate) fn post_rows(
+    rows: &Batch,
+    need: &Need,
+    from: Address,
+    outbox: &mut Outbox,
+) -> Vec<PartitionId> {
     let (values, partitions) =
         (codec::encode_values(&rows.columns, rows.len()), outbox.partitions());
     let owners = match need {
@@ -210,6 +216,7 @@ pub(crate) fn post_rows(rows: &Batch, need: &Need, from: Address, outbox: &mut O
             None => outbox.broadcast(from, row, &weight),
         }
     }
+    owners
 }
 
 pub(crate) fn receive_rows(types: &[DataType], letters: &Letters) -> Result<Batch> {

@@ -296,7 +296,7 @@ impl Turn<'_, '_> {
                 input
                     .rows()
                     .split(BATCH_ROWS)
-                    .for_each(|it| post_rows(&it, need, from, self.outbox));
+                    .for_each(|it| drop(post_rows(&it, need, from, self.outbox)));
                 return Ok(None);
             }
             (Work::Send(Sender::Combine(combine)), input) => {

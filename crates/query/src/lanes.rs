@@ -352,7 +352,7 @@ impl Context {
             )?)?;
             let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
-            let physical = metering::meter_windows(stopping::guard_operators(physical)?, task)?;
+            let physical = metering::meter_operators(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())
         };
         Ok(streams.await.map_err(error)?.into_iter().map(|it| it.map_err(error).boxed()).collect())

@@ -11,6 +11,7 @@
 //! task that loses its replica moves to another. A run that loses the rows of a stage starts
 //! again, at the same epoch, unless it has already given rows.
 
+mod batching;
 mod direct;
 mod explain;
 mod lanes;

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::error;
 
+use crate::batching;
 use crate::leaf::Leaf;
 
 /// A window copies the rows that it keeps into one batch.
@@ -23,10 +24,11 @@ const COPIES: usize = 2;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-pub(crate) fn meter_windows(plan: Plan, task: &Arc<TaskContext>) -> Result<Plan> {
+/// Also [bounds](batching) the other operators' batches. It is one pass, as each hides its inputs.
+pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Plan> {
     let metered = plan.transform_up(|node| {
         if !node.is::<WindowAggExec>() && !node.is::<BoundedWindowAggExec>() {
-            return Ok(Transformed::no(node));
+            return batching::bound(node, task);
         }
         let meter = |_| {
             let memory = MemoryConsumer::new("a window").register(task.memory_pool());

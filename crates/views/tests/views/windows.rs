@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
-use tidemark_base::Budget;
+use tidemark_base::{Budget, stable_hash};
 use tidemark_dataflow::Limits;
 
 use crate::backlogs::{with_little_room, work_off};
@@ -105,6 +105,21 @@ fn windows_are_right_however_their_partitions_are_cut_and_sliced() {
             world.catch_up_and_check();
         }
     }
+}
+
+#[test]
+fn what_blocks_carry_is_stored_as_in_format_2() {
+    let mut world = with_windows(0);
+    world.engine.limits.window_block_rows = 2;
+    let row = |id: i32| vec![id.into(), 1.into(), id.into(), 0.5.into(), "x".into()];
+    world.insert("w", (0..8).map(row).collect());
+    world.commit_and_check(SECOND);
+    // An operator's second arrangement has its blocks, or its percentiles' splits.
+    let (_, partitions) = world.engine.state();
+    let all = partitions.iter().flat_map(|state| &state.arrangements);
+    let entries = all.filter(|(id, _)| id.0 % 8 == 1).flat_map(|(_, entries)| entries.values());
+    let digest = entries.fold(0u64, |sum, value| sum.wrapping_add(stable_hash(value)));
+    assert_eq!(digest, 0, "an aggregate's state has another form; docs/format.md says what to do");
 }
 
 #[test]

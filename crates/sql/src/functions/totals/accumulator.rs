@@ -44,7 +44,7 @@ pub(super) trait Totals:
 
     fn merge(&mut self, other: &Self, weight: i64);
 
-    /// Appends the form in which it goes from one phase to the next.
+    /// Appends the form in which it goes from one phase to the next. Views' windows store it too.
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend(codec::to_vec(self));
     }
