@@ -219,6 +219,35 @@ Neither spills. Each has an eighth of the cap, by an estimate, and past that a s
 The script watched freshness from threads of the process that also ran the cases. With 400 statements of 20 MB it saw 3.3 s at a load of 70, and from a process of its own 0.6 s at 142.
 The slow expression at ten times its size stalled for 1.6 s at a load of 70 and 4.4 s at 143, with the same limits. Those are in CPU time, so they were left as they are.
 
+## Three limits that did not follow `--memory`
+
+| use | option | why, or why not |
+|---|---|---|
+| A correction | Take it in slices | Its verdict needs all of its rows to have left the extremes in that epoch. Not built. |
+| | Count it in full against the writes' budget, as keyed rows are | That is 3% of the cap, and would refuse a delete of 5M rows that peaks at a third of it. Not built. |
+| | **Reserve what its epoch will take, by the plan** | The plan says how often the stream's rows are passed on as they are. Each gateway has half of its cap for that. |
+| Replacing a view under its readers | Pass the rows on in slices | The old view would have to outlive its catalog entry. Not built. |
+| | Scale the meta group's limit on stored bytes | Those are compressed, and a view's computed columns are not stored at all. Not built. |
+| | **Each owner measures both views while the new one fills** | It stops at the node's limit, so it is bounded, and it sees skew. The statement fails before anything has changed. |
+| Dropped definitions | Refuse in the meta group's state machine | A later release with another estimate would replay its log differently. Not built. |
+| | **The node asks the leader for their size** | One round trip for each definition. |
+
+## Queries over wide values
+
+The case for a wide correction got its node killed, although the correction was refused. The cause was `WHERE`. Scans end their batches at 4 MiB,
+but DataFusion's filters, repartitions and joins gather 8,192 rows again, however wide, and reserve nothing for that. No earlier case had a filter or a
+join over wide values. With 2,000 values of 100 kB at `--memory 256MiB`, eleven of sixteen ordinary queries took a node to between 286 and 527 MiB.
+
+| option | why, or why not |
+|---|---|
+| A smaller batch for every query | It slows all of them, and only moves the limit. Not built. |
+| A batch size from statistics | No table or view knows its longest value. Not built. |
+| Text as views into the input's buffers | A batch then keeps all those buffers. Not built. |
+| **Filters and repartitions do not gather, and joins size their batches by what they have read** | Only operators with text are touched. |
+
+A join reads its batch size once, when it starts, so it knows its build side and one probe batch. Later probe batches are reserved for by their mean width.
+Reserving by their widest value would refuse ordinary queries for one long comment.
+
 ## Damage
 
 Damage used to be found only by a read, so a cold file could rot until the other copies were gone too. A

@@ -20,6 +20,7 @@ Run = Callable[[Limited, int], str]
 TABLES = """CREATE TABLE s (ts timestamptz, k int, n int, x text);
 CREATE TABLE d (k int PRIMARY KEY, price int, note text); CREATE TABLE t (n int, k int)"""
 SLOW_LENGTH = "length(replace(repeat(n::text, 20000), '1', '22'))"
+SQLSTATE = psycopg.pq.DiagnosticField.SQLSTATE
 # Out of memory, and past a stated limit.
 REFUSALS = ("53200", "54000", "54001")
 
@@ -234,7 +235,7 @@ def prepared_statements(nodes: Limited, count: int) -> str:
         for number in range(count):
             text = f"SELECT {number}, '{'x' * 500_000}'".encode()
             result = connection.pgconn.prepare(f"s{number}".encode(), text)
-            code = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+            code = result.error_field(SQLSTATE)
             outcomes[code.decode() if code else "kept"] += 1
         expect(set(outcomes) - {"kept", "53200"}, set())
         expect(connection.pgconn.exec_prepared(b"s0", []).get_value(0, 0), b"0")
@@ -249,12 +250,11 @@ def write_names(nodes: Limited, count: int) -> str:
                 names = (hashlib.md5(b"%d" % n).hexdigest() for n in numbers[first : first + 50])
                 one = "SET write_id = '{}'; BEGIN; INSERT INTO t VALUES (1, 1); COMMIT;"
                 text = "".join(map(one.format, names)).encode()
-                while True:
-                    with suppress(psycopg.errors.SerializationFailure):
-                        connection.execute(text)
-                        break
+                # The driver's own handling of each result would set the pace.
+                while code := connection.pgconn.exec_(text).error_field(SQLSTATE):
+                    expect(code, b"40001")
 
-    def write_all(numbers: range, writers: int = 128) -> None:
+    def write_all(numbers: range, writers: int = max(128, count // 25_000)) -> None:
         with ThreadPoolExecutor(writers) as pool:
             list(pool.map(lambda at: write(at, numbers[at::writers]), range(writers)))
 
@@ -301,7 +301,7 @@ def many_copies(nodes: Limited, count: int) -> str:
         for connection in connections:
             connection.pgconn.put_copy_end()
             while result := connection.pgconn.get_result():
-                code = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+                code = result.error_field(SQLSTATE)
                 saved += code is None
                 expect(code or b"53200", b"53200")
     nodes.sql("FLUSH", 1)
@@ -502,7 +502,7 @@ def slow_readers(nodes: Limited, count: int) -> str:
             rows, code = 0, None
             while result := next_result(connection):
                 rows += result.ntuples
-                code = code or result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+                code = code or result.error_field(SQLSTATE)
             return bool(expect(code or rows, b"53200" if code else 10_000)) and not code
 
         with ThreadPoolExecutor(count) as pool:
