@@ -47,7 +47,16 @@ definition those of its *stored* carry, right or not, so correcting the carries 
 
 ## What it gains
 
-FIGURES
+200 meters with 8,760 readings each, on three nodes of release builds at `--memory 8GiB`. One row is appended for each meter, flushed, and the view read.
+The median and the worst of ten such rounds, in one run each at a load of about 25. Every view equalled its query afterwards.
+
+| view | before, ms | after, ms | after, with four times the rows |
+|---|---|---|---|
+| `kw - lag(kw)` | 92, 185 | 37, 82 | 25, 29 |
+| A running `sum(kw)` | 1,255, 1,534 | 95, 148 | 33, 44 |
+| A median | 100, 112 | 30, 87 | 87, 188 |
+
+The figures after no longer follow the rows. Their spread is that of the merges after the load, and of the machine.
 
 ## The price
 

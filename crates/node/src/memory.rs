@@ -104,8 +104,6 @@ impl Node {
     pub(crate) async fn check_room_for_version(&self, change: &Change) -> Result<()> {
         // What only ends something is never refused, and a REVOKE long after a CREATE is.
         let limit = match change {
-            // It is refused for its name, which IF NOT EXISTS must hear.
-            Change::Create(it) if self.known_catalog().find(&it.name).is_ok() => return Ok(()),
             _ if added_bytes(change) > 0 => self.budgets.catalog_bytes / 4 * 3,
             Change::Drop { .. } | Change::Cancel(_) | Change::StopMerges => return Ok(()),
             Change::Transaction(step) if !matches!(step, TransactionStep::Prepare(..)) => {
@@ -114,6 +112,13 @@ impl Node {
             _ => self.budgets.catalog_bytes,
         };
         let bytes = self.cluster()?.outdated_catalog_bytes().await?;
+        // It will be refused for its name, which IF NOT EXISTS must hear.
+        if let Change::Create(relation) = change
+            && bytes > limit
+            && self.catalog().await?.find(&relation.name).is_ok()
+        {
+            return Ok(());
+        }
         (bytes <= limit).then_some(()).ok_or_else(|| {
             Code::OUT_OF_MEMORY.error(format!(
                 "out of memory for definitions: those that were dropped or changed in the last \
