@@ -84,3 +84,8 @@ windows, top-N or `now()`, and it kills no node.
 | After a restore, `TRUNCATE` left a stream's expired rows in a view | The stream counted as never written, since the backup had none of its rows. |
 | A fill failed after a source had been replaced under its reader | The planner cached the reader by its id, with its old source. |
 | A restore that filled the views again resumed the suspended ones | Since suspension keeps state, they have a cohort, and were taken for running. |
+
+Running the same steps beside a steady load, to meet deferred rows, found a fault that had nothing to do with either. A view stayed
+healthy though a row divided by zero. An aggregate keeps errors and sums of unscaled numerics to one side of its groups, and growing the
+groups in steps of 64 dropped what lay beyond the step. So a write's 65th group and all later ones lost theirs. The change that did it was
+never released. No generator had made that many groups in one write, and now `generated/groups.rs` does, for each kind of accumulator.

@@ -61,15 +61,17 @@ impl States {
         self.sums.reserve_exact(more * self.sums_each);
     }
 
-    /// Adds empty groups, or drops the last ones.
+    /// Adds groups, or drops the last ones. A group may be given rare parts before it is added.
     #[inline]
     pub fn resize(&mut self, len: usize) {
+        if len < self.len {
+            while let Some(last) = self.rare.last_entry().filter(|last| *last.key() >= len) {
+                last.remove();
+            }
+        }
         self.len = len;
         self.words.resize(len * self.words_each, 0);
         self.sums.resize(len * self.sums_each, 0);
-        while let Some(last) = self.rare.last_entry().filter(|last| *last.key() >= len) {
-            last.remove();
-        }
     }
 
     pub(super) fn layout(&self) -> &Layout {

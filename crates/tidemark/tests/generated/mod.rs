@@ -6,6 +6,7 @@
 #[path = "../../../views/tests/views/generator.rs"]
 mod generator;
 mod grammar;
+mod groups;
 mod statements;
 
 use fastrand::Rng;

@@ -4,6 +4,7 @@
 //!
 //! `TIDEMARK_SEEDS=100..200` runs other seeds. A seed fixes the steps, but not their timing.
 
+mod load;
 mod model;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,16 @@ const REFUSED: &str = "55000";
 
 #[tokio::test]
 async fn views_keep_their_history_whatever_happens_to_them() {
-    let seeds = std::env::var("TIDEMARK_SEEDS").unwrap_or("0..3".into());
+    lives("0..3", live).await;
+}
+
+#[tokio::test]
+async fn views_keep_their_history_while_rows_are_deferred() {
+    lives("0..1", load::live).await;
+}
+
+async fn lives(usual_seeds: &str, live: fn(u64) -> Vec<&'static str>) {
+    let seeds = std::env::var("TIDEMARK_SEEDS").unwrap_or(usual_seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
     let lives = stream::iter(first.parse().unwrap()..end.parse().unwrap());
     let lives = lives.map(async |seed: u64| (seed, spawn_blocking(move || live(seed)).await));
@@ -65,16 +75,13 @@ async fn a_view_that_fails_on_an_expired_row_of_another_view_heals() {
 /// Returns what kinds of step it took.
 #[tokio::main(flavor = "current_thread")]
 async fn live(seed: u64) -> Vec<&'static str> {
-    let mut life = Life::begin(seed).await;
+    let mut life = Life::begin(seed, false).await;
     let mut steps = Vec::new();
     for _ in 0..STEPS {
         steps.push(life.step().await);
         life.check().await;
     }
-    for name in life.views() {
-        life.resume(name).await;
-    }
-    life.check().await;
+    life.end().await;
     steps
 }
 
@@ -87,6 +94,8 @@ struct Life {
     last_id: u64,
     has_expired_rows: bool,
     is_restored: bool,
+    /// Whether a [`load`] runs beside the steps.
+    is_loaded: bool,
     script: Vec<String>,
 }
 
@@ -107,7 +116,7 @@ async fn any_cluster(random: &mut Rng) -> (Cluster, Client) {
 }
 
 impl Life {
-    async fn begin(seed: u64) -> Self {
+    async fn begin(seed: u64, is_loaded: bool) -> Self {
         let mut random = Rng::with_seed(seed);
         let (cluster, client) = any_cluster(&mut random).await;
         let (model, last_id, has_expired_rows, is_restored, script) = Default::default();
@@ -120,6 +129,7 @@ impl Life {
             last_id,
             has_expired_rows,
             is_restored,
+            is_loaded,
             script,
         };
         life.run(
@@ -146,6 +156,13 @@ impl Life {
         life
     }
 
+    async fn end(&mut self) {
+        for name in self.views() {
+            self.resume(name).await;
+        }
+        self.check().await;
+    }
+
     async fn step(&mut self) -> &'static str {
         let (stream, view) = (self.pick(&STREAMS), self.pick(&VIEWS));
         let (expiring, site) = (self.pick(&STREAMS[..2]), self.random.i64(0..SITES));
@@ -157,6 +174,8 @@ impl Life {
                 self.insert(stream, "now() + interval '1 day'").await;
                 "insert"
             }
+            // The last epoch with rows tells whether these came in time, which a load would hide.
+            5..9 if self.is_loaded => self.insert_expired(expiring).await,
             5..9 => self.insert_and_expire(expiring).await,
             9..11 => self.insert_expired(expiring).await,
             11..14 => self.correct(stream, site).await,
@@ -213,12 +232,13 @@ impl Life {
     }
 
     async fn check(&self) {
+        let own = if self.is_loaded { load::OTHER_ROWS } else { "" };
         for &name in self.model.tables.keys() {
-            let found = self.ask(&format!("SELECT site, kw FROM {name}")).await;
+            let found = self.ask(&format!("SELECT site, kw FROM {name} {own}")).await;
             assert_eq!(found, Ok(self.model.shown(name)), "table {name}");
         }
         for (&name, view) in &self.model.views {
-            let found = self.ask(&format!("SELECT site, kw, top FROM {name}")).await;
+            let found = self.ask(&format!("SELECT site, kw, top FROM {name} {own}")).await;
             match view.is_suspended {
                 true => assert!(
                     found.as_ref().is_err_and(|it| it.starts_with("53400")),
@@ -345,6 +365,9 @@ impl Life {
             "factors" => Query { inputs: vec![self.pick(&["k", "k", "c"])], ..plain },
             "ratio" => Query { inputs: vec!["a"], divides: true, ..plain },
             "recent" => Query { inputs, dimension, is_timed: true, ..plain },
+            "v1" | "v4" if self.is_loaded => {
+                Query { inputs: vec![load::STREAM], is_deferrable: true, ..plain }
+            }
             _ => {
                 Query { inputs, dimension, shape: self.random.choice(Shape::ALL).unwrap(), ..plain }
             }

@@ -29,6 +29,8 @@ pub struct Query {
     pub divides: bool,
     /// It also groups by time, and has a retention.
     pub is_timed: bool,
+    /// Its last expressions cannot fail.
+    pub is_deferrable: bool,
     pub shape: Shape,
 }
 
@@ -61,7 +63,10 @@ impl Shape {
     fn sql_over(self, rows: String) -> String {
         let by_site = "OVER (PARTITION BY site ORDER BY kw DESC)";
         match self {
-            Self::Ranked => format!("SELECT site, kw + rank() {by_site} AS kw FROM ({rows}) r"),
+            Self::Ranked => format!(
+                "SELECT site, kw + rank() {by_site} AS kw FROM ({rows}) r {}",
+                super::load::OTHER_ROWS
+            ),
             Self::Top => format!(
                 "SELECT site, kw FROM (SELECT *, row_number() {by_site} AS n FROM ({rows}) r) t \
                  WHERE n <= 2"
@@ -101,8 +106,9 @@ impl Query {
             Some(name) => (" * d.kw", format!("JOIN {name} d ON d.site = x.site")),
             None => ("", String::new()),
         };
+        let (input, output) = if self.is_deferrable { ("::float8", "") } else { ("", "::bigint") };
         format!(
-            "SELECT x.site{time}, (sum({value}{weight}) * {})::bigint AS kw, max(x.kw)::bigint AS top \
+            "SELECT x.site{time}, (sum({value}{input}{weight}) * {}){output} AS kw, max(x.kw)::bigint AS top \
              FROM ({inputs}) x {join} GROUP BY x.site{time}",
             self.factor
         )
@@ -147,7 +153,7 @@ impl Model {
 
     fn groups(&self, name: Name) -> Vec<Group> {
         let Some(view) = self.views.get(name) else { return self.rows(name, |it| !it.is_expired) };
-        let Query { inputs, dimension, factor, divides, is_timed, shape } = &view.query;
+        let Query { inputs, dimension, factor, divides, is_timed, shape, .. } = &view.query;
         let weights = dimension.map(|name| self.groups(name));
         let mut groups = BTreeMap::new();
         for row in shape.apply(inputs.iter().flat_map(|input| self.given(view, input)).collect()) {

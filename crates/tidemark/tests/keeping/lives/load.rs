@@ -1,0 +1,64 @@
+//! Lives beside a steady load, so that their steps meet deferred rows.
+//!
+//! The load has sites of its own. All views group by site, so the model leaves it out.
+
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+
+use super::Life;
+use super::model::Name;
+use crate::harness::{eventually, rows};
+
+pub const STREAM: Name = "a";
+/// It names each key, as a view that is often read whole is not deferred.
+pub const OTHER_ROWS: &str = "WHERE site IN (0, 1, 2)";
+const STEPS: usize = 12;
+const ROWS_PER_WRITE: usize = 2000;
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Returns the kinds of step that began while rows were deferred.
+#[tokio::main(flavor = "current_thread")]
+pub async fn live(seed: u64) -> Vec<&'static str> {
+    let (mut life, mut steps) = (Life::begin(seed, true).await, Vec::new());
+    life.define("v4").await;
+    life.insert_and_expire(STREAM).await;
+    for number in 0..STEPS {
+        let _load = life.start_load().await;
+        // A correction or a backlog may stop deferral for a while, so only the first step waits for it.
+        if number == 0 {
+            eventually("rows are deferred", async || life.is_deferring().await.then_some(())).await;
+        }
+        for _ in 0..4 {
+            life.insert(STREAM, "now() + interval '1 day'").await;
+            life.run("FLUSH").await;
+        }
+        life.check().await;
+        let (is_deferring, step) = (life.is_deferring().await, life.step().await);
+        steps.push(if is_deferring { step } else { "any step, with no row deferred" });
+        life.check().await;
+    }
+    life.end().await;
+    steps
+}
+
+impl Life {
+    async fn is_deferring(&self) -> bool {
+        self.cluster.metric("tidemark_deferred_rows").await > 0.0
+    }
+
+    /// It ends when it is dropped, or at its first error, which a step may cause.
+    async fn start_load(&self) -> JoinSet<()> {
+        let (client, mut load) = (self.cluster.connect(0).await, JoinSet::new());
+        let write = format!(
+            "INSERT INTO {STREAM} SELECT 0, '2999-01-01', 100 + n % 1000, 1 + n % 7 \
+             FROM generate_series(1, {ROWS_PER_WRITE}) n"
+        );
+        load.spawn(async move {
+            while rows(&client, &write).await.is_ok() {
+                tokio::time::sleep(PAUSE).await;
+            }
+        });
+        load
+    }
+}
