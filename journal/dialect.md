@@ -25,7 +25,7 @@ went to PostgreSQL only if we had taken them, so both held the same rows. Statem
 "Now" includes the new numerics and the one planner of subqueries, which account for most of the rows
 that became the same.
 
-Of the 9, seven are windows over ties, whose order is open, and two are [cube roots](#cube-roots). Of the 64 errors, 62 are
+Of the 9, seven are windows over ties, whose order is open, and two were [cube roots](#last-digits). Of the 64 errors, 62 are
 values beyond our stated ranges of intervals, dates and numerics, which get the code that PostgreSQL gives beyond its own. Two
 are `ANALYZE` of a catalog table. Most of the answers where PostgreSQL fails name an object that was never made, in a query of
 the catalog that reads no row.
@@ -98,12 +98,24 @@ other columns break each tie, where the name is written more than once. It costs
 a `RANGE` frame, so for `last_value` and `nth_value` over one a query does hold the rows, and a view keeps the same
 columns for each use, by which it orders ties. It is still open which of two equal values, such as 1.0 and 1.00, stands for a group.
 
-## Cube roots
+## Last digits
 
-Ours are correctly rounded. PostgreSQL calls its host's C library, and that of glibc 2.36 misses 406 of the first
-1,000 perfect cubes. Calling the same library would have made the two agree on one machine. It would also make
-`cbrt(27)` differ from 3, and let a row leave a view with another value than it came with once a node's library
-is upgraded. So the last digit stays ours.
+About 45,000 random calls of the scalar functions, nested and with extreme arguments, were compared with PostgreSQL 15 as text.
+The earlier generators had compared floats by value or to nine digits, and so had missed these:
+
+| differed | cause | now |
+|---|---|---|
+| `cbrt`, as the regression SQL had shown | Rust links its own, which is correctly rounded. That of glibc 2.36 misses 406 of the first 1,000 perfect cubes. | The C library's. |
+| A float's text with an exponent | Rust rounds a tie up. Both Rust and `ryu` also take digits that lie midway between two floats, as `1e23` does. | Ties go to even, and such digits get one more. |
+| `to_timestamp`, by a microsecond | PostgreSQL counts from the year 2000 before it rounds. | Likewise. |
+| `date_part` of seconds, or of an interval's epoch | We rounded the exact field once. PostgreSQL adds its parts as doubles. | Likewise. |
+| `to_char` of NaN; `radians` of the least double | A stray point; no check for underflow | Mended. |
+| `width_bucket` next to its upper bound | [PostgreSQL 15 rounds it into the wrong bucket](numerics.md#what-the-comparison-found). | Ours stays. |
+| Oslo's time in 1890 | Debian builds its zones with IANA's `backzone` file, and our library without. | Ours stays. |
+
+We first kept our cube root, since it is the better one, and a row could leave a view with another value than it came with once a
+node's library is upgraded. But `sin` and `exp` carry that risk already, and the rule is PostgreSQL's value, not the best one.
+Views of format 1 keep the former functions.
 
 ## Memory
 

@@ -9,10 +9,11 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::{Binder, format_1, sums};
 use crate::Zone;
-use crate::functions::{Function, Kernel, cast_scalar, numeric};
+use crate::functions::{Former, Function, Kernel, cast_scalar, numeric};
 use crate::lower::{checked, evaluate_constant, is_foldable, parameter_index};
 use crate::types::{
-    Context, as_numeric, can_cast, common_type, digits, is_integer, is_time, type_name,
+    Context, as_numeric, can_cast, common_type, digits, is_float, is_integer, is_text, is_time,
+    type_name,
 };
 use crate::value::refusal_of_time;
 
@@ -157,6 +158,9 @@ impl Binder<'_> {
         };
         Ok(if from.arrow() == to.arrow() && !limits_length {
             value.expr
+        } else if self.format_1 && is_float(from) && is_text(to) {
+            let text = Typed::call(Kernel::Former(Former::ToText), vec![value.expr], Text);
+            self.convert_in(text, to, context)?
         } else if let Some(Ok(constant)) =
             value.constant().map(|it| cast_scalar(it, to, zone, explicit))
         {

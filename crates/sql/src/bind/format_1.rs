@@ -9,7 +9,7 @@ use tidemark_base::Result;
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::{Binder, Typed};
-use crate::functions::{Arithmetic, Kernel, Math};
+use crate::functions::{Arithmetic, Former, Kernel, Math};
 use crate::types::{MAX_DIGITS, digits, numeric};
 use crate::value::interval_format_1;
 
@@ -47,6 +47,15 @@ impl Binder<'_> {
             }
             _ => common,
         }
+    }
+
+    pub(super) fn kernel_of_format(&self, kernel: Kernel) -> Kernel {
+        Kernel::Former(match kernel {
+            Kernel::Math(Math::Cbrt) if self.format_1 => Former::Cbrt,
+            Kernel::Math(Math::Radians) if self.format_1 => Former::Radians,
+            Kernel::FromUnixSeconds if self.format_1 => Former::FromUnixSeconds,
+            _ => return kernel,
+        })
     }
 
     pub(super) fn interval_of_format_1(&self, value: &Typed, to: ColumnType) -> Option<Expr> {

@@ -114,7 +114,9 @@ impl Binder<'_> {
             (_, [_], _, Some(function)) if are_numeric && function.is_for_numerics() => {
                 self.of_numerics(Kernel::Math(function), args)
             }
-            (.., Some(function)) => self.ours(Kernel::Math(function), args, &[Double], Double),
+            (.., Some(function)) => {
+                self.ours(self.kernel_of_format(Kernel::Math(function)), args, &[Double], Double)
+            }
             _ => Ok(None),
         }
     }

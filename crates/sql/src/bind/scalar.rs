@@ -15,7 +15,7 @@ use super::call::no_function;
 use super::coerce::{null_of, picked};
 use super::expr::choose;
 use super::{Binder, Typed, refuse};
-use crate::functions::{IntervalPart, Kernel, Unit, check_template};
+use crate::functions::{Former, IntervalPart, Kernel, Unit, check_template};
 use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
 use crate::value::MICROS_PER_DAY;
 use crate::{Zone, error};
@@ -251,7 +251,9 @@ impl Binder<'_> {
             Some(TimestampTz) => self.zone,
             _ => Zone::UTC,
         };
-        Ok(Some(Typed::call(Kernel::ToChar(zone), [vec![value.expr], template].concat(), Text)))
+        let is_former = self.format_1 && is_float(value.type_or_text());
+        let kernel = if is_former { Kernel::Former(Former::ToChar) } else { Kernel::ToChar(zone) };
+        Ok(Some(Typed::call(kernel, [vec![value.expr], template].concat(), Text)))
     }
 
     /// A value as a client would see it. Only a boolean's cast differs from that.
@@ -298,6 +300,11 @@ impl Binder<'_> {
                 refuse(&[(is_wrong, "a field of the clock from a date")])?;
                 self.extract(unit, value)
             }
+            ("date_part", [unit, value])
+                if let Some(kernel) = self.fractional_part(unit, value) =>
+            {
+                Ok(Some(Typed::call(kernel, vec![value.expr.clone()], Double)))
+            }
             ("date_part", [unit, value]) => {
                 let field = self.extract(unit, value)?;
                 field.map(|field| Ok(Typed::new(self.convert(field, Double)?, Double))).transpose()
@@ -315,10 +322,27 @@ impl Binder<'_> {
                 Ok(Some(Typed::new(self.cast(value.clone(), Date, Context::Explicit)?, Date)))
             }
             ("to_timestamp", [_, _]) => Err(Error::unsupported("to_timestamp with a format")),
-            ("to_timestamp", _) => self.ours(Kernel::FromUnixSeconds, args, &[Double], TimestampTz),
+            ("to_timestamp", _) => self.ours(
+                self.kernel_of_format(Kernel::FromUnixSeconds),
+                args,
+                &[Double],
+                TimestampTz,
+            ),
             ("make_date", _) => self.ours(Kernel::MakeDate, args, &[Int, Int, Int], Date),
             _ => Ok(None),
         }
+    }
+
+    /// The kernel for a field whose double is not the nearest to what `extract` gives.
+    fn fractional_part(&self, unit: &Typed, value: &Typed) -> Option<Kernel> {
+        let unit = unit.constant_text().and_then(Unit::named).filter(|_| !self.format_1)?;
+        let zone = match (unit, value.data_type?) {
+            (Unit::Second | Unit::Millisecond, TimestampTz) => self.zone,
+            (Unit::Second | Unit::Millisecond, Timestamp | Interval) => Zone::UTC,
+            (Unit::Epoch, Interval) => Zone::UTC,
+            _ => return None,
+        };
+        Some(Kernel::FractionalPart(unit, zone))
     }
 
     fn extract(&mut self, unit: &Typed, value: &Typed) -> Result<Option<Typed>> {

@@ -1,12 +1,53 @@
-//! Regular expressions as views of format 1 have them: with the `regex` crate's syntax and rules. A
-//! view that keeps its history must take a row out as it put it in.
+//! Functions as views of format 1 have them, such as regular expressions with the `regex` crate's
+//! syntax and rules. A view that keeps its history must take a row out as it put it in.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Float64Type;
 use regex::{Captures, Regex};
+use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Result};
 
-use super::Args;
 use super::patterns::expand;
+use super::{Args, finish, text, time, to_char};
+use crate::Zone;
+use crate::value::{ColumnWriter, Format};
+
+/// Functions of floats whose results differ from today's in a last digit, or for rare values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Former {
+    Cbrt,
+    Radians,
+    FromUnixSeconds,
+    ToChar,
+    ToText,
+}
+
+impl Former {
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Cbrt => "cbrt",
+            Self::Radians => "radians",
+            Self::FromUnixSeconds => "to_timestamp",
+            Self::ToChar => "to_char",
+            Self::ToText => "cast",
+        }
+    }
+
+    pub(super) fn evaluate(self, args: &Args) -> Result<ArrayRef> {
+        let values = args.array(0)?;
+        let each = |f| Ok(finish::<Float64Type>(values.as_primitive::<Float64Type>().unary(f)));
+        match self {
+            Self::Cbrt => each(f64::cbrt as fn(f64) -> f64),
+            Self::Radians => each(f64::to_radians),
+            Self::FromUnixSeconds => time::from_unix_seconds(&values, 0),
+            Self::ToChar => to_char::to_char(args, Zone::UTC, true),
+            Self::ToText => {
+                let column = ColumnWriter::new(&values, Format::Text, Zone::UTC)?;
+                text::written(&column.of_format_1(), values.len())
+            }
+        }
+    }
+}
 
 /// A pattern as the `regex` crate spells it.
 pub(crate) fn respelled(pattern: &str) -> String {

@@ -86,9 +86,9 @@ pub(super) fn unary(function: Math, array: &ArrayRef) -> Result<ArrayRef> {
         Math::Round(Rounding::Down) => total(array, f64::floor),
         Math::Round(Rounding::Up) => total(array, f64::ceil),
         Math::Sign => total(array, |x| f64::from(i8::from(x > 0.0) - i8::from(x < 0.0))),
-        Math::Cbrt => total(array, f64::cbrt),
+        Math::Cbrt => total(array, cube_root),
         Math::Atan => total(array, f64::atan),
-        Math::Radians => total(array, f64::to_radians),
+        Math::Radians => partial(&|x| float_result(x.to_radians(), false, x != 0.0)),
         Math::Degrees => partial(&|x| Ok(x / 1f64.to_radians())),
         Math::Sqrt => partial(&|x| check_root(x < 0.0).map(|()| x.sqrt())),
         Math::Exp => partial(&|x| float_result(x.exp(), x.is_finite(), x.is_finite())),
@@ -100,6 +100,23 @@ pub(super) fn unary(function: Math, array: &ArrayRef) -> Result<ArrayRef> {
         Math::Asin => partial(&|x| Ok(within(x, 1.0)?.asin())),
         Math::Acos => partial(&|x| Ok(within(x, 1.0)?.acos())),
     }
+}
+
+/// The C library's, as in PostgreSQL. Rust links a `cbrt` of its own, whose last digit can differ,
+/// so this calls the library's by its other name.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+fn cube_root(x: f64) -> f64 {
+    // SAFETY: this is its declaration in `math.h`, and it takes any double.
+    unsafe extern "C" {
+        safe fn cbrtf64(x: f64) -> f64;
+    }
+    cbrtf64(x)
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn cube_root(x: f64) -> f64 {
+    x.cbrt()
 }
 
 fn positive(x: f64) -> Result<f64> {

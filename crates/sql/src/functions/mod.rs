@@ -46,6 +46,7 @@ pub use any_numeric::canonical as canonical_numerics;
 pub(crate) use arithmetic::Arithmetic;
 pub(crate) use cast::cast_scalar;
 pub use extremes::extreme;
+pub(crate) use format_1::Former;
 pub(crate) use interval::IntervalPart;
 pub(crate) use math::Math;
 pub use moving::{is_recomputed, recomputed};
@@ -174,6 +175,10 @@ pub(crate) enum Kernel {
     },
     /// Raises the error with this code and message.
     Fail,
+    /// A field that has a fraction, as a double.
+    FractionalPart(Unit, Zone),
+    /// Only views of format 1 have these.
+    Former(Former),
 }
 
 impl Function {
@@ -243,7 +248,7 @@ impl Function {
             Kernel::Shift { zone, back } => time::shift(args, zone, back, returns),
             Kernel::Difference => time::difference(args, returns),
             Kernel::AddDays => time::add_days(args),
-            Kernel::FromUnixSeconds => time::from_unix_seconds(&args.array(0)?),
+            Kernel::FromUnixSeconds => time::from_unix_seconds(&args.array(0)?, time::YEAR_2000_S),
             Kernel::MakeDate => time::make_date(args),
             Kernel::ScaleInterval { divide } => interval::scale(args, divide),
             Kernel::Justify => interval::justify(&args.array(0)?),
@@ -251,7 +256,11 @@ impl Function {
             Kernel::MakeInterval => interval::make(args),
             Kernel::IntervalRank => interval::rank(&args.array(0)?, returns),
             Kernel::IntervalOfRank => interval::of_rank(&args.array(0)?),
-            Kernel::ToChar(zone) => to_char::to_char(args, zone),
+            Kernel::ToChar(zone) => to_char::to_char(args, zone, false),
+            Kernel::FractionalPart(unit, zone) => {
+                time::fractional_part(&args.array(0)?, unit, zone)
+            }
+            Kernel::Former(function) => function.evaluate(args),
             Kernel::Age => time::age(args),
             Kernel::WidthBucket => histogram::width_bucket(args),
             Kernel::AnyScale { .. } => any_numeric::from_exact(&args.array(0)?),

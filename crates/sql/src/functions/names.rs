@@ -33,6 +33,8 @@ impl Kernel {
             Kernel::Pad { left: false } => "rpad",
             Kernel::DateTrunc(_) => "date_trunc",
             Kernel::DateBin => "date_bin",
+            Kernel::Former(function) => function.name(),
+            Kernel::FractionalPart(..) => "date_part",
             Kernel::Extract(..) => "extract",
             Kernel::Shift { back: false, .. } => "add_interval",
             Kernel::Shift { back: true, .. } => "subtract_interval",

@@ -21,9 +21,12 @@ pub(super) fn parse_array(texts: &ArrayRef, to: ColumnType, zone: Zone) -> Resul
 }
 
 pub(super) fn format_array(values: &ArrayRef, zone: Zone) -> Result<ArrayRef> {
-    let column = ColumnWriter::new(values, Format::Text, zone)?;
-    let (mut texts, mut text) = (StringBuilder::with_capacity(values.len(), 0), BytesMut::new());
-    for row in 0..values.len() {
+    written(&ColumnWriter::new(values, Format::Text, zone)?, values.len())
+}
+
+pub(super) fn written(column: &ColumnWriter, rows: usize) -> Result<ArrayRef> {
+    let (mut texts, mut text) = (StringBuilder::with_capacity(rows, 0), BytesMut::new());
+    for row in 0..rows {
         if column.is_null(row) {
             texts.append_null();
             continue;

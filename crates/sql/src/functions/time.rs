@@ -242,6 +242,28 @@ pub(super) fn extract(
     }
 }
 
+/// Seconds, milliseconds, or an interval's epoch. The parts are added as doubles, as in PostgreSQL.
+pub(super) fn fractional_part(array: &ArrayRef, unit: Unit, zone: Zone) -> Result<ArrayRef> {
+    let of_minute = |us: i64| {
+        let (whole, rest) = ((us / MICROS_PER_SECOND) as f64, (us % MICROS_PER_SECOND) as f64);
+        if unit == Unit::Second { whole + rest / 1e6 } else { whole * 1e3 + rest / 1e3 }
+    };
+    if !matches!(array.data_type(), DataType::Interval(_)) {
+        return map::<Micros, Float64Type>(array, ColumnType::Double, |x| {
+            time_field(x, unit, zone).map(of_minute)
+        });
+    }
+    map::<IntervalMonthDayNanoType, Float64Type>(array, ColumnType::Double, |x| {
+        if unit != Unit::Epoch {
+            return Ok(of_minute(interval_field(x, unit)? as i64));
+        }
+        let days =
+            [f64::from(x.months / 12) * 365.25, f64::from(x.months % 12 * 30), x.days.into()];
+        let seconds = (x.nanoseconds / 1000) as f64 / 1e6;
+        Ok(days.into_iter().fold(seconds, |sum, days| sum + days * 86_400.0))
+    })
+}
+
 fn time_field(instant_us: i64, unit: Unit, zone: Zone) -> Result<i64> {
     let local_us = zone.to_local(instant_us)?;
     let time = calendar(local_us)?;
@@ -366,11 +388,15 @@ pub(super) fn make_date(args: &Args) -> Result<ArrayRef> {
     dates.map(finish::<Date32Type>)
 }
 
-pub(super) fn from_unix_seconds(array: &ArrayRef) -> Result<ArrayRef> {
+/// Where PostgreSQL counts from, in Unix time.
+pub(super) const YEAR_2000_S: i64 = 946_684_800;
+
+/// The seconds since the origin are rounded, so it decides the last microsecond.
+pub(super) fn from_unix_seconds(array: &ArrayRef, origin_s: i64) -> Result<ArrayRef> {
     map::<Float64Type, Micros>(array, ColumnType::TimestampTz, |seconds| {
-        let time = (seconds * 1e6).round_ties_even();
-        let is_valid = !time.is_nan() && MICROS.contains(&(time as i64));
-        is_valid.then_some(time as i64).ok_or_else(timestamp_out_of_range)
+        let since_us = ((seconds - origin_s as f64) * 1e6).round_ties_even();
+        let time = (since_us as i64).saturating_add(origin_s * MICROS_PER_SECOND);
+        if since_us.is_nan() { Err(timestamp_out_of_range()) } else { in_range(time) }
     })
 }
 

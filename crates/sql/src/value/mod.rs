@@ -5,6 +5,7 @@
 
 mod abbreviation;
 mod array;
+mod float;
 mod interval;
 pub(crate) mod interval_format_1;
 mod numeric;

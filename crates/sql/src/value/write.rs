@@ -1,14 +1,12 @@
 //! Writing the values of an Arrow column.
 
-use std::fmt::{LowerExp, Write};
-
 use arrow::array::{Array, AsArray, BinaryArray, BooleanArray, RecordBatch, StringArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Error, Result};
 
-use super::{Format, Zone, interval, numeric, put_padded, time};
+use super::{Format, Zone, float, interval, numeric, time};
 use crate::number::Digits;
 
 /// A column whose type has been looked up once, for all its rows.
@@ -16,6 +14,7 @@ pub struct ColumnWriter<'a> {
     values: Values<'a>,
     nulls: Option<&'a NullBuffer>,
     format: Format,
+    format_1: bool,
 }
 
 enum Values<'a> {
@@ -70,7 +69,12 @@ impl<'a> ColumnWriter<'a> {
             }
             other => return Err(Error::unsupported(format_args!("a result of type {other}"))),
         };
-        Ok(Self { values, nulls: array.nulls(), format })
+        Ok(Self { values, nulls: array.nulls(), format, format_1: false })
+    }
+
+    /// Has it write floats as views of format 1 do.
+    pub(crate) fn of_format_1(self) -> Self {
+        Self { format_1: true, ..self }
     }
 
     pub fn is_null(&self, row: usize) -> bool {
@@ -107,8 +111,8 @@ impl<'a> ColumnWriter<'a> {
             Values::SmallInt(rows) => put_integer(out, rows[row]),
             Values::Int(rows) => put_integer(out, rows[row]),
             Values::BigInt(rows) => put_integer(out, rows[row]),
-            Values::Real(rows) => put_float(out, rows[row], 1e6),
-            Values::Double(rows) => put_float(out, rows[row], 1e15),
+            Values::Real(rows) => float::put_text(out, rows[row], self.format_1),
+            Values::Double(rows) => float::put_text(out, rows[row], self.format_1),
             Values::Numeric(rows, scale) => numeric::put_text(out, rows[row], scale),
             Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_text(out),
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
@@ -150,32 +154,4 @@ impl<'a> ColumnWriter<'a> {
 
 fn put_integer(out: &mut BytesMut, value: impl itoa::Integer) {
     out.put_slice(itoa::Buffer::new().format(value).as_bytes());
-}
-
-/// Writes the shortest digits that read back exactly, with an exponent where PostgreSQL has one.
-fn put_float<T: ryu::Float + Into<f64> + LowerExp>(out: &mut BytesMut, value: T, plain_below: f64) {
-    let magnitude = value.into().abs();
-    if magnitude == 0.0 || (1e-4..plain_below).contains(&magnitude) {
-        let mut buffer = ryu::Buffer::new();
-        let digits = buffer.format_finite(value);
-        return out.put_slice(digits.strip_suffix(".0").unwrap_or(digits).as_bytes());
-    }
-    if magnitude.is_nan() {
-        return out.put_slice(b"NaN");
-    }
-    if magnitude.is_infinite() {
-        return out.put_slice(if value.into() < 0.0 { b"-Infinity" } else { b"Infinity" });
-    }
-    let start = out.len();
-    write!(out, "{value:e}").expect("a buffer grows");
-    let exponent_at = memchr::memrchr(b'e', out).expect("the format has an exponent") + 1;
-    let exponent: i32 = String::from_utf8_lossy(&out[exponent_at..]).parse().unwrap_or(0);
-    if exponent == -4 {
-        // The nearest `real` to 0.0001 is just below it.
-        out.truncate(start);
-        return out.put_slice(ryu::Buffer::new().format_finite(value).as_bytes());
-    }
-    out.truncate(exponent_at);
-    out.put_u8(if exponent < 0 { b'-' } else { b'+' });
-    put_padded(out, exponent.unsigned_abs().into(), 2);
 }

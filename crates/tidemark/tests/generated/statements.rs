@@ -245,6 +245,30 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn generated_doubles_match_postgres() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let (ours, postgres) = (cluster.connect(0).await, judge().await);
+    let calls = [
+        "cbrt(n * n * n), ||/ -x, sqrt(x), exp(x), ln(x), log(x), power(x, x), sin(x), cos(x), tan(x)",
+        "asin(x / 143), acos(x / 143), atan(x), atan2(x, 3), degrees(x), radians(x)",
+        "(2 ^ (n - 500))::text, (1e15::float8 + n / 4.0)::text, (n * 1e20::float8)::text",
+        "(3e7 + n * 5002)::real::text, (1e6 + n / 8.0)::real::text, (x / 1e9)::real::text",
+        "to_char(x, '990.99'), to_char('NaN' * x, '990.99'), to_char('inf' * x, '999999990.99')",
+        "t, date_part('second', t), date_part('ms', t), date_part('epoch', t)",
+        "date_part('second', v), date_part('ms', v), date_part('epoch', v)",
+    ];
+    let sql = format!(
+        "SELECT {} FROM (SELECT *, to_timestamp(1.8e9 + x) AS t, interval '-13 mons 3 days 1 s' * x AS v
+           FROM (SELECT n, n / 7.001::float8 AS x FROM generate_series(1, 999) n) y) z ORDER BY n",
+        calls.join(", ")
+    );
+    let (_, found) = answer(&ours, &sql, true).await.unwrap();
+    let (_, expected) = answer(&postgres, &sql, true).await.unwrap();
+    found.iter().zip_eq(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn generated_statements_match_postgres() {
     let cluster = Cluster::start(&[]).await;
     run(&cluster.connect(0).await, "ALTER SYSTEM SET epoch_interval = '100ms'").await;

@@ -14,7 +14,7 @@ use super::any_numeric::number_at;
 use crate::Zone;
 
 /// The value is a timestamp, a numeric or a float.
-pub(super) fn to_char(args: &Args, zone: Zone) -> Result<ArrayRef> {
+pub(super) fn to_char(args: &Args, zone: Zone, format_1: bool) -> Result<ArrayRef> {
     let template = args.constant(1).and_then(|template| template.try_as_str());
     let template = template.ok_or_else(|| Error::internal("a template is not constant"))?;
     let Some(template) = template else { return Ok(Arc::new(StringArray::new_null(args.rows))) };
@@ -39,7 +39,7 @@ pub(super) fn to_char(args: &Args, zone: Zone) -> Result<ArrayRef> {
             DataType::Float64 => (values.as_primitive::<Float64Type>().value(row), f64::DIGITS),
             _ => return Ok(number_at(&values, row)?.map(|it| template.show_exact(&it))),
         };
-        Ok(Some(template.show_float(value, digits as usize)))
+        Ok(Some(template.show_float(value, digits as usize, format_1)))
     })
 }
 

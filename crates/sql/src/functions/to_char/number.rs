@@ -67,10 +67,11 @@ impl Template {
     }
 
     /// Shows no digit after the point beyond the `significant` ones.
-    pub fn show_float(&self, value: f64, significant: usize) -> String {
+    pub fn show_float(&self, value: f64, significant: usize, format_1: bool) -> String {
         if !value.is_finite() {
             let word = if value.is_nan() { "NaN" } else { "Infinity" };
             let places = self.fraction.min(significant.saturating_sub(word.len()));
+            let places = if word.len() <= self.whole && !format_1 { 0 } else { places };
             return self.show(value < 0.0, word, &" ".repeat(places));
         }
         let room = significant.saturating_sub(format!("{:.0}", value.abs()).len());
