@@ -16,6 +16,8 @@ of what was written during the last. A segment is known by the hash of its descr
 | 367 MiB, now | 122 MiB | 2.9 s |
 | 1,468 MiB, now | 500 MiB | 10.1 s |
 
+A replica that had been away while its region grew to 734 MiB found 122 MiB of that among its own files.
+
 - A linked file of the replica's own is not checked again, or each round would read the whole region. The scrub covers it as before.
 - If a checkpoint with reused files turns out damaged, the leader is not blamed. The next try reuses nothing, and tells.
 - Replicas of a slow region cut their segments at different places, and so share none. Matching them by positions would have to know which deletions each has purged. Not built.
@@ -50,6 +52,11 @@ Corrections of those streams still wait.
 
 A new view is planned with its whole cohort, and the node then lowers the old cohort once and the new one twice. Most of that was compiling the same expressions, each
 against a schema of all the shared aggregate's hundreds of columns. A graph now compiles its maps once, and each expression sees only its own columns.
+
+| Halvard's views, and then again under other names | 1 to 50 | 101 to 150 | 251 to 300 | all 300 |
+|---|---|---|---|---|
+| One node's CPU for each, before | 37 ms | 113 ms | 167 ms | 59 s of waiting |
+| Now | 33 ms | 78 ms | 138 ms | 47 s |
 
 The cost still grows with the number of views. To make it flat, a plan would have to be made of cohorts' own plans, and a cohort that takes new views would have to be capped. A cap would leave
 the views of a new cluster unshared until a merge, just as its load begins.
