@@ -31,6 +31,9 @@ gains 4% more by the medians, for another 18% of CPU, and leaves the disk no tim
 **A wrong guess.** We expected an epoch with 40% of the rows to be much shorter. It takes 300 ms at any pace, since nearly
 every key is touched in either case, and half of that time is 180 MB going to one disk. No pace gets under 0.7 s.
 
+Since [deferral](deferral.md), an epoch's cost follows its rows more closely, and the period is the usual epoch over 0.9, but at least 100 ms.
+That share was not measured by itself. [short-epochs.md](short-epochs.md) has what came of it.
+
 ## Failover
 
 | step after a kill of the coordinator | before | now | how |

@@ -26,6 +26,8 @@ mod unseen;
 mod windows;
 mod world;
 
-fn seeds(usual: u64) -> std::ops::Range<u64> {
-    generator::seeds().unwrap_or(0..usual)
+/// The usual ones include one whose engine defers only where that pays, as a node does.
+fn seeds(usual: u64) -> Vec<u64> {
+    let usual = || (0..usual).chain((usual <= 4).then_some(4)).collect();
+    generator::seeds().map_or_else(usual, Vec::from_iter)
 }

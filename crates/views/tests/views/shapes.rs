@@ -105,7 +105,8 @@ fn views_stay_right_as_those_that_share_their_state_are_dropped() {
 
 #[test]
 fn views_of_many_shapes_match_their_queries() {
-    let worlds = crate::seeds(2).map(|seed| run(seed, if seed % 2 == 0 { 1 } else { 4 }));
+    let worlds =
+        crate::seeds(2).into_iter().map(|seed| run(seed, if seed % 2 == 0 { 1 } else { 4 }));
     let empty =
         worlds.map(|world| world.always_empty().into_iter().map(String::from).collect_vec());
     let empty = empty.reduce(|a, b| a.into_iter().filter(|name| b.contains(name)).collect());

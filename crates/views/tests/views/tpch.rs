@@ -103,7 +103,7 @@ fn generate() -> Vec<(&'static str, Vec<Row>)> {
 
 #[test]
 fn tpch_queries_are_kept_while_their_tables_change() {
-    let (mut world, data) = (World::new(crate::seeds(1).start), generate());
+    let (mut world, data) = (World::new(crate::seeds(1)[0]), generate());
     schema::tables(TABLES).into_iter().for_each(|table| world.create_table(table));
     (1..=22).for_each(|number| world.create_view(&format!("q{number}"), &query(number)));
     data.iter().for_each(|(table, rows)| world.insert(table, rows.clone()));
