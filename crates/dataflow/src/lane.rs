@@ -22,8 +22,11 @@ use crate::{Batch, Errors, Step, codec, errors};
 
 /// Wide rows make a batch at this size, however few they are.
 const MAX_WAITING_BYTES: usize = 4 << 20;
-/// One partition may get twice its share of what a spool sends, and at least one part in this many.
-const MAX_SKEW: f64 = 12.0;
+/// One partition may get twice its share of what a spool sends, and one part in this many of the
+/// spool's limit more. Every thread of every reader may send that much.
+const SKEW_DIVISOR: usize = 32;
+/// The owners' slices together give a partition about as much as so many readers' threads may.
+const SLICES_PER_SHARE: f64 = 4.0;
 
 pub(crate) fn checked(step: &Step, task: TaskId, rows: &RecordBatch) -> Result<Batch> {
     match rows.columns().iter().map(|column| column.data_type()).eq(&step.plan.tasks[task].types) {
@@ -101,7 +104,7 @@ struct Entry {
 struct Spread {
     /// By sender and partition.
     bytes: BTreeMap<TaskId, Vec<usize>>,
-    /// The most of those, as a share of what one partition may get.
+    /// How far the most of those is beyond twice the mean, as a share of how far it may be.
     load: f64,
 }
 
@@ -110,9 +113,9 @@ impl Spread {
         let row_bytes = rows.size_bytes() / rows.len().max(1) + ROW_OVERHEAD_BYTES;
         let bytes = self.bytes.entry(sender).or_insert_with(|| vec![0; step.partitions as usize]);
         owners.iter().for_each(|owner| bytes[owner.0 as usize] += row_bytes);
-        let shares = (f64::from(step.partitions) / 2.0).clamp(1.0, MAX_SKEW);
-        let most = bytes.iter().copied().max().unwrap_or(0) as f64;
-        self.load = self.load.max(most * shares / step.duties.limits.spool_bytes.max(1) as f64);
+        let (most, all) = (bytes.iter().copied().max().unwrap_or(0), bytes.iter().sum::<usize>());
+        let excess = most.saturating_sub(2 * all / bytes.len()) * SKEW_DIVISOR;
+        self.load = self.load.max(excess as f64 / step.duties.limits.spool_bytes.max(1) as f64);
     }
 }
 
@@ -171,7 +174,7 @@ impl Lane {
     /// The most that its rows give one partition, as a share of what one of all owners' slices may.
     pub fn skew_load(&self, step: &Step) -> f64 {
         let most = self.spreads.values().map(|spread| spread.load).fold(0.0, f64::max);
-        most * f64::from(step.partitions).min(MAX_SKEW) / 2.0
+        most * f64::from(step.partitions) / SLICES_PER_SHARE
     }
 
     pub fn push(&mut self, desk: &mut Desk, stream: RelationId, rows: &RecordBatch) -> Result<()> {

@@ -6,7 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, Primiti
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type,
 };
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, Result, stop};
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::arithmetic::float_result;
@@ -49,6 +49,8 @@ pub(super) fn each_row<T>(
     let arrays = (0..args.values.len()).map(|index| args.array(index));
     let (arrays, mut numbers) = (arrays.collect::<Result<Vec<_>>>()?, Vec::new());
     Ok((0..args.rows).map(move |row| {
+        // A power or a logarithm of many digits takes milliseconds.
+        stop::check()?;
         numbers.clear();
         for array in &arrays {
             numbers.extend(number_at(array, row)?);
