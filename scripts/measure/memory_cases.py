@@ -82,7 +82,9 @@ def begin(nodes: Limited) -> None:
     nodes.forget_stall()
 
 
-def how_many(made: int, wanted: int) -> str:
+def how_many(made: int, wanted: int, least: int) -> str:
+    """Fails unless all were made, or at least so many before one was refused."""
+    expect(min(made, least), min(wanted, least))
     return "right" if made == wanted else f"{made:,} are made, then `53200`"
 
 
@@ -278,7 +280,7 @@ def many_tables(nodes: Limited, count: int) -> str:
     nodes.restart()
     some = range(0, made, made // 20 + 1)
     expect([nodes.sql(f"SELECT n FROM t{number}") for number in some], list(some))
-    return how_many(made, count)
+    return how_many(made, count, 2_000)
 
 
 @case(1_000, 300, cap_mib=256, disk_gb=0.3)
@@ -430,7 +432,7 @@ def dropped_tables(nodes: Limited, count: int) -> str:
             connection.execute(f"DROP TABLE t{made}".encode())
             made += 1
     nodes.restart()
-    return how_many(made, count)
+    return how_many(made, count, 100)
 
 
 def right_or_suspended(nodes: Limited, query: str, wanted: object) -> str:
@@ -522,7 +524,7 @@ def wide_tables(nodes: Limited, count: int) -> str:
     nodes.sql("INSERT INTO t0 VALUES (1)")
     nodes.restart()
     expect(nodes.sql("SELECT count(*) FROM t0"), 1)
-    return how_many(made, count)
+    return how_many(made, count, 30)
 
 
 @case(100, 10, cap_mib=256)
@@ -536,7 +538,7 @@ def many_views(nodes: Limited, count: int) -> str:
             made += 1
     nodes.sql("INSERT INTO d VALUES (1, 1, ''); INSERT INTO t VALUES (1, 1); FLUSH")
     expect(nodes.sql(f"SELECT total FROM v{made - 1}"), made)
-    return how_many(made, count)
+    return how_many(made, count, 100)
 
 
 @case(200_000, 2_000, cap_mib=256, disk_gb=0.3)
@@ -556,4 +558,4 @@ def many_segments(nodes: Limited, rows: int) -> str:
     while right_or_refused(nodes, "INSERT INTO t VALUES (1, 1)", None) != "right":
         expect(time.time() < deadline, True)
         time.sleep(0.5)
-    return how_many(saved, rows)
+    return how_many(saved, rows, 10_000)
