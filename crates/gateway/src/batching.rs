@@ -18,6 +18,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use futures::task::AtomicWaker;
 use tidemark_node::{BATCH_PERIOD, until_next_batch};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
@@ -112,6 +113,8 @@ pub struct Place {
     batcher: Arc<Batcher>,
     home: Handle,
     is_batched: AtomicBool,
+    /// Woken at each move. A socket that stayed behind in the last batch would never be looked at.
+    pub mover: AtomicWaker,
 }
 
 impl Place {
@@ -151,8 +154,9 @@ impl Place {
                 self.batcher.joined.notify_one();
             }
             (true, false) => _ = self.batcher.members.fetch_sub(1, SeqCst),
-            _ => {}
+            _ => return,
         }
+        self.mover.wake();
     }
 }
 
@@ -175,7 +179,8 @@ impl Batching {
     /// Spawns a connection's task, on the current runtime at first.
     pub fn spawn(batcher: &Arc<Batcher>, serve: impl FnOnce(Self) -> BoxFuture<'static, ()>) {
         let (batcher, home) = (batcher.clone(), Handle::current());
-        let place = Arc::new(Place { batcher, home, is_batched: false.into() });
+        let place =
+            Arc::new(Place { batcher, home, is_batched: false.into(), mover: <_>::default() });
         let own = Self { place: place.clone(), streak: 0, has_write: false, has_more: false };
         place.spawn(serve(own));
     }

@@ -94,7 +94,7 @@ where
             .max_frame_size(MAX_FRAME_BYTES)
             .serve_connection(TokioIo::new(Impatient::new(socket, &deadline)), service_fn(call))
     );
-    // A call moves the socket into a batch just before its reply wakes this task.
+    // A call moves the socket into a batch, and that wakes this task.
     let idle = async || {
         std::future::poll_fn(|_| if place.is_batched() { Poll::Ready(()) } else { Poll::Pending })
             .await;
@@ -126,11 +126,23 @@ fn counted(body: Incoming, total: Arc<AtomicUsize>, place: Arc<Place>) -> Body {
     }))
 }
 
-/// A socket that moves to its place when it is next read.
+/// A socket that moves to its place when it is next used.
 struct Following {
     socket: Socket,
     place: Arc<Place>,
     is_batched: bool,
+}
+
+impl Following {
+    fn follow(&mut self, cx: &Context) -> io::Result<Pin<&mut Socket>> {
+        let Self { socket, place, is_batched } = self;
+        place.mover.register(cx.waker());
+        if *is_batched != place.is_batched() {
+            *is_batched = !*is_batched;
+            socket.move_to(place.watcher(*is_batched))?;
+        }
+        Ok(Pin::new(socket))
+    }
 }
 
 impl AsyncRead for Following {
@@ -139,12 +151,7 @@ impl AsyncRead for Following {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, place, is_batched } = &mut *self;
-        if *is_batched != place.is_batched() {
-            *is_batched = !*is_batched;
-            socket.move_to(place.watcher(*is_batched))?;
-        }
-        Pin::new(socket).poll_read(cx, buffer)
+        self.follow(cx)?.poll_read(cx, buffer)
     }
 }
 
@@ -154,14 +161,14 @@ impl AsyncWrite for Following {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        self.follow(cx)?.poll_write(cx, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+        self.follow(cx)?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+        self.follow(cx)?.poll_shutdown(cx)
     }
 }
