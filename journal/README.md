@@ -8,6 +8,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [write-path](write-path.md) | How rows are encoded, and how a retry is told from a new write |
 | [ingest-cost](ingest-cost.md) | Sharing packets and syncs, and encoding a segment once for three replicas |
 | [write-batching](write-batching.md) | One wait for a busy node's writes, flushing in less memory, and measuring side by side |
+| [hot-memory](hot-memory.md) | Reusing freed blocks, smaller heaps for threads, and Flight in batches |
 | [log-files](log-files.md) | Direct I/O into recycled files, built and taken out; what the stalls were |
 | [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |
 | [corrections](corrections.md) | Deleting rows from many regions and every view in one epoch |
