@@ -6,9 +6,9 @@ In a profile of `dense`, 11% of all samples were page faults and about 6% the al
 fall on all. And `scripts/compare-clickhouse` writes by Flight SQL, whose `client` threads took 480 ns a row where `COPY`'s
 [batch thread](write-batching.md#wait-once) takes about 200.
 
-**All figures here are from a 32-core machine at a load average of 45 to 160, with a disk that others wrote to.** Each comparison is one
-run of 25 or 30 s, of clusters that ran side by side, and most with views fell behind. So resident memory and shares of a profile are
-given, and no time is. None of this has been measured on a quiet machine by itself.
+**All figures here are from a 32-core machine at a load average of 45 to 160, with a disk that others wrote to.** Each comparison is of
+clusters that ran side by side for 25 or 30 s, once unless it says otherwise. Most with views fell behind, so trust resident memory and shares of a profile
+over times. None of this has been measured on a quiet machine by itself.
 
 ## The blocks that were freed last
 
@@ -46,13 +46,18 @@ A Flight socket now moves to the batch thread by the same rule as one that sends
 can move it, so we drive HTTP/2 ourselves, and Tonic keeps the gRPC. What went with its server is the header `grpc-timeout`. gRPC's clients
 cancel a call themselves when its deadline passes.
 
-| rows alone, at half the rate | `client` and `client-batch` threads, ms a second | all threads, s for a million rows |
-|---|---|---|
-| Before | 898 | 1.21 |
-| With batches, and the last section's change | 570 and 236 | 1.11 |
+Three pairs, of `a233402` and of a build with all of this page. They took rows alone, by Flight, at half the rate and so in as many writes:
 
-The batch thread judges its load by the wall clock, so on that machine it turned most sockets away. On a quiet one we expect the 30% that `COPY` gained.
-**That is an expectation, and not a measurement.**
+| | before | after |
+|---|---|---|
+| Clients' threads, ms a second | 1,196, not sampled, 1,167 | 646, 617, 592 |
+| All threads, s for a million rows | 1.11, 1.20, 1.06 | 0.88, 0.89, 0.79 |
+| The allocator's samples | 708, not sampled, 710 | 320, 282, 294 |
+| Largest node, MiB | 694, 697, 708 | 581, 598, 568 |
+| A write's median; its p99, ms | 26, 21, 24; 328, 40, 39 | 25, 20, 22; 229, 59, 39 |
+
+Batching was not measured apart from the allocator's changes. The batch thread judges its load by the wall clock,
+so where the machine was starved it turned most sockets away, and a pair that differed by this change and the last section's gave only 898 against 806 ms.
 
 A socket that left as the last of a batch could wait a second for its next bytes, since the thread then stops looking at sockets, and only a call's task
 knew of the move. We found that by reading. A move now wakes the socket's task. Sixty ADBC connections that mixed small ingests,
