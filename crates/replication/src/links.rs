@@ -137,6 +137,11 @@ impl Links {
         self.peers.get(&node).is_some_and(|link| link.has_exited)
     }
 
+    /// For how long a node has been dead, if it is known to have exited.
+    pub fn exited_ticks(&self, node: NodeId) -> u32 {
+        if self.has_exited(node) { self.silent_ticks(node).saturating_sub(DEAD_TICKS) } else { 0 }
+    }
+
     pub fn alive_ticks(&self, node: NodeId) -> u32 {
         self.peers.get(&node).map_or(0, |link| link.alive_ticks)
     }

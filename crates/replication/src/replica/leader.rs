@@ -383,7 +383,10 @@ impl Replica {
         }
         for follower in &mut leader.followers {
             let is_alive = follower.is_alive(context);
-            follower.dead_ticks = if is_alive { 0 } else { follower.dead_ticks.saturating_add(1) };
+            // A node that has exited is no less dead for this leader's being new.
+            let exited_ticks = context.links.exited_ticks(follower.id.node);
+            follower.dead_ticks =
+                if is_alive { 0 } else { follower.dead_ticks.saturating_add(1).max(exited_ticks) };
             let has_everything = follower.is_trusted()
                 && (follower.acknowledged, follower.commit) == (last, committed)
                 && follower.round == leader.round;

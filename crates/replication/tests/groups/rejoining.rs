@@ -122,6 +122,16 @@ async fn an_old_disk_cannot_elect_a_replica_that_never_restarted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_change_of_leader_does_not_put_off_a_demotion() {
+    let mut rig = Rig::found(3).await;
+    rig.kill(3).await;
+    pass(3.5).await;
+    rig.hosts[&1].drain(true);
+    rig.until("handed over", |rig| rig.leaders() == [2]).await;
+    assert!(rig.until("demoted", |rig| rig.voters(2) == [1, 2]).await < 2.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_is_long_dead_and_a_second_restarts() {
     for (node, is_empty) in [(1, false), (2, false), (1, true), (2, true)] {
         let mut rig = Rig::found(3).await;
