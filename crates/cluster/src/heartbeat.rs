@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::joining::introduce_peers;
 use crate::lookup::Committed;
+use crate::offset::ClockOffset;
 use crate::routing::Search;
 use crate::{Cluster, GroupOverview, NodeOverview, NodeState, Overview, requests};
 
@@ -42,6 +43,7 @@ pub struct Known {
     placed: Arc<[GroupId]>,
     heard_at: Option<Instant>,
     settling_reports: u32,
+    offset: ClockOffset,
 }
 
 fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
@@ -50,8 +52,8 @@ fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
 
 impl Known {
     pub(crate) fn new(topology: Arc<Topology>, node: NodeId) -> Self {
-        let (placed, news) = (placed_on(node, &topology), Arc::default());
-        Self { topology, news, current: None, placed, heard_at: None, settling_reports: 0 }
+        let (placed, (news, offset)) = (placed_on(node, &topology), Default::default());
+        Self { topology, news, current: None, placed, heard_at: None, settling_reports: 0, offset }
     }
 
     pub(crate) fn is_in_touch(&self) -> bool {
@@ -102,6 +104,7 @@ pub struct News {
     pub down: BTreeSet<NodeId>,
     /// Absent until a new meta leader has heard which epochs the nodes hold.
     pub horizon: Option<Horizon>,
+    pub wall_clock: Timestamp,
 }
 
 /// The oldest epoch that must stay readable.
@@ -145,6 +148,11 @@ impl Cluster {
 
     pub fn topology(&self) -> Arc<Topology> {
         self.known.borrow().topology.clone()
+    }
+
+    /// What to add to this node's wall clock to get the coordinator's, within about a round trip.
+    pub fn clock_offset_us(&self) -> i64 {
+        self.known.borrow().offset.micros
     }
 
     pub fn news(&self) -> Arc<News> {
@@ -288,7 +296,9 @@ impl Cluster {
             oldest_held: self.lookups.oldest_held(),
         };
         let search = Search { patience, is_stubborn: true, trace: None };
+        let asked = Instant::now();
         let Ok((news, topology)) = self.ask_by(search, report).await else { return false };
+        let (answered, round_trip) = (Timestamp::now(), asked.elapsed());
         news.down.difference(&self.news().down).for_each(|node| self.net.suspect(*node));
         topology.inspect(|topology| self.adopt(topology));
         self.known.send_modify(|known| {
@@ -296,6 +306,7 @@ impl Cluster {
                 true => SETTLING_REPORTS,
                 false => known.settling_reports.saturating_sub(1),
             };
+            known.offset.hear(news.wall_clock, answered, round_trip);
             known.news = Arc::new(news);
             known.heard_at = Some(Instant::now());
         });

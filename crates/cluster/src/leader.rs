@@ -196,6 +196,7 @@ impl Cluster {
                 settings: state.settings,
                 down,
                 horizon,
+                wall_clock: Timestamp::now(),
             };
             (news, is_behind.then(|| state.topology.clone()))
         })

@@ -13,6 +13,7 @@ mod heartbeat;
 mod joining;
 mod leader;
 mod lookup;
+mod offset;
 mod proposals;
 mod relay;
 mod replicas;

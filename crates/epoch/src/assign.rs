@@ -34,13 +34,25 @@ impl Suspects {
 
     /// A group's replicas that are not known to be down, the best first.
     pub fn rank(&self, topology: &Topology, outlook: &Outlook, group: GroupId) -> Vec<NodeId> {
+        self.rank_by(topology, outlook, group, |_| 0)
+    }
+
+    /// Among replicas that are well, being less slow counts for more than leading.
+    pub fn rank_by(
+        &self,
+        topology: &Topology,
+        outlook: &Outlook,
+        group: GroupId,
+        slowness: impl Fn(NodeId) -> u32,
+    ) -> Vec<NodeId> {
         let leader = outlook.leaders.get(&group);
         let others = topology.replicas(group).iter().filter(|node| Some(*node) != leader);
         let mut nodes: Vec<_> = leader.into_iter().chain(others).copied().collect();
         nodes.retain(|node| outlook.nodes.contains_key(node) || outlook.unheard.contains(node));
         nodes.sort_by_key(|node| {
             let state = outlook.nodes.get(node);
-            let rank = (Some(node) != leader, state != Some(&NodeState::Up));
+            let (follows, is_unwell) = (Some(node) != leader, state != Some(&NodeState::Up));
+            let rank = (follows && is_unwell, slowness(*node), follows);
             (state.is_none(), self.suspicion(*node), rank)
         });
         nodes

@@ -15,6 +15,7 @@ use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
 use crate::assign::{Squads, Suspects, squad_of};
+use crate::laggards::Laggards;
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
 use crate::stragglers::{Role, Stint};
 use crate::{Job, Reading};
@@ -113,13 +114,18 @@ fn deposed<T>(_: T) -> Error {
 
 impl<'a> Attempt<'a> {
     /// Has the meta group issue an attempt, and chooses its owners.
-    pub async fn begin(cluster: &'a Cluster, suspects: &Suspects) -> Result<Self, Error> {
+    pub async fn begin(
+        cluster: &'a Cluster,
+        suspects: &Suspects,
+        laggards: &Laggards,
+    ) -> Result<Self, Error> {
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
         let owner = |partition| {
             let group = GroupId::State(partition);
             let down = || Code::RETRY.error(format!("every replica of {group} is down"));
-            let best = suspects.rank(&topology, &outlook, group).first().copied();
+            let slowness = |node| laggards.slowness(partition, node);
+            let best = suspects.rank_by(&topology, &outlook, group, slowness).first().copied();
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
         let owners: Vec<_> = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;

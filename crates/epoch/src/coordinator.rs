@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
 use crate::attempt::{Attempt, SUSPECT_FOR, Setback, Summary};
+use crate::laggards::Laggards;
 use crate::pacing::Pacer;
 use crate::protocol::Ping;
 use crate::stragglers::{RESTS_FOR, Stint, Stragglers};
@@ -38,14 +39,15 @@ struct Coordinator<'a> {
     term: u64,
     suspects: Suspects,
     stragglers: Stragglers,
+    laggards: Laggards,
     pacer: Pacer,
     last_commit: Instant,
 }
 
 impl<'a> Coordinator<'a> {
     fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
-        let (suspects, stragglers, pacer) = Default::default();
-        Self { cluster, term, suspects, stragglers, pacer, last_commit: Instant::now() }
+        let (suspects, stragglers, laggards, pacer) = Default::default();
+        Self { cluster, term, suspects, stragglers, laggards, pacer, last_commit: Instant::now() }
     }
 
     fn leads(&self) -> bool {
@@ -92,7 +94,8 @@ impl<'a> Coordinator<'a> {
     async fn attempt(&mut self, late_at: Instant) -> Result<Summary, ()> {
         let cluster = self.cluster;
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let (outcome, owners) = match Attempt::begin(cluster, &self.suspects).await {
+        let (outcome, owners) = match Attempt::begin(cluster, &self.suspects, &self.laggards).await
+        {
             Ok(attempt) => {
                 let outcome = tokio::select! {
                     biased;
@@ -112,6 +115,7 @@ impl<'a> Coordinator<'a> {
         self.cluster.leader().conclude(failure);
         match outcome {
             Ok((summary, stints)) => {
+                self.laggards.note(&stints);
                 self.relieve_stragglers(&stints);
                 Ok(summary)
             }

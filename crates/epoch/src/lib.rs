@@ -20,6 +20,7 @@ mod attempt;
 mod compute;
 mod coordinator;
 mod gather;
+mod laggards;
 mod owner;
 mod pacing;
 mod participant;

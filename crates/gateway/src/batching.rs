@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
-use tidemark_node::{BATCH_PERIOD, until_next_batch};
+use tidemark_node::Periods;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
@@ -52,12 +52,12 @@ pub struct Batcher {
 
 impl Batcher {
     /// Starts the thread, which drops its tasks and ends when `closed` is cancelled.
-    pub fn start(closed: CancellationToken) -> io::Result<Arc<Self>> {
+    pub fn start(periods: Arc<Periods>, closed: CancellationToken) -> io::Result<Arc<Self>> {
         let (started, batcher) = std::sync::mpsc::channel();
         let run = move || match Self::new() {
             Ok((batcher, tasks, sockets)) => {
                 _ = started.send(Ok(batcher.clone()));
-                batcher.run(&tasks, &sockets, &closed);
+                batcher.run(&tasks, &sockets, &periods, &closed);
             }
             Err(error) => _ = started.send(Err(error)),
         };
@@ -90,17 +90,23 @@ impl Batcher {
         self.members.load(SeqCst)
     }
 
-    fn run(&self, tasks: &Runtime, sockets: &Runtime, closed: &CancellationToken) {
+    fn run(
+        &self,
+        tasks: &Runtime,
+        sockets: &Runtime,
+        periods: &Periods,
+        closed: &CancellationToken,
+    ) {
         let next_period = async || {
             while self.members() == 0 {
                 self.joined.notified().await;
             }
-            sleep(until_next_batch()).await;
+            sleep(periods.until_next()).await;
         };
         let mut load = 0.0;
         while tasks.block_on(closed.run_until_cancelled(next_period())).is_some() {
             let busy = Duration::from_nanos(self.busy_nanos.swap(0, SeqCst));
-            load += LOAD_WEIGHT * (busy.div_duration_f64(BATCH_PERIOD) - load);
+            load += LOAD_WEIGHT * (busy.div_duration_f64(periods.length()) - load);
             self.is_full.store(load > MAX_LOAD && self.members() > 1, SeqCst);
             // Before it polls a task that has yielded, a runtime looks at its sockets.
             sockets.block_on(yield_now());

@@ -87,6 +87,7 @@ impl Gateway {
         let flight = bind(&config.flight, "Flight SQL").await?;
         let closed = CancellationToken::new();
         let places = places::Ports::of_process(node.connection_budget());
+        let batcher = batching::Batcher::start(node.batch_periods(), closed.clone())?;
         let shared = Arc::new(Shared {
             node,
             engine,
@@ -95,7 +96,7 @@ impl Gateway {
             lease: lease::Lease::new(),
             places,
             parking: connection::Parking::new(),
-            batcher: batching::Batcher::start(closed.clone())?,
+            batcher,
             metrics: Default::default(),
             feeds: Default::default(),
             tasks: TaskTracker::new(),

@@ -5,7 +5,8 @@
 //! item that follows a quiet spacing goes at once. So does a prompt one, and it takes all along.
 //!
 //! Batched items have had their wait at the gateway, and come in bursts. They only *linger*, for as
-//! long as the rest of their burst takes to arrive.
+//! long as the rest of their burst takes to arrive. Scattered items do so only at their leader, which
+//! is the one place where they come from many sides.
 
 use std::time::Duration;
 
@@ -19,15 +20,24 @@ use tokio::time::{Instant, timeout_at};
 pub enum Pace {
     #[default]
     Prompt = 0,
-    Patient = 2,
+    Patient = 3,
     /// It was held back for the start of a period, as were others on every node.
     Batched = 1,
+    /// The same in a large cluster, where the few writes of a gateway's period all go different ways.
+    Scattered = 2,
+}
+
+impl Pace {
+    pub fn awaits_period(self) -> bool {
+        matches!(self, Self::Batched | Self::Scattered)
+    }
 }
 
 /// It has one consumer, and is bounded by its producers.
 pub struct Gather<T> {
     spacing: Duration,
     linger: Duration,
+    scattered_linger: Duration,
     state: Mutex<State<T>>,
     wake: Notify,
 }
@@ -42,7 +52,13 @@ struct State<T> {
 impl<T> Gather<T> {
     pub fn new(spacing: Duration, linger: Duration) -> Self {
         let state = Mutex::new(State { items: Vec::new(), due: None, taken_at: None });
-        Self { spacing, linger, state, wake: Notify::new() }
+        Self { spacing, linger, scattered_linger: Duration::ZERO, state, wake: Notify::new() }
+    }
+
+    /// Has scattered items linger too.
+    #[must_use]
+    pub fn collecting_for(self, scattered_linger: Duration) -> Self {
+        Self { scattered_linger, ..self }
     }
 
     /// Adds items. The consumer gets a batch even if there are none.
@@ -54,9 +70,10 @@ impl<T> Gather<T> {
             Pace::Prompt => now,
             Pace::Patient => state.taken_at.map_or(now, |at| now.max(at + self.spacing)),
             Pace::Batched => now + self.linger,
+            Pace::Scattered => now + self.scattered_linger,
         };
         // A timer fires up to a millisecond late, which a prompt item must not wait for.
-        if pace == Pace::Prompt || state.due.is_none_or(|held| due < held) {
+        if due == now || state.due.is_none_or(|held| due < held) {
             state.due = Some(due);
             drop(state);
             self.wake.notify_one();
@@ -92,8 +109,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_patient_items_in_a_crowd_wait() {
-        let (gather, start) =
-            (Gather::new(Duration::from_millis(10), Duration::from_millis(2)), Instant::now());
+        let [spacing, linger, scattered_linger] = [10, 2, 5].map(Duration::from_millis);
+        let gather = Gather::new(spacing, linger).collecting_for(scattered_linger);
+        let start = Instant::now();
         let take = async || (gather.take().await, start.elapsed().as_millis());
         gather.push([1], Pace::Patient);
         assert_eq!(take().await, (vec![1], 0));
@@ -111,5 +129,7 @@ mod tests {
         sleep(Duration::from_millis(100)).await;
         gather.push([8], Pace::Batched);
         assert_eq!(take().await, (vec![8], 117));
+        gather.push([9], Pace::Scattered);
+        assert_eq!(take().await, (vec![9], 122));
     }
 }

@@ -97,7 +97,25 @@ fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     // follow long after it has healed. Neither end may be watching then, so the kernel must.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(Duration::from_secs(5)))?;
+    #[cfg(target_os = "linux")]
+    resend_sooner(&stream);
     stream.set_nodelay(true).map(|()| stream)
+}
+
+/// An epoch has thousands of messages, and waits for each one that is lost. The kernel would take
+/// 200 ms to send it again. Those before Linux 6.15 refuse the option, and keep to that.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn resend_sooner(stream: &TcpStream) {
+    use std::os::fd::AsRawFd;
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    // This is longer than a peer delays its acknowledgement.
+    let least_us: libc::c_int = 50_000;
+    let (value, length) = ((&raw const least_us).cast(), size_of_val(&least_us) as libc::socklen_t);
+    // SAFETY: the socket is open, and the value has that length and outlives the call.
+    unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length)
+    };
 }
 
 fn is_loopback(address: SocketAddr) -> bool {

@@ -55,7 +55,7 @@ pub use corrections::Deletions;
 pub use cutoff::Cutoff;
 pub use definitions::{NewView, ViewOptions};
 pub use memory::resident_bytes;
-pub use paces::{BATCH_PERIOD, until_next_batch};
+pub use paces::Periods;
 pub use reads::{Placement, Snapshot};
 pub use recovery::{Recovery, recover};
 pub use status::{NodeStatus, Status, status};

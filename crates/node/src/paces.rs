@@ -5,9 +5,14 @@
 //! earns a share of each pause that it takes, and pays for patient writes out of that.
 //!
 //! A node with many such writes holds each back until the next *batch period* starts. Periods go by the
-//! wall clock, so all gateways send at once, and each leader and each log gets its share in one burst.
-//! A write then waits once, and not at every step. Clocks that disagree only cost more syncs.
+//! coordinator's clock, so all gateways send at once, and each leader and each log gets its share in one
+//! burst. A write then waits once, and not at every step. Clocks that disagree only cost more syncs.
+//!
+//! A large cluster has many writes even where each node has few, and then spends most of its time on
+//! waking up for each. So such a node has a longer period. `journal/small-writes.md` has the figures.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,20 +29,47 @@ const MAX_CREDIT: Duration = Duration::from_millis(200);
 /// Past this all are forgotten, which only makes their next writes prompt.
 const MAX_PRODUCERS: usize = 1 << 16;
 
-pub const BATCH_PERIOD: Duration = Duration::from_millis(16);
+const BATCH_PERIOD: Duration = Duration::from_millis(16);
 /// With fewer patient writes than this in a period, they share more by waiting at each step.
 const MIN_BATCH_WRITES: f64 = 3.0;
+/// Every such period starts with a short one.
+const LONG_PERIOD: Duration = BATCH_PERIOD.saturating_mul(4);
+/// From this many nodes on it is used, by those that have this many patient writes in it.
+const MANY_NODES: usize = 12;
+const MIN_LONG_PERIOD_WRITES: f64 = 2.0;
 /// Patient writes are counted over this long.
 const COUNTED_FOR: Duration = Duration::from_millis(250);
 
-/// How long it is until the next batch period starts.
-pub fn until_next_batch() -> Duration {
-    let period = BATCH_PERIOD.as_micros() as i64;
-    Duration::from_micros((period - Timestamp::now().0.rem_euclid(period)) as u64)
+/// When a node's batch periods start.
+#[derive(Default)]
+pub struct Periods {
+    is_long: AtomicBool,
+    clock_offset_us: AtomicI64,
+}
+
+impl Periods {
+    pub fn length(&self) -> Duration {
+        if self.is_long.load(Relaxed) { LONG_PERIOD } else { BATCH_PERIOD }
+    }
+
+    pub fn until_next(&self) -> Duration {
+        let now_us = Timestamp::now().0.wrapping_add(self.clock_offset_us.load(Relaxed));
+        let period = self.length().as_micros() as i64;
+        Duration::from_micros((period - now_us.rem_euclid(period)) as u64)
+    }
+}
+
+/// What the pace of a node's writes depends on.
+pub(crate) struct Surroundings {
+    pub nodes: usize,
+    pub clock_offset_us: i64,
 }
 
 #[derive(Default)]
-pub(crate) struct Paces(Mutex<State>);
+pub(crate) struct Paces {
+    state: Mutex<State>,
+    pub periods: Arc<Periods>,
+}
 
 #[derive(Default)]
 struct State {
@@ -45,13 +77,14 @@ struct State {
     producers: Map<u64, (Instant, Duration)>,
     /// Since when patient writes are being counted, and their number.
     counted: Option<(Instant, u32)>,
-    is_busy: bool,
+    /// What the last count gave, if it called for periods.
+    in_periods: Option<Pace>,
 }
 
 impl Paces {
-    pub fn begin(&self, producer: &str) -> Pace {
-        let (mut state, now) = (self.0.lock(), Instant::now());
-        let State { producers, counted, is_busy } = &mut *state;
+    pub fn begin(&self, producer: &str, look: impl FnOnce() -> Surroundings) -> Pace {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let State { producers, counted, in_periods } = &mut *state;
         if producers.len() >= MAX_PRODUCERS {
             producers.clear();
         }
@@ -63,16 +96,29 @@ impl Paces {
         let (since, writes) = counted.get_or_insert((now, 0));
         *writes += 1;
         if now - *since >= COUNTED_FOR {
-            let periods = (now - *since).div_duration_f64(BATCH_PERIOD);
-            (*is_busy, *counted) =
-                (f64::from(*writes) >= MIN_BATCH_WRITES * periods, Some((now, 0)));
+            let writes_in =
+                |period: Duration| f64::from(*writes) * period.div_duration_f64(now - *since);
+            let Surroundings { nodes, clock_offset_us } = look();
+            let is_busy = writes_in(BATCH_PERIOD) >= MIN_BATCH_WRITES;
+            let is_long =
+                !is_busy && nodes >= MANY_NODES && writes_in(LONG_PERIOD) >= MIN_LONG_PERIOD_WRITES;
+            *in_periods = is_busy.then_some(Pace::Batched).or(is_long.then_some(Pace::Scattered));
+            *counted = Some((now, 0));
+            self.periods.is_long.store(is_long, Relaxed);
+            self.periods.clock_offset_us.store(clock_offset_us, Relaxed);
         }
-        if *is_busy { Pace::Batched } else { Pace::Patient }
+        if *in_periods == Some(Pace::Scattered) {
+            // That is a longer wait, and so costs more.
+            let Some(left) = credit.checked_sub(LONG_PERIOD - PRICE) else { return Pace::Patient };
+            *credit = left;
+        }
+        in_periods.unwrap_or(Pace::Patient)
     }
 
     /// The time that a write itself took is no pause.
     pub fn end(&self, producer: &str) {
-        if let Some((last, _)) = self.0.lock().producers.get_mut(&stable_hash(producer.as_bytes()))
+        if let Some((last, _)) =
+            self.state.lock().producers.get_mut(&stable_hash(producer.as_bytes()))
         {
             *last = Instant::now();
         }
@@ -85,6 +131,10 @@ mod tests {
 
     use super::*;
 
+    fn among(nodes: usize) -> impl Fn() -> Surroundings {
+        move || Surroundings { nodes, clock_offset_us: 0 }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn only_a_producer_that_pauses_is_patient() {
         let paces = Paces::default();
@@ -92,7 +142,7 @@ mod tests {
             let mut patient = 0;
             for _ in 0..100 {
                 advance(Duration::from_millis(pause_ms)).await;
-                patient += usize::from(paces.begin(producer) == Pace::Patient);
+                patient += usize::from(paces.begin(producer, among(3)) == Pace::Patient);
                 advance(Duration::from_millis(500)).await;
                 paces.end(producer);
             }
@@ -104,17 +154,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_busy_node_batches() {
+    async fn a_long_period_takes_long_pauses() {
+        let scattered_of_100 = async |producers: u32| {
+            let (paces, mut all) = (Paces::default(), Vec::new());
+            for write in 0..1000 {
+                advance(Duration::from_millis(10)).await;
+                all.push(paces.begin(&(write % producers).to_string(), among(600)));
+            }
+            assert!(!all[900..].contains(&Pace::Prompt));
+            all[900..].iter().filter(|pace| **pace == Pace::Scattered).count()
+        };
+        assert_eq!(scattered_of_100(40).await, 100);
+        assert_eq!(scattered_of_100(8).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_busy_node_or_one_of_many_batches() {
         let paces = Paces::default();
-        let last_of_1000 = async |apart_ms| {
+        let last_of_1000 = async |apart_ms, nodes| {
             let mut pace = Pace::Prompt;
             for write in 0..1000 {
                 advance(Duration::from_millis(apart_ms)).await;
-                pace = paces.begin(&(write % 100).to_string());
+                pace = paces.begin(&(write % 100).to_string(), among(nodes));
             }
-            pace
+            (pace, paces.periods.length())
         };
-        assert_eq!(last_of_1000(2).await, Pace::Batched);
-        assert_eq!(last_of_1000(10).await, Pace::Patient);
+        assert_eq!(last_of_1000(2, 3).await, (Pace::Batched, BATCH_PERIOD));
+        assert_eq!(last_of_1000(10, 3).await, (Pace::Patient, BATCH_PERIOD));
+        assert_eq!(last_of_1000(10, 600).await, (Pace::Scattered, LONG_PERIOD));
+        assert_eq!(last_of_1000(2, 600).await, (Pace::Batched, BATCH_PERIOD));
+        assert_eq!(last_of_1000(100, 600).await, (Pace::Patient, BATCH_PERIOD));
     }
 }

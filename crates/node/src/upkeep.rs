@@ -18,6 +18,10 @@ use crate::shipping;
 
 const MAINTAIN_EVERY: Duration = Duration::from_millis(500);
 const MAINTAIN_WHEN_FULL_EVERY: Duration = Duration::from_millis(100);
+/// A node of a large cluster has many regions that fill slowly, and a visit finds each one cold. So
+/// it leaves them alone for this long, unless their tails grow by this much.
+const SLOW_REGIONS_EVERY: Duration = Duration::from_secs(3);
+const SLOW_REGIONS_BYTES: usize = 2 << 20;
 /// At most one core in this many flushes at a time, and as many merge view state.
 const CORES_PER_WORKER: usize = 4;
 /// The remains of one stream take at most one part in this many of the memory that is shared out.
@@ -33,6 +37,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
     shipping::serve(&cluster, replicas.clone());
     let (mut updates, mut maintained, mut last_epoch) = (cluster.known(), Instant::now(), None);
     let mut listed = dataflow.budgets.segments.charge(0);
+    let (mut regions_visited, mut least_tail_bytes) = (Instant::now(), 0);
     loop {
         let is_full = dataflow.budgets.tails.is_exceeded() || dataflow.budgets.state.is_exceeded();
         let period = if is_full { MAINTAIN_WHEN_FULL_EVERY } else { MAINTAIN_EVERY };
@@ -48,13 +53,22 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
         maintained = Instant::now();
         let is_region = |(group, _): &(GroupId, Replica)| matches!(group, GroupId::Region(_));
         let (regions, partitions): (Vec<_>, _) = replicas.all().into_iter().partition(is_region);
+        for_state.visit(partitions);
+        let tail_bytes = dataflow.budgets.tails.used_bytes();
+        least_tail_bytes = tail_bytes.min(least_tail_bytes);
+        let is_slow = cluster.squads().is_some()
+            && !is_full
+            && tail_bytes < least_tail_bytes + SLOW_REGIONS_BYTES;
+        if is_slow && regions_visited.elapsed() < SLOW_REGIONS_EVERY {
+            continue;
+        }
+        (regions_visited, least_tail_bytes) = (maintained, tail_bytes);
         let list_bytes = |(_, replica): &(GroupId, Replica)| match &replica.machine {
             Machine::Region(_, region) => region.list_bytes(),
             Machine::State(..) => 0,
         };
         listed.resize(regions.iter().map(list_bytes).sum());
         for_regions.visit(regions);
-        for_state.visit(partitions);
     }
 }
 

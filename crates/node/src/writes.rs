@@ -1,6 +1,7 @@
 //! Saving a write: one region's log, and for keyed tables the epoch's verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use tidemark_storage::{
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::paces::until_next_batch;
+use crate::paces::{Periods, Surroundings};
 use crate::reads::EPOCH_PATIENCE;
 
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
@@ -117,6 +118,10 @@ impl Node {
         Code::RETRY.error("could not serialize access due to concurrent update")
     }
 
+    pub fn batch_periods(&self) -> Arc<Periods> {
+        self.paces.periods.clone()
+    }
+
     /// Saves a write in its producer's region.
     ///
     /// Any error but `OUTCOME_UNKNOWN` means that it was not saved. For a guarded write, `RETRY`
@@ -183,10 +188,14 @@ impl Node {
         let (awaits_epoch, has_waited) = (awaits_epoch(&write), write.has_waited);
         // The entries are a copy, and a write's memory is reserved only once.
         drop(write);
-        let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer) };
-        if pace == Pace::Batched && !has_waited {
+        let look = || Surroundings {
+            nodes: cluster.topology().nodes.len(),
+            clock_offset_us: cluster.clock_offset_us(),
+        };
+        let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer, look) };
+        if pace.awaits_period() && !has_waited {
             trace.begin("batching", Some(cluster.id()));
-            sleep(until_next_batch()).await;
+            sleep(self.paces.periods.until_next()).await;
         }
         let saved = self.append(region, entries, pace, terms, Some(trace)).await?;
         drop(open);

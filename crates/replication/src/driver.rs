@@ -36,6 +36,8 @@ const RECLAIM_INTERVAL: Duration = Duration::from_millis(500);
 const PATIENT_SPACING: Duration = Duration::from_millis(20);
 /// One period's writes arrive from other gateways within about this time of this node's own.
 const BATCH_LINGER: Duration = Duration::from_millis(3);
+/// The same in a large cluster, whose gateways all send to other leaders at that moment too.
+const SCATTERED_LINGER: Duration = Duration::from_millis(8);
 const EVENTS_PER_TURN: usize = 1024;
 /// However tight the limits, this much may wait for the driver.
 const MIN_QUEUED_FRAME_BYTES: usize = 16 << 20;
@@ -118,7 +120,8 @@ impl Driver {
         let runtime = net.runtime(Lane::Raft);
         let _entered = runtime.enter();
         let (prompt, events) = mpsc::unbounded_channel();
-        let patient = Arc::new(Gather::new(PATIENT_SPACING, BATCH_LINGER));
+        let patient = Gather::new(PATIENT_SPACING, BATCH_LINGER).collecting_for(SCATTERED_LINGER);
+        let patient = Arc::new(patient);
         let (inbox, board) = (Inbox { prompt, patient: patient.clone() }, Arc::<Board>::default());
         let reports = inbox.clone();
         let report = move |synced| reports.post(|driver| driver.core.on_synced(synced));

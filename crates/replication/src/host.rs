@@ -163,7 +163,7 @@ impl Host {
         };
         match pace {
             Pace::Prompt => self.0.inbox.post(propose),
-            Pace::Patient | Pace::Batched => self.0.inbox.post_patiently(pace, propose),
+            _ => self.0.inbox.post_patiently(pace, propose),
         }
         let mut applied = tokio::select! {
             biased;

@@ -127,7 +127,8 @@ impl Groups {
         let entries: Vec<_> = (0..pick(&[1, 1, 3])).map(entry).collect();
         let pace = match number % 16 {
             0..4 => Pace::Patient,
-            4..8 => Pace::Batched,
+            4..6 => Pace::Batched,
+            6..8 => Pace::Scattered,
             _ => Pace::Prompt,
         };
         match host.propose_at(pace, group, entries.clone()).await {

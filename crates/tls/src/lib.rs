@@ -31,8 +31,12 @@ pub const FIRST_BYTE: u8 = 0x16;
     deprecated,
     reason = "ring has no post-quantum key exchange, but is the one library in use"
 )]
-pub static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| crypto::ring::default_provider().into());
+pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    use crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    // The library would begin with P-384, which takes each end over a millisecond.
+    let kx_groups = vec![X25519, SECP256R1, SECP384R1];
+    CryptoProvider { kx_groups, ..crypto::ring::default_provider() }.into()
+});
 
 /// What is spoken inside a client's session.
 #[derive(Clone, Copy)]

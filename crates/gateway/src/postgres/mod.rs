@@ -22,7 +22,6 @@ use futures::future::poll_immediate;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use tidemark_base::{Code, Error, Result};
-use tidemark_net::Pace;
 use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
@@ -275,7 +274,7 @@ impl Client {
         let synced = wait(&mut self.wire, &self.interrupt, self.connection.sync()).await;
         self.connection.has_waited = false;
         if let Some(saved) = self.connection.last_write().filter(|it| Some(*it) != before) {
-            self.wire.batching.note_write(saved.pace == Pace::Batched);
+            self.wire.batching.note_write(saved.pace.awaits_period());
         }
         synced
     }

@@ -29,7 +29,8 @@ async fn answer(mut wire: Wire) -> Result<()> {
 #[tokio::test]
 async fn only_a_run_of_whole_batched_writes_is_read_in_batches() {
     let closed = CancellationToken::new();
-    let (batcher, _stop) = (Batcher::start(closed.clone()).unwrap(), closed.drop_guard());
+    let (batcher, _stop) =
+        (Batcher::start(Default::default(), closed.clone()).unwrap(), closed.drop_guard());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let socket = Acceptor::new(listener, 2, Protocol::Postgres, None).next().await;

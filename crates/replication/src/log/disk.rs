@@ -5,7 +5,7 @@
 //! bytes of each file, and has the engine give up only a run of files that is nearly all dead.
 //!
 //! To read one entry, the engine reads the whole batch that it is in. So each group's appends get
-//! batches of their own. All that replaces or drops anything goes in one closing batch, with the
+//! batches of their own, but for a few small ones. All that replaces or drops anything goes in one closing batch, with the
 //! sync, so the engine never lets go of old data on the strength of an unsynced write.
 //!
 //! A marker follows each sync, before anything is acknowledged. It is not synced itself, but wherever
@@ -32,6 +32,8 @@ use super::{Limits, Log, Space, Stored, Write, tail};
 const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 /// Appends are cut into batches of about this size. Each thread keeps the last batch that it read.
 const APPEND_BATCH_BYTES: usize = 1 << 20;
+/// Small appends go in the closing batch until it has this much of them, which saves a system call each.
+const SHARED_BATCH_BYTES: usize = FILE_BYTES as usize / 512;
 /// Files are given up once no more than one part in this many is alive.
 const GARBAGE_RATIO: u64 = 8;
 /// The same while there is room to wait, and the oldest file is young. A busy group's entries die at
@@ -205,11 +207,13 @@ impl Inner {
             // The engine returns from an empty write, and so from its `sync`, without syncing.
             closing.put(PROBE_ID, RECORD_KEY.into(), Vec::new())?;
         }
-        let mut replaced = Vec::new();
+        let (mut replaced, mut room) = (Vec::new(), SHARED_BATCH_BYTES);
         for write in writes {
             let id = engine_id(write.group);
             let only_appends = !write.wipes && !replaced.contains(&id) && self.extends(write)?;
-            if only_appends {
+            let room_left = room.checked_sub(write.bytes());
+            room = room_left.unwrap_or(room);
+            if only_appends && room_left.is_none() {
                 let mut bytes = 0;
                 let is_last = |entry: &Entry| {
                     bytes = if bytes >= APPEND_BATCH_BYTES { 0 } else { bytes } + entry.data.len();

@@ -95,7 +95,12 @@ impl Segment {
         // A device with larger blocks refuses the alignment.
         match disk.filter(|disk| direct::read_at(disk, direct::BLOCK_BYTES, 1).is_ok()) {
             Some(disk) => {
-                self.check(Opened { segment: self.clone(), contents: Contents::Disk(disk) })
+                let opened = Opened { segment: self.clone(), contents: Contents::Disk(disk) };
+                // Each of a file's dozens of sections would be a trip to the disk.
+                match self.info.file_bytes() {
+                    bytes @ ..=VERIFY_BYTES => self.verify_contents(&opened.read(0, bytes)?),
+                    _ => self.check(opened),
+                }
             }
             None => self.check(Opened::new(self)?),
         }
