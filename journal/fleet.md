@@ -184,6 +184,22 @@ Our script was wrong again, too. It took a probe that timed out for a node that 
 times several restarts overlapped. And it started two nodes while their old processes, stuck in a
 sync, still held their folders, so those stayed down and were replaced.
 
+## The slowest owner
+
+In the first full run with deferred rows, the median epoch took 337 ms and one owner computed for 134 of them. It was the last in 106 of 136 epochs,
+since its machine was 1.7 times as slow as its peers'. That is far from a straggler, and resting its machine would move hundreds of leaders.
+Among 24 owners some machine is always like that.
+
+Any replica can own a partition, so a slow one's partition now tries the next. A partition with a hot key tries all three, and stays on the best.
+In the second run the slowest owner's mean was 94 ms before the first moves, and mostly 60 to 75 after them, beside a median of about 47.
+That run had other machines and a faster first stage, so its median epoch of 237 ms is not this change's alone. Readers could be chosen in the same way, and are not.
+
+A few epochs spent 280 to 340 ms on sending, which looks like one lost packet and the kernel's 200 ms. Connections now ask for 50 ms.
+One epoch of the second run still took 356 ms there, so no gain is shown.
+
+**The first 30 s of the first run were the clients' own.** A few slow writes made the default clients open more connections, those logins timed out, and
+freshness rose to 29 s with epochs as usual. With `--failover quick`, and a cheaper key exchange, the worst of the first seconds was 1.9 s.
+
 ## Placement
 
 Groups take neighbours on a ring, so a node had four peers, and now has [two](small-writes.md#placement). Healing used to undo that: each lost

@@ -42,6 +42,43 @@ and we did not separate that from the rest.
 - **The price.** A lost node is rebuilt from two peers and not four, and a scan can [trade work](query-balance.md) with only two.
   We did not measure either. A leader that drains has three times as many regions, so it hands them over eight times as fast.
 
+## Long periods
+
+With triples the full fleet took 113 cores: `client` 32, `raft` 29 and `log` 10 of them. So a write cost 680 µs in its gateway,
+where one with twenty times the rows takes 230 in `dense`. The profiles were flat, with two thirds outside the kernel. A node that wakes
+for one write finds its caches cold, so the cure is to wake less often.
+
+Milliseconds of CPU a second for a machine of four nodes. These are means of 15 machines at a tenth of the load, with one view and no readers.
+The last two rows are from other machines than the first two, and had fewer epochs.
+
+| | gateway | `raft` | `log` | all three | write p50; p99, ms |
+|---|---|---|---|---|---|
+| Three waits | 230 | 226 | 77 | 533 | 24; 43 |
+| Periods of 48 ms by each node's wall clock | 129 | 282 | 118 | 529 | 45; 82 |
+| 48 ms by the coordinator's clock, with a linger of 8 ms at the leader alone | 127 | 155 | 46 | 328 | 48; 76 |
+| The same with 96 ms | 86 | 107 | 21 | 214 | 72; 123 |
+
+**Wall clocks were not good enough.** These machines' were up to 33 ms apart, so a leader got its writes one by one, and synced
+more often than before. Each reply to a report now carries the coordinator's time, and a node keeps the estimate with the shortest round trip.
+The last two rows also put a period's small appends in one write to the log, which we did not measure apart.
+
+By those two rows a period costs a node 2.7 ms whatever it holds, and a write 330 µs more. At full size, 96 ms gave the three kinds of
+thread 37 cores, and all threads about 80, with a write p99 of 129 ms. **We chose 64 ms,** the longest that leaves writes no slower than in 0.1.0.
+No period that we would accept reaches 70 cores, and every one misses the aim of 60 ms for a write, which three waits nearly met.
+
+| also tried | result |
+|---|---|
+| mimalloc, on every second machine of the full fleet | 111 cores against 115. Not worth its memory. |
+| The program's code on huge pages, for three of each machine's four nodes | 4% off the gateway, and 8% with mimalloc on huge pages too. Not built. |
+
+Three more costs showed in the profiles. Each was cut without a run of its own.
+
+- **The scrub** was paced by bytes, and read each small segment in some fifteen pieces, past the page cache. We put that at a third of the `node` threads'
+  time on a machine without view state, and it grows with the files. It now reads a small file at once, and counts it as 1 MiB.
+- **Upkeep** looked at each of a node's 60 regions up to four times a second. In a large cluster it now leaves slow ones for 3 s.
+- **Every handshake's key exchange was P-384,** the library's first choice, which we had missed when we changed the certificates' curve. It was
+  two fifths of what a request for `/metrics` cost.
+
 ## Idle
 
 Milliseconds of CPU a second for one node, among 60 that have the 150 views and no load:
