@@ -17,7 +17,6 @@ use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tidemark_net::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep};
 use tonic::body::Body;
@@ -81,7 +80,7 @@ where
             let fits = is_alone && receipt.is_ingest() && bytes.load(SeqCst) <= MAX_BATCHED_BYTES;
             let mut batching = batching.lock();
             batching
-                .note_write(fits && receipt.saved.get().is_some_and(|it| it.pace == Pace::Batched));
+                .note_write(fits && receipt.saved.get().is_some_and(|it| it.pace.awaits_period()));
             calls.place.set(batching.end_request());
             response
         }
