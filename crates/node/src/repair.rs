@@ -21,7 +21,7 @@ const POLL: Duration = Duration::from_secs(1);
 /// A replica is discarded only beside this many sound ones.
 const LEAST_OTHERS: usize = 2;
 const SCRUB_BYTES_PER_S: f64 = (16 << 20) as f64;
-/// A small file counts as this large, since it is the trips to the disk that cost.
+/// A region's small file counts as this large, since it is the trips to the disk that cost.
 const SCRUB_LEAST_BYTES: u64 = 1 << 20;
 /// After a pass, the scrub rests this long, and this many times as long as the pass took.
 const SCRUB_REST: Duration = Duration::from_secs(10);
@@ -76,11 +76,10 @@ async fn keep_scrubbing(replicas: Arc<Replicas>) {
 
 fn scrub(replica: &Replica) {
     let pace = |bytes: u64| {
-        let bytes = bytes.max(SCRUB_LEAST_BYTES);
         std::thread::sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S));
     };
     let checked = match &replica.machine {
-        Machine::Region(_, region) => region.scrub(&pace),
+        Machine::Region(_, region) => region.scrub(&|bytes| pace(bytes.max(SCRUB_LEAST_BYTES))),
         Machine::State(_, store) => store.scrub(&pace),
     };
     if checked.is_ok() {
