@@ -247,6 +247,7 @@ join over wide values. With 2,000 values of 100 kB at `--memory 256MiB`, eleven 
 
 A join reads its batch size once, when it starts, so it knows its build side and one probe batch. Later probe batches are reserved for by their mean width.
 Reserving by their widest value would refuse ordinary queries for one long comment.
+TPC-H at scale 1 took 8.2 CPU-seconds a round before and 8.1 after, and 1.57 and 1.70 s, in one run of each side by side on a busy machine.
 
 ## Damage
 

@@ -60,7 +60,7 @@ The figures after no longer follow the rows. Their spread is that of the merges 
 
 The limit for one partition was first twice its share of the spool's whole limit. Each of twelve reading threads could send that much, and the median still stalled for 7.0 s
 at a load of 119, in one epoch of 2.3 CPU-seconds. It is now on what goes beyond twice the mean. On a debug build at loads of 120 to 140, the median then stalled for 1.3 s,
-and the partition for 4.9 and 3.6 s. In the second run only the first burst's epochs took over 0.7 s, the longest 2.5 s. A release build was not measured.
+and the partition for 4.9 and 3.6 s. In the second run only the first burst's epochs took over 0.7 s, the longest 2.5 s. At a load of 37 it was 2.7 s. A release build was not measured.
 
 ## The price
 
