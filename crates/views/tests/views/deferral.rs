@@ -302,6 +302,25 @@ fn followed_extremes_are_right_after_rare_groups_are_forgotten() {
 }
 
 #[test]
+fn thousands_of_groups_keep_their_numerics_wide_sums_and_errors() {
+    let views = "CREATE MATERIALIZED VIEW exact AS SELECT k, sum(x / 7.0) AS s, max(x / 7.0) AS hi, sum(x * 1e30) AS w FROM s GROUP BY 1;
+                 CREATE MATERIALIZED VIEW wide AS SELECT k, g, sum(f * 2::float8 ^ 200) AS s, sum(6 / (x + 1)) AS r FROM s GROUP BY 1, 2;";
+    let mut world = world(8, views, false);
+    world.engine.is_unruly = false;
+    for (keys, rows) in [(100, 600), (700, 2000), (5000, 20_000)] {
+        write(&mut world, keys, rows);
+        world.commit_and_check(SECOND);
+    }
+    assert!(world.engine.defers("exact") && world.engine.defers("wide"));
+    drain(&mut world);
+    write(&mut world, 5000, 20_000);
+    world.insert("s", vec![vec![time(START.0), 5000.into(), 0i16.into(), (-1).into(), 0.0.into()]]);
+    world.commit_and_check(SECOND);
+    let fault = world.engine.errors.get(&world.engine.id("wide"));
+    assert_eq!(fault.map(|it| it.code), Some(Code::DIVISION_BY_ZERO));
+}
+
+#[test]
 fn a_read_reserves_the_memory_for_the_rows_that_it_combines() {
     let mut world = world(7, VIEWS, false);
     write(&mut world, KEYS, 2000);

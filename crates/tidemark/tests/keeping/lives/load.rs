@@ -16,6 +16,7 @@ pub const OTHER_ROWS: &str = "WHERE site IN (0, 1, 2)";
 const STEPS: usize = 12;
 const ROWS_PER_WRITE: usize = 2000;
 const PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSES: usize = 20;
 
 /// Returns the kinds of step that began while rows were deferred.
 #[tokio::main(flavor = "current_thread")]
@@ -34,7 +35,7 @@ pub async fn live(seed: u64) -> Vec<&'static str> {
             life.run("FLUSH").await;
         }
         life.check().await;
-        let (is_deferring, step) = (life.is_deferring().await, life.step().await);
+        let (is_deferring, step) = (life.soon_defers().await, life.step().await);
         steps.push(if is_deferring { step } else { "any step, with no row deferred" });
         life.check().await;
     }
@@ -45,6 +46,17 @@ pub async fn live(seed: u64) -> Vec<&'static str> {
 impl Life {
     async fn is_deferring(&self) -> bool {
         self.cluster.metric("tidemark_deferred_rows").await > 0.0
+    }
+
+    /// An epoch without rows, which `FLUSH` may start, merges all that waited.
+    async fn soon_defers(&self) -> bool {
+        for _ in 0..MAX_PAUSES {
+            if self.is_deferring().await {
+                return true;
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+        false
     }
 
     /// It ends when it is dropped, or at its first error, which a step may cause.
