@@ -127,3 +127,5 @@ grand total, whose key is NULL. Without the `DISTINCT ON` it shows that row too.
 
 So about 150,000 statements gave one wrong result of ours, one valid query that was called a mistake, and two wrong results of
 PostgreSQL's. About one in 250 overflows, or finds a second row for a scalar, only here, since the two compute in different orders.
+
+Seed 712108 gave `XX000`. DataFusion hands a limit to a `DISTINCT` that has no order, and fails if the `DISTINCT` later gains one. That rule is off.

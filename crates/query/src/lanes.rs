@@ -243,6 +243,8 @@ impl Lane {
         options.optimizer.enable_topk_dynamic_filter_pushdown = false;
         // It keeps groups by comparing floats in its own way, in which NaN has no place.
         options.optimizer.enable_topk_aggregation = false;
+        // Its limit fails a DISTINCT that later turns out to have an order.
+        options.optimizer.enable_distinct_aggregation_soft_limit = false;
         let mut aggregates = SessionStateDefaults::default_aggregate_functions();
         aggregates.extend(["min", "max"].into_iter().filter_map(tidemark_sql::extreme));
         aggregates.extend(tidemark_sql::exact_aggregates());
