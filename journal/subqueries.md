@@ -129,3 +129,6 @@ So about 150,000 statements gave one wrong result of ours, one valid query that 
 PostgreSQL's. About one in 250 overflows, or finds a second row for a scalar, only here, since the two compute in different orders.
 
 Seed 712108 gave `XX000`. DataFusion hands a limit to a `DISTINCT` that has no order, and fails if the `DISTINCT` later gains one. That rule is off.
+
+Seed 722018 had two keys of grouping sets that became one when their constants were folded, so neither was NULL in the other's set.
+The binder folds as it goes, so it cannot keep them apart, and refuses them. Seed 726045 is PostgreSQL's, in the same way as 540123.

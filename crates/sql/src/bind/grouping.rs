@@ -3,7 +3,7 @@
 //! Equal intervals, and equal numerics without a scale, can be written differently. So they are
 //! grouped by their comparable form, and a group shows one of those that it was given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::common::Column;
@@ -65,22 +65,28 @@ impl Binder<'_> {
         if has_sets {
             self.tell_items_apart(all_choices.iter().flatten().flatten().copied(), items, scope)?;
         }
+        let mut spellings = BTreeMap::new();
         for choices in all_choices {
             if choices.len() * grouping.sets.len() > MAX_GROUPING_SETS {
                 return Err(too_deep());
             }
             let mut sets = Vec::new();
             for choice in choices {
-                let keys = choice.into_iter().map(|key| {
-                    let key = self.group_key(key, items, scope)?;
+                let keys = choice.into_iter().map(|sql| {
+                    let key = self.group_key(sql, items, scope)?;
                     // Each set binds the subqueries of its keys anew.
                     let is_alike =
                         |known: &Typed| has_sets && self.are_alike(&known.expr, &key.expr);
-                    Ok(grouping
-                        .keys
-                        .iter()
-                        .position(is_alike)
-                        .unwrap_or_else(|| grouping.index_of(key)))
+                    let known = grouping.keys.iter().position(is_alike);
+                    let index = known.unwrap_or_else(|| grouping.index_of(key));
+                    // PostgreSQL keeps `x + 2` and `x + (1 + 1)` apart. Here they are one by now.
+                    if has_sets
+                        && keyed_item(sql, items, scope)?.is_none()
+                        && *spellings.entry(index).or_insert_with(|| spelling(sql)) != spelling(sql)
+                    {
+                        return Err(Error::unsupported("a key of grouping sets in two spellings"));
+                    }
+                    Ok(index)
                 });
                 let keys = keys.collect::<Result<Vec<_>>>()?;
                 sets.extend(grouping.sets.iter().map(|set| [set.as_slice(), &keys].concat()));
@@ -240,6 +246,21 @@ impl Binder<'_> {
             grouping.sets[0].push(index);
         }
     }
+}
+
+/// An expression's text without what cannot matter: case, quotes, parentheses and tables' names.
+fn spelling(sql: &Sql) -> String {
+    let mut text = String::new();
+    for letter in sql.to_string().to_lowercase().chars().filter(|&it| it != '"') {
+        let word = || text.trim_end_matches(|it: char| it.is_alphanumeric() || it == '_').len();
+        match (letter == '.').then(word) {
+            Some(start) if text[start..].starts_with(|it: char| !it.is_numeric()) => {
+                text.truncate(start)
+            }
+            _ => text.push(letter),
+        }
+    }
+    text.replace(['(', ')', ' '], "")
 }
 
 fn has_several_forms(key: &Typed) -> bool {
