@@ -132,3 +132,6 @@ Seed 712108 gave `XX000`. DataFusion hands a limit to a `DISTINCT` that has no o
 
 Seed 722018 had two keys of grouping sets that became one when their constants were folded, so neither was NULL in the other's set.
 The binder folds as it goes, so it cannot keep them apart, and refuses them. Seed 726045 is PostgreSQL's, in the same way as 540123.
+
+With both mended, 1,000 fresh seeds made 105,065 comparisons, of which 100,107 were equal and 438 failed on a value only here. Three differed, and all are
+PostgreSQL 15's. In 734017 and 738002 it again takes a key for constant, and so skips a sort or drops a total. In 735020 it shows a key in a set that lacks it.
