@@ -200,6 +200,30 @@ One epoch of the second run still took 356 ms there, so no gain is shown.
 **The first 30 s of the first run were the clients' own.** A few slow writes made the default clients open more connections, those logins timed out, and
 freshness rose to 29 s with epochs as usual. With `--failover quick`, and a cheaper key exchange, the worst of the first seconds was 1.9 s.
 
+## Half an hour at full size
+
+[The manual](../docs/fleet.md#figures-at-full-size) has the run. The bar was every fault under 10 s, a healthy p99 under 1 s and 70 cores. It met the first two, and **missed the third.**
+
+| full size, single runs on different machines | 0.1.0 | deferred rows | periods of 96 ms | the long run, with 64 ms |
+|---|---|---|---|---|
+| Cores | 135 | 113 | 85 | 91 |
+| of which gateways, `raft` and `log` | 84 | 71 | 37 | 43 |
+| scans | 26 | 16 | 24 | 21 |
+| Healthy freshness p99 | 2.86 s | mostly 0.7 to 1.3 s in the worst of each second | 0.95 s | 0.82 s |
+
+The middle two count cores over 30 s, which hold only some twenty scans. The third run's mean was about 80.
+
+**What 70 cores would take.** By our estimate scans cost 60 ns a row, over segments of 15,000 rows and a tail of 62-row writes, in a profile where no function has 4%.
+Each of 600 nodes plans a scan eight times, and decodes and compares a time column that its bounds have mostly settled. We changed none of that. The writes'
+remaining cost is mostly for each [period](small-writes.md#long-periods), and only clients that go to their leaders would remove the gateways' share.
+
+**The coordinator's planned restart was the worst moment of the run,** at 5.3 s, and worse than its power cut. Writes for its successor waited up to 1.7 s
+on the network, so that node was overloaded, perhaps by 600 nodes dialing it. After 3 s it judged itself to limp and handed the lead back to the restarted node,
+whose first epoch took 1.3 s. Keeping connections to all three voters, and not judging a new coordinator, are the next steps. Neither is built.
+
+**Limping was called once in the healthy ten minutes,** and twice during the set-up, with no fault of ours. The first cost a worst freshness of 1.9 s. We do not know whether those machines were slow.
+**A lossy link is still not seen to limp,** and it held single epochs for 3 s.
+
 ## Placement
 
 Groups take neighbours on a ring, so a node had four peers, and now has [two](small-writes.md#placement). Healing used to undo that: each lost
