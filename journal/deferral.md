@@ -70,7 +70,9 @@ most of what is left, and it makes each read dearer. Forwarded rows are packed t
 - **An extreme that did not change passed nothing on.** Its count changed, so two joins got two equal rows for every substation in every epoch.
 - **An 8-core machine could stand in for a quiet 32-core one.** Three nodes saturated it, and epochs took over a second.
 
-## Where the time goes now
+## Where the time went
+
+This is before [mirrors](short-epochs.md), which has the figures of a running cluster.
 
 Shares of one profile of the example with those 131 views, before the second change above. Making the rows is left out.
 

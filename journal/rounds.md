@@ -89,7 +89,7 @@ has written leaves memory, for nothing.
 **Writing the rest of the history there too was a mistake** (`25ff70a`), which no run of 30 s could show. From 40 s on, three nodes dirtied 200 MB
 of pages a second. Nothing synced them, and at 11 GB the kernel wrote them all, at 1.7 GB/s, in front of the logs' syncs. In a run of 130 s the worst
 freshness of each 13 s was 0.6 to 0.8 s before that and 8.2 s in it. On a quiet machine a run of 150 s had a p99 of 2.7 s. Syncing as it goes would
-add a third to the disk's writes, for files that are deleted within a minute, so such history now stays in memory while the budget has room.
+add a third to the disk's writes, for files that are deleted within a minute, so such history now stays in memory while the budget has room. The next run of 150 s had a p99 of 0.66 s.
 
 Small layers were replayed from a real log: 150 epochs of one partition, at 20 KB each. Applying took 45 µs an epoch and upkeep 215, in cache,
 and three times that in a running node. History grew by 72 KB an epoch, by estimate half of it the layers' own bookkeeping.
