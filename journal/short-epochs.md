@@ -56,7 +56,7 @@ A build of `3ab447c` was given a switch for each. These are runs of `dense` for 
 **The machine's own drift is as large as the gains.** The first run after a pause is always the slowest, probably since the host has taken back free pages. The waits are
 differences of medians, over all epochs, the empty ones of the set-up too. So what this shows is modest:
 
-- Logging ahead takes 12 to 25 ms off an epoch. CPU is 2 to 8% higher with it, as there are more epochs and more syncs. In the second round the p99 did not move.
+- Logging ahead takes 12 to 25 ms off an epoch. CPU is 3 to 9% higher with it, as there are more epochs and more syncs. In the second round the p99 did not move.
 - Mirrors take about 15% off an epoch in the second round, and 18% off the p99. The CPU that they save goes to more epochs.
 - More threads for the first stage gain nothing here. They were asked for by [the fleet](fleet.md), whose owners have one partition each, and were not measured alone there.
 

@@ -38,7 +38,7 @@ pub(crate) struct Part {
 }
 
 impl PartialEq for Part {
-    /// Most filters are empty, and `memcmp` takes a hundred nanoseconds over an empty vector's address.
+    /// Most filters are empty, and `memcmp` is slow at an empty vector's address.
     #[inline]
     fn eq(&self, other: &Self) -> bool {
         (self.kind, self.argument) == (other.kind, other.argument)
