@@ -44,7 +44,7 @@ impl StateMachine for MetaMachine {
         if entry.is_empty() {
             return Bytes::new();
         }
-        state.is_replaying_format_1 = codec::version_of(&entry) == Ok(1);
+        state.entry_format = codec::version_of(&entry).ok();
         match codec::decode(&entry) {
             Ok(command) => codec::encode(&state.apply(command)),
             Err(error) => env::halt(format_args!("meta entry {position} is unreadable: {error}")),

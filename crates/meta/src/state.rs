@@ -77,9 +77,9 @@ pub struct MetaState {
     unfenced: BTreeMap<String, RelationId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub(crate) transactions: Transactions,
-    /// Whether the entry at hand was written in format 1. It must then do what it did there.
+    /// The format that the entry at hand was written in.
     #[serde(skip)]
-    pub(crate) is_replaying_format_1: bool,
+    pub(crate) entry_format: Option<u8>,
 }
 
 impl Default for MetaState {
@@ -94,7 +94,7 @@ impl Default for MetaState {
             unfenced: BTreeMap::new(),
             views: Views::default(),
             transactions: Transactions::default(),
-            is_replaying_format_1: false,
+            entry_format: None,
         }
     }
 }
@@ -102,6 +102,12 @@ impl Default for MetaState {
 impl MetaState {
     pub fn is_founded(&self) -> bool {
         self.topology.version > 0
+    }
+
+    /// Whether the entry at hand was written in a format before this one. It must then do what it
+    /// did there, or a replica that replays it would differ from one that has it in a checkpoint.
+    pub(crate) fn replays_before(&self, format: u8) -> bool {
+        self.entry_format.is_some_and(|written| written < format)
     }
 
     /// The newest catalog, which the next attempt will use.
@@ -123,7 +129,7 @@ impl MetaState {
             Command::Found { topology, at } if !self.is_founded() => {
                 self.epochs = Epochs::new(topology.regions, topology.partitions, at);
                 self.topology = Arc::new(topology);
-                if self.is_replaying_format_1 {
+                if self.replays_before(2) {
                     // That was its default, which a replica with a checkpoint still has.
                     self.settings.set(Setting::EpochInterval, Duration::from_secs(1))?;
                 }
@@ -256,7 +262,7 @@ impl MetaState {
             self.stats.entry(*table).or_default().intake.add(totals);
         }
         self.account(commit, &catalog);
-        match self.is_replaying_format_1 {
+        match self.replays_before(2) {
             true => self.epochs.forget_recent_strays(),
             false => self.revise_holds(commit),
         }

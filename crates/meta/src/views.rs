@@ -107,9 +107,9 @@ impl MetaState {
         for (_, cohort) in
             catalog.cohorts.iter_mut().filter(|it| it.1.filling.is_some() && is_new(it.0))
         {
-            cohort.tracks_oldest = !self.is_replaying_format_1;
+            cohort.tracks_oldest = !self.replays_before(2);
         }
-        if self.is_replaying_format_1 {
+        if self.replays_before(2) {
             catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
             // Format 1 counted none, and a replica that replays one must agree with one that does not.
             let truncated = catalog.relations.values_mut().filter(|it| it.truncations > 0);
@@ -426,7 +426,7 @@ impl MetaState {
             if !catalog.members(cohort).any(|member| member == id) {
                 continue;
             }
-            let keeps_state = !self.is_replaying_format_1;
+            let keeps_state = !self.replays_before(2);
             if keeps_state && catalog.suspended.contains_key(&id) && catalog.home(id).is_some() {
                 continue;
             }

@@ -1,6 +1,6 @@
 //! Postcard stores no names, so a type's fields and variants, in their order, are the format. The
 //! archive cannot have a value of every variant, and has no message between nodes. So
-//! `format-2.types` lists every type that is stored or sent, as it was declared when last recorded.
+//! `format-3.types` lists every type that is stored or sent, as it was declared when last recorded.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use crate::harness::load::files;
 
-const RECORD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keeping/format-2.types");
+const RECORD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keeping/format-3.types");
 /// What these serialize is neither kept by a cluster nor sent between its nodes.
 const OUTSIDE: [&str; 4] = ["bench", "gateway", "history", "simulator"];
 
@@ -31,7 +31,7 @@ fn declarations(source: &str) -> Vec<String> {
 }
 
 #[test]
-fn stored_and_sent_types_are_those_of_version_2() {
+fn stored_and_sent_types_are_those_of_version_3() {
     let mut types = BTreeSet::new();
     for folder in Path::new(env!("CARGO_MANIFEST_DIR")).join("..").read_dir().unwrap().flatten() {
         let name = folder.file_name().into_string().unwrap();
