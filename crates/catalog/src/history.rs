@@ -18,6 +18,8 @@ pub struct Expired {
     pub sources: BTreeSet<(CohortId, RelationId)>,
     /// The views whose rows are too many to pass to their readers in one epoch.
     pub large_views: BTreeSet<RelationId>,
+    /// The step was logged in format 1 or 2, and must be decided as it was then.
+    pub is_before_format_3: bool,
 }
 
 /// A view that would lose what the expired rows of a stream, or of another view, gave it.

@@ -47,7 +47,8 @@ pub fn expired(
 
 impl MetaState {
     pub(crate) fn expired(&self, now: Timestamp) -> Expired {
-        expired(self.catalog(), &self.stats, now)
+        let is_before_format_3 = self.replays_before(3);
+        Expired { is_before_format_3, ..expired(self.catalog(), &self.stats, now) }
     }
 
     /// `catalog` is the commit's, and `sliced` the cohort that it fed history to.
