@@ -198,13 +198,13 @@ impl Cluster {
 
     /// Has the meta group carry out a command.
     pub async fn command(&self, command: &Command) -> Result<Reply> {
-        let proposed = self.propose(GroupId::Meta, &[codec::encode(command)]).await;
+        let proposed = self.propose(GroupId::Meta, &command.entries()).await;
         codec::decode(&proposed.map_err(Unanswered::of_write)?.reply)?
     }
 
     /// As [`Cluster::command`], but only if this node leads, so that it never acts for a successor.
     pub async fn command_as_leader(&self, command: &Command) -> Result<Reply> {
-        let proposed = self.host.propose(GroupId::Meta, vec![codec::encode(command)]).await;
+        let proposed = self.host.propose(GroupId::Meta, command.entries()).await;
         let refused = |refusal| Code::RETRY.error(format!("the meta group refused: {refusal:?}"));
         codec::decode(&proposed.map_err(refused)?.reply)?
     }

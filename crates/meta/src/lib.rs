@@ -8,6 +8,7 @@ mod expiring;
 mod fills;
 mod listing;
 mod machine;
+mod pieces;
 pub mod placement;
 mod reports;
 mod restoring;

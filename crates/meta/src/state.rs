@@ -9,6 +9,7 @@ use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Re
 use tidemark_catalog::{Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
+use crate::pieces::{Joined, Piece, Pieces};
 use crate::transactions::Transactions;
 use crate::views::Views;
 use crate::{
@@ -50,6 +51,8 @@ pub enum Command {
     /// On an operator's word, goes on from what survived, and rebuilds every view from it.
     Rebase(Rebase),
     Restore(Restore),
+    /// Some bytes of a command that is too large for one entry.
+    Piece(Piece),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +80,8 @@ pub struct MetaState {
     unfenced: BTreeMap<String, RelationId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub(crate) transactions: Transactions,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pieces: Pieces,
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
@@ -94,6 +99,7 @@ impl Default for MetaState {
             unfenced: BTreeMap::new(),
             views: Views::default(),
             transactions: Transactions::default(),
+            pieces: Pieces::default(),
             entry_format: None,
         }
     }
@@ -125,7 +131,13 @@ impl MetaState {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply> {
+        // A command's pieces are adjacent, so any other entry means that the rest will not come.
+        let earlier = std::mem::take(&mut self.pieces);
         match command {
+            Command::Piece(piece) => match earlier.join(piece)? {
+                Joined::Whole(command) => return self.apply(*command),
+                Joined::Partial(pieces) => self.pieces = pieces,
+            },
             Command::Found { topology, at } if !self.is_founded() => {
                 self.epochs = Epochs::new(topology.regions, topology.partitions, at);
                 self.topology = Arc::new(topology);
