@@ -54,9 +54,9 @@ pub struct Omission {
 }
 
 impl Cohort {
-    /// The version of the rules that turn a graph into stored state. It rises whenever an operator
-    /// would store other bytes. Layout 1 began without stored graphs.
-    pub const LAYOUT: u32 = 2;
+    /// The version of the rules by which a cohort is planned and its state is stored. Layout 1 began
+    /// without stored graphs. Layout 2 stores what 3 does, but an earlier planner made its graphs.
+    pub const LAYOUT: u32 = 3;
 
     /// What it reads where its graph names this relation.
     pub fn source(&self, named: RelationId) -> RelationId {

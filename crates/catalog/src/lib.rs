@@ -108,6 +108,9 @@ pub struct Relation {
     /// How often a stream has been truncated. Clients tell by it that the rows they loaded are gone.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub truncations: u32,
+    /// The format of the release that judged its standing. Those before 3 did not say.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub reviewed_in: u8,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -215,6 +218,7 @@ impl Relation {
             source_widths: BTreeMap::new(),
             standing: Standing::Current,
             truncations: 0,
+            reviewed_in: tidemark_base::codec::FORMAT_VERSION,
         }
     }
 

@@ -1,17 +1,18 @@
 //! What becomes of views that an earlier release defined.
 //!
 //! Such a view goes on under its stored graph, and so computes what it always did. It is reviewed
-//! once. If this release would compute it otherwise, it is replaced by its own query as soon as that
-//! loses no history, and until then `system.views` names it.
+//! once for each format. If this release would compute it otherwise, it is replaced by its own query
+//! as soon as that loses no history, and until then `system.views` names it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{CohortId, Error, RelationId};
 
-use crate::{Catalog, ColumnType, Expired, Relation};
+use crate::{Catalog, Cohort, ColumnType, Expired, Relation};
 
 /// How a view's definition stands with this release.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub enum Standing {
     Follows(Vec<ColumnType>),
     /// Its query is no longer accepted.
     Refused(Error),
+    /// Its query means what it did, but a fault of an earlier release could spoil state like its own.
+    Doubted,
 }
 
 /// What the planner has found out and the catalog lacks. It commits with an epoch, so no state is
@@ -33,13 +36,16 @@ pub enum Standing {
 pub struct PlanReport {
     pub graphs: BTreeMap<CohortId, Bytes>,
     pub standings: BTreeMap<RelationId, Standing>,
+    /// The format of the release that judged the standings.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub reviewed_in: u8,
 }
 
 impl Standing {
     /// What a user is told of a view that computes what an earlier release did.
     pub fn notice(&self) -> Option<String> {
         let why = match self {
-            Self::Unreviewed | Self::Current | Self::Follows(_) => return None,
+            Self::Unreviewed | Self::Current | Self::Follows(_) | Self::Doubted => return None,
             Self::Changed(_) => "its query has other values now".into(),
             Self::Refused(error) => format!("its query is refused now: {error}"),
         };
@@ -47,10 +53,16 @@ impl Standing {
     }
 }
 
+impl Relation {
+    fn awaits_review(&self, format: u8) -> bool {
+        self.standing == Standing::Unreviewed || self.reviewed_in < format
+    }
+}
+
 impl Catalog {
     /// The views that an earlier release defined, and no planner of this one has looked at.
     pub fn unreviewed(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.live().filter(|it| it.is_view() && it.standing == Standing::Unreviewed)
+        self.live().filter(|it| it.is_view() && it.awaits_review(FORMAT_VERSION))
     }
 
     /// Takes in a report on this or an earlier version. What is stored already stays.
@@ -61,12 +73,14 @@ impl Catalog {
             }
         }
         for (id, standing) in &report.standings {
-            let view = self.relations.get_mut(id).filter(|it| it.standing == Standing::Unreviewed);
-            view.into_iter().for_each(|view| Arc::make_mut(view).standing = standing.clone());
+            let view = self.relations.get_mut(id).filter(|it| it.awaits_review(report.reviewed_in));
+            if let Some(view) = view.map(Arc::make_mut) {
+                (view.standing, view.reviewed_in) = (standing.clone(), report.reviewed_in);
+            }
         }
     }
 
-    /// The changed views that lose nothing if they are filled again, and the views that read them.
+    /// The changed and doubted views that lose nothing if they are filled again, and the views that read them.
     pub fn renewable(&self, expired: &Expired) -> BTreeSet<RelationId> {
         if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
             return BTreeSet::new();
@@ -84,7 +98,17 @@ impl Catalog {
         };
         let changed = self.live().filter(|view| matches!(view.standing, Standing::Changed(_)));
         let affected = changed.map(|view| self.with_dependents([view.id].into()));
-        affected.filter(can_renew).flatten().collect()
+        let is_doubted = |view: &&Arc<Relation>| {
+            let is_old = |home| self.cohorts[&home].layout < Cohort::LAYOUT;
+            view.standing == Standing::Doubted && self.home(view.id).is_some_and(is_old)
+        };
+        // Other types come only together with the view that causes them.
+        let keeps_types = |id: &RelationId| {
+            matches!(self.relations[id].standing, Standing::Current | Standing::Doubted)
+        };
+        let doubted = self.live().filter(is_doubted).map(|it| self.with_dependents([it.id].into()));
+        let doubted = doubted.filter(|views| views.iter().all(keeps_types));
+        affected.chain(doubted).filter(can_renew).flatten().collect()
     }
 
     /// Creates these views again under this release's rules. They all change places together.

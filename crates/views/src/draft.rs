@@ -14,8 +14,8 @@ use tidemark_dataflow::operators::{
 };
 use tidemark_dataflow::{Aggregate, Batch, Call, Graph, Output, RollupCall, Vertex, VertexId};
 
-use crate::expr::{as_column, col};
-use crate::tree::Types;
+use crate::expr::{as_column, col, columns_of};
+use crate::tree::{Ids, Types};
 
 pub type Node = Vertex<Spec>;
 
@@ -242,6 +242,21 @@ impl Draft {
             Spec::Unexpired(_) => Facts { types: input.types, ..Facts::default() },
             Spec::Clock => grouped([ColumnType::TimestampTz.arrow()].into_iter().collect(), 0, 0),
         })
+    }
+
+    /// The columns of `input`, if that is an aggregate, behind the columns `read` of `vertex`.
+    pub fn calls_read(&self, vertex: VertexId, input: VertexId, read: &Ids) -> Ids {
+        match (self.node(vertex), self.node(input)) {
+            (Node::Map { filter, columns, .. }, Node::Aggregate(_) | Node::Rollup(_)) => {
+                columns_of(filter.iter().chain(columns))
+            }
+            (Node::Rollup(rollup), Node::Aggregate(facts)) => {
+                let calls =
+                    (rollup.keys.len()..).zip(&rollup.calls).filter(|(at, _)| read.contains(at));
+                calls.map(|(_, call)| facts.keys.len() + call.call).collect()
+            }
+            _ => Ids::new(),
+        }
     }
 
     /// How many keys an aggregate has.

@@ -78,7 +78,7 @@ impl<'a> Explainer<'a> {
             };
             let inputs = self.draft.node(vertex).inputs().into_iter().rev();
             stack.extend(
-                inputs.map(|input| (input, depth + 1, self.calls_read(vertex, input, &read))),
+                inputs.map(|input| (input, depth + 1, self.draft.calls_read(vertex, input, &read))),
             );
         }
         text
@@ -95,21 +95,6 @@ impl<'a> Explainer<'a> {
             }
         }
         users
-    }
-
-    /// The columns of `input`, if that is an aggregate, behind the columns `read` of `vertex`.
-    fn calls_read(&self, vertex: VertexId, input: VertexId, read: &Ids) -> Ids {
-        match (self.draft.node(vertex), self.draft.node(input)) {
-            (Node::Map { filter, columns, .. }, Node::Aggregate(_) | Node::Rollup(_)) => {
-                columns_of(filter.iter().chain(columns))
-            }
-            (Node::Rollup(rollup), Node::Aggregate(facts)) => {
-                let calls =
-                    (rollup.keys.len()..).zip(&rollup.calls).filter(|(at, _)| read.contains(at));
-                calls.map(|(_, call)| facts.keys.len() + call.call).collect()
-            }
-            _ => Ids::new(),
-        }
     }
 
     /// The names that a vertex's own expressions see.

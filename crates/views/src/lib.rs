@@ -36,6 +36,7 @@ use bytes::Bytes;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{Code, CohortId, Error, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Cohort, Column, Kind, PlanReport, Relation};
 use tidemark_dataflow::{Graph, Plan};
@@ -63,7 +64,7 @@ impl Rules {
     fn of(cohort: &Cohort) -> Result<Self> {
         match cohort.layout {
             1 => Ok(Self::Format1),
-            Cohort::LAYOUT => Ok(Self::Current),
+            2..=Cohort::LAYOUT => Ok(Self::Current),
             layout => Err(Code::NOT_SUPPORTED.error(format!(
                 "its state has layout {layout}, and this release reads layouts 1 to {}",
                 Cohort::LAYOUT
@@ -113,6 +114,7 @@ impl Planner {
         }
         if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
             report.standings = review::review(catalog);
+            report.reviewed_in = FORMAT_VERSION;
         }
         Ok((report != PlanReport::default()).then_some(report))
     }

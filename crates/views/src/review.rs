@@ -1,28 +1,38 @@
-//! Finds the views of an earlier release that this one would compute otherwise, by planning each
-//! under both releases' rules.
+//! Finds the views of an earlier release that this one would compute otherwise, and those whose
+//! state that release may have spoiled.
+//!
+//! A view of format 1 is planned under both releases' rules. A later cohort is planned again, and
+//! compared with its stored graph.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::logical_expr::Expr;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use tidemark_base::{RelationId, Result, env};
-use tidemark_catalog::{Catalog, ColumnType, Relation, Standing};
+use tidemark_catalog::{Catalog, Cohort, ColumnType, Relation, Standing};
+use tidemark_dataflow::Function;
 
 use crate::cohort::Copies;
+use crate::draft::{Draft, Node};
 use crate::normal::{bind, normal_form};
 use crate::{Rules, cohort, expr, stored};
 
 pub fn review(catalog: &Catalog) -> BTreeMap<RelationId, Standing> {
-    let confused = views_that_may_share_wrongly(catalog);
+    let mut changed = views_that_may_share_wrongly(catalog);
+    let planned_earlier = |cohort: &&Cohort| (2..Cohort::LAYOUT).contains(&cohort.layout);
+    for (id, cohort) in catalog.cohorts.iter().filter(|(_, cohort)| planned_earlier(cohort)) {
+        let alike = env::contain(|| views_planned_alike(catalog, cohort)).unwrap_or_default();
+        let own = catalog.members(*id).filter(|view| catalog.home(*view) == Some(*id));
+        changed.extend(own.filter(|view| !alike.contains(view)));
+    }
     // A view is younger than its sources, so it finds their new types here.
     let mut renewed = catalog.clone();
     let mut standings = BTreeMap::new();
     for view in catalog.unreviewed() {
-        let is_confused = confused.contains(&view.id);
-        let standing = env::contain(|| standing(catalog, &renewed, view, is_confused));
+        let is_changed = changed.contains(&view.id);
+        let standing = env::contain(|| standing(catalog, &renewed, view, is_changed));
         let standing = standing.unwrap_or_else(Standing::Refused);
         if let Standing::Changed(types) | Standing::Follows(types) = &standing {
             let mut next = Relation::clone(view);
@@ -38,21 +48,82 @@ fn standing(
     catalog: &Catalog,
     renewed: &Catalog,
     view: &Relation,
-    is_confused: bool,
+    is_changed: bool,
 ) -> Result<Standing> {
-    let graph = |rules| -> Result<Bytes> {
-        stored::encode(&cohort::plan(&[(view, &normal_form(catalog, view, rules)?)], Copies::Kept)?)
+    let alone = |rules| cohort::plan(&[(view, &normal_form(catalog, view, rules)?)], Copies::Kept);
+    let types_in = |catalog| -> Result<Vec<ColumnType>> {
+        Ok(bind(catalog, view, Rules::Current)?.columns.iter().map(|it| it.data_type).collect())
     };
-    let columns = bind(renewed, view, Rules::Current)?.columns;
-    let types: Vec<ColumnType> = columns.iter().map(|column| column.data_type).collect();
-    let today = graph(Rules::Current)?;
-    Ok(if is_confused || graph(Rules::Format1).ok() != Some(today) {
+    let has_types = |types: &[_]| view.columns.iter().map(|column| &column.data_type).eq(types);
+    let (types, today) = (types_in(renewed)?, alone(Rules::Current)?);
+    let layout = catalog.home(view.id).map(|home| catalog.cohorts[&home].layout);
+    let is_changed = is_changed
+        || matches!(view.standing, Standing::Changed(_))
+        || !has_types(&types_in(catalog)?)
+        || (layout == Some(1) || view.standing == Standing::Unreviewed)
+            && alone(Rules::Format1).and_then(|it| stored::encode(&it)).ok()
+                != Some(stored::encode(&today)?)
+        || layout == Some(1) && has_changed_cast(catalog, view);
+    Ok(if is_changed {
         Standing::Changed(types)
-    } else if view.columns.iter().map(|column| &column.data_type).eq(&types) {
-        Standing::Current
-    } else {
+    } else if !has_types(&types) {
         Standing::Follows(types)
+    } else if layout.is_some_and(|it| it < Cohort::LAYOUT) && may_be_spoiled(catalog, view, &today)
+    {
+        Standing::Doubted
+    } else {
+        Standing::Current
     })
+}
+
+/// The members to which this release would give the graph that they have.
+fn views_planned_alike(catalog: &Catalog, cohort: &Cohort) -> Result<BTreeSet<RelationId>> {
+    let Some(graph) = &cohort.graph else { return Ok(cohort.views.iter().copied().collect()) };
+    let normal = |id: &RelationId| {
+        let view = &*catalog.relations[id];
+        Some((view, env::contain(|| normal_form(catalog, view, Rules::Current)).ok()?))
+    };
+    let normals: Vec<_> = cohort.views.iter().filter_map(normal).collect();
+    let views: Vec<_> = normals.iter().map(|(view, normal)| (*view, normal)).collect();
+    let today = stored::encode(&cohort::plan(&views, Copies::Spared)?)?;
+    let decode = |graph| stored::decode(graph, catalog, cohort, Rules::Current);
+    let drafts = [&decode(graph)?, &decode(&today)?];
+    let ids = views.iter().map(|(view, _)| view.id);
+    Ok(ids.filter(|id| stored::are_alike(drafts, *id) == Ok(true)).collect())
+}
+
+/// Up to layout 2, a view's retention could delete a live row or let a late change through to its
+/// readers, and a correction beside a change of plan could leave a deleted extreme or top row.
+fn may_be_spoiled(catalog: &Catalog, view: &Relation, draft: &Draft) -> bool {
+    let expires = |it: &Relation| it.is_view() && it.retention.is_some();
+    let keeps_only_winners = |node: &Node| match node {
+        Node::Top(top) => draft.facts(top.input).append_only,
+        Node::Aggregate(aggregate) => {
+            draft.facts(aggregate.input).append_only
+                && aggregate
+                    .calls
+                    .iter()
+                    .any(|it| matches!(it.function, Function::Min | Function::Max))
+        }
+        _ => false,
+    };
+    expires(view)
+        || view.sources().iter().any(|source| expires(&catalog.relations[source]))
+        || draft.ids().any(|id| keeps_only_winners(draft.node(id)))
+}
+
+/// Some casts have other results than in format 1, though their graphs are the same.
+fn has_changed_cast(catalog: &Catalog, view: &Relation) -> bool {
+    let mut is_found = false;
+    visit_format_1(catalog, view, |part, inputs| {
+        if let Expr::ScalarFunction(call) = part
+            && let Some(function) = tidemark_sql::Function::from_udf(&call.func)
+        {
+            let argument = call.args.first().and_then(|it| it.get_type(inputs).ok());
+            is_found |= function.differs_from_format_1(argument.as_ref());
+        }
+    });
+    is_found
 }
 
 /// Layout 1 takes a `timestamp` and a `timestamptz` constant of the same number for equal. These
@@ -74,17 +145,26 @@ type Time = (Option<i64>, bool);
 
 fn times_in(catalog: &Catalog, view: &Relation) -> Vec<Time> {
     let mut times = Vec::new();
-    let Ok(planned) = env::contain(|| bind(catalog, view, Rules::Format1)) else { return times };
+    visit_format_1(catalog, view, |part, _| {
+        if let Expr::Literal(ScalarValue::TimestampMicrosecond(time, zone), _) = part {
+            times.push((*time, zone.is_some()));
+        }
+    });
+    times
+}
+
+/// Visits every part of every expression of a view as format 1 bound it, with the columns that it sees.
+fn visit_format_1(catalog: &Catalog, view: &Relation, mut visit: impl FnMut(&Expr, &DFSchema)) {
+    let Ok(planned) = env::contain(|| bind(catalog, view, Rules::Format1)) else { return };
     let _never_fails = planned.plan.apply_with_subqueries(|node| {
+        let mut inputs = DFSchema::empty();
+        node.inputs().iter().for_each(|input| inputs.merge(input.schema()));
         node.apply_expressions(|whole| {
             expr::any(whole, |part| {
-                if let Expr::Literal(ScalarValue::TimestampMicrosecond(time, zone), _) = part {
-                    times.push((*time, zone.is_some()));
-                }
+                visit(part, &inputs);
                 false
             });
             Ok(TreeNodeRecursion::Continue)
         })
     });
-    times
 }

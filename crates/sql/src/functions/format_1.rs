@@ -2,13 +2,14 @@
 //! syntax and rules. A view that keeps its history must take a row out as it put it in.
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::Float64Type;
+use arrow::datatypes::{DataType, Float64Type};
 use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Result};
+use tidemark_catalog::ColumnType::{Date, Interval, Real, Timestamp, TimestampTz};
 
 use super::patterns::expand;
-use super::{Args, finish, text, time, to_char};
+use super::{Args, Function, Kernel, finish, text, time, to_char};
 use crate::Zone;
 use crate::value::{ColumnWriter, Format};
 
@@ -20,6 +21,19 @@ pub(crate) enum Former {
     FromUnixSeconds,
     ToChar,
     ToText,
+}
+
+impl Function {
+    /// Whether format 1 had other results under the same name, for some arguments of this type. An
+    /// unknown type may be any.
+    pub fn differs_from_format_1(self, argument: Option<&DataType>) -> bool {
+        matches!(self.kernel, Kernel::Cast { .. })
+            && matches!(
+                (argument, self.returns),
+                (None | Some(DataType::Utf8), Date | Timestamp | TimestampTz | Interval)
+                    | (None | Some(DataType::Decimal128(..)), Real)
+            )
+    }
 }
 
 impl Former {

@@ -24,7 +24,8 @@ use tidemark_dataflow::{
 
 use self::expr::{Constant, Reader, StoredExpr, Writer};
 use crate::Rules;
-use crate::draft::{Draft, Node, Spec};
+use crate::draft::{Draft, Node, Spec, intern};
+use crate::expr::columns_of;
 
 /// A function is stored as its place here, so new ones go last.
 const FUNCTIONS: [Function; 9] = [
@@ -188,6 +189,12 @@ pub fn encode(draft: &Draft) -> Result<Bytes> {
     Ok(codec::encode(&StoredGraph { constants: writer.finish()?, vertices, outputs }))
 }
 
+/// Whether two graphs compute a view alike, whatever else they have and wherever they have it.
+pub fn are_alike(drafts: [&Draft; 2], view: RelationId) -> Result<bool> {
+    let mut writer = Writer::default();
+    Ok(writer.outline(drafts[0], view)? == writer.outline(drafts[1], view)?)
+}
+
 pub fn decode(sealed: &[u8], catalog: &Catalog, cohort: &Cohort, rules: Rules) -> Result<Draft> {
     let StoredGraph { constants, vertices, outputs } = codec::decode(sealed)?;
     let (reader, mut draft) = (Reader::new(&constants, rules)?, Draft::default());
@@ -229,6 +236,35 @@ fn read_order(order: Order) -> Vec<(usize, SortOptions)> {
 
 // The patterns below name every field, so that a new one cannot be left out of the stored form.
 impl Writer {
+    /// The vertices that a view rests on, from the top, with only the calls that it reads.
+    fn outline(&mut self, draft: &Draft, view: RelationId) -> Result<Vec<u8>> {
+        let (_, output) = draft.outputs.iter().find(|it| it.0 == view).ok_or_else(malformed)?;
+        let top = (self.exprs(&output.filter)?, self.exprs(&output.columns)?);
+        let read = columns_of(output.columns.iter().chain(&output.filter));
+        let (mut bytes, mut stack) = (codec::to_vec(&top), vec![(output.vertex, read)]);
+        let mut seen = Vec::new();
+        while let Some(visit) = stack.pop() {
+            let (known, (vertex, read)) = (seen.len(), visit.clone());
+            let place = intern(&mut seen, visit);
+            bytes = codec::append(bytes, &place);
+            if place < known {
+                continue;
+            }
+            let mut node = draft.node(vertex).clone();
+            let mut columns = draft.key_count(vertex)..;
+            let mut is_read = || columns.next().is_some_and(|column| read.contains(&column));
+            match &mut node {
+                Node::Aggregate(aggregate) => aggregate.calls.retain(|_| is_read()),
+                Node::Rollup(rollup) => rollup.calls.retain(|_| is_read()),
+                _ => {}
+            }
+            bytes = codec::append(bytes, &(self.vertex(&node)?, node.inputs().len()));
+            let inputs = node.inputs().into_iter();
+            stack.extend(inputs.map(|input| (input, draft.calls_read(vertex, input, &read))));
+        }
+        Ok(bytes)
+    }
+
     fn vertex(&mut self, node: &Node) -> Result<StoredVertex> {
         Ok(match node.clone() {
             Node::Source(relation) => {
