@@ -26,11 +26,21 @@ const CURSOR: &[u8] = b"cursor";
 const DONE: &[u8] = b"done";
 
 /// The changes that take the reader of one view to its successor, in this partition.
-pub(crate) fn exchange(context: &Context, [old, new]: [&Stored; 2]) -> Result<Batch> {
-    // Other views may go on changing the vertex that the old one was read from.
-    let lost = old.all_rows(&context.overlay.arrangement(old.state).committed())?.negated();
-    let gained = new.all_rows(&context.overlay.arrangement(new.state))?;
-    Ok(Batch::concat(&new.mapper.types(), vec![lost, gained]).consolidated())
+///
+/// Both are read as the last epoch left them, when neither had a backlog. All that the successor
+/// takes from then on, deferred rows included, comes as `changes`: now, or once its gate admits it.
+pub(crate) fn exchange(
+    (step, overlay): (&Step, &Overlay),
+    [old, new]: [&Stored; 2],
+    changes: Option<&Batch>,
+) -> Result<Batch> {
+    // The reader has had the rows that were deferred, which only the last plan can add in.
+    let (stored, all) = ((overlay.unmirrored(), step.partitions), [KeyRange::all()]);
+    let scan = |visit: &mut Visit| step.previous.scan(stored, old.state, &all, visit);
+    let lost = old.scan(&overlay.arrangement(old.state).committed(), scan)?.negated();
+    let gained = new.all_rows(&overlay.arrangement(new.state).committed())?;
+    let all = [lost, gained].into_iter().chain(changes.cloned()).collect();
+    Ok(Batch::concat(&new.mapper.types(), all).consolidated())
 }
 
 /// Why a view that is being filled cannot replace one under its readers, if this node lacks the

@@ -44,7 +44,7 @@ pub(crate) enum Port {
     Queued,
     /// The tasks that have a backlog in some partition.
     Behind,
-    /// The operators that end a retention, and follow a backlog in some partition.
+    /// The tasks whose retention stands still, because of a backlog or an error in some partition.
     Delayed,
     /// The gates whose work has killed a node. Partition 0 gets them.
     Fatal,

@@ -10,7 +10,7 @@ use tidemark_state::{KeyRange, Next, RunBuilder};
 use crate::arrangement::Arrangement;
 use crate::byte_rows::append;
 use crate::order::Order;
-use crate::{Batch, ByteRows, codec};
+use crate::{Batch, ByteRows, Expiry, codec};
 
 /// Splits rows into a key and the rest: every column that the key does not give back exactly.
 #[derive(Clone, Debug)]
@@ -131,6 +131,25 @@ impl Multiset {
         }
         arrangement.write_run(edits);
         Ok(())
+    }
+
+    /// The changes to rows that have not expired. An expired row stays until it is swept, unless
+    /// another takes its unique key: it is then retracted here, as the sweep would have.
+    pub(crate) fn unfrozen(
+        &self,
+        arrangement: &Arrangement,
+        changes: &Batch,
+        expiry: Expiry,
+    ) -> Result<Batch> {
+        let changes = expiry.unexpired(changes)?;
+        if !self.is_unique || self.layout.keys.contains(&expiry.column) {
+            return Ok(changes);
+        }
+        let (stored, _) =
+            self.lookup(arrangement, &self.layout.encode_keys(&changes).distinct().0)?;
+        let expired = expiry.expired(&stored.columns[expiry.column])?;
+        let displaced = stored.take(&expired.set_indices_u32().collect::<Vec<_>>()).negated();
+        Ok(Batch::concat(&self.layout.types, vec![displaced, changes]))
     }
 
     /// The rows under each of the ascending, encoded `keys`, and for each row its key's index.

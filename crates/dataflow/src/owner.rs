@@ -110,7 +110,7 @@ impl Owner {
                 run.tally.lose(task, fault);
             }
             run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
-            Clocks::announce(&run.step, &run.ledger, &mut run.outbox);
+            Clocks::announce(&run.step, &run.overlay, &run.ledger, &mut run.outbox)?;
             work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
@@ -237,7 +237,7 @@ impl Run {
         let plan = Arc::clone(&self.step.plan);
         for (&state, sweep) in &plan.sweeps {
             let clock = self.step.sweep_clock().min(self.clocks.of(&self.step, state));
-            let deleted = sweep.run(&mut self.overlay, state, clock)?;
+            let deleted = sweep.run(&mut self.overlay, state, (clock, self.step.now))?;
             for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
                 let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
                 let mut errors = Errors::new();

@@ -84,6 +84,8 @@ pub struct Plan {
     pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
     /// Those of them whose view is on hold, because a view that reads it fails.
     pub(crate) held: BTreeSet<TaskId>,
+    /// For each task that ends a view, the tasks under it that let rows expire, if there are any.
+    pub(crate) expiring_under: BTreeMap<TaskId, Vec<TaskId>>,
     pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Vec<Arc<Deferral>>,
     /// By the first arrangement of each of their targets.
@@ -118,6 +120,7 @@ impl Plan {
         narrow_merges(&mut plan.tasks);
         plan.index();
         plan.index_gates(catalog);
+        plan.index_expiring();
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.index_deferrals();
@@ -213,6 +216,15 @@ impl Plan {
         }
         let timed = self.expiries.values().flatten().copied().collect();
         self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
+    }
+
+    fn index_expiring(&mut self) {
+        let expires = |task: &TaskId| {
+            self.expiries.contains_key(task) || self.sweeps.contains_key(&self.tasks[*task].state)
+        };
+        let under = |tasks: &Vec<TaskId>| Vec::from_iter(tasks.iter().copied().filter(expires));
+        let views = self.views.iter().map(|(view, tasks)| (*view, under(tasks)));
+        self.expiring_under = views.filter(|(_, tasks)| !tasks.is_empty()).collect();
     }
 
     /// Whether a view that is not suspended needs the work that a queue is for.
@@ -333,7 +345,7 @@ pub struct Duties {
 #[derive(Debug)]
 pub struct Step {
     pub(crate) plan: Arc<Plan>,
-    previous: Arc<Plan>,
+    pub(crate) previous: Arc<Plan>,
     pub(crate) epoch: Epoch,
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Timestamp,
@@ -403,6 +415,17 @@ impl Step {
     /// that no row expires with only a part of its history.
     pub(crate) fn expiry_clock(&self, state: ArrangementId) -> Timestamp {
         self.plan.fills.get(&cohort_of(state)).copied().unwrap_or(self.now)
+    }
+
+    /// The same in the last epoch.
+    pub(crate) fn previous_expiry_clock(&self, cohort: CohortId) -> Timestamp {
+        let fill = self.plan.fills.get(&cohort).or(self.previous.fills.get(&cohort));
+        fill.map_or(self.previous_now, |since| self.previous_now.min(*since))
+    }
+
+    /// Whether this is the first epoch in which a cohort that was filled serves its views.
+    pub(crate) fn takes_over(&self, cohort: CohortId) -> bool {
+        self.previous.fills.contains_key(&cohort) && !self.plan.fills.contains_key(&cohort)
     }
 
     /// The time by which expired rows are deleted. A fill may have yet to import those that were

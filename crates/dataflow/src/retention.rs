@@ -144,18 +144,22 @@ impl Sweep {
         Expiry::new(self.lifetime.column, self.is_date, self.lifetime.retention, now)
     }
 
-    /// Returns the entries that it deleted from the vertex's rows.
+    pub fn retention_us(&self) -> i64 {
+        self.lifetime.retention.as_micros().try_into().unwrap_or(i64::MAX)
+    }
+
+    /// Deletes what has expired by `clock`, and returns those entries of the vertex's rows.
     pub fn run(
         &self,
         overlay: &mut Overlay,
         state: ArrangementId,
-        now: Timestamp,
+        (clock, now): (Timestamp, Timestamp),
     ) -> Result<Chunk> {
         if matches!(self.store, Store::Groups(_)) {
             (1..GROUP_ARRANGEMENTS)
-                .try_for_each(|it| self.sweep(overlay, state, it, now).map(drop))?;
+                .try_for_each(|it| self.sweep(overlay, state, it, (clock, now)).map(drop))?;
         }
-        self.sweep(overlay, state, 0, now)
+        self.sweep(overlay, state, 0, (clock, now))
     }
 
     fn sweep(
@@ -163,7 +167,7 @@ impl Sweep {
         overlay: &mut Overlay,
         state: ArrangementId,
         number: u8,
-        now: Timestamp,
+        (clock, now): (Timestamp, Timestamp),
     ) -> Result<Chunk> {
         let (swept, cursors) =
             (ArrangementId(state.0 + u64::from(number)), ArrangementId(state.0 + CURSORS));
@@ -175,25 +179,22 @@ impl Sweep {
         if now < not_before {
             return Ok(Chunk::default());
         }
-        // Expired rows are frozen, so this epoch's edits have none of them.
+        // This epoch may have put a fresh row under the key of an expired one.
         let (quota, mut seen, mut next) =
             (quota.clamp(MIN_QUOTA, MAX_QUOTA), Chunk::default(), None);
-        overlay.arrangement(swept).scan_committed(
-            &[KeyRange { start, end: None }],
-            &mut |_, key, value| {
-                if seen.keys.len() == quota
-                    || seen.keys.size_bytes() + seen.values.size_bytes() > MAX_SWEPT_BYTES
-                {
-                    next = Some(key.to_vec());
-                    return Next::Stop;
-                }
-                seen.keys.push(key);
-                seen.values.push(value);
-                Next::Continue
-            },
-        )?;
+        overlay.arrangement(swept).scan(&[KeyRange { start, end: None }], |_, key, value| {
+            if seen.keys.len() == quota
+                || seen.keys.size_bytes() + seen.values.size_bytes() > MAX_SWEPT_BYTES
+            {
+                next = Some(key.to_vec());
+                return Next::Stop;
+            }
+            seen.keys.push(key);
+            seen.values.push(value);
+            Next::Continue
+        })?;
         let (mut expired, mut edits) = (Chunk::default(), Edits::default());
-        for row in self.expiry(now).expired(&self.times(&seen)?)?.set_indices() {
+        for row in self.expiry(clock).expired(&self.times(&seen)?)?.set_indices() {
             expired.keys.push(seen.keys.get(row));
             expired.values.push(seen.values.get(row));
             edits.delete(seen.keys.get(row));

@@ -276,8 +276,8 @@ impl Turn<'_, '_> {
                 let changes = self.flows.last().and_then(Option::as_deref);
                 import.run(context, changes, step.slice_rows(self.task))?.narrowed(types.len())
             }
-            (Work::Import(_) | Work::Union, _) if let Some(views) = step.rewiring(self.task) => {
-                crate::import::exchange(context, views)?
+            (Work::Import(_), input) if let Some(views) = step.rewiring(self.task) => {
+                crate::import::exchange((step, context.overlay), views, input.map(Flow::rows))?
             }
             (Work::Import(stored), _) if is_new => {
                 stored.all_rows(&context.overlay.arrangement(stored.state))?.narrowed(types.len())
@@ -315,8 +315,10 @@ impl Turn<'_, '_> {
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?
             }
             (Work::Arrange(rows), Some(input)) => {
-                let kept = context.expiry.map(|expiry| expiry.unexpired(input.rows()));
-                let changes = kept.unwrap_or_else(|| Ok(input.rows().clone()))?;
+                let changes = match context.expiry {
+                    Some(expiry) => rows.unfrozen(&context.arrangement(0), input.rows(), expiry)?,
+                    None => input.rows().clone(),
+                };
                 rows.update(&mut context.arrangement(0), &changes)?;
                 changes
             }

@@ -94,6 +94,11 @@ impl Overlay {
         }
     }
 
+    /// The committed state as it is stored, with no mirror in place.
+    pub(crate) fn unmirrored(&self) -> &dyn StateRead {
+        self.lagging.as_ref().map_or(&*self.state, |it| &*it.state.stored)
+    }
+
     pub(super) fn is_mirrored(&self, id: ArrangementId) -> bool {
         self.lagging.as_ref().is_some_and(|it| it.state.mirrors.contains_key(&id))
     }

@@ -20,7 +20,7 @@
 //! 2. Partitions go at their own pace, so what follows a backlog may have two rows for a unique key.
 //!    A *strict* task, which relies on such keys, only queues until all that it follows has caught up.
 //! 3. A retraction at a reader joins the queue if its row may still be in there.
-//! 4. No row of a view expires for the views that read it while changes to it wait ([`Clocks`]).
+//! 4. No row of a view expires, in it or for its readers, while changes to it wait ([`Clocks`]).
 //! 5. A correction is judged against current extremes: it waits while their gates have a backlog. It
 //!    also waits for the queues that do not cancel single rows.
 

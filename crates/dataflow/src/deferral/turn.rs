@@ -60,7 +60,8 @@ pub(crate) struct Owed {
     pub losses: Vec<(TaskId, Error)>,
 }
 
-/// Tells the owners of a guarded write's deleted rows which stripes those are in.
+/// Tells the owners of a guarded write's deleted rows which stripes those are in. Every owner also
+/// hears of it under no key, since its rows may wait by one that the plan no longer has.
 pub(crate) fn post_retractions(
     step: &Step,
     (at, stream): (WriteAt, RelationId),
@@ -68,6 +69,10 @@ pub(crate) fn post_retractions(
     outbox: &mut Outbox,
 ) {
     let own = step.plan.deferrals.iter().filter(|it| it.stream.id == stream);
+    if own.clone().next().is_some() {
+        let retraction = stored::to_vec(&(at, stream, &[0usize; 0][..], 0u64));
+        outbox.broadcast(Port::Retractions.into(), &[], &retraction);
+    }
     for key in own.flat_map(|it| it.keys()).unique() {
         let mut stripes = BTreeMap::<PartitionId, u64>::new();
         let keys = Batch::new(rows.select(key), rows.weights.clone());
@@ -270,9 +275,13 @@ impl Queue {
         mirrored.map(move |it| Needed { state: it.state, task: it.task, lags })
     }
 
-    /// Holds stripes for a retraction, and says whether rows wait in any of them.
+    /// Holds stripes for a retraction, and says whether its rows may be among those that wait. No
+    /// one tells which stripes those are if the plan lacks their key, and the queue is then drained.
     fn hold(&mut self, key: &[usize], stripes: u64, now: Timestamp) -> bool {
-        let is_waiting = |terms: &Terms| terms.key == key && self.header.waiting() & stripes != 0;
+        let is_waiting = |terms: &Terms| {
+            terms.key == key && self.header.waiting() & stripes != 0
+                || !self.deferral.keys().contains(&terms.key[..])
+        };
         let is_early = self.header.terms.as_ref().is_some_and(is_waiting);
         self.remembered.prefilter.take_if(|it| it.terms.key == key);
         if self.deferral.keys().contains(key) {

@@ -7,12 +7,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use itertools::Itertools;
 use tidemark_base::{Parcel, Position, RegionId, RowSet, Timestamp, WriteAt};
-use tidemark_catalog::{Op, Relation};
+use tidemark_catalog::{Change, Op, Relation};
 use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Parts, Rescan};
 use tidemark_dataflow::{Reader, Step};
 
 use crate::world::{Row, World, batch_of};
-use crate::{deferral, halvard, schema, shapes};
+use crate::{deferral, halvard, life, schema, shapes};
 
 /// All of a stream's rows count as one write's, and are numbered as they come.
 const ORIGIN: WriteAt = WriteAt { region: RegionId(0), position: Position(1) };
@@ -99,6 +99,16 @@ impl Race {
         new.iter_mut()
             .for_each(|row| row[column] = self.random.choice(&all).unwrap().1[column].clone());
         new.truncate(if self.random.bool() { 0 } else { usize::MAX });
+        self.add_writer(stream, ordinals, old, new);
+    }
+
+    fn add_writer(
+        &mut self,
+        stream: Arc<Relation>,
+        ordinals: Vec<u32>,
+        old: Vec<Row>,
+        new: Vec<Row>,
+    ) {
         let claimed = RowSet::from([(ORIGIN, ordinals.iter().copied().collect())]);
         let note = Note {
             id: self.random.u64(..),
@@ -120,6 +130,11 @@ impl Race {
                 WriteAt { region: RegionId(region), position: Position(self.world.engine.epoch.0) };
             writer.at = self.random.bool().then_some(at);
         }
+        self.send();
+    }
+
+    /// Commits an epoch with the writes that have a place in it.
+    fn send(&mut self) {
         let writers = self.writers.clone();
         let read = move |step: &Arc<Step>| writers.iter().flat_map(|it| it.read(step)).collect();
         self.world.engine.corrections = Some(Box::new(read));
@@ -236,5 +251,40 @@ fn corrections_reach_rows_that_are_deferred() {
         let mut race = Race { narrowed_by: Some(1), ..Race::new(world) };
         (0..40).for_each(|_| race.epoch(write));
         assert!(race.accepted >= 5 && race.mended > 0, "{} were accepted", race.accepted);
+    }
+}
+
+#[test]
+fn a_correction_waits_for_deferred_rows_in_the_epoch_that_ends_their_deferral() {
+    let gets_a_reader: fn(&mut World) = |world| {
+        life::start_creating(world, &[("total".into(), "SELECT sum(n) FROM by_minute".into())]);
+    };
+    let gets_a_retention: fn(&mut World) = |world| {
+        let old = Relation::clone(world.engine.catalog.find("by_minute").unwrap());
+        let (same_as, retention) = (Some(old.id), Some(Duration::from_secs(86_400)));
+        let view = Relation { time_column: Some(1), retention, ..old };
+        world.engine.alter(Change::Redefine { view, same_as, forgets_expired: false });
+    };
+    for change_plan in [gets_a_retention, gets_a_reader] {
+        let by_minute = deferral::VIEWS.split_inclusive(';').next().unwrap();
+        let mut world = deferral::world(1, by_minute, false);
+        let now = halvard::time(world.engine.now.0);
+        let row = |x: i32| vec![now.clone(), 1.into(), 0i16.into(), x.into(), 0.0.into()];
+        world.insert("s", [5, 7, 9999].map(row).into());
+        world.commit_and_check(Duration::from_secs(1));
+        assert!(world.engine.defers("by_minute"));
+        change_plan(&mut world);
+        let (stream, mut race) =
+            (world.engine.catalog.find("s").unwrap().clone(), Race::new(world));
+        let (ordinal, spike) = race.rows("s").pop().unwrap();
+        race.add_writer(stream, vec![ordinal], vec![spike], Vec::new());
+        while let [writer] = &mut race.writers[..] {
+            let position = Position(race.world.engine.epoch.0);
+            assert!(position.0 < 9, "the correction is never accepted");
+            writer.at = Some(WriteAt { region: RegionId(100), position });
+            race.send();
+        }
+        assert_eq!(race.accepted, 1);
+        assert!(race.world.show("by_minute").ends_with(" 2 0 7"));
     }
 }

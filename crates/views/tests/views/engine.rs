@@ -168,10 +168,15 @@ impl Engine {
         (self.unread, self.is_importing) = (self.history.clone().unwrap_or_default(), true);
     }
 
+    /// Whether a cohort that is being filled takes over in the next epoch.
+    pub fn has_filled(&self) -> bool {
+        self.unread.is_empty() && !self.is_importing
+    }
+
     /// Lets a cohort that has all its history take over, or else gives it a slice, or none.
     fn next_slice(&mut self) -> Option<Slice> {
         let (cohort, _) = self.catalog.fillings().next()?;
-        if self.unread.is_empty() && !self.is_importing {
+        if self.has_filled() {
             self.catalog = self.catalog.successor();
             self.catalog.finish_fill(cohort, self.now);
             self.slices = 0;

@@ -25,13 +25,18 @@ fn fill(world: &mut World) -> usize {
 
 /// Creates views in one cohort, whose history comes a little at a time.
 fn create_slowly(world: &mut World, views: &[(String, String)]) -> usize {
+    start_creating(world, views);
+    fill(world)
+}
+
+pub fn start_creating(world: &mut World, views: &[(String, String)]) {
     let engine = &mut world.engine;
     for (name, query) in views {
         let view = engine.planner.define(&engine.catalog, name, query, Zone::UTC).unwrap();
         engine.catalog = engine.catalog.altered(Change::Create(view)).unwrap();
     }
     engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear, &Default::default()).unwrap();
-    fill(world)
+    engine.keep_history_for_fill();
 }
 
 #[test]

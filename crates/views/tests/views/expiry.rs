@@ -1,0 +1,142 @@
+//! A view's own retention must take no row that is still needed, and give none back.
+
+use std::time::Duration;
+
+use tidemark_catalog::{Change, Omission, Relation};
+
+use crate::halvard::time;
+use crate::life::{start_creating, world_with};
+use crate::world::{START, World};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const SUMS: &str = "SELECT bucket, sum(team) AS total FROM t GROUP BY 1";
+const QUOTIENT: &str = "SELECT bucket, count(*) AS n FROM t GROUP BY 1 HAVING 10 / sum(team) > 0";
+const DIVISION_BY_ZERO: &str = "22012";
+
+/// Writes a row of `t` whose time is so many minutes after the start.
+fn put(world: &mut World, k: i32, team: i32, minutes: i64) {
+    world.insert("t", vec![vec![k.into(), team.into(), time(START.0 + minutes * 60_000_000)]]);
+}
+
+fn remove(world: &mut World, k: i32) {
+    world.delete("t", |row| row[0] == k.into());
+}
+
+/// Commits epochs a minute apart, in none of which a fill ends.
+fn pass(world: &mut World, minutes: u32) {
+    for _ in 0..minutes {
+        world.engine.keep_history_for_fill();
+        world.engine.commit(MINUTE);
+    }
+}
+
+fn finish_fill(world: &mut World) {
+    while world.engine.catalog.is_filling() {
+        world.engine.commit(Duration::ZERO);
+    }
+}
+
+/// What the meta group does once a reader of the view has failed.
+fn hold(world: &mut World, view: &str) {
+    let (views, expired_at) = ([world.engine.id(view)].into(), world.engine.now);
+    world.engine.catalog = world.engine.catalog.successor();
+    world.engine.catalog.revise_holds(&views, &[].into(), Omission { expired_at, ends: vec![] });
+}
+
+#[test]
+fn a_key_that_gets_a_fresh_row_as_its_old_one_is_swept_keeps_it_and_counts_once() {
+    let mut world = world_with(&[("online", Some(4), "SELECT k, team, bucket FROM t")]);
+    (0..20).for_each(|k| put(&mut world, k, 1, 0));
+    world.commit_and_check(MINUTE);
+    (0..10).for_each(|k| put(&mut world, k, 2, 5));
+    world.commit_and_check(4 * MINUTE);
+    assert_eq!(world.show("online").split(", ").count(), 10);
+    assert_eq!(world.engine.row_counts[&world.engine.id("online")], 10);
+}
+
+#[test]
+fn a_view_heals_though_the_row_that_fails_it_has_passed_its_retention() {
+    let last_step = "SELECT bucket, 10 / sum(team) AS n FROM t GROUP BY 1";
+    for query in [QUOTIENT, last_step] {
+        let mut world = world_with(&[("v", Some(3), query)]);
+        put(&mut world, 1, 0, 0);
+        put(&mut world, 2, 10, 99);
+        put(&mut world, 3, 10, 0);
+        put(&mut world, 4, -10, 0);
+        pass(&mut world, 9);
+        assert_eq!(world.show("v"), DIVISION_BY_ZERO);
+        remove(&mut world, 4);
+        world.commit_and_check(MINUTE);
+        // Its retention then goes on.
+        pass(&mut world, 2);
+        assert_eq!(world.engine.row_counts[&world.engine.id("v")], 1);
+    }
+}
+
+#[test]
+fn a_view_heals_of_a_row_that_expired_in_its_backlog() {
+    let mut world = world_with(&[("v", Some(3), QUOTIENT)]);
+    pass(&mut world, 1);
+    world.engine.alter(Change::Pause(world.engine.id("v")));
+    put(&mut world, 1, 0, 0);
+    put(&mut world, 2, 10, 99);
+    pass(&mut world, 9);
+    world.engine.catch_up();
+    assert_eq!(world.show("v"), DIVISION_BY_ZERO);
+    remove(&mut world, 1);
+    world.commit_and_check(MINUTE);
+}
+
+#[test]
+fn a_failing_view_heals_after_it_gets_a_first_or_shorter_retention() {
+    for minutes in [None, Some(60)] {
+        let mut world = world_with(&[("v", minutes, QUOTIENT)]);
+        put(&mut world, 1, 0, -30);
+        put(&mut world, 2, 10, 99);
+        pass(&mut world, 2);
+        let old = Relation::clone(world.engine.catalog.find("v").unwrap());
+        let (same_as, view) = (Some(old.id), Relation { retention: Some(MINUTE), ..old });
+        world.engine.alter(Change::Redefine { view, same_as, forgets_expired: false });
+        pass(&mut world, 2);
+        assert_eq!(world.show("v"), DIVISION_BY_ZERO);
+        remove(&mut world, 1);
+        world.commit_and_check(MINUTE);
+    }
+}
+
+#[test]
+fn a_new_reader_heals_of_a_row_that_expired_while_it_was_filled() {
+    let mut world = world_with(&[("minutes", Some(6), SUMS)]);
+    put(&mut world, 1, 0, 0);
+    pass(&mut world, 1);
+    start_creating(&mut world, &[("v".into(), "SELECT sum(10 / total) FROM minutes".into())]);
+    while !world.engine.has_filled() {
+        world.engine.commit(Duration::ZERO);
+    }
+    pass(&mut world, 9);
+    finish_fill(&mut world);
+    assert_eq!(world.show("v"), DIVISION_BY_ZERO);
+    hold(&mut world, "minutes");
+    put(&mut world, 1, 2, 0);
+    pass(&mut world, 1);
+    assert_eq!(world.show("v"), "5");
+}
+
+#[test]
+fn a_reader_that_is_being_filled_does_not_thaw_its_sources_expired_rows() {
+    let mut world = world_with(&[("minutes", Some(3), SUMS)]);
+    put(&mut world, 1, 2, 0);
+    pass(&mut world, 1);
+    start_creating(&mut world, &[("bills".into(), "SELECT sum(total) FROM minutes".into())]);
+    while !world.engine.has_filled() {
+        world.engine.commit(Duration::ZERO);
+    }
+    pass(&mut world, 4);
+    put(&mut world, 2, 100, 0);
+    pass(&mut world, 1);
+    hold(&mut world, "minutes");
+    remove(&mut world, 2);
+    pass(&mut world, 1);
+    finish_fill(&mut world);
+    assert_eq!(world.show("bills"), "2");
+}
