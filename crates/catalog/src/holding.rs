@@ -1,6 +1,9 @@
 //! Retention holds. A view fails for as long as it has the row that it failed on, so that row must
-//! stay within reach of `UPDATE` and `DELETE`. While a view fails, no row of its streams expires,
-//! and the views with a retention that it reads pass on every change.
+//! stay within reach of `UPDATE` and `DELETE`.
+//!
+//! So no row of a stream expires unless all its views are known to have taken it without error: not
+//! while one of them fails, has a backlog or is being filled. While one fails, the views with a
+//! retention that it reads also pass on every change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,6 +11,9 @@ use std::sync::Arc;
 use tidemark_base::{Code, Error, RelationId};
 
 use crate::{Catalog, Omission, SUSPENDED};
+
+/// An epoch's errors, which include those of the views that have a backlog.
+type Errors = BTreeMap<RelationId, Error>;
 
 impl Catalog {
     /// What these views read, however indirectly, that has a retention.
@@ -18,27 +24,69 @@ impl Catalog {
         sources
     }
 
-    /// The relations that need a hold and have none, given an epoch's errors.
-    pub fn missing_holds(&self, errors: &BTreeMap<RelationId, Error>) -> BTreeSet<RelationId> {
-        let mut sources = self.expiring_under(failing(errors).filter(|id| self.get(*id).is_ok()));
+    fn unheld_under(&self, views: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
+        let mut sources = self.expiring_under(views);
         sources.retain(|id| self.relations[id].hold.is_none());
         sources
     }
 
-    /// The relations whose holds can end. A view that is not running may yet turn out to fail.
-    pub fn needless_holds(&self, errors: &BTreeMap<RelationId, Error>) -> BTreeSet<RelationId> {
-        let held = self.live().filter(|it| it.hold.is_some() && !self.is_restoring());
-        let held: BTreeSet<_> = held.map(|stream| stream.id).collect();
-        if held.is_empty() {
-            return held;
-        }
-        let idle = self.suspended.keys().chain(self.unfilled.keys());
-        &held - &self.expiring_under(errors.keys().chain(idle).copied())
+    /// The views that a statement waits to have filled. A merge's are also served, and fail there.
+    fn views_in_fills(&self) -> impl Iterator<Item = RelationId> {
+        let cohorts = self.fillings().map(|(id, _)| id).filter(|id| !self.is_merge(*id));
+        cohorts.flat_map(|id| self.members(id))
     }
 
-    /// Starts and ends holds. `expired` is what an epoch with these errors found expired and old.
-    pub fn revise_holds(&mut self, errors: &BTreeMap<RelationId, Error>, expired: Omission) {
-        let (missing, needless) = (self.missing_holds(errors), self.needless_holds(errors));
+    /// The relations that need a hold and have none, given an epoch's errors.
+    pub fn missing_holds(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        let mut streams =
+            self.unheld_under(errors.keys().copied().filter(|id| self.get(*id).is_ok()));
+        streams.retain(|id| self.relations[id].is_stream());
+        &streams | &self.missing_holds_for_failures(errors)
+    }
+
+    /// Those of them that are under a view whose own query fails.
+    pub fn missing_holds_for_failures(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        let own =
+            errors.iter().filter(|(_, error)| ![SUSPENDED, Code::RETRY].contains(&error.code));
+        self.unheld_under(own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok()))
+    }
+
+    /// The streams that have no hold, under views that are being filled and so report no errors yet.
+    pub fn missing_holds_for_fills(&self) -> BTreeSet<RelationId> {
+        let mut streams = self.unheld_under(self.views_in_fills());
+        streams.retain(|id| self.relations[id].is_stream());
+        streams
+    }
+
+    /// The views that may yet turn out to fail, or do, given the errors of an epoch.
+    pub fn unproven(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        errors.keys().chain(self.unfilled.keys()).copied().chain(self.views_in_fills()).collect()
+    }
+
+    /// The relations with holds, but for those under these views.
+    pub fn holds_apart_from(
+        &self,
+        views: impl Iterator<Item = RelationId>,
+    ) -> BTreeSet<RelationId> {
+        let held = self.live().filter(|it| it.hold.is_some() && !self.is_restoring());
+        let held: BTreeSet<_> = held.map(|stream| stream.id).collect();
+        if held.is_empty() { held } else { &held - &self.expiring_under(views) }
+    }
+
+    /// The relations whose holds can end, after an epoch that ran under the catalog `ran`. Its errors
+    /// say nothing of the views that it did not serve, even if this catalog does.
+    pub fn needless_holds(&self, ran: &Self, errors: &Errors) -> BTreeSet<RelationId> {
+        let needless = |it: &Self| it.holds_apart_from(it.unproven(errors).into_iter());
+        &needless(self) & &needless(ran)
+    }
+
+    /// Starts and ends holds. A new one goes on hiding the rows that have `expired`.
+    pub fn revise_holds(
+        &mut self,
+        missing: &BTreeSet<RelationId>,
+        needless: &BTreeSet<RelationId>,
+        expired: Omission,
+    ) {
         let expired = Arc::new(expired);
         for (id, stream) in &mut self.relations {
             if missing.contains(id) {
@@ -49,10 +97,4 @@ impl Catalog {
             }
         }
     }
-}
-
-/// The views whose own queries fail.
-fn failing(errors: &BTreeMap<RelationId, Error>) -> impl Iterator<Item = RelationId> {
-    let own = errors.iter().filter(|(_, error)| ![SUSPENDED, Code::RETRY].contains(&error.code));
-    own.map(|(view, _)| *view)
 }

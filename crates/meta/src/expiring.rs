@@ -3,7 +3,7 @@
 //! Each commit notes the least time among the rows that each cohort was given of each source with a
 //! retention. Rows that are deleted later stay in that figure, so it errs towards keeping history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Code, CohortId, RelationId, Timestamp};
 use tidemark_catalog::{Catalog, Expired, Omission};
@@ -127,11 +127,29 @@ impl MetaState {
     /// Starts and ends retention holds, after a commit whose epoch began at these positions.
     pub(crate) fn revise_holds(&mut self, commit: &Commit) {
         let (record, catalog) = (self.epochs.current().clone(), self.catalog());
-        let errors = &record.view_errors;
-        if !catalog.missing_holds(errors).is_empty() || !catalog.needless_holds(errors).is_empty() {
+        let (errors, Some(ran)) = (&record.view_errors, self.catalog_at(record.catalog)) else {
+            return;
+        };
+        let (missing, needless) = if self.replays_before(3) {
+            let idle = errors.keys().chain(catalog.suspended.keys()).chain(catalog.unfilled.keys());
+            (catalog.missing_holds_for_failures(errors), catalog.holds_apart_from(idle.copied()))
+        } else {
+            (catalog.missing_holds(errors), catalog.needless_holds(&ran, errors))
+        };
+        if !missing.is_empty() || !needless.is_empty() {
             let ends = commit.pins.iter().map(|pin| pin.start).collect();
             let expired = Omission { expired_at: record.pinned_at, ends };
-            self.amend(|catalog, _| catalog.revise_holds(errors, expired));
+            self.amend(|catalog, _| catalog.revise_holds(&missing, &needless, expired));
+        }
+    }
+
+    /// Holds the streams under the fills of an attempt that is about to begin, so that the rows which
+    /// a new cohort gets are exactly those that stay within reach.
+    pub(crate) fn hold_for_fills(&mut self, now: Timestamp) {
+        let (last, missing) = (self.epochs.current(), self.catalog().missing_holds_for_fills());
+        if !missing.is_empty() && !self.replays_before(3) {
+            let expired = Omission { expired_at: now.max(last.pinned_at), ends: last.ends.clone() };
+            self.amend(|catalog, _| catalog.revise_holds(&missing, &BTreeSet::new(), expired));
         }
     }
 }

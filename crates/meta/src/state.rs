@@ -169,6 +169,7 @@ impl MetaState {
                 let now = self.catalog().origin.as_ref().map_or(now, |it| it.pinned_at.max(now));
                 self.begin_trial();
                 let slice = self.prepare(now, setback);
+                self.hold_for_fills(now);
                 let catalog = self.catalog().version;
                 return Ok(Reply::Begun(self.epochs.begin(now, catalog, slice)));
             }

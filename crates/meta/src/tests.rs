@@ -302,3 +302,82 @@ fn a_dropped_tables_name_waits_for_the_fence() {
     script.state.apply(Command::Fenced(vec![TABLE])).unwrap();
     assert!(matches!(script.alter(table()), Reply::Altered(_)));
 }
+
+impl Script {
+    fn is_held(&self) -> bool {
+        self.state.catalog().relations[&TABLE].hold.is_some()
+    }
+
+    /// Commits an epoch in which a view gives its readers an error.
+    fn epoch_with(&mut self, view: RelationId, code: Code) {
+        let mut commit = self.begin();
+        commit.owners[0].errors.push((view, code.error("it cannot be read")));
+        self.commit(commit).unwrap();
+    }
+}
+
+#[test]
+fn a_stream_is_held_from_the_epoch_in_which_a_view_leaves_rows_untaken() {
+    for code in [Code::RETRY, SUSPENDED] {
+        let mut script = Script::new(10);
+        let (view, began) = (script.state.catalog().find("old").unwrap().id, script.now);
+        assert!(!script.is_held());
+        [code, code, Code::DIVISION_BY_ZERO].into_iter().for_each(|it| script.epoch_with(view, it));
+        let hold = script.state.catalog().relations[&TABLE].hold.clone().unwrap();
+        assert_eq!((hold.expired_at, &hold.ends[..]), (began, &[Position(10)][..]));
+        script.epoch();
+        assert!(!script.is_held());
+    }
+}
+
+#[test]
+fn a_stream_is_held_from_the_start_of_a_fill_until_its_view_is_served_without_error() {
+    let mut script = Script::new(1_000_000);
+    let (view, began) = (script.create("new"), script.now);
+    script.settle();
+    script.epoch_with(view, Code::DIVISION_BY_ZERO);
+    let hold = script.state.catalog().relations[&TABLE].hold.clone().unwrap();
+    assert_eq!((hold.expired_at, &hold.ends[..]), (began, &[Position(1_000_000)][..]));
+    script.epoch();
+    assert!(!script.is_held());
+}
+
+#[test]
+fn an_epoch_that_began_during_a_restore_ends_no_hold() {
+    let mut source = Script::new(10);
+    source.epoch_with(source.state.catalog().find("old").unwrap().id, Code::DIVISION_BY_ZERO);
+    let (catalog, backup) = (source.state.catalog().for_backup().unwrap(), Default::default());
+    let origin = tidemark_catalog::Origin {
+        backup,
+        pinned_at: source.now,
+        incomplete: [].into(),
+        carried: catalog.cohorts.clone(),
+        is_finished: false,
+    };
+    let mut script = Script { state: MetaState::default(), ..source };
+    let topology = Topology::found(vec![NodeRecord::new("a:1", "")], 1, 1);
+    script.state.apply(Command::Found { topology, at: script.now }).unwrap();
+    let begin =
+        Restore::Begin { catalog: catalog.into(), origin, stats: [].into(), partitions: None };
+    script.state.apply(Command::Restore(begin)).unwrap();
+    let open = script.begin();
+    script.state.apply(Command::Restore(Restore::Finish(backup))).unwrap();
+    script.commit(open).unwrap();
+    assert!(script.is_held());
+    script.epoch();
+    assert!(!script.is_held());
+}
+
+#[test]
+fn entries_of_format_2_hold_a_stream_only_for_a_view_that_fails() {
+    let mut script = Script::new(1_000_000);
+    script.state.entry_format = Some(2);
+    let view = script.create("new");
+    script.epoch();
+    assert!(!script.is_held());
+    script.settle();
+    script.epoch_with(view, Code::RETRY);
+    assert!(!script.is_held());
+    script.epoch_with(view, Code::DIVISION_BY_ZERO);
+    assert!(script.is_held());
+}

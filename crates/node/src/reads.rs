@@ -47,7 +47,7 @@ impl Snapshot {
         self.committed.record.staged.len() as u32
     }
 
-    /// Whether a view has just begun to fail, so that its streams are on hold from the next epoch.
+    /// Whether a view has just failed or fallen behind, so that its streams are on hold from the next epoch.
     pub(crate) fn lacks_holds(&self) -> bool {
         !self.catalog.missing_holds(&self.committed.record.view_errors).is_empty()
     }
@@ -132,7 +132,7 @@ impl Node {
     /// This epoch or a later one, such that whoever sees a view fail can also see the rows to blame.
     async fn with_holds(&self, epoch: Arc<Committed>) -> Result<Arc<Snapshot>> {
         let snapshot = Snapshot::of(epoch);
-        if !snapshot.lacks_holds() {
+        if snapshot.catalog.missing_holds_for_failures(&snapshot.record().view_errors).is_empty() {
             return Ok(snapshot);
         }
         let need = Need { catalog: snapshot.catalog.version.next(), ..Need::default() };
