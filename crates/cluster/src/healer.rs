@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Timestamp, env};
+use tidemark_base::{NodeId, env};
 use tidemark_meta::{Command, MetaState, Setting, Topology, placement};
 
 use crate::Cluster;
@@ -19,9 +19,9 @@ impl Cluster {
             // The log's first command is the topology that the founders were enlisted with.
             let is_founding = self.replicas.meta().is_some_and(|m| !m.read(MetaState::is_founded));
             let command = match is_founding && self.meta_term().is_ok() {
-                true => Some(Command::Found {
+                true => self.founding_time().await.map(|at| Command::Found {
                     topology: Arc::unwrap_or_clone(self.topology()),
-                    at: Timestamp::now(),
+                    at,
                 }),
                 false => self.next_change().await,
             };

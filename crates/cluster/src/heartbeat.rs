@@ -110,6 +110,7 @@ pub struct News {
 /// The oldest epoch that must stay readable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Horizon {
+    pub epoch: Epoch,
     pub pinned_at: Timestamp,
     /// By partition.
     pub versions: Vec<Attempt>,

@@ -159,7 +159,9 @@ impl Cluster {
 
     /// The time of day, as most nodes have it.
     pub fn wall_clock(&self) -> Result<Timestamp, Refusal> {
-        self.as_leader(|_, roster| roster.wall_clock())
+        self.as_leader(|state, roster| {
+            roster.wall_clock(&state.topology, self.id(), state.epochs.current().pinned_at)
+        })
     }
 
     /// The first of these nodes that has stopped reporting.
@@ -234,8 +236,9 @@ impl Cluster {
 fn horizon(state: &MetaState, roster: &Roster) -> Option<Horizon> {
     let history = state.settings.get(Setting::EpochHistory);
     let oldest = |period| state.epochs.current_within(period);
-    let epoch = roster.oldest_held(oldest(history))?.max(oldest(history.max(LONGEST_HOLD)));
+    let held = roster.oldest_held(&state.topology, oldest(history))?;
+    let epoch = held.max(oldest(history.max(LONGEST_HOLD)));
     let (pinned_at, staged) = state.epochs.staged_in(epoch)?;
     let versions = staged.iter().map(|staged| staged.version).collect();
-    Some(Horizon { pinned_at, versions })
+    Some(Horizon { epoch, pinned_at, versions })
 }

@@ -5,6 +5,7 @@
 //! changed. What it learns that way ([`Known`]) may be old, and serves only for routing and
 //! housekeeping. Whatever a client sees is confirmed by the meta group's majority first.
 
+mod clocks;
 mod draining;
 mod fills;
 mod founding;
@@ -157,6 +158,7 @@ impl Cluster {
         cluster.serve_draining();
         cluster.serve_newcomers();
         cluster.serve_slow();
+        cluster.serve_clock();
         tokio::spawn(cluster.clone().keep_reporting());
         tokio::spawn(cluster.clone().keep_following());
         tokio::spawn(cluster.clone().keep_healing());

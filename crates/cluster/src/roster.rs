@@ -10,6 +10,7 @@ use tidemark_meta::{NodeRecord, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
+use crate::clocks::Clocks;
 use crate::heartbeat::{Horizon, Led, Report};
 
 /// A node that has not reported for this long is down.
@@ -18,10 +19,9 @@ const DOWN_AFTER: Duration = Duration::from_millis(1500);
 /// all would stop epochs. A node then has this many times the median silence, up to a limit.
 const MEDIAN_SILENCES: u32 = 4;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
-/// A node's holds on old epochs count for this long after its last report.
-const HOLDS_LAST: Duration = Duration::from_secs(5);
-/// A clock that is this far from most others has jumped.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// A node's holds on old epochs count for this long after its last report. It is less than the
+/// default history, so that a node which dies holding only its current epoch keeps nothing extra.
+const HOLDS_LAST: Duration = Duration::from_secs(45);
 /// A region's heat is its traffic over about this long, so that bursts move nothing.
 const HEAT_FADES_OVER: Duration = Duration::from_secs(60);
 
@@ -97,15 +97,17 @@ pub(crate) struct Roster {
     vacated: Map<GroupId, (Instant, NodeId, Led)>,
     /// Each region's bytes a second, as of a time.
     heat: Map<GroupId, (Instant, f64)>,
+    /// The time of day as last agreed, and when that was.
+    agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
     pub digest: Option<(Instant, BTreeSet<NodeId>, Option<Horizon>)>,
 }
 
 impl Roster {
     pub fn new(term: u64, absent: BTreeSet<NodeId>) -> Self {
-        let (reports, vacated, heat, digest) = Default::default();
+        let (reports, vacated, heat, agreed, digest) = Default::default();
         let (since, down_after) = (Instant::now(), DOWN_AFTER);
-        Self { term, since, down_after, reports, absent, vacated, heat, digest }
+        Self { term, since, down_after, reports, absent, vacated, heat, agreed, digest }
     }
 
     pub fn hear(&mut self, node: NodeId, report: Report) {
@@ -162,27 +164,37 @@ impl Roster {
         topology.nodes.keys().copied().filter(|node| self.is_down(*node)).collect()
     }
 
-    /// This node's wall clock, or the median of all nodes' clocks if it is far from that.
-    ///
-    /// An epoch's time never goes back, so one clock that jumped ahead would otherwise hold `now()`
-    /// there, and expire rows early. Of two middle clocks the earlier does less harm.
-    pub fn wall_clock(&self) -> Timestamp {
-        let recent = self.reports.values().filter(|(at, _)| at.elapsed() < DOWN_AFTER);
-        let mut clocks: Vec<_> = recent
-            .map(|(at, report)| Timestamp(report.wall_clock.0 + at.elapsed().as_micros() as i64))
-            .collect();
-        clocks.sort();
+    /// The time of day, by the clocks that were lately reported. While too few were, it runs on
+    /// from the last that was agreed, which is at first `last_pinned`.
+    pub fn wall_clock(
+        &mut self,
+        topology: &Topology,
+        me: NodeId,
+        last_pinned: Timestamp,
+    ) -> Timestamp {
+        let run_on = |time: Timestamp, since: Instant| {
+            Timestamp(time.0.saturating_add(since.elapsed().as_micros() as i64))
+        };
         let own = Timestamp::now();
-        let median = clocks.get(clocks.len().saturating_sub(1) / 2).copied();
-        median
-            .filter(|median| own.since(*median).max(median.since(own)) > CLOCK_TOLERANCE)
-            .unwrap_or(own)
+        let clock = |(node, record): (&NodeId, &NodeRecord)| {
+            let report = self.reports.get(node).filter(|(at, _)| at.elapsed() < DOWN_AFTER);
+            let clock = report.map(|(at, report)| run_on(report.wall_clock, *at));
+            let clock = if *node == me { Some(own) } else { clock };
+            // A node that is being removed, and is silent, has no say any more.
+            (clock.is_some() || !record.leaving).then_some(clock)
+        };
+        let clocks = Clocks::new(topology.nodes.iter().filter_map(clock));
+        let agreed = clocks.nearest(self.agreed.map_or(last_pinned, |(time, at)| run_on(time, at)));
+        self.agreed = Some((agreed, Instant::now()));
+        Clocks::prefer(own, agreed)
     }
 
-    /// The oldest epoch that any node holds, or `None` until all have had time to say.
-    pub fn oldest_held(&self, at_most: Epoch) -> Option<Epoch> {
+    /// The oldest epoch that any node holds, or `None` until all have said, or have had time to.
+    pub fn oldest_held(&self, topology: &Topology, at_most: Epoch) -> Option<Epoch> {
         let held = self.recent(HOLDS_LAST).filter_map(|(_, report)| report.oldest_held);
-        (self.since.elapsed() >= HOLDS_LAST).then(|| held.fold(at_most, Epoch::min))
+        let is_known = self.since.elapsed() >= HOLDS_LAST
+            || topology.nodes.keys().all(|node| self.reports.contains_key(node));
+        is_known.then(|| held.fold(at_most, Epoch::min))
     }
 
     fn state(&self, node: NodeId, record: &NodeRecord) -> NodeState {
@@ -343,24 +355,63 @@ mod tests {
         assert_eq!(leader_after(2000, 2, None).await, None);
     }
 
+    const HOUR: i64 = 3_600_000_000;
+
+    fn listed(nodes: usize) -> Topology {
+        Topology::found(
+            (0..nodes).map(|n| NodeRecord::new(format!("host:{n}"), "")).collect(),
+            1,
+            1,
+        )
+    }
+
+    /// The time on node 1, after the next nodes have reported these clocks.
+    fn time_of(roster: &mut Roster, topology: &Topology, own: i64, others: &[i64]) -> i64 {
+        env::simulate(Timestamp(own));
+        for (node, clock) in (1..).zip([own].iter().chain(others)) {
+            roster
+                .hear(NodeId(node), Report { wall_clock: Timestamp(*clock), ..Report::default() });
+        }
+        roster.wall_clock(topology, NodeId(1), Timestamp(HOUR / 2)).0
+    }
+
     #[tokio::test(start_paused = true)]
     async fn one_clock_that_jumps_is_outvoted() {
-        const HOUR: i64 = 3_600_000_000;
         let agreed = |own: i64, others: &[i64]| {
-            env::simulate(Timestamp(own));
-            let mut roster = Roster::new(1, BTreeSet::new());
-            for (node, clock) in (1..).zip(others.iter().chain([&own])) {
-                roster.hear(
-                    NodeId(node),
-                    Report { wall_clock: Timestamp(*clock), ..Report::default() },
-                );
-            }
-            roster.wall_clock().0
+            time_of(&mut Roster::new(1, BTreeSet::new()), &listed(others.len() + 1), own, others)
         };
         assert_eq!(agreed(HOUR + 9, &[HOUR, HOUR + 1]), HOUR + 9);
         assert_eq!(agreed(HOUR, &[3 * HOUR, HOUR + 1]), HOUR);
         assert_eq!(agreed(3 * HOUR, &[HOUR, HOUR + 1]), HOUR + 1);
         assert_eq!(agreed(0, &[HOUR, HOUR + 1]), HOUR);
         assert_eq!(agreed(3 * HOUR, &[HOUR]), HOUR);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_minority_of_clocks_moves_time_after_a_restart_or_a_freeze() {
+        let (roster, mut topology) = (&mut Roster::new(1, BTreeSet::new()), listed(5));
+        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[]), HOUR / 2);
+        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR]), HOUR / 2);
+        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR, HOUR]), HOUR);
+        tokio::time::advance(Duration::from_secs(3600)).await;
+        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[]), 2 * HOUR);
+        assert_eq!(time_of(roster, &topology, 0, &[0, 2 * HOUR]), 2 * HOUR);
+        tokio::time::advance(DOWN_AFTER).await;
+        topology.nodes.values_mut().skip(1).for_each(|record| record.leaving = true);
+        assert_eq!(time_of(roster, &topology, 3 * HOUR, &[]), 3 * HOUR);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hold_outlasts_a_pause_of_its_node_and_a_new_leader_waits_to_hear_of_it() {
+        let (mut roster, topology) = (Roster::new(1, [NodeId(2)].into()), listed(2));
+        let mut held_after = async |seconds, node, held: Option<u64>| {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            roster.hear(NodeId(node), Report { oldest_held: held.map(Epoch), ..Report::default() });
+            roster.oldest_held(&topology, Epoch(9)).map(|epoch| epoch.0)
+        };
+        assert_eq!(held_after(30, 1, None).await, None);
+        assert_eq!(held_after(0, 2, Some(4)).await, Some(4));
+        assert_eq!(held_after(30, 1, None).await, Some(4));
+        assert_eq!(held_after(30, 1, None).await, Some(9));
     }
 }

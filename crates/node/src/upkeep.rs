@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_base::{Attempt, GroupId, Result, Timestamp};
 use tidemark_cluster::Cluster;
 use tidemark_meta::EpochRecord;
-use tidemark_storage::{Flush, decide_entry, settle_entry};
+use tidemark_storage::{Flush, Oldest, decide_entry, settle_entry};
 use tokio::time::{Instant, timeout};
 
 use crate::compute::Dataflow;
@@ -141,8 +141,10 @@ fn maintain(
         _ if !*is_open => Ok(()),
         Machine::Region(id, region) => {
             // Rows expire only when both the cluster's clock and this node's say so.
-            let oldest = horizon.map_or(Timestamp(0), |h| h.pinned_at.min(Timestamp::now()));
-            let oldest = oldest.min(current.record.pinned_at);
+            let oldest = horizon.map_or_else(Oldest::default, |horizon| Oldest {
+                epoch: horizon.epoch.min(current.record.epoch),
+                pinned_at: horizon.pinned_at.min(current.record.pinned_at).min(Timestamp::now()),
+            });
             let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
             region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
             let expired = expirer.expire((*id, region), current, oldest, replicas);

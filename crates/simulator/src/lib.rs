@@ -16,6 +16,7 @@ mod roaming;
 mod storm;
 mod toy;
 mod world;
+mod wrong_clock;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -62,6 +63,13 @@ pub fn run(seed: u64) -> Report {
 /// Runs one seed under partitions and pauses alone, and demands service all along.
 pub fn run_roaming(seed: u64) -> Report {
     run_under(seed, roaming::run, roaming::run)
+}
+
+/// Runs whole nodes, of which one has a clock that is far ahead, and demands the true time.
+pub fn run_with_wrong_clock(seed: u64) -> Report {
+    env::simulate(<_>::default());
+    env::seed_random(seed);
+    run_scenario(wrong_clock::run)
 }
 
 fn run_under(

@@ -124,10 +124,13 @@ impl<S: Scenario> World<S> {
         }
     }
 
+    pub fn true_time(&self) -> Timestamp {
+        Timestamp(FOUNDED_AT.0 + self.now.as_micros() as i64)
+    }
+
     fn enter(&self, node: usize) {
         HERE.set((node as u32 + 1, self.now));
-        let elapsed = self.now.as_micros() as i64 + self.nodes[node].skew_micros;
-        env::simulate(Timestamp(FOUNDED_AT.0 + elapsed));
+        env::simulate(Timestamp(self.true_time().0 + self.nodes[node].skew_micros));
     }
 
     pub fn start(&mut self, node: usize) {

@@ -1,6 +1,6 @@
 //! The quick seeds.
 
-use tidemark_simulator::{Counts, run, run_roaming};
+use tidemark_simulator::{Counts, run, run_roaming, run_with_wrong_clock};
 
 fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
     let mut counts = Counts::new();
@@ -31,6 +31,13 @@ fn a_majority_serves_while_partitions_move() {
         let report = run_roaming(seed);
         assert_eq!(report.violation, None, "seed {seed}");
         assert!(report.counts.keys().any(|kind| kind.starts_with("fault")), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_wrong_clock_never_moves_time() {
+    for seed in 0..20 {
+        assert_eq!(run_with_wrong_clock(seed).violation, None, "seed {seed}");
     }
 }
 

@@ -21,6 +21,7 @@ use crate::guests::{self, guests_of};
 use crate::region::{Contents, Region};
 use crate::scan::Piece;
 use crate::segment::Segment;
+use crate::upkeep::Oldest;
 
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
@@ -161,14 +162,14 @@ impl Region {
         self.segments().expired_at(stream, oldest).next().is_some()
     }
 
-    /// Deletes the segments that have expired for every readable epoch. Blocks. `oldest` is when the
-    /// oldest of those was pinned, so that no node's own clock deletes rows, and `cut` is the
+    /// Deletes the segments that have expired for every readable epoch. Blocks. It goes by
+    /// when the oldest of those was pinned, so that no node's own clock deletes rows. `cut` is the
     /// newest's. Without `summarize`, none of that epoch's views needs any remains.
     pub fn expire(
         &self,
         stream: &Relation,
         cut: &Cut,
-        oldest: Timestamp,
+        Oldest { epoch: oldest_epoch, pinned_at: oldest }: Oldest,
         summarize: Option<Summarize>,
     ) {
         let _disk = self.disk.lock();
@@ -199,7 +200,7 @@ impl Region {
         let mut segments = Segments::clone(&before);
         segments.expired.insert(stream.id, Expired { epoch: cut.epoch, ..expired });
         segments.remove(|segment| dead.contains(&Arc::as_ptr(segment)));
-        self.set_segments(segments);
+        self.set_thinned_segments(segments, oldest_epoch);
     }
 
     /// The remains of a stream, as far as a correction that read at this time can trust them.

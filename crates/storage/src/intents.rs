@@ -84,6 +84,10 @@ impl Intents {
         self.doubts.push(Doubt { stream: host_of(table).unwrap_or(table), read_at, deadline });
     }
 
+    pub fn refuse_before(&mut self, epoch: Epoch) {
+        self.oldest_whole = self.oldest_whole.max(epoch);
+    }
+
     pub fn has_overdue(&self, pinned_at: Timestamp) -> bool {
         self.logged.values().any(|logged| logged.fate.is_overdue(pinned_at))
     }
@@ -118,7 +122,7 @@ impl Intents {
         };
         for (position, logged) in self.logged.extract_if(.., is_past).collect::<Vec<_>>() {
             match logged.fate {
-                Fate::Enacted { epoch, .. } => self.oldest_whole = self.oldest_whole.max(epoch),
+                Fate::Enacted { epoch, .. } => self.refuse_before(epoch),
                 _ => self.bury(
                     logged.table,
                     [whole(region, position)].into(),
@@ -132,7 +136,7 @@ impl Intents {
     /// Drops the tombstones of rows that are gone from the disk: those of these writes that were
     /// decided before some time. One that was logged meanwhile may be as old, but is of a later epoch.
     pub fn forget(&mut self, table: RelationId, writes: &RowSet, epoch: Epoch, before: Timestamp) {
-        self.oldest_whole = self.oldest_whole.max(epoch);
+        self.refuse_before(epoch);
         let left = Arc::make_mut(self.tombstones.entry(table).or_default());
         for at in writes.keys() {
             left.entry(*at)

@@ -62,4 +62,5 @@ pub use ship::Flush;
 pub use slice::{Amount, slice_start};
 pub use tail::{Range, SavedWrite};
 pub use tokens::TOKEN_RETENTION;
+pub use upkeep::Oldest;
 pub use write::{Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};

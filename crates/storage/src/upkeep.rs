@@ -1,6 +1,6 @@
 //! A replica's background work: flushing the tail, merging small segments, and deleting the
-//! segments of dropped tables and of truncated rows. Each replica can do it by itself, and no reader
-//! can tell.
+//! segments of dropped tables and of truncated rows. Each replica can do it by itself. It refuses
+//! the epochs whose rows it may have deleted, and no reader of a later one can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidemark_base::{Position, RelationId, Result, Timestamp};
+use tidemark_base::{Epoch, Position, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Relation};
 
 use crate::checkpoint::Segments;
@@ -24,6 +24,14 @@ use crate::tail::SavedWrite;
 const PURGE_EVERY: Duration = Duration::from_secs(2);
 /// Segments that together take less memory than this to write never wait for each other.
 const MIN_WORKSPACE_BYTES: usize = 64 << 20;
+
+/// The oldest epoch that must stay readable. Rows that only earlier ones have may be deleted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Oldest {
+    pub epoch: Epoch,
+    /// No later than that epoch was pinned.
+    pub pinned_at: Timestamp,
+}
 
 /// What is known of a table. The catalog may be older or newer than the region.
 enum Fate {
@@ -68,17 +76,17 @@ impl Region {
     /// Flushes, checkpoints, merges and purges whatever is due. Blocks, but costs an idle region
     /// no I/O. After an error nothing is lost, and the next call tries again. Returns the flush, if any.
     ///
-    /// `pinned` is a committed end. `oldest` is when the oldest readable epoch was pinned.
+    /// `pinned` is a committed end.
     pub fn maintain(
         &self,
         pinned: Position,
         catalog: &Catalog,
-        oldest: Timestamp,
+        oldest: Oldest,
     ) -> Result<Option<Flush>> {
         let mut disk = self.disk.lock();
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
-        let purged = self.purge_all(&mut disk, &tables, pinned, oldest);
+        let purged = self.purge_all(&mut disk, &tables, pinned, oldest.pinned_at);
         let purged = purged.and(self.maintain_names(&mut disk));
 
         let is_dirty = self.is_dirty(&disk);
@@ -160,6 +168,13 @@ impl Region {
         let replaced = std::mem::replace(&mut self.contents.lock().segments, Arc::new(segments));
         // This may delete files, so it happens after the lock is released.
         drop(replaced);
+    }
+
+    /// Takes segments that lack rows which epochs before `oldest` had, and refuses those epochs.
+    /// A reader's hold on its epoch can lapse without its knowing, so no answer may rest on that.
+    pub(crate) fn set_thinned_segments(&self, segments: Segments, oldest: Epoch) {
+        self.contents.lock().tail.intents.refuse_before(oldest);
+        self.set_segments(segments);
     }
 
     fn flush_and_save(&self, disk: &mut Disk, pinned: Position, tables: &Tables) -> Result<Flush> {
@@ -277,10 +292,10 @@ impl Region {
         Ok(())
     }
 
-    fn delete_segments(&self, tables: &Tables, oldest: Timestamp) {
+    fn delete_segments(&self, tables: &Tables, oldest: Oldest) {
         let is_dead = |segment: &Arc<Segment>| match tables.fate(segment.info.table) {
             Fate::Live(table) => {
-                table.truncated.as_ref().is_some_and(|it| it.at < oldest)
+                table.truncated.as_ref().is_some_and(|it| it.at < oldest.pinned_at)
                     && segment.info.last <= table.start_in(self.id)
             }
             Fate::Dropped => true,
@@ -297,6 +312,6 @@ impl Region {
         segments.purged.extend(before.tables.keys().copied().filter(is_dropped));
         segments.expired.retain(|id, _| !is_dropped(id));
         segments.remove(is_dead);
-        self.set_segments(segments);
+        self.set_thinned_segments(segments, oldest.epoch);
     }
 }

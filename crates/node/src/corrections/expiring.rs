@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Code, CohortId, Error, RegionId, Result, Timestamp};
+use tidemark_base::{Code, CohortId, Error, RegionId, Result};
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::Committed;
 use tidemark_dataflow::Plan;
 use tidemark_dataflow::correct::Summarizer;
-use tidemark_storage::{Filter, IDENTITY_COLUMNS, Piece, Region, Summarize};
+use tidemark_storage::{Filter, IDENTITY_COLUMNS, Oldest, Piece, Region, Summarize};
 
 use crate::Cutoff;
 use crate::plans::Plans;
@@ -39,17 +39,17 @@ impl Expirer {
         Self { plans, memory_bytes, earned_at: Mutex::new(Instant::now()) }
     }
 
-    /// `oldest` is when the oldest readable epoch was pinned, and the node has `regions` replicas.
+    /// The node has `regions` replicas.
     pub fn expire(
         &self,
         (id, region): (RegionId, &Region),
         Committed { catalog, record, .. }: &Committed,
-        oldest: Timestamp,
+        oldest: Oldest,
         regions: usize,
     ) -> Result<()> {
         let max_bytes = MAX_SUMMARY_BYTES.min(self.memory_bytes / regions.max(1));
         let streams = catalog.live().filter(|it| it.is_stream() && it.retention.is_some());
-        for stream in streams.filter(|stream| region.has_expired_rows(stream, oldest)) {
+        for stream in streams.filter(|stream| region.has_expired_rows(stream, oldest.pinned_at)) {
             // A fill counts retention from its start, and which views have these rows is known
             // only afterwards.
             if catalog.is_restoring() || catalog.is_frozen(stream.id) {
@@ -57,7 +57,7 @@ impl Expirer {
             }
             // Some readable epoch shows its expired rows, or the next one will.
             if stream.hold.is_some()
-                || stream.held_until >= oldest
+                || stream.held_until >= oldest.pinned_at
                 || catalog.missing_holds(&record.view_errors).contains(&stream.id)
             {
                 continue;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::{Budget, Epoch, GroupId, PartitionId, Position, RegionId, WriteAt};
+use tidemark_base::{Budget, Epoch, GroupId, PartitionId, Position, RegionId, Timestamp, WriteAt};
 use tidemark_cluster::{Cluster, Config, DIRECT_NODES, Found, Need};
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_meta::{Command, EpochRecord, Setting};
@@ -62,6 +62,12 @@ impl Shared {
 }
 
 impl Nodes {
+    /// Of the newest epoch that a client has seen.
+    pub fn last_pinned_at(&self) -> Timestamp {
+        let shared = self.shared.lock();
+        shared.epochs.values().next_back().map(|record| record.pinned_at).unwrap_or_default()
+    }
+
     async fn found(self, net: Net, nodes: usize) {
         let (regions, partitions) = (Some(self.regions), Some(self.partitions));
         let found = Found { regions, partitions, nodes: Some(nodes) };

@@ -84,7 +84,7 @@ fn shelves_hide_no_segment_from_a_scan_or_from_its_expiry() {
     assert_eq!(found(5000, 9000), [100, 500]);
     let at = |time| Timestamp(RETENTION_US + time);
     assert_eq!([4, 5].map(|time| region.has_expired_rows(table, at(time))), [false, true]);
-    region.expire(table, cut, at(26), None);
+    region.expire(table, cut, crate::Oldest { pinned_at: at(26), ..<_>::default() }, None);
     assert_eq!((found(2, 26), region.stats().segments), (vec![3, 100, 300], 497));
 }
 
@@ -100,7 +100,7 @@ fn costs_by_the_number_of_segments() {
         let Aged { region, catalog, table, cut, .. } = &aged(count, |it| Bounds::integers(it, it));
         let upkeep = || {
             assert!(!region.has_expired_rows(table, Timestamp(0)) && region.list_bytes() > 0);
-            region.maintain(cut.end, catalog, Timestamp(0)).unwrap();
+            region.maintain(cut.end, catalog, <_>::default()).unwrap();
         };
         let change = micros(|| {
             region.set_segments(Segments::clone(&region.segments()));

@@ -115,7 +115,10 @@ fn truncated_rows_are_hidden_at_once_and_deleted_once_no_epoch_has_them() {
     );
     let truncated = replica.catalog.find("events").unwrap().clone();
     for (oldest, kept) in [(5, 0..300), (6, 100..300)] {
-        replica.region.maintain(replica.applied(), &replica.catalog, Timestamp(oldest)).unwrap();
+        replica
+            .region
+            .maintain(replica.applied(), &replica.catalog, pinned(Timestamp(oldest)))
+            .unwrap();
         let rows = pairs(&replica.read(&truncated, &ID_AND_POSITION, &Filter::default()).unwrap());
         assert!(rows.into_iter().map(|(id, _)| id).eq(200..300));
         assert!(replica.ids().into_iter().eq(kept));

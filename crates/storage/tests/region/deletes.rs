@@ -91,7 +91,7 @@ fn run(seed: u64) {
             replica.region.flush(end, &replica.catalog).unwrap();
         }
         oldest = random.i64(0..=now).max(oldest);
-        replica.region.maintain(end, &replica.catalog, at(oldest)).unwrap();
+        replica.region.maintain(end, &replica.catalog, pinned(at(oldest))).unwrap();
         let (cut, expected) = &epochs[random.usize(..epochs.len())];
         match rows_at(&replica, cut) {
             Ok(found) => assert_eq!(&found, expected, "seed {seed}"),
@@ -103,7 +103,7 @@ fn run(seed: u64) {
     assert!(!replica.region.has_overdue_intents(Timestamp(i64::MAX)));
     replica.flush();
     for _ in 0..100 {
-        replica.region.maintain(replica.applied(), &replica.catalog, at(201)).unwrap();
+        replica.region.maintain(replica.applied(), &replica.catalog, pinned(at(201))).unwrap();
     }
     assert_eq!(rows_at(&replica, &Cut::through(replica.applied())).unwrap(), rows);
     assert_eq!(replica.region.stats().segment_rows, rows.len() as u64, "seed {seed}");
@@ -123,7 +123,10 @@ fn a_large_segment_is_rewritten_for_a_few_rows_only_after_a_wait() {
     let enacted = vec![(intend(&mut replica, &doomed, 0), Epoch(1))];
     replica.apply(decide_entry(Decision { enacted, pinned_at: Timestamp(0) }));
     for (oldest, stored) in [(1, 300_000), (HOUR.as_micros() as i64 + 1, 299_990)] {
-        replica.region.maintain(replica.applied(), &replica.catalog, Timestamp(oldest)).unwrap();
+        replica
+            .region
+            .maintain(replica.applied(), &replica.catalog, pinned(Timestamp(oldest)))
+            .unwrap();
         assert_eq!(replica.region.stats().segment_rows, stored);
         assert_eq!(rows_at(&replica, &Cut::through(replica.applied())).unwrap(), rows);
     }

@@ -30,9 +30,9 @@ impl Replica {
             let ids = pairs(&rows).into_iter().map(|(id, _)| id as u8);
             Some(earlier.iter().copied().chain(ids).collect()).filter(|it: &Bytes| it.len() <= room)
         };
-        self.region.maintain(self.applied(), &self.catalog, oldest).unwrap();
-        self.region.expire(&table, &Cut::through(self.applied()), oldest, Some(&summarize));
-        self.region.maintain(self.applied(), &self.catalog, oldest).unwrap();
+        self.region.maintain(self.applied(), &self.catalog, pinned(oldest)).unwrap();
+        self.region.expire(&table, &Cut::through(self.applied()), pinned(oldest), Some(&summarize));
+        self.region.maintain(self.applied(), &self.catalog, pinned(oldest)).unwrap();
     }
 
     fn remains(&self, read_at: Timestamp) -> (Vec<u8>, Option<i64>) {
@@ -85,4 +85,40 @@ fn remains_that_a_late_correction_may_name_become_a_gap() {
     assert_eq!(replica.remains(past(10)), (vec![], Some(5)));
     replica.expire(past(21), 9);
     assert_eq!(replica.remains(past(21)), (vec![], Some(5)));
+}
+
+#[test]
+fn an_epoch_whose_rows_were_deleted_is_refused_and_never_read_short() {
+    let oldest = Oldest { epoch: Epoch(7), pinned_at: past(9) };
+    let expire = |replica: &mut Replica| {
+        replica.region.expire(&replica.table(), &Cut::through(replica.applied()), oldest, None);
+    };
+    let truncate = |replica: &mut Replica| {
+        let ends = vec![Position(1); REGION.index() + 1];
+        let change = Change::Truncate(vec![replica.table().id]);
+        replica.catalog = replica.catalog.altered(change).unwrap();
+        let cost = |_: &[_]| tidemark_catalog::Refill::Cheap;
+        replica.catalog.start_fill(Timestamp(5), &ends, cost, &Default::default());
+    };
+    let rows_at = |replica: &Replica, epoch| {
+        let cut = Cut { epoch: Epoch(epoch), ..Cut::through(replica.applied()) };
+        let pieces = replica.region.scan(&replica.table(), &cut).map_err(|error| error.code);
+        pieces.map(|pieces| pieces.iter().map(Piece::rows).sum::<u64>())
+    };
+    for delete in [&expire as &dyn Fn(&mut Replica), &truncate] {
+        let mut replica = Replica::with_segments(&[[Some(0), Some(5)], [Some(0), Some(10)]]);
+        replica.region.maintain(replica.applied(), &replica.catalog, pinned(past(0))).unwrap();
+        assert_eq!(rows_at(&replica, 6), Ok(4));
+        delete(&mut replica);
+        replica.region.maintain(replica.applied(), &replica.catalog, oldest).unwrap();
+        let (mut copy, scratch) = (Replica::new(), TempDir::new().unwrap());
+        let expected = [Err(tidemark_base::Code::EPOCH_TOO_OLD), Ok(2)];
+        assert_eq!([6, 7].map(|epoch| rows_at(&replica, epoch)), expected);
+        replica.restart();
+        copy.region.restore(send(&replica.region, &scratch)).unwrap();
+        copy.log = replica.log.clone();
+        for replica in [replica, copy] {
+            assert_eq!([6, 7].map(|epoch| rows_at(&replica, epoch)), expected);
+        }
+    }
 }

@@ -69,7 +69,11 @@ impl Replica {
         self.flush();
         for _ in 0..3 {
             self.region
-                .maintain(self.applied(), &self.catalog, Timestamp(oldest.as_micros() as i64))
+                .maintain(
+                    self.applied(),
+                    &self.catalog,
+                    pinned(Timestamp(oldest.as_micros() as i64)),
+                )
                 .unwrap();
         }
         self.region.stats().segment_rows as usize

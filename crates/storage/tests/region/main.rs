@@ -22,7 +22,7 @@ use tempfile::TempDir;
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{Budget, Cut, Epoch, Position, RegionId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Kind, Op, Relation, UTC};
-use tidemark_storage::{Filter, Header, Outcome, Region, Token, Write, WriteBuilder};
+use tidemark_storage::{Filter, Header, Oldest, Outcome, Region, Token, Write, WriteBuilder};
 
 const REGION: RegionId = RegionId(3);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -71,6 +71,11 @@ fn time_of(id: i64) -> i64 {
 
 fn key_of(id: i64) -> i32 {
     (id * 31 % 17) as i32
+}
+
+/// For tests in which it matters only when the oldest readable epoch was pinned.
+fn pinned(pinned_at: Timestamp) -> Oldest {
+    Oldest { epoch: Epoch(0), pinned_at }
 }
 
 /// Makes a write guarded.

@@ -45,7 +45,7 @@ impl Replica {
         let header = header(Some(name), sequence, sequence, seconds);
         let outcome = self.propose(&WriteBuilder::new().finish().entries(&header)).unwrap();
         if sequence.is_multiple_of(400) {
-            self.region.maintain(self.applied(), &self.catalog, Timestamp(0)).unwrap();
+            self.region.maintain(self.applied(), &self.catalog, pinned(Timestamp(0))).unwrap();
             assert!(self.budget.used_bytes() < BUDGET_BYTES);
         }
         outcome != Outcome::Duplicate

@@ -94,7 +94,7 @@ fn a_dropped_table_refuses_writes_and_its_files_go_with_the_last_scan() {
     let pieces = replica.region.scan(&table, &Cut::through(Position(1))).unwrap();
     replica.apply(drop_tables_entry(&[table.id]));
     assert_eq!(replica.save(numbered(0..1), None), Outcome::TableDropped);
-    replica.region.maintain(Position(3), &replica.catalog, Timestamp(0)).unwrap();
+    replica.region.maintain(Position(3), &replica.catalog, pinned(Timestamp(0))).unwrap();
 
     let batches = pieces[0].read(&table, &[], &Filter::default());
     assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 10);
@@ -111,7 +111,7 @@ fn a_catalog_from_before_the_table_deletes_nothing() {
     replica.save(numbered(0..1), None);
     replica.flush();
     replica.save(numbered(1..2), None);
-    replica.region.maintain(Position(2), &Catalog::default(), Timestamp(i64::MAX)).unwrap();
+    replica.region.maintain(Position(2), &Catalog::default(), pinned(Timestamp(i64::MAX))).unwrap();
     replica.region.flush(Position(2), &Catalog::default()).unwrap();
     replica.restart();
     assert_eq!(replica.ids(), [0, 1]);
@@ -121,11 +121,11 @@ fn a_catalog_from_before_the_table_deletes_nothing() {
 fn an_idle_region_writes_nothing_and_pressure_flushes_a_busy_one() {
     let mut replica = Replica::new();
     let pressure = replica.budget.charge(1 << 30);
-    replica.region.maintain(Position(0), &replica.catalog, Timestamp(0)).unwrap();
+    replica.region.maintain(Position(0), &replica.catalog, pinned(Timestamp(0))).unwrap();
     assert_eq!(replica.dir.path().read_dir().unwrap().count(), 0);
     replica.save(numbered(0..10), None);
     assert!(replica.region.is_over_budget());
-    replica.region.maintain(Position(1), &replica.catalog, Timestamp(0)).unwrap();
+    replica.region.maintain(Position(1), &replica.catalog, pinned(Timestamp(0))).unwrap();
     assert_eq!(replica.region.durable_position(), Position(1));
     assert_eq!(replica.budget.used_bytes(), pressure.bytes());
 }

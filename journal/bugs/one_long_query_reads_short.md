@@ -1,0 +1,8 @@
+# A query of over ten minutes read no rows
+
+**Found by** an independent test of the leads that earlier tests had left, run by a model.
+
+**How it showed.** With no fault, a query scanned a stream after a subquery of 14 minutes, and counted 0 of 800,000 rows. Its hold had ended.
+
+**Cause, fix, cost and test** are those of [short_answer_after_pause](short_answer_after_pause.md): a replica now refuses
+an epoch whose rows it may have deleted, whatever became of the hold.
