@@ -62,6 +62,22 @@ pub async fn rows(client: &Client, sql: &str) -> Result<Vec<String>, tokio_postg
     Ok(client.simple_query(sql).await?.into_iter().filter_map(row).collect())
 }
 
+/// The whole response to an HTTP request.
+pub async fn request(address: &str, what: &str, headers: &str, body: &str) -> Option<String> {
+    let mut stream = tokio::net::TcpStream::connect(address).await.ok()?;
+    let headers = format!("{headers}Connection: close\r\nContent-Length: {}", body.len());
+    let request = format!("{what} HTTP/1.1\r\nHost: {address}\r\n{headers}\r\n\r\n{body}");
+    stream.write_all(request.as_bytes()).await.ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.ok()?;
+    Some(response)
+}
+
+/// The sum of a metric's values in a node's page of metrics.
+pub fn metric_in(page: &str, name: &str) -> f64 {
+    page.lines().filter_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok()).sum()
+}
+
 /// A process that does not outlive its test.
 pub struct Process(Child);
 
@@ -159,14 +175,7 @@ impl Node {
 
     /// The whole response. Each of the further headers ends with a line break.
     pub async fn request(&self, what: &str, headers: &str, body: &str) -> Option<String> {
-        let address = self.http.strip_prefix("http://")?;
-        let mut stream = tokio::net::TcpStream::connect(address).await.ok()?;
-        let headers = format!("{headers}Connection: close\r\nContent-Length: {}", body.len());
-        let request = format!("{what} HTTP/1.1\r\nHost: {address}\r\n{headers}\r\n\r\n{body}");
-        stream.write_all(request.as_bytes()).await.ok()?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response).await.ok()?;
-        Some(response)
+        request(self.http.strip_prefix("http://")?, what, headers, body).await
     }
 }
 
@@ -248,9 +257,7 @@ impl Cluster {
         let mut sum = 0.0;
         for node in &self.nodes {
             let page = node.response_to("/metrics").await.unwrap_or_default();
-            let values =
-                page.lines().filter_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
-            sum += values.sum::<f64>();
+            sum += metric_in(&page, name);
         }
         sum
     }

@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 
 use crate::backups::succeeds;
 use crate::harness::load::files;
-use crate::harness::{Process, connect, eventually, rows, tidemark};
+use crate::harness::{Process, connect, eventually, metric_in, request, rows, tidemark};
 use crate::sampler::run;
 
 /// A node's id belongs to its address, so these never change. They are on loopback, but not on the
@@ -20,6 +20,7 @@ use crate::sampler::run;
 pub const HOSTS: [&str; 3] = ["127.84.77.1", "127.84.77.2", "127.84.77.3"];
 pub const PEER_PORT: u16 = 17433;
 const SQL_PORT: u16 = 15433;
+const HTTP_PORT: u16 = 18433;
 const SECRET: &str = "the secret of a test's cluster";
 const PASSWORD: &str = "test";
 const EXPIRY_TIME: Duration = Duration::from_secs(20);
@@ -41,7 +42,9 @@ pub fn node(dir: &Path, host: &str, join: &str) -> Command {
     let mut node = with_secret("node");
     node.env("TIDEMARK_PASSWORD", PASSWORD);
     node.arg("--dir").arg(dir).args(["--memory", "512MiB", "--join", join]);
-    for (flag, port) in [("listen", PEER_PORT), ("sql", SQL_PORT), ("http", 0), ("flight", 0)] {
+    for (flag, port) in
+        [("listen", PEER_PORT), ("sql", SQL_PORT), ("http", HTTP_PORT), ("flight", 0)]
+    {
         let port = if HOSTS.contains(&host) { port } else { 0 };
         node.arg(format!("--{flag}={host}:{port}"));
     }
@@ -84,12 +87,20 @@ impl Nodes {
         nodes
     }
 
-    pub fn back_up_and_kill(&mut self, dir: &Path) {
+    pub fn back_up(&self, dir: &Path) {
         succeeds(self.command("backup", &[dir.join("backup").to_str().unwrap()]));
-        self.kill();
     }
 
-    fn kill(&mut self) {
+    pub async fn has_deferred_rows() -> bool {
+        let mut rows = 0.0;
+        for host in HOSTS {
+            let page = request(&format!("{host}:{HTTP_PORT}"), "GET /metrics", "", "").await;
+            rows += metric_in(&page.unwrap(), "tidemark_deferred_rows");
+        }
+        rows > 0.0
+    }
+
+    pub fn kill(&mut self) {
         self.processes.iter_mut().for_each(|node| _ = node.stop(Signal::SIGKILL));
     }
 
@@ -105,6 +116,11 @@ impl Nodes {
         let url = url(&format!("tidemark:{PASSWORD}"), host);
         eventually("the node takes clients", async || connect(&url).await.ok()).await
     }
+}
+
+/// The statements of one section of a file of SQL. Each section opens with a comment.
+pub fn section(file: &'static str, number: usize) -> impl Iterator<Item = &'static str> {
+    file.split("\n\n-- ").nth(number).unwrap().split("\n\n").skip(1)
 }
 
 fn path_of(archive: &str) -> PathBuf {

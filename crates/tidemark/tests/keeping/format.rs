@@ -47,7 +47,8 @@ async fn write_the_archive() {
     sampler::check_views(&client).await;
     let answers = serde_json::to_vec_pretty(&sampler::contents(&client).await).unwrap();
     fs::write(dir.path().join("answers.json"), answers).unwrap();
-    nodes.back_up_and_kill(dir.path());
+    nodes.back_up(dir.path());
+    nodes.kill();
     pack(dir.path(), ARCHIVE);
 }
 

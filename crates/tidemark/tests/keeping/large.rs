@@ -13,7 +13,7 @@ use tidemark_base::stable_hash;
 use tokio_postgres::Client;
 
 use crate::archive::{
-    HOSTS, Nodes, assert_undamaged, await_checkpoints, await_upgrade, pack, unpack, url,
+    HOSTS, Nodes, assert_undamaged, await_checkpoints, await_upgrade, pack, section, unpack, url,
 };
 use crate::backups::succeeds;
 use crate::harness::load::files;
@@ -40,8 +40,8 @@ const LOOKUPS: [&str; 7] = [
 ];
 
 /// The statements of one section of `large.sql`.
-fn statements(section: usize) -> impl Iterator<Item = &'static str> {
-    include_str!("large.sql").split("\n\n-- ").nth(section).unwrap().split("\n\n").skip(1)
+fn statements(number: usize) -> impl Iterator<Item = &'static str> {
+    section(include_str!("large.sql"), number)
 }
 
 async fn write(client: &Client, round: u32) {
@@ -132,7 +132,8 @@ async fn write_the_large_archive() {
     run(&client, last).await;
     write(&client, ROUNDS - 1).await;
     let before = contents(&client).await;
-    nodes.back_up_and_kill(dir.path());
+    nodes.back_up(dir.path());
+    nodes.kill();
     drop(nodes);
 
     let mut copying = std::process::Command::new("cp");

@@ -4,9 +4,11 @@ mod archive;
 mod backups;
 mod buckets;
 mod format;
+mod format_2;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod large;
+mod large_catalog;
 mod lives;
 mod sampler;
 mod types;

@@ -1,0 +1,145 @@
+//! The archive of format 2. Besides the sampler it has what that format added: deferred rows, a
+//! backlog, a hold and a rewired reader. It also has views whose meaning has changed since, with and
+//! without expired history, and one from which that release had lost rows.
+//!
+//! The backup was taken, and the nodes were killed, while `flow` was being written.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::archive::{
+    HOSTS, Nodes, assert_undamaged, await_checkpoints, await_upgrade, pack, section, unpack, url,
+};
+use crate::backups::succeeds;
+use crate::harness::{Cluster, eventually, rows};
+use crate::sampler::{self, Contents, answer, run};
+
+const ARCHIVE: &str = "format-2.tar.zst";
+const ROUNDS: i64 = 2;
+/// These had wrong rows, and lose nothing when they are filled again.
+const RENEWED: [&str; 7] =
+    ["listed", "of_listed", "over_reals", "descending", "histogram", "rolling", "online"];
+/// It would have other values now, but keeps its history.
+const OUTDATED: &str = "aging_listed";
+const NAMED_WRITE: [&str; 2] = ["SET write_id = 'loader:1'", "INSERT INTO spare VALUES (10)"];
+
+fn statements(number: usize) -> impl Iterator<Item = &'static str> {
+    section(include_str!("format_2.sql"), number)
+}
+
+fn query_of(view: &str) -> &'static str {
+    let start = format!("CREATE MATERIALIZED VIEW {view} ");
+    statements(1).find(|sql| sql.starts_with(&start)).unwrap().split_once(" AS ").unwrap().1
+}
+
+async fn contents(client: &Client) -> Contents {
+    let mut contents = sampler::contents(client).await;
+    contents.retain(|name, _| !name.starts_with("flow"));
+    contents
+}
+
+/// Has rows of `online` renewed just as they expire, until format 2's sweep has deleted some.
+async fn lose_rows_of_online(client: &Client) {
+    let expiring = "INSERT INTO status
+        SELECT n, now() - interval '15 s' + n * interval '20 ms' FROM generate_series(1, 500) AS n";
+    let renew = "UPDATE status SET seen = '2200-01-01' WHERE seen < now() - interval '16 seconds'";
+    loop {
+        run(client, [expiring]).await;
+        while answer(client, "SELECT min(seen) < '2100-01-01' FROM status").await == ["t"] {
+            run(client, [renew]).await;
+        }
+        if answer(client, "SELECT count(*) FROM online").await != ["500"] {
+            return;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it replaces the archive, and needs the release whose format that has"]
+async fn write_the_archive_of_format_2() {
+    let dir = TempDir::new().unwrap();
+    let mut nodes = Nodes::found(dir.path()).await;
+    let client = nodes.connect(HOSTS[0]).await;
+    sampler::create(&client).await;
+    sampler::write(&client, 0).await;
+    run(&client, statements(1).chain(NAMED_WRITE)).await;
+    lose_rows_of_online(&client).await;
+    await_checkpoints(dir.path()).await;
+    run(&client, statements(2)).await;
+    sampler::write(&client, ROUNDS - 1).await;
+    let answers = serde_json::to_vec_pretty(&contents(&client).await).unwrap();
+    fs::write(dir.path().join("answers.json"), answers).unwrap();
+
+    let write =
+        "INSERT INTO flow SELECT '2200-01-01', n % 1000, n % 7 FROM generate_series(1, 2000) n";
+    tokio::spawn(async move {
+        while client.batch_execute(write).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    });
+    eventually("rows wait", async || Nodes::has_deferred_rows().await.then_some(())).await;
+    nodes.back_up(dir.path());
+    assert!(Nodes::has_deferred_rows().await);
+    nodes.kill();
+    pack(dir.path(), ARCHIVE);
+}
+
+async fn check_against_queries(client: &Client, views: &[&str]) {
+    for view in views {
+        let zone = if *view == "rolling" { "Europe/Berlin" } else { "UTC" };
+        run(client, [format!("SET TIME ZONE '{zone}'")]).await;
+        let expected = answer(client, query_of(view)).await;
+        assert_eq!(answer(client, &format!("SELECT * FROM {view}")).await, expected, "{view}");
+    }
+    run(client, ["SET TIME ZONE 'UTC'", "FLUSH"]).await;
+    for view in ["flow_hours", "flow_meters"] {
+        let unexpired = answer(client, &format!("SELECT * FROM {view} WHERE meter >= 0")).await;
+        assert_eq!((unexpired.len(), unexpired), (1000, answer(client, query_of(view)).await));
+    }
+    let totals = "SELECT (SELECT sum(kw) FROM flow) = (SELECT kw FROM flow_total),
+        (SELECT kw FROM flow_meters WHERE meter = -1)";
+    assert_eq!(answer(client, totals).await, ["t 7"]);
+}
+
+async fn check_life(client: &Client, mut recorded: Contents) {
+    assert_eq!(await_upgrade(client, |view| view == OUTDATED).await, [OUTDATED]);
+    run(client, NAMED_WRITE).await;
+    let mut found = contents(client).await;
+    for view in RENEWED {
+        assert_ne!(found.remove(view), recorded.remove(view), "{view} is as wrong as it was");
+    }
+    sampler::assert_same(&found, &recorded);
+    check_against_queries(client, &RENEWED).await;
+    assert_eq!(answer(client, "SELECT * FROM ratio").await, ["ERROR 22012"]);
+
+    run(client, statements(3)).await;
+    check_against_queries(client, &[&RENEWED[..], &["backlogged"]].concat()).await;
+    let with_history = "SELECT * FROM ratio, aging_total, billed, spare_total";
+    assert_eq!(rows(client, with_history).await.unwrap(), ["102 3 1003 1000 1073 2"]);
+    sampler::check_life(client, ROUNDS).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_format_2_is_upgraded_through_a_kill_and_goes_on() {
+    let (dir, answers) = unpack(ARCHIVE);
+    let identity = dir.path().join(HOSTS[0]).join("identity");
+    let version = || tidemark_base::codec::version_of(&fs::read(&identity).unwrap());
+    assert_eq!(version(), Ok(2));
+    let mut nodes = Nodes::start(dir.path());
+    eventually("the folder is marked", async || (version() == Ok(3)).then_some(())).await;
+    nodes.restart(dir.path());
+    check_life(&nodes.connect(HOSTS[0]).await, answers).await;
+    sampler::check_roles(|user, password| url(&format!("{user}:{password}"), HOSTS[0])).await;
+    assert_undamaged(dir.path());
+}
+
+#[tokio::test]
+async fn a_backup_of_format_2_is_restored_and_goes_on() {
+    let (dir, answers) = unpack(ARCHIVE);
+    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
+    succeeds(cluster.command(&["restore", dir.path().join("backup").to_str().unwrap()]));
+    check_life(&cluster.connect(0).await, answers).await;
+    sampler::check_roles(|user, password| cluster.nodes[0].url_for(user, password)).await;
+}
