@@ -56,7 +56,7 @@ const COPIES_WHEN_KEPT: usize = 8;
 /// The rows of streams that a transaction deletes.
 #[derive(Clone, Default)]
 pub struct Deletions {
-    /// The first epoch that was read. Holding it keeps the later ones readable too.
+    /// The oldest epoch that was read. Holding it keeps the later ones readable too.
     read: Option<Arc<Snapshot>>,
     definitions: BTreeMap<RelationId, u64>,
     /// A row is listed where it was written, and at its home, where it may have been moved.
@@ -76,13 +76,22 @@ struct Envelope {
     definitions: BTreeMap<RelationId, u64>,
 }
 
-/// Changes whenever a row that was read may no longer be in the stream's views as it was read.
+/// Half a hash of a stream's definition, and then the number of the newest cohort.
 fn fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
-    // A new view leaves out the rows that have expired by then.
-    let newest_cohort = catalog.cohorts.keys().next_back().filter(|_| stream.retention.is_some());
+    let newest_cohort = catalog.cohorts.keys().next_back().map_or(0, |cohort| cohort.0);
     // The count rises in the very epoch of a `TRUNCATE` that is a correction.
     let stream = Relation { truncations: 0, ..stream.clone() };
-    stable_hash(&codec::to_vec(&(stream, newest_cohort)))
+    stable_hash(&codec::to_vec(&stream)) << 32 | u64::from(newest_cohort)
+}
+
+/// Whether the rows that were read under this fingerprint are still in the stream's views as they
+/// were read. A cohort that came later has left out those that had expired by then.
+fn is_as_read(catalog: &Catalog, stream: &Relation, read: u64) -> bool {
+    let later = catalog.cohorts.iter().filter(|(id, _)| id.0 > read as u32);
+    let mut views = later.flat_map(|(_, cohort)| &cohort.views);
+    let reads_it = |view| catalog.relations[view].sources().contains(&stream.id);
+    fingerprint(catalog, stream) >> 32 == read >> 32
+        && !(stream.retention.is_some() && views.any(reads_it))
 }
 
 impl Deletions {
@@ -98,7 +107,10 @@ impl Deletions {
         columns: &[ArrayRef],
     ) -> Result<()> {
         self.memory.push(Arc::new(memory));
-        self.read.get_or_insert_with(|| snapshot.clone());
+        // A `TRUNCATE` reads past the epoch that its transaction holds.
+        if self.read.as_ref().is_none_or(|read| snapshot.epoch < read.epoch) {
+            self.read = Some(snapshot.clone());
+        }
         self.definitions.entry(stream.id).or_insert_with(|| fingerprint(&snapshot.catalog, stream));
         let regions = snapshot.record().ends.len() as u32;
         let homes = stream.shard_by().map(|key| homes(&columns[key], regions)).transpose()?;

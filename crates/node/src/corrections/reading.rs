@@ -6,7 +6,7 @@ use tidemark_catalog::Op;
 use tidemark_dataflow::correct::{Correction, Objection, report_decided};
 use tidemark_storage::SavedWrite;
 
-use super::{Envelope, fingerprint};
+use super::{Envelope, is_as_read};
 use crate::compute::Planned;
 
 /// Another thread works on a correction for this many more rows.
@@ -44,10 +44,10 @@ pub(crate) fn read_note(
 }
 
 fn objection(Planned { catalog, .. }: &Planned, envelope: &Envelope) -> Option<Objection> {
-    let is_as_read = |(id, read): (&_, &u64)| {
-        catalog.get(*id).is_ok_and(|stream| fingerprint(catalog, stream) == *read)
+    let is_unchanged = |(id, read): (&_, &u64)| {
+        catalog.get(*id).is_ok_and(|stream| is_as_read(catalog, stream, *read))
     };
-    if !envelope.definitions.iter().all(is_as_read) {
+    if !envelope.definitions.iter().all(is_unchanged) {
         return Some(Objection::Conflict);
     }
     envelope.definitions.keys().any(|id| catalog.is_frozen(*id)).then_some(Objection::NotNow)
