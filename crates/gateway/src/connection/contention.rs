@@ -1,5 +1,7 @@
 //! What a connection does about conflicts: after a few in a row, it has the other writers wait.
 
+use std::collections::BTreeSet;
+
 use tidemark_base::RelationId;
 use tidemark_node::{Node, Renewal, Turn};
 
@@ -10,36 +12,51 @@ const CONFLICTS_BEFORE_TURN: u32 = 2;
 #[derive(Default)]
 pub struct Contention {
     conflicts: u32,
-    /// A connection holds one turn at most and then waits for no other, so there is no deadlock.
-    turn: Option<Turn>,
+    /// Those of the transactions that it has lost. Which of them it lost at is not known.
+    tables: BTreeSet<RelationId>,
+    /// One for each of those. All connections take them in the order of the tables' ids, and then
+    /// wait for no other, so there is no deadlock.
+    turns: Vec<Turn>,
 }
 
 impl Contention {
     pub fn has_turn(&self) -> bool {
-        self.turn.is_some()
+        !self.turns.is_empty()
     }
 
-    /// Waits until a table may be written. The result keeps this connection's turn, if it has one.
-    pub async fn await_turn(&mut self, node: &Node, table: RelationId) -> Option<Renewal> {
-        if self.turn.is_none() && self.conflicts >= CONFLICTS_BEFORE_TURN {
-            self.turn = Some(node.turn(table, true));
+    /// Waits for its turns, if it has lost often enough to have any. The result keeps them.
+    pub async fn take_turns(&mut self, node: &Node) -> Vec<Renewal> {
+        if self.conflicts >= CONFLICTS_BEFORE_TURN && self.turns.len() < self.tables.len() {
+            self.turns = self.tables.iter().map(|table| node.turn(*table, true)).collect();
         }
-        match &self.turn {
-            Some(turn) => turn.wait().await,
-            None => node.turn(table, false).wait().await,
+        let mut kept = Vec::new();
+        for turn in &self.turns {
+            turn.wait().await;
+            kept.push(turn.keep());
         }
-        self.keep_turn()
+        kept
     }
 
-    pub fn keep_turn(&self) -> Option<Renewal> {
-        self.turn.as_ref().map(Turn::keep)
+    /// Waits until a table may be written. The result keeps this connection's turns, if it has any.
+    pub async fn await_turn(&mut self, node: &Node, table: RelationId) -> Vec<Renewal> {
+        let kept = self.take_turns(node).await;
+        if kept.is_empty() {
+            node.turn(table, false).wait().await;
+        }
+        kept
     }
 
-    /// Notes how a transaction ended.
-    pub fn conclude(&mut self, was_conflict: bool) {
-        match was_conflict {
-            true => self.conflicts += 1,
-            false => *self = Self::default(),
-        }
+    pub fn keep_turns(&self) -> Vec<Renewal> {
+        self.turns.iter().map(Turn::keep).collect()
+    }
+
+    pub fn note_conflict(&mut self, tables: Vec<RelationId>) {
+        self.conflicts += 1;
+        self.tables.extend(tables);
+    }
+
+    /// Its client has succeeded, or has gone on to something else.
+    pub fn forget(&mut self) {
+        *self = Self::default();
     }
 }

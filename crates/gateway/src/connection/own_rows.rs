@@ -35,7 +35,7 @@ impl Connection {
         if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
             return Ok(());
         }
-        let catalog = draft.over(catalog);
+        let (catalog, newest) = (draft.over(catalog), self.shared.node.known_catalog());
         for relation in catalog.with_sources(reached).iter().rev().map(|id| &catalog.relations[id])
         {
             let name = format!("\"{}\"", relation.name);
@@ -44,6 +44,13 @@ impl Connection {
             }
             if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))
                 && !(unsaved.lists_keys_of(relation.id) && is_by_key(statement, plan))
+            {
+                return refusal(&name, "writing it");
+            }
+            // A write goes to what has the name now, which need not be what had it at a held epoch.
+            if let Some(unsaved) = unsaved.filter(|_| newest.was_dropped(relation.id))
+                && let Ok(successor) = newest.find(&relation.name)
+                && newest.with_sources([successor.id]).iter().any(|id| unsaved.has_rows_of(*id))
             {
                 return refusal(&name, "writing it");
             }

@@ -234,7 +234,10 @@ impl Connection {
             planned = lists::spread_types(&prepared.parameters, &lists);
         }
         let needs_epoch = bound.plan.needs_snapshot || is_guarded(&bound.plan);
-        let snapshot = if needs_epoch { Some(self.snapshot_for(&bound.plan).await?) } else { None };
+        let snapshot = match needs_epoch {
+            true => Some(self.snapshot_for(&bound.plan, prepared.is_truncation).await?),
+            false => None,
+        };
         let catalog = match (&snapshot, self.shared.node.known_catalog()) {
             (Some(snapshot), _) => snapshot.catalog.clone(),
             // Another connection's definition may not have reached this node yet.
@@ -294,12 +297,18 @@ impl Connection {
         }
     }
 
-    async fn snapshot_for(&mut self, plan: &Plan) -> Result<Arc<Snapshot>> {
+    /// A TRUNCATE removes every saved row, and so reads past the epoch that its transaction holds.
+    async fn snapshot_for(&mut self, plan: &Plan, is_truncation: bool) -> Result<Arc<Snapshot>> {
         if is_guarded(plan) && self.settings.read_epoch.is_some() {
             let message = "cannot UPDATE or DELETE while read_epoch is set";
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
-        let fixed = self.fixed_snapshot().await?;
+        let fixed = self.fixed_snapshot().await?.filter(|_| !is_truncation);
+        // Its epoch decides what it conflicts with, so a writer that keeps losing takes its turns first.
+        let _turns = match fixed.is_none() && self.transaction.holds_epoch() {
+            true => self.contention.take_turns(&self.shared.node).await,
+            false => Vec::new(),
+        };
         let is_fixed = fixed.is_some();
         let mut snapshot = match fixed {
             Some(snapshot) => snapshot,
@@ -319,7 +328,7 @@ impl Connection {
             snapshot = self.shared.node.snapshot_with(snapshot, relations).await?;
         }
         if self.transaction.holds_epoch() {
-            self.transaction.held = Some(snapshot.clone());
+            self.transaction.held.get_or_insert_with(|| snapshot.clone());
         }
         Ok(snapshot)
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_base::{Code, Result};
+use tidemark_node::Saved;
 use tidemark_query::Kept;
 
 use super::draft::Draft;
@@ -19,6 +20,8 @@ pub struct Savepoint {
     name: String,
     rows: Option<Mark>,
     draft: Draft,
+    repeat: Option<Saved>,
+    read_only: bool,
     settings: Settings,
     lasting_settings: Option<Settings>,
     _memory: Arc<Kept>,
@@ -40,6 +43,8 @@ impl Connection {
             name: name.into(),
             rows: transaction.unsaved.as_mut().map(Unsaved::mark).transpose()?,
             draft: transaction.draft.clone(),
+            repeat: transaction.repeat,
+            read_only: transaction.read_only,
             settings: self.settings.clone(),
             lasting_settings: transaction.lasting_settings.clone(),
             _memory,
@@ -67,6 +72,7 @@ impl Connection {
         }
         transaction.savepoints.truncate(index + 1);
         (transaction.block, transaction.draft) = (Block::Open, point.draft);
+        (transaction.repeat, transaction.read_only) = (point.repeat, point.read_only);
         (self.settings, transaction.lasting_settings) = (point.settings, point.lasting_settings);
         Ok(())
     }

@@ -224,6 +224,8 @@ impl Connection {
     fn start_next(&mut self) {
         if self.transaction.is_writing {
             self.settings.write_id = None;
+        } else if self.transaction.held.is_some() {
+            self.contention.forget();
         }
         self.transaction = Transaction::new(&self.settings);
     }

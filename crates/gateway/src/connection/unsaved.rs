@@ -34,6 +34,8 @@ pub struct Unsaved {
     pub tables: BTreeMap<RelationId, bool>,
     pub bindings: Bindings,
     pub deletions: Deletions,
+    /// The streams of which it has rows that had expired when they came.
+    pub late: BTreeSet<RelationId>,
     pub memory: Reservation,
     run: Option<(Target, Vec<RecordBatch>)>,
     drafted: Vec<(Target, RecordBatch)>,
@@ -65,6 +67,7 @@ pub struct Mark {
     tables: BTreeMap<RelationId, bool>,
     bindings: Bindings,
     deletions: Deletions,
+    late: BTreeSet<RelationId>,
     drafted: usize,
     keys: usize,
     unlisted: BTreeSet<RelationId>,
@@ -73,12 +76,13 @@ pub struct Mark {
 impl Unsaved {
     pub fn new(memory: Reservation) -> Self {
         let (builder, rehearsal, run, drafted) = Default::default();
-        let (tables, bindings, deletions, keys, unlisted) = Default::default();
+        let (tables, bindings, deletions, late, keys, unlisted) = Default::default();
         Self {
             builder,
             tables,
             bindings,
             deletions,
+            late,
             memory,
             run,
             drafted,
@@ -93,6 +97,12 @@ impl Unsaved {
     pub fn bind(&mut self, table: &Relation, needs_width: bool) {
         let width = self.bindings.entry(table.id).or_default();
         *width = width.or(needs_width.then_some(table.columns.len()));
+    }
+
+    /// Counts a table as written, though there may be no row for it.
+    pub fn note_emptied(&mut self, table: &Relation) {
+        self.tables.insert(table.id, !table.is_stream());
+        self.unlisted.insert(table.id);
     }
 
     pub fn has_rows_of(&self, table: RelationId) -> bool {
@@ -218,6 +228,7 @@ impl Unsaved {
             tables: self.tables.clone(),
             bindings: self.bindings.clone(),
             deletions: self.deletions.clone(),
+            late: self.late.clone(),
             drafted: self.drafted.len(),
             keys: self.keys.len(),
             unlisted: self.unlisted.clone(),
@@ -230,7 +241,7 @@ impl Unsaved {
         self.rehearsal.rewind(mark.rehearsal);
         self.drafted.truncate(mark.drafted);
         self.keys.retain(|_, number| *number < mark.keys);
-        (self.unlisted, self.bindings) = (mark.unlisted, mark.bindings);
+        (self.unlisted, self.bindings, self.late) = (mark.unlisted, mark.bindings, mark.late);
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
         Ok(())
     }

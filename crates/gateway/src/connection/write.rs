@@ -103,11 +103,13 @@ impl Connection {
         if count == 0 {
             return Ok(0);
         }
+        let mut is_late = false;
         if target.op == Op::Insert {
             self.shared.node.check_room_for_segments()?;
-            self.late_rows.count(&target.table, &rows)?;
+            is_late = self.late_rows.count(&target.table, &rows)?;
         }
         let (bytes, mut unsaved) = (size_bytes(&rows), self.take_unsaved());
+        unsaved.late.extend(is_late.then_some(target.table.id));
         unsaved
             .make_room(&self.shared, RESERVED_PER_BYTE * bytes + RESERVED_PER_ROW * rows.num_rows())
             .await;
@@ -173,7 +175,7 @@ impl Connection {
         self.begin_write()?;
         let _turn = match prepared.table_to_correct(&self.shared.node.known_catalog()) {
             Some(table) => self.contention.await_turn(&self.shared.node, table).await,
-            None => None,
+            None => Vec::new(),
         };
         let Running { plan, snapshot, mut rows } = self.start(prepared, parameters).await?;
         let (tag, table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
@@ -193,6 +195,11 @@ impl Connection {
             _ => return Err(Error::internal("a write was planned as a read")),
         };
         self.bind_table(table, !table.is_stream());
+        let held = self.transaction.held.as_ref().map(|held| held.epoch);
+        if is_past(op, held) {
+            // The held epoch may have rows that others have deleted, and no read must find them.
+            self.transaction.unsaved.iter_mut().for_each(|unsaved| unsaved.note_emptied(table));
+        }
         let is_correction = matches!(op, Op::Replace { .. } | Op::Delete { .. });
         self.transaction.may_conflict |= is_correction;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
@@ -307,25 +314,31 @@ impl Connection {
         if let Some(definitions) = definitions {
             write = write.committing(definitions)?;
         } else if rows == 0 && name.is_none() {
-            self.contention.conclude(false);
+            self.contention.forget();
             return Ok(false);
         }
         let node = &self.shared.node;
         // A correction is kept while a copy of it is sent, because it may have to be sent again.
         memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
-        let (may_conflict, _turn) = (self.transaction.may_conflict, self.contention.keep_turn());
-        // Plain writes never conflict, but could keep an UPDATE of their keys from ever succeeding.
-        for (table, _) in tables.into_iter().filter(|(_, is_keyed)| *is_keyed && !may_conflict) {
+        let (may_conflict, _turn) = (self.transaction.may_conflict, self.contention.keep_turns());
+        // Rows that were only inserted have not waited yet, and could keep an UPDATE of their keys
+        // from ever succeeding.
+        let must_wait = !may_conflict || self.transaction.held.is_some();
+        for (&table, _) in tables.iter().filter(|(_, is_keyed)| **is_keyed && must_wait) {
             self.contention.await_turn(node, table).await;
         }
+        let contended = tables.iter().filter(|(_, is_keyed)| **is_keyed || !deletions.is_empty());
+        let contended: Vec<_> = contended.map(|(table, _)| *table).collect();
         (self.awaits_outcome, write.has_waited) = (true, self.has_waited);
         let outcome = match deletions.is_empty() {
             true => node.save(write, name, &self.producer).await,
             false => node.save_correction(write, deletions, name, &self.producer).await,
         };
         self.awaits_outcome = false;
-        self.contention
-            .conclude(may_conflict && outcome.as_ref().is_err_and(|e| e.code == Code::RETRY));
+        match may_conflict && outcome.as_ref().is_err_and(|error| error.code == Code::RETRY) {
+            true => self.contention.note_conflict(contended),
+            false => self.contention.forget(),
+        }
         let saved = outcome.map_err(|error| self.blame_rights(error))?;
         if is_write {
             self.note_saved(saved);
@@ -339,4 +352,9 @@ impl Connection {
 /// Whether an INSERT says what becomes of each column of the rows that it replaces.
 fn has_on_conflict(statement: &Statement) -> bool {
     matches!(statement.query(), Some(ast::Statement::Insert(insert)) if insert.on.is_some())
+}
+
+/// Whether it is the deletion of a TRUNCATE, which has read a later epoch than its transaction holds.
+fn is_past(op: Op, held: Option<Epoch>) -> bool {
+    matches!(op, Op::Delete { read_at } if held.is_some_and(|held| held < read_at))
 }
