@@ -381,6 +381,11 @@ impl Arrangement<'_> {
         Self { id, written, ..*self }
     }
 
+    /// The one with the next id.
+    pub(crate) fn following(&self) -> Self {
+        self.beside(ArrangementId(self.id.0 + 1))
+    }
+
     /// Scans what was there before this epoch.
     pub fn scan_committed(&self, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
         self.state.scan(self.id, ranges, visit)

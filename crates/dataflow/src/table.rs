@@ -4,13 +4,16 @@
 //! rejected if one of its guarded keys is gone, was written after the epoch that it read, or is
 //! touched by an earlier write of the same epoch. The last holds even if that earlier write is
 //! itself rejected, so that each partition can judge its own keys alone, in one round. An upsert's
-//! key may be absent.
+//! key may be absent, unless it was deleted after the epoch that the upsert read.
+
+mod graves;
 
 use std::collections::BTreeSet;
 
 use tidemark_base::{Epoch, Position, RegionId, Result, WriteAt};
 use tidemark_catalog::Op;
 
+use self::graves::Graves;
 use crate::codec::{self, put_varint, take_varint};
 use crate::mail::{Address, Letters, Outbox};
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout};
@@ -109,12 +112,18 @@ impl Table {
         arrangement.get_many(&keys, |index, value| {
             epochs[index] = split(value).map(|stored| Some(stored.1))
         })?;
+        let graves = Graves::near(arrangement, &keys)?;
         for (run, written_at) in runs.into_iter().zip(epochs) {
             let written_at = written_at?;
             for row in run {
-                let is_stale = |read_at| {
-                    written_at.map_or(!row.is_upsert, |epoch| epoch > read_at) || run[0].at < row.at
+                let has_changed = |read_at| match written_at {
+                    Some(epoch) => epoch > read_at,
+                    None if !row.is_upsert => true,
+                    // It has read nothing, and only must not replace a row.
+                    None if read_at == Epoch(0) => false,
+                    None => graves.deleted_at(row.key) > read_at,
                 };
+                let is_stale = |read_at| has_changed(read_at) || run[0].at < row.at;
                 if row.read_at.is_some_and(is_stale) {
                     rejected.insert(row.at);
                 }
@@ -145,6 +154,8 @@ impl Table {
                 changes.push(keys[index], old.unwrap_or_default());
             }
         })?;
+        let deleted = lasts.iter().filter(|row| row.rest.is_none());
+        Graves::bury(arrangement, &deleted.map(|row| row.key).collect::<Vec<_>>(), epoch)?;
         let (mut edits, mut weights) = (Edits::default(), vec![-1; changes.0.len()]);
         for (row, is_new) in lasts.into_iter().zip(is_new) {
             let Some(rest) = row.rest else {
