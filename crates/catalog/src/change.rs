@@ -52,6 +52,12 @@ pub enum Change {
     Transaction(TransactionStep),
     /// Commits with the write of a `TRUNCATE` that deletes its streams' rows one by one.
     CountTruncation(Vec<RelationId>),
+    /// Commits with the write of a `TRUNCATE` of keyed tables. The views that have history from them
+    /// are filled again.
+    ForgetHistory {
+        tables: BTreeSet<RelationId>,
+        forgets_expired: bool,
+    },
 }
 
 impl Change {
@@ -86,7 +92,7 @@ impl Catalog {
             Change::Create(relation) => next.create(relation)?,
             Change::Replace(view) => next.replace(view, true, &Expired::default())?,
             Change::Redefine { view, same_as: Some(old), forgets_expired: false }
-                if self.can_keep(self.get(old)?, &view) =>
+                if self.can_keep(self.get(old)?, &view, expired) =>
             {
                 next.keep(old, &view)?
             }
@@ -96,7 +102,7 @@ impl Catalog {
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
-            Change::Transaction(step) => next.take_step(step)?,
+            Change::Transaction(step) => next.take_step(step, expired)?,
             Change::StopMerges => next.stop_merges(),
             Change::Access(author, change) => next.access = self.access_after(author, change)?,
             Change::Truncate(streams) => {
@@ -112,6 +118,10 @@ impl Catalog {
                 for id in streams {
                     next.relations.entry(id).and_modify(|it| Arc::make_mut(it).truncations += 1);
                 }
+            }
+            Change::ForgetHistory { tables, forgets_expired } => {
+                tables.iter().try_for_each(|id| self.get(*id).map(drop))?;
+                next.refill(&self.keepers_of_history(&tables, forgets_expired, expired)?);
             }
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {
@@ -236,11 +246,13 @@ impl Catalog {
         Ok(())
     }
 
-    /// If the view is being created, drops all that its statement creates.
+    /// If the view is being created, drops all that its statement creates, and the views of its
+    /// transaction that read those.
     pub(crate) fn withdraw(&mut self, view: RelationId) {
         let Some(statement) = self.unfilled.get(&view).and_then(Purpose::statement) else { return };
         let created = self.unfilled.iter().filter(|(_, it)| it.statement() == Some(statement));
-        created.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
+        let created = self.with_dependents(created.map(|(id, _)| *id).collect());
+        created.into_iter().for_each(|id| self.remove(id));
     }
 
     pub(crate) fn remove(&mut self, id: RelationId) {

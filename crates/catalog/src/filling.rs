@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CohortId, Error, Position, RelationId, Timestamp};
+use tidemark_base::{Code, CohortId, Error, Position, RelationId, Timestamp};
 
 use crate::{Catalog, Cohort, Expired, Filling, Omission, Truncation};
 
@@ -97,6 +97,9 @@ impl Catalog {
         if !self.can_start_fill() {
             return None;
         }
+        if !expired.is_before_format_3 && !self.sort_out_refused() {
+            return None;
+        }
         self.stop_merges();
         let mut views = self.gather();
         while self.fail_lossy_statements(&views, expired) {
@@ -133,6 +136,39 @@ impl Catalog {
         Some(id)
     }
 
+    /// Suspends the views that wait for new state and cannot be planned, since they would fail the
+    /// fill of all the others. Returns whether it is known which those are.
+    fn sort_out_refused(&mut self) -> bool {
+        let waiting = self.waiting().into_iter();
+        let waiting = waiting.filter(|id| self.unfilled.get(id) == Some(&Purpose::Resume));
+        let waiting: Vec<_> = waiting.collect();
+        if self.unreviewed().any(|view| waiting.contains(&view.id)) {
+            return false;
+        }
+        for view in waiting {
+            if let Some(refusal) = self.refusal_to_fill(view) {
+                self.suspend(view, refusal);
+            }
+        }
+        true
+    }
+
+    /// Takes away the state of these views, which include all their readers. Those that are not
+    /// suspended are filled again at once.
+    pub(crate) fn refill(&mut self, views: &BTreeSet<RelationId>) {
+        let has_one = |cohort: &Cohort| cohort.views.iter().any(|view| views.contains(view));
+        self.cohorts.retain(|_, cohort| cohort.filling.is_none() || !has_one(cohort));
+        for &view in views {
+            if self.home(view).is_some() && !self.suspended.contains_key(&view) {
+                let name = &self.relations[&view].name;
+                let message = format!("materialized view {name} is being filled after a TRUNCATE");
+                self.suspended.insert(view, Code::RETRY.error(message));
+                self.unfilled.insert(view, Purpose::Resume);
+            }
+            self.depart(view, |_| true);
+        }
+    }
+
     pub(crate) fn stop_merges(&mut self) {
         let merges: Vec<_> =
             self.fillings().map(|(id, _)| id).filter(|id| self.is_merge(*id)).collect();
@@ -161,6 +197,13 @@ impl Catalog {
         self.last_cohort = self.last_cohort.next();
         self.cohorts.insert(self.last_cohort, cohort);
         self.last_cohort
+    }
+
+    /// Starts a cohort that serves these views from its first epoch on. All that they read must be
+    /// as new as they are.
+    pub(crate) fn add_empty_cohort(&mut self, views: BTreeSet<RelationId>) {
+        let id = self.add_cohort(views, Filling::default());
+        self.cohorts.entry(id).and_modify(|it| (it.filling, it.tracks_oldest) = (None, true));
     }
 
     /// Lets a cohort that has all its history serve its views. `now` is the last epoch's.
@@ -206,8 +249,26 @@ impl Catalog {
         self.forget_unused();
     }
 
-    /// Discards a fill, and stops the views that cannot do without it.
+    /// Discards a fill, and fails the statements that it was for. Views that are served stay so.
     pub fn give_up_fill(&mut self, cohort: CohortId, error: &Error) {
+        let streams = self.filling(cohort).into_iter().flat_map(|it| it.truncates.keys());
+        for stream in streams.copied().collect::<Vec<_>>() {
+            if self.truncating.remove(&stream) {
+                let name = &self.relations[&stream].name;
+                let message = format!("the views of {name} cannot be filled again: {error}");
+                self.note_failure(stream, error.code.error(message));
+            }
+        }
+        for view in self.members(cohort).collect::<Vec<_>>() {
+            if self.unfilled.contains_key(&view) {
+                self.suspend(view, error.clone());
+            }
+        }
+        self.abandon_fill(cohort);
+    }
+
+    /// What formats 1 and 2 did instead: a truncation went on, without the state of its views.
+    pub fn give_up_fill_before_format_3(&mut self, cohort: CohortId, error: &Error) {
         for view in self.members(cohort).collect::<Vec<_>>() {
             if self.needs_fill(cohort, view) {
                 self.suspend(view, error.clone());

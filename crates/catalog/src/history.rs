@@ -9,7 +9,10 @@ use std::collections::BTreeSet;
 
 use tidemark_base::{Code, CohortId, Error, RelationId, Result};
 
-use crate::{Catalog, Purpose};
+use crate::{Catalog, Purpose, Standing};
+
+const TO_TRUNCATE_ANYWAY: &str =
+    "to truncate all the same, end the statement with WITH (forget_expired)";
 
 /// What the meta group has counted, as far as it bears on history.
 #[derive(Clone, Debug, Default)]
@@ -29,12 +32,12 @@ pub struct Loss {
     pub source: RelationId,
 }
 
-/// How streams are emptied so that views lose only what those streams gave them.
+/// How tables are emptied so that views lose only what those tables gave them.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Emptying {
     /// Their views are filled again without them.
     Refill,
-    /// Their rows are deleted one by one, and their views stay as they are otherwise.
+    /// Their rows are deleted one by one, and their views take that as any other change.
     Delete,
 }
 
@@ -51,7 +54,9 @@ impl Catalog {
         for &view in views {
             let Some(home) = self.home(view) else { continue };
             for source in self.relations[&view].sources() {
-                if expired.sources.contains(&(home, source)) && !self.rests_on(source, truncated) {
+                if expired.sources.contains(&(home, source))
+                    && !self.rests_on(source, truncated, expired)
+                {
                     losses.push(Loss { view, source });
                 }
             }
@@ -67,22 +72,88 @@ impl Catalog {
         views.into_iter().map(|view| self.relations[&view].name.as_str())
     }
 
-    /// Whether a relation is made of some of these streams, and of no other.
-    fn rests_on(&self, relation: RelationId, streams: &BTreeSet<RelationId>) -> bool {
+    /// Whether a relation is made of some of these tables, and of no other.
+    fn rests_on(
+        &self,
+        relation: RelationId,
+        tables: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> bool {
         let mut own = self.with_sources([relation]);
-        own.retain(|id| self.relations[id].is_stream());
-        !own.is_empty() && own.is_subset(streams)
+        own.retain(|id| match expired.is_before_format_3 {
+            true => self.relations[id].is_stream(),
+            false => !self.relations[id].is_view(),
+        });
+        !own.is_empty() && own.is_subset(tables)
+    }
+
+    /// Why a view cannot be filled again at all, if that is so. It runs only under its stored graph.
+    pub fn refusal_to_fill(&self, view: RelationId) -> Option<Error> {
+        let view = &self.relations[&view];
+        let Standing::Refused(why) = &view.standing else { return None };
+        Some(Code::WRONG_STATE.error(format!(
+            "materialized view {} cannot be filled again, as its query is refused now: {why}; \
+             replace it or drop it",
+            view.name
+        )))
+    }
+
+    /// Fails if one of these views has state that no fill could make again.
+    fn check_fillable(&self, views: &BTreeSet<RelationId>) -> Result<()> {
+        let mut served = views.iter().filter(|view| self.home(**view).is_some());
+        served.find_map(|view| self.refusal_to_fill(*view)).map_or(Ok(()), Err)
+    }
+
+    /// Whether a view may come to have history from these keyed tables, which takes another view
+    /// with a retention between them.
+    pub fn may_give_history(&self, tables: &BTreeSet<RelationId>) -> bool {
+        let fed = self.with_dependents(tables.clone());
+        let mut sources = fed.iter().flat_map(|id| self.relations[id].sources());
+        sources.any(|id| fed.contains(&id) && self.relations[&id].retention.is_some())
+    }
+
+    /// The views to fill again once all rows of these keyed tables are deleted: those that have
+    /// history from them, which a deletion cannot take back, and their readers.
+    pub(crate) fn keepers_of_history(
+        &self,
+        tables: &BTreeSet<RelationId>,
+        forgets_expired: bool,
+        expired: &Expired,
+    ) -> Result<BTreeSet<RelationId>> {
+        let fed = self.with_dependents(tables.clone());
+        let losses = self.losses(&fed, &BTreeSet::new(), expired).into_iter();
+        let keepers = losses.filter(|loss| fed.contains(&loss.source)).map(|loss| loss.view);
+        let views = self.with_dependents(keepers.collect());
+        self.check_fillable(&views)?;
+        // Their state goes before the fill starts, by which time any other row may have expired.
+        for &view in views.iter().filter(|view| !forgets_expired && self.home(**view).is_some()) {
+            let is_lost = |id: &RelationId| {
+                self.relations[id].retention.is_some() && !self.rests_on(*id, tables, expired)
+            };
+            if let Some(source) = self.relations[&view].sources().into_iter().find(is_lost) {
+                let advice = format!("DELETE keeps that, and {TO_TRUNCATE_ANYWAY}");
+                return Err(self.refusal(Loss { view, source }, &advice));
+            }
+        }
+        Ok(views)
     }
 
     /// How `TRUNCATE` keeps the history that views have from other tables, or why it cannot.
     /// `has_rows` says whether a stream may have had any since it was last truncated.
     pub fn emptying(
         &self,
-        streams: &BTreeSet<RelationId>,
+        tables: &BTreeSet<RelationId>,
+        forgets_expired: bool,
         has_rows: impl Fn(RelationId) -> bool,
         expired: &Expired,
     ) -> Result<Emptying> {
-        let Err(refusal) = self.check_truncation(streams, expired) else {
+        if tables.iter().any(|id| self.relations.get(id).is_some_and(|it| !it.is_stream())) {
+            let keepers = self.keepers_of_history(tables, forgets_expired, expired);
+            return keepers.map(|_| Emptying::Delete);
+        }
+        let (streams, nothing) = (tables, Expired::default());
+        let counted = if forgets_expired { &nothing } else { expired };
+        let Err(refusal) = self.check_truncation(streams, counted) else {
             return Ok(Emptying::Refill);
         };
         // A deletion cannot take back what expired rows gave.
@@ -100,9 +171,12 @@ impl Catalog {
         streams: &BTreeSet<RelationId>,
         expired: &Expired,
     ) -> Result<()> {
-        let losses = self.losses(&self.with_dependents(streams.clone()), streams, expired);
-        let advice = "to truncate all the same, end the statement with WITH (forget_expired)";
-        losses.first().map_or(Ok(()), |loss| Err(self.refusal(*loss, advice)))
+        let views = self.with_dependents(streams.clone());
+        if !expired.is_before_format_3 {
+            self.check_fillable(&views)?;
+        }
+        let losses = self.losses(&views, streams, expired);
+        losses.first().map_or(Ok(()), |loss| Err(self.refusal(*loss, TO_TRUNCATE_ANYWAY)))
     }
 
     pub(crate) fn check_replacement(

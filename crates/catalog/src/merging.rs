@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tidemark_base::{CohortId, RelationId, Timestamp};
 
-use crate::{Catalog, Expired, Filling, Refill};
+use crate::{Catalog, Expired, Filling, Refill, Standing};
 
 /// Some cohorts' views, and what they read.
 #[derive(Clone)]
@@ -60,7 +60,14 @@ impl Catalog {
 
     /// Whether views can be filled again without anyone having asked for it.
     pub(crate) fn can_regroup(&self, views: &BTreeSet<RelationId>, expired: &Expired) -> bool {
+        let is_current = |view: &RelationId| {
+            matches!(self.relations[view].standing, Standing::Current | Standing::Doubted)
+        };
+        // Today's rules may refuse any other view, or give it other values.
+        let are_current =
+            || views.iter().all(is_current) && !self.unreviewed().any(|it| views.contains(&it.id));
         views.iter().all(|view| !self.suspended.contains_key(view))
+            && (expired.is_before_format_3 || are_current())
             && self.losses(views, &BTreeSet::new(), expired).is_empty()
     }
 

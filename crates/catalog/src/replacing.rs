@@ -12,8 +12,10 @@ use crate::{Catalog, Expired, Purpose, Relation};
 impl Catalog {
     /// Whether a view can take on the options of a definition with the same query. Rows that it has
     /// let expire cannot come back, and its readers' state rests on its retention.
-    pub(crate) fn can_keep(&self, old: &Relation, new: &Relation) -> bool {
-        let is_read = || self.relations.values().any(|other| other.sources().contains(&old.id));
+    pub(crate) fn can_keep(&self, old: &Relation, new: &Relation, expired: &Expired) -> bool {
+        let counts = |reader: &&Arc<Relation>| !reader.dropped || expired.is_before_format_3;
+        let is_read =
+            || self.relations.values().filter(counts).any(|it| it.sources().contains(&old.id));
         let is_shorter = match (old.retention, new.retention) {
             (Some(was), Some(is)) => is <= was && old.time_column == new.time_column,
             (was, _) => was.is_none(),

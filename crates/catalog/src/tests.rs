@@ -238,3 +238,104 @@ fn a_truncation_that_waits_beside_a_refused_one_is_told_to_try_again() {
     let codes = streams.map(|stream| script.0.failure(stream).unwrap().code);
     assert_eq!(codes, [Code::WRONG_STATE, Code::RETRY]);
 }
+
+impl Script {
+    fn refuse(&mut self, name: &str) {
+        let view = Arc::make_mut(self.0.relations.get_mut(&self.id(name)).unwrap());
+        view.standing = Standing::Refused(Error::unsupported("that pattern"));
+    }
+
+    /// Prepares a transaction of these changes. What they create gets its ids, in order.
+    fn prepare(&mut self, changes: impl FnOnce(RelationId) -> Vec<Change>) -> Transaction {
+        let begin = TransactionStep::Begin { creates: 2, patience: Duration::MAX };
+        self.alter(Change::Transaction(begin)).unwrap();
+        let id = TransactionId(self.0.version);
+        let changes = changes(RelationId(self.0.transactions.open[&id].ids.start));
+        let definitions = Definitions { changes, ..Definitions::default() };
+        self.alter(Change::Transaction(TransactionStep::Prepare(id, definitions))).unwrap();
+        self.0.transactions.open[&id].clone()
+    }
+}
+
+#[test]
+fn a_truncation_whose_fill_fails_leaves_its_rows_and_its_views() {
+    for is_in_block in [false, true] {
+        let mut script = Script::new();
+        script.create("a", &["t", "u"], Refill::Cheap);
+        let (stream, before) = (script.id("t"), script.0.cohorts.clone());
+        let truncate = Change::truncation(vec![stream], false);
+        match is_in_block {
+            true => drop(script.prepare(|_| vec![truncate])),
+            false => script.alter(truncate).unwrap(),
+        }
+        let cohort = script.start(Refill::Dear).unwrap();
+        script.0.give_up_fill(cohort, &Code::OUT_OF_MEMORY.error("too large"));
+        assert_eq!((&script.0.cohorts, script.0.suspended.len()), (&before, 0));
+        assert_eq!(script.0.failure(stream).unwrap().code, Code::OUT_OF_MEMORY);
+        assert!(!script.0.can_start_fill() && script.0.relations[&stream].truncated.is_none());
+    }
+}
+
+#[test]
+fn a_view_whose_query_is_refused_is_never_filled_again() {
+    let mut script = Script::new();
+    script.create("r", &["t"], Refill::Cheap);
+    script.refuse("r");
+    script.create("a", &["t"], Refill::Cheap);
+    script.merge(Refill::Cheap);
+    assert_eq!(script.cohorts(), "r a");
+
+    let streams = BTreeSet::from([script.id("t")]);
+    let sources = [(script.0.home(script.id("r")).unwrap(), script.id("t"))].into();
+    let history = Expired { sources, ..Expired::default() };
+    for forgets in [false, true] {
+        let emptying = |expired| script.0.emptying(&streams, forgets, |_| true, expired);
+        assert_eq!(emptying(&history).unwrap_err().code, Code::WRONG_STATE);
+        assert_eq!(
+            script.0.emptying(&streams, forgets, |_| true, &Expired::default()),
+            Ok(Emptying::Delete)
+        );
+    }
+    assert_eq!(
+        script.alter(Change::truncation(vec![script.id("t")], false)),
+        Err(Code::WRONG_STATE)
+    );
+
+    script.0 = script.0.rebuilt(&Code::RETRY.error("its state is lost"));
+    script.fill(Refill::Cheap);
+    assert_eq!(script.cohorts(), "a");
+    assert_eq!(Vec::from_iter(script.0.suspended.keys()), [&script.id("r")]);
+}
+
+#[test]
+fn a_blocks_view_of_its_own_table_is_served_at_once_though_another_fill_runs() {
+    let mut script = Script::new();
+    script.create("a", &["t"], Refill::Cheap);
+    script.alter(Change::truncation(vec![script.id("t")], false)).unwrap();
+    script.start(Refill::Dear).unwrap();
+    let transaction = script.prepare(|id| {
+        let table = Relation { id, ..Relation::new("n", vec![], Kind::Stream { shard_by: None }) };
+        let kind = Kind::View { query: String::new(), sources: [("n".into(), id)].into() };
+        let view = Relation { id: id.next(), ..Relation::new("v", vec![], kind) };
+        vec![Change::Create(table), Change::Create(view)]
+    });
+    let replayed = Expired { is_before_format_3: true, ..Expired::default() };
+    assert!(script.0.with_changes_of(&transaction, &replayed).unwrap().find("v").is_err());
+    script.0 = script.0.with_changes_of(&transaction, &Expired::default()).unwrap();
+    assert_eq!((script.cohorts(), script.0.unfilled.len()), ("a [a] v".into(), 0));
+}
+
+#[test]
+fn a_dropped_reader_does_not_keep_a_view_from_taking_a_retention() {
+    let mut script = Script::new();
+    script.create("a", &["t"], Refill::Cheap);
+    script.create("b", &["a"], Refill::Cheap);
+    script.drop("b", false).unwrap();
+    let (id, retention) = (script.id("a"), Some(Duration::from_secs(60)));
+    let sources = [(script.0.home(id).unwrap(), script.id("t"))].into();
+    let view = Relation { time_column: Some(0), retention, ..script.view("a", &["t"]) };
+    let replace = Change::Redefine { view, same_as: Some(id), forgets_expired: false };
+    let after =
+        script.0.altered_given(replace, &Expired { sources, ..Expired::default() }).unwrap();
+    assert_eq!((after.get(id).unwrap().retention, after.cohorts), (retention, script.0.cohorts));
+}

@@ -19,7 +19,7 @@ use tidemark_base::{
     CatalogVersion, Code, CohortId, Error, Position, RelationId, Result, Timestamp, WriteAt,
 };
 
-use crate::{Catalog, Change, Filling};
+use crate::{Catalog, Change, Expired, Filling};
 
 /// The version of the catalog in which the transaction began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ pub fn aborted() -> Error {
 }
 
 impl Catalog {
-    pub(crate) fn take_step(&mut self, step: TransactionStep) -> Result<()> {
+    pub(crate) fn take_step(&mut self, step: TransactionStep, expired: &Expired) -> Result<()> {
         match step {
             TransactionStep::Begin { creates, patience } => {
                 let first = self.last_relation.0 + 1;
@@ -93,23 +93,31 @@ impl Catalog {
                     Transaction { ids, patience, definitions, replaces, is_ready, rejected };
                 self.transactions.open.insert(TransactionId(self.version), begun);
             }
-            TransactionStep::Prepare(id, definitions) => self.prepare(id, definitions)?,
+            TransactionStep::Prepare(id, definitions) => self.prepare(id, definitions, expired)?,
             TransactionStep::Abort(id) => self.abort(id),
         }
         Ok(())
     }
 
-    fn prepare(&mut self, id: TransactionId, definitions: Definitions) -> Result<()> {
+    fn prepare(
+        &mut self,
+        id: TransactionId,
+        definitions: Definitions,
+        expired: &Expired,
+    ) -> Result<()> {
         let begun = self.transactions.open.get(&id).ok_or_else(aborted)?.clone();
         let mut transaction = Transaction { definitions, ..begun };
-        let after = self.with_changes_of(&transaction).map_err(overtaken)?;
+        let after = self.with_changes_of(&transaction, expired).map_err(overtaken)?;
         let is_reused = |name: &str| after.defined().any(|other| other.name == name);
         let replaced = self.live().filter(|it| after.was_dropped(it.id) && is_reused(&it.name));
         transaction.replaces = replaced.filter(|it| !it.is_view()).map(|it| it.id).collect();
         transaction.is_ready = transaction.truncates().count() == 0;
         for change in transaction.definitions.changes.iter().filter(|it| !it.truncates().is_empty())
         {
-            *self = Self { version: self.version, ..self.altered(change.clone())? };
+            // What has expired counts only as the fill starts.
+            let Expired { is_before_format_3, .. } = *expired;
+            let nothing = Expired { is_before_format_3, ..Expired::default() };
+            *self = Self { version: self.version, ..self.altered_given(change.clone(), &nothing)? };
         }
         self.transactions.open.insert(id, transaction);
         Ok(())
@@ -121,13 +129,25 @@ impl Catalog {
         self.forget_unused();
     }
 
-    /// This version with all of a transaction's changes but its truncations.
-    pub fn with_changes_of(&self, transaction: &Transaction) -> Result<Self> {
+    /// This version with all of a transaction's changes but its truncations. Each change finds the
+    /// views of the earlier ones live, as its statement did.
+    pub fn with_changes_of(&self, transaction: &Transaction, expired: &Expired) -> Result<Self> {
         let Definitions { changes, widths } = &transaction.definitions;
-        let mut next = self.clone();
+        let (mut next, mut created) = (self.clone(), BTreeMap::new());
+        let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
         for change in changes.iter().filter(|change| change.truncates().is_empty()) {
-            next = next.altered_keeping_id(change.clone())?;
+            next = next.altered_keeping_id(change.clone(), expired)?;
+            if !expired.is_before_format_3 {
+                created.extend(next.unfilled.extract_if(.., |id, _| is_own(id)));
+            }
         }
+        created.retain(|view, _| next.get(*view).is_ok());
+        let empty = created.extract_if(.., |view, _| next.starts_empty(*view, is_own));
+        let empty: BTreeSet<_> = empty.map(|(view, _)| view).collect();
+        if !empty.is_empty() {
+            next.add_empty_cohort(empty);
+        }
+        next.unfilled.extend(created);
         for (table, width) in widths {
             let table = next.get(*table)?;
             if table.columns.len() != *width {
@@ -137,9 +157,15 @@ impl Catalog {
         Ok(Self { version: self.version, ..next })
     }
 
-    /// As [`Self::altered`], but a relation that is created keeps the id that was set aside for it.
-    pub fn altered_keeping_id(&self, change: Change) -> Result<Self> {
-        let Change::Create(relation) = &change else { return self.altered(change) };
+    /// Whether a transaction's view reads only what that transaction creates. It then needs no fill,
+    /// and takes the transaction's write in the epoch of the commit.
+    pub fn starts_empty(&self, view: RelationId, is_created: impl Fn(&RelationId) -> bool) -> bool {
+        self.with_sources([view]).iter().all(is_created)
+    }
+
+    /// As [`Self::altered_given`], but a relation that is created keeps the id that was set aside for it.
+    pub fn altered_keeping_id(&self, change: Change, expired: &Expired) -> Result<Self> {
+        let Change::Create(relation) = &change else { return self.altered_given(change, expired) };
         let before = Self { last_relation: RelationId(relation.id.0 - 1), ..self.clone() };
         Ok(Self { last_relation: self.last_relation, ..before.altered(change)? })
     }

@@ -167,7 +167,7 @@ impl MetaState {
             Command::Begin { now, setback } => {
                 // Time does not go back across a restore either.
                 let now = self.catalog().origin.as_ref().map_or(now, |it| it.pinned_at.max(now));
-                self.begin_trial();
+                self.begin_trial(now);
                 let slice = self.prepare(now, setback);
                 self.hold_for_fills(now);
                 let catalog = self.catalog().version;

@@ -381,3 +381,39 @@ fn entries_of_format_2_hold_a_stream_only_for_a_view_that_fails() {
     script.epoch_with(view, Code::DIVISION_BY_ZERO);
     assert!(script.is_held());
 }
+
+#[test]
+fn a_truncation_fails_and_nothing_else_changes_if_its_views_cannot_be_planned() {
+    let mut script = Script::new(10);
+    let before = script.state.catalog().clone();
+    script.alter(Change::Truncate(vec![TABLE]));
+    let mut commit = script.begin();
+    let (id, suspension) = (before.find("old").unwrap().id, Some(SUSPENDED.error("no plan")));
+    let (cohort, _) = script.state.catalog().fillings().next().unwrap();
+    let report = ViewReport { id, cohort, suspension, is_importing: true, ..ViewReport::default() };
+    commit.owners[0].views.push(report);
+    script.commit(commit).unwrap();
+    let after = script.state.catalog();
+    assert_eq!((&after.cohorts, &after.relations[&TABLE].truncated), (&before.cohorts, &None));
+    assert!(
+        after.failure(TABLE).is_some()
+            && after.suspended.is_empty()
+            && !script.state.has_fill_work()
+    );
+}
+
+#[test]
+fn a_new_view_takes_no_costly_one_along() {
+    for (seconds, members) in [(1, 2), (3, 1)] {
+        let mut script = Script::new(10);
+        let id = script.state.catalog().find("old").unwrap().id;
+        let (cohort, cpu) =
+            (script.state.catalog().home(id).unwrap(), Duration::from_secs(seconds));
+        let mut commit = script.begin();
+        commit.owners[0].views.push(ViewReport { id, cohort, cpu, ..ViewReport::default() });
+        script.commit(commit).unwrap();
+        script.create("new");
+        script.begin();
+        assert_eq!(script.cohort_sizes(), [1, members]);
+    }
+}

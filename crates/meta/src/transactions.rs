@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, CohortId, RelationId, Result, WriteAt};
+use tidemark_base::{Code, CohortId, RelationId, Result, Timestamp, WriteAt};
 use tidemark_catalog::{Catalog, TransactionId, aborted};
 
 use crate::views::Views;
@@ -57,20 +57,28 @@ impl MetaState {
         self.transactions.trial.is_some()
     }
 
+    /// Whether the open trial has views to fill. That would freeze their streams, and so have the
+    /// trial reject the transaction's own correction.
+    pub(crate) fn trial_needs_fill(&self) -> bool {
+        self.transactions.trial.as_ref().is_some_and(|trial| {
+            self.catalog().unfilled.keys().any(|view| !trial.catalog.unfilled.contains_key(view))
+        })
+    }
+
     /// Makes the attempt that is about to begin a trial, if a write is due.
-    pub(crate) fn begin_trial(&mut self) {
+    pub(crate) fn begin_trial(&mut self, now: Timestamp) {
         self.roll_back_trial();
         let Some((id, write)) = self.transactions.due.take() else { return };
         let (catalog, views, stats) =
             (self.catalog().clone(), self.views.clone(), self.stats.clone());
         self.transactions.trial = Some(Trial { id, write, catalog, views, stats });
-        if self.make_changes(id, write).is_err() {
+        if self.make_changes(id, write, now).is_err() {
             self.roll_back_trial();
             self.amend(|catalog, _| catalog.abort(id));
         }
     }
 
-    fn make_changes(&mut self, id: TransactionId, write: WriteAt) -> Result<()> {
+    fn make_changes(&mut self, id: TransactionId, write: WriteAt, now: Timestamp) -> Result<()> {
         let (catalog, last) = (self.catalog().clone(), self.epochs.current().clone());
         let transaction = catalog.transactions.open.get(&id).ok_or_else(aborted)?;
         let cohorts = catalog.cohorts_to_commit(transaction);
@@ -83,7 +91,8 @@ impl MetaState {
         if !cohorts.into_iter().all(|cohort| self.finish_fill(cohort)) {
             return Err(aborted());
         }
-        self.adopt(self.catalog().successor().with_changes_of(transaction)?);
+        let expired = self.expired(now.max(last.pinned_at));
+        self.adopt(self.catalog().successor().with_changes_of(transaction, &expired)?);
         self.views.await_quiet(last.clock);
         Ok(())
     }

@@ -25,6 +25,8 @@ const ATTEMPTS_WITH_NEW_COHORTS: u64 = 4;
 const MAX_FALSE_STARTS: u32 = 3;
 /// A fill is given up once this many of its slices in a row, each half the last, have failed.
 const MAX_FAILED_SLICES: u32 = 16;
+/// A view that has taken more than this in all is not filled again along with a new one.
+const CHEAP_CPU: Duration = Duration::from_secs(2);
 /// Cohorts are merged once no statement has changed the catalog for this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
 /// That time doubles, up to this, whenever a merge gives way to a correction.
@@ -128,7 +130,9 @@ impl MetaState {
         let (failed, now) =
             (self.epochs.last_attempt().0 - last.attempt.0, now.max(last.pinned_at));
         if failed == 0 {
-            self.start_cohort(now);
+            if self.replays_before(3) || !self.trial_needs_fill() {
+                self.start_cohort(now);
+            }
             self.views.slice = self.views.pace.next_slice(&self.views.fills, self.views.stalled);
             return self.views.slice;
         }
@@ -158,7 +162,10 @@ impl MetaState {
 
     /// Discards a fill, for good if there is an error to give.
     fn discard(&mut self, cohort: CohortId, error: Option<&Error>) {
-        self.amend(|catalog, _| match error {
+        self.amend(|catalog, state| match error {
+            Some(error) if state.replays_before(3) => {
+                catalog.give_up_fill_before_format_3(cohort, error)
+            }
             Some(error) => catalog.give_up_fill(cohort, error),
             None => catalog.abandon_fill(cohort),
         });
@@ -187,7 +194,8 @@ impl MetaState {
         let (last, catalog) = (self.epochs.current().clone(), self.catalog().clone());
         let started = if catalog.can_start_fill() {
             // After a false start the new views go alone, in case the fault was another's.
-            let is_alone = self.views.false_starts > 0;
+            let is_alone = self.views.false_starts > 0
+                || !self.replays_before(3) && self.is_newest_cohort_costly();
             self.amend(|next, state| {
                 let cost = |ids: &[_]| match state.cost(ids, now) {
                     Refill::Cheap if is_alone => Refill::Dear,
@@ -221,6 +229,19 @@ impl MetaState {
                 });
             }
         }
+    }
+
+    /// Whether filling the newest cohort again would take long, however few rows it reads. No one's
+    /// statement is made to wait for that.
+    fn is_newest_cohort_costly(&self) -> bool {
+        let catalog = self.catalog();
+        let mut served = catalog.cohorts.iter().filter(|(_, cohort)| cohort.filling.is_none());
+        served.next_back().is_some_and(|(&newest, _)| {
+            catalog.members(newest).any(|view| {
+                self.epochs.current().backlogs.contains_key(&view)
+                    || self.stats.get(&view).is_some_and(|stats| stats.cpu > CHEAP_CPU)
+            })
+        })
     }
 
     fn rows_of(&self, relation: RelationId) -> u64 {
@@ -424,6 +445,16 @@ impl MetaState {
         for (&ViewReport { id, cohort, .. }, error) in culprits {
             let catalog = self.catalog();
             if !catalog.members(cohort).any(|member| member == id) {
+                continue;
+            }
+            let is_unplanned =
+                catalog.filling(cohort).is_some() && catalog.cohorts[&cohort].graph.is_none();
+            if is_unplanned && !self.replays_before(3) {
+                // It would never end. If the fault may be that of a view which was only taken
+                // along, the others try again alone.
+                let is_alone = catalog.members(cohort).all(|it| catalog.needs_fill(cohort, it));
+                self.views.false_starts += 1;
+                self.discard(cohort, is_alone.then_some(&error));
                 continue;
             }
             let keeps_state = !self.replays_before(2);

@@ -182,8 +182,8 @@ impl Node {
         self.await_resumed(id).await
     }
 
-    /// How streams can be emptied by now without loss to their views' history, or why they cannot.
-    pub async fn emptying(&self, streams: &[RelationId]) -> Result<Emptying> {
+    /// How tables can be emptied by now without harm to their views, or why they cannot.
+    pub async fn emptying(&self, tables: &[RelationId], forgets_expired: bool) -> Result<Emptying> {
         let (epoch, stats) = self.cluster()?.census().await?;
         let snapshot = self.snapshot_held(epoch).await?;
         let expired = expired(&snapshot.catalog, &stats, snapshot.pinned_at);
@@ -191,11 +191,13 @@ impl Node {
         let has_rows = |id| {
             snapshot.catalog.origin.is_some() || stats.get(&id).is_some_and(|it| it.intake.rows > 0)
         };
-        snapshot.catalog.emptying(&streams.iter().copied().collect(), has_rows, &expired)
+        let tables = tables.iter().copied().collect();
+        snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired)
     }
 
-    pub async fn count_truncation(&self, streams: Vec<RelationId>) -> Result<()> {
-        let version = self.alter(Change::CountTruncation(streams)).await?;
+    /// Makes the change that goes with a `TRUNCATE` whose rows were deleted one by one.
+    pub async fn end_truncation(&self, change: Change) -> Result<()> {
+        let version = self.alter(change).await?;
         self.take_effect(version).await.map_err(in_doubt)
     }
 

@@ -108,9 +108,10 @@ impl OpenTransaction {
         node.outdate(&catalog.transactions.open.get(id).ok_or_else(aborted)?.replaces).await
     }
 
-    /// Does what is left once the write has been accepted, and returns the new views. `before` is
-    /// a catalog that has the tables which were dropped.
-    pub async fn finish(mut self, before: &Catalog) -> Result<Vec<NewView>> {
+    /// Does what is left once the write has been accepted, and returns the views that may have yet to
+    /// be filled. `before` is a catalog that has the tables which were dropped, and `drafted` is that
+    /// with the transaction's changes.
+    pub async fn finish(mut self, before: &Catalog, drafted: &Catalog) -> Result<Vec<NewView>> {
         self.is_committed = true;
         let (mut dropped, mut altered, mut views) = (Vec::new(), Vec::new(), Vec::new());
         let after = self.node.known_catalog();
@@ -119,10 +120,14 @@ impl OpenTransaction {
                 Change::Drop { ids, .. } => dropped.extend(ids),
                 Change::AddColumn(table, _) => altered.push(*table),
                 Change::Create(view) if view.is_view() => views.push(view.id),
+                Change::ForgetHistory { tables, .. } => {
+                    let readers = after.with_dependents(tables.clone()).into_iter();
+                    views.extend(readers.filter(|view| after.unfilled.contains_key(view)));
+                }
                 _ => {}
             }
         }
-        views.retain(|view| !dropped.contains(view));
+        views.retain(|view| drafted.get(*view).is_ok());
         dropped.retain(|id| before.get(*id).is_ok_and(|it| !it.is_view()));
         if !dropped.is_empty() {
             self.node.fence(dropped).await?;

@@ -1,14 +1,14 @@
 //! The commit of a transaction that has definitions. They take effect in the epoch that accepts its
-//! write, so the commit is one step. Only its new views come later, once they are filled.
+//! write, so the commit is one step. Only new views of older tables come later, once they are filled.
 
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Change};
+use tidemark_catalog::{Catalog, Change, Relation};
 use tidemark_sql::refusal;
 
-use super::draft::Draft;
+use super::draft::{Draft, is_provisional};
 use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
@@ -23,6 +23,7 @@ impl Connection {
         self.check_removals(&draft, &catalog)?;
         let (own, before) = (draft.clone(), catalog.clone());
         let after = offload(move || Ok(own.repeated(&before, None)?.over(before))).await?;
+        self.check_late_rows(&after)?;
         for (table, privilege) in self.transaction.needed_privileges() {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
@@ -37,13 +38,13 @@ impl Connection {
         let mut unsaved = self.take_unsaved();
         let mut open = node.begin_transaction(draft.creates(), unsaved.memory.bytes()).await?;
         let (first_id, before, role) = (open.first_id, catalog.clone(), self.user.role);
-        let (definitions, unsaved) = offload(move || {
+        let (definitions, unsaved, after) = offload(move || {
             let draft = draft.repeated(&before, Some(first_id))?;
             let after = draft.over(before);
             for table in unsaved.place_drafted(&after, first_id)? {
                 after.rights(role)?.check(&table, Privilege::Insert)?;
             }
-            Ok((draft.definitions(), unsaved))
+            Ok((draft.definitions(), unsaved, after))
         })
         .await?;
         let changes_access = definitions.changes.iter().any(|it| matches!(it, Change::Access(..)));
@@ -53,7 +54,7 @@ impl Connection {
             return Ok(());
         }
         self.transaction.is_committed = true;
-        let views = open.finish(&catalog).await?;
+        let views = open.finish(&catalog, &after).await?;
         match changes_access {
             true => lease::outlast(&node).await,
             false => self.announce_definition().await,
@@ -62,6 +63,26 @@ impl Connection {
             node.await_view(view).await?;
         }
         Ok(())
+    }
+
+    /// A view that is filled after the commit starts from the rows that have not expired, so those
+    /// that came expired would be nowhere.
+    fn check_late_rows(&self, after: &Catalog) -> Result<()> {
+        let Some(unsaved) = &self.transaction.unsaved else { return Ok(()) };
+        let misses_rows = |view: &&Arc<Relation>| {
+            is_provisional(view.id)
+                && view.sources().iter().any(|source| unsaved.late.contains(source))
+                && !after.starts_empty(view.id, |id| is_provisional(*id))
+        };
+        let Some(view) = after.live().find(misses_rows) else { return Ok(()) };
+        Err(refusal(
+            format!(
+                "a transaction that writes rows which have already expired, and creates the view \
+                 {} over them and over a table that exists",
+                view.name
+            ),
+            "COMMIT the view first",
+        ))
     }
 
     fn check_removals(&self, draft: &Draft, catalog: &Arc<Catalog>) -> Result<()> {

@@ -67,7 +67,7 @@ impl Connection {
             Truncate { streams, forgets_expired } => {
                 node.truncate(streams.clone(), *forgets_expired).await
             }
-            CountTruncation(streams) => node.count_truncation(streams.clone()).await,
+            EndTruncation(change) => node.end_truncation(change.clone()).await,
             AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
             SuspendView(_) => node.suspend_view(targets[0]).await,
             ResumeView(_) => node.resume_view(targets[0]).await,
@@ -177,7 +177,7 @@ impl Connection {
             SetSystem(..) | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }
-            CreateTable { .. } | CreateView { .. } | CountTruncation(_) | Access(_) => {}
+            CreateTable { .. } | CreateView { .. } | EndTruncation(_) | Access(_) => {}
         }
         let real = || owned.iter().filter(|it| !is_provisional(it.id));
         self.authorize(|rights| real().try_for_each(|it| rights.check_owner(it))).await?;

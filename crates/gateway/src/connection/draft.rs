@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, RelationId, Result, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
-use tidemark_catalog::{Catalog, Change, Definitions, Relation, overtaken};
+use tidemark_catalog::{Catalog, Change, Definitions, Expired, Relation, overtaken};
 use tidemark_sql::Zone;
 
 use super::{Connection, offload};
@@ -103,7 +103,7 @@ impl Draft {
             Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.touches(id)) => {
                 Change::truncation(ids, *forgets_expired)
             }
-            CountTruncation(streams) => Change::CountTruncation(streams.clone()),
+            EndTruncation(change) => change.clone(),
             Access(command) => Change::Access(step.author, command.change.clone()),
             other => {
                 return Err(Code::NOT_SUPPORTED.error(format!(
@@ -119,7 +119,7 @@ impl Draft {
             self.relations.insert(relation.id, Arc::new(relation.clone()));
         }
         self.changes.push(Arc::new(change.clone()));
-        let altered = catalog.altered_keeping_id(change)?;
+        let altered = catalog.altered_keeping_id(change, &Expired::default())?;
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {
                 Some(new) if targets.contains(&old.id) => new.clone(),

@@ -1,5 +1,6 @@
 //! The commands that last as long as a view takes to fill, and EXPLAIN of a view.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
@@ -7,10 +8,11 @@ use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Column, ColumnType, Emptying};
+use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying};
 use tidemark_node::ViewOptions;
 
 use super::define::check_kind;
+use super::draft::is_provisional;
 use super::{Connection, Output, Reply};
 use crate::statement::{self, Definition, quote};
 
@@ -44,7 +46,7 @@ impl Connection {
     }
 
     /// A table with a primary key is emptied by a DELETE, which is part of the transaction. So is a
-    /// stream, if its views have history that filling them again would lose.
+    /// stream, if filling its views again would lose history, or cannot be done.
     pub(super) async fn truncate(
         &mut self,
         names: &[String],
@@ -64,37 +66,61 @@ impl Connection {
         }
         let node = self.shared.node.clone();
         if streams.is_empty() {
-            self.delete_all(names, is_last && names.len() == 1).await?;
+            self.truncate_keyed(&catalog, names, forgets_expired, is_last).await?;
         } else if streams.len() < names.len() {
             return Err(Error::unsupported(
                 "one TRUNCATE of tables with and without a primary key",
             ));
-        } else if forgets_expired {
-            self.define(&Definition::Truncate { streams, forgets_expired }, is_last).await?;
-        } else if self.refill_if_lossless(&streams, is_last).await? == Emptying::Delete {
+        } else if self.refill_if_harmless(&streams, forgets_expired, is_last).await?
+            == Emptying::Delete
+        {
             self.delete_all(names, false).await?;
             // It has missed any row that expired meanwhile.
-            node.emptying(&streams).await?;
-            self.draft(&Definition::CountTruncation(streams)).await?;
+            node.emptying(&streams, forgets_expired).await?;
+            self.draft(&Definition::EndTruncation(Change::CountTruncation(streams))).await?;
         }
         Ok(Reply::Done("TRUNCATE TABLE"))
     }
 
+    async fn truncate_keyed(
+        &mut self,
+        catalog: &Catalog,
+        names: &[String],
+        forgets_expired: bool,
+        is_last: bool,
+    ) -> Result<()> {
+        let tables = names.iter().map(|name| Ok(catalog.find(name)?.id));
+        let mut tables = tables.collect::<Result<BTreeSet<_>>>()?;
+        tables.retain(|table| !is_provisional(*table));
+        if !catalog.may_give_history(&tables) {
+            return self.delete_all(names, is_last && names.len() == 1).await;
+        }
+        self.shared.node.emptying(&Vec::from_iter(tables.clone()), forgets_expired).await?;
+        self.delete_all(names, false).await?;
+        // Rows go on expiring, so it is the commit that finds which views have history.
+        let change = Change::ForgetHistory { tables, forgets_expired };
+        self.draft(&Definition::EndTruncation(change)).await
+    }
+
     /// Truncates streams unless their rows must be deleted instead, and says which it is.
-    async fn refill_if_lossless(
+    async fn refill_if_harmless(
         &mut self,
         streams: &[RelationId],
+        forgets_expired: bool,
         is_last: bool,
     ) -> Result<Emptying> {
         let node = self.shared.node.clone();
-        if node.flush().await.and(node.emptying(streams).await)? == Emptying::Delete {
+        if node.flush().await.and(node.emptying(streams, forgets_expired).await)?
+            == Emptying::Delete
+        {
             return Ok(Emptying::Delete);
         }
-        let truncate = Definition::Truncate { streams: streams.into(), forgets_expired: false };
+        let truncate = Definition::Truncate { streams: streams.into(), forgets_expired };
         match self.define(&truncate, is_last).await {
             // A view's first row may have expired since the choice was made.
             Err(error) if error.code == Code::WRONG_STATE => {
-                let emptying = node.flush().await.and(node.emptying(streams).await)?;
+                let emptying =
+                    node.flush().await.and(node.emptying(streams, forgets_expired).await)?;
                 (emptying == Emptying::Delete).then_some(emptying).ok_or(error)
             }
             outcome => outcome.map(|()| Emptying::Refill),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result};
-use tidemark_catalog::{Column, Relation};
+use tidemark_catalog::{Change, Column, Relation};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast;
 use tidemark_sql::{MAX_SQL_BYTES, lexer, refusal};
@@ -116,8 +116,8 @@ pub enum Definition {
         streams: Vec<RelationId>,
         forgets_expired: bool,
     },
-    /// What is left to do of a TRUNCATE that deletes its streams' rows.
-    CountTruncation(Vec<RelationId>),
+    /// What is left to do of a TRUNCATE that deletes its tables' rows.
+    EndTruncation(Change),
     AddColumn {
         table: String,
         column: Column,
@@ -168,7 +168,7 @@ impl Definition {
             Self::CreateView { .. } => "CREATE MATERIALIZED VIEW",
             Self::Drop { are_views: false, .. } => "DROP TABLE",
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
-            Self::Truncate { .. } | Self::CountTruncation(_) => "TRUNCATE TABLE",
+            Self::Truncate { .. } | Self::EndTruncation(_) => "TRUNCATE TABLE",
             Self::AddColumn { .. } => "ALTER TABLE",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, Timestamp, codec,
+    Code, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, Timestamp, codec, env,
 };
 use tidemark_catalog::{Catalog, Cohort, Op, Origin, Relation};
 use tidemark_cluster::Need;
@@ -24,6 +24,7 @@ use tidemark_dataflow::transplant::Transplant;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, RelationStats, Reply, Restore, Setting, Topology, expired};
 use tidemark_storage::{Write, WriteBuilder, homes};
+use tidemark_views::Planner;
 use tokio::time::{Instant, sleep};
 
 use super::files::Decoder;
@@ -47,6 +48,16 @@ const VIEWS_NAMED: usize = 5;
 #[derive(Serialize, Deserialize)]
 pub(super) struct FoundGroups(Vec<(GroupId, Vec<NodeId>)>);
 
+/// Whether a view's query is no longer accepted. No one may have asked that of an old backup yet.
+fn has_refused_view(catalog: &Catalog) -> bool {
+    let mut reviewed = catalog.clone();
+    if catalog.unreviewed().next().is_some() {
+        let Ok(report) = env::contain(|| Planner::default().report(catalog)) else { return true };
+        reviewed.record(&report.unwrap_or_default());
+    }
+    reviewed.live().any(|view| reviewed.refusal_to_fill(view.id).is_some())
+}
+
 impl Outline {
     /// The totals that no epoch will count, because they are in the views' state.
     fn stats(&self) -> BTreeMap<RelationId, RelationStats> {
@@ -64,7 +75,8 @@ impl Outline {
     }
 
     /// Whether the views' state is carried over into a cluster that has this many partitions. With
-    /// another number the views are filled again, unless that would lose their history.
+    /// another number the views are filled again, unless that would lose their history, or one
+    /// of them could not be planned.
     fn carries_state(&self, partitions: u32, may_forget: bool) -> Result<bool> {
         let catalog = &self.catalog;
         let is_readable = catalog.cohorts.values().all(|cohort| cohort.layout <= Cohort::LAYOUT);
@@ -73,7 +85,8 @@ impl Outline {
         let names = catalog.views_with_history(&expired).take(VIEWS_NAMED).join(", ");
         // A suspended view cannot be filled, and must not miss what expires until it is resumed.
         let is_suspended = catalog.suspended.keys().any(|view| catalog.home(*view).is_some());
-        if names.is_empty() && !(is_suspended && is_readable) || may_forget {
+        let needs_state = is_readable && (is_suspended || has_refused_view(catalog));
+        if names.is_empty() && !needs_state || may_forget {
             return Ok(is_readable && partitions == self.partitions);
         }
         is_readable.then_some(true).ok_or_else(|| {
@@ -106,7 +119,9 @@ impl Outline {
 impl Node {
     pub(super) async fn begin_restore(self: Arc<Self>, asked: BeginRestore) -> Result<Restoring> {
         let (BeginRestore { outline, may_forget }, before) = (asked, self.snapshot(&[]).await?);
-        let carries_state = outline.carries_state(before.partitions(), may_forget)?;
+        let partitions = before.partitions();
+        let decide = move || Ok((outline.carries_state(partitions, may_forget)?, outline));
+        let (carries_state, outline) = compute_off_thread(decide).await?;
         if carries_state && before.catalog.origin.is_none() {
             self.add_partitions(before.partitions()..outline.partitions).await?;
         }
@@ -271,4 +286,45 @@ fn writes_of(
         Ok((home, write(&own)?))
     };
     by_home.into_iter().map(own_write).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{BackupId, Epoch};
+    use tidemark_catalog::{Change, Column, ColumnType, Kind, Standing};
+    use tidemark_sql::Zone;
+
+    use super::*;
+
+    #[test]
+    fn the_state_of_a_view_that_is_now_refused_is_carried_into_any_cluster() {
+        let create = |catalog: &Catalog, new| catalog.with(Change::Create(new), |_| true).unwrap();
+        let columns = vec![Column::new("label", ColumnType::Text, true)];
+        let table = Relation::new("t", columns, Kind::Stream { shard_by: None });
+        let tables = create(&Catalog::default(), table);
+        let sound = "SELECT count(*) FROM t WHERE label ~ '^[a-z]+'";
+        let view = Planner::default().define(&tables, "v", sound, Zone::UTC).unwrap();
+        for (pattern, is_carried) in [("[a-z]", false), (r"\p{L}", true)] {
+            let mut view = Relation { standing: Standing::Unreviewed, ..view.clone() };
+            let Kind::View { query, .. } = &mut view.kind else { unreachable!() };
+            *query = sound.replace("[a-z]", pattern);
+            let mut catalog = create(&tables, view);
+            catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
+            let (settings, view_rows, oldest, oldest_in) = Default::default();
+            let (id, epoch, pinned_at) = (BackupId::default(), Epoch(1), Timestamp(0));
+            let partitions = 4;
+            let outline = Outline {
+                id,
+                epoch,
+                pinned_at,
+                partitions,
+                settings,
+                view_rows,
+                oldest,
+                oldest_in,
+                catalog,
+            };
+            assert_eq!(outline.carries_state(8, false), Ok(is_carried));
+        }
+    }
 }
