@@ -2,6 +2,7 @@
 
 /** @typedef {Node | string | null | false} Child */
 /** @typedef {Record<string, string | number | boolean | EventListener>} Attributes */
+/** @typedef {[label: string, value: string, note: string, isBad?: boolean]} Figure */
 
 /**
  * @template {Element} E
@@ -58,7 +59,7 @@ export function card(title, aside, ...children) {
 /** A row of large figures. */
 export function figures() {
   const element = h("dl", { class: "figures" });
-  /** @param {[label: string, value: string, note: string, isBad?: boolean][]} items */
+  /** @param {Figure[]} items */
   const show = (items) => {
     const tiles = items.map(([label, value, note, isBad]) =>
       h(

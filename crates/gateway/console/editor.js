@@ -2,21 +2,30 @@
 
 import { card, fill, h } from "./dom.js";
 import { counted, duration } from "./format.js";
-import { events, poll, quoted, select, send } from "./session.js";
+import { events, newName, poll, quoted, result, select, send } from "./session.js";
 import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
+const WRITE = /^(INSERT|UPDATE|DELETE) /;
+/** From such a statement on, definitions too wait for the end of the transaction. */
+const BLOCK = /^(BEGIN|START|DROP|TRUNCATE)/;
+const CANCEL_AGAIN_MS = 200;
 
 const text = h("textarea", { "aria-label": "SQL", spellcheck: "false", rows: 9 });
-const button = h("button", { class: "primary", click: toggle }, "Run");
+const button = h("button", { class: "primary", click }, "Run");
 const status = h("span", { class: "faint", role: "status" });
 const output = h("div", { class: "stack" });
-/** @type {AbortController | undefined} */
+/** @typedef {{ name: string, request: AbortController, isCancelled: boolean }} Run */
+/** @type {Run | undefined} */
 let running;
+/** Each run is a connection of its own, which sees the last one's rows only after a FLUSH. */
+let hasWritten = false;
 
 /** Leaves nothing of one role's work for the next. */
 function clear() {
-  running?.abort();
+  running?.request.abort();
+  running = undefined;
+  fill(button, "Run");
   text.value = "SELECT * FROM system.nodes";
   fill(status, "Ctrl+Enter runs the selection, or all.");
   fill(output);
@@ -27,42 +36,95 @@ events.addEventListener("locked", clear);
 text.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
   event.preventDefault();
-  if (!running) toggle();
+  if (!running && !event.repeat) run();
 });
+
+/** A double click counts once. @param {Event} event */
+function click(event) {
+  if (event instanceof MouseEvent && event.detail > 1) return;
+  if (running) cancel(running);
+  else run();
+}
 
 /** @param {import("./session.js").Result} result */
 function shown(result) {
   if (!result.columns.length) return h("p", { class: "card" }, result.tag);
   const rows = counted(result.rows.length, "row");
-  return card(result.is_cut ? `The first ${rows}` : rows, null, resultTable(result));
+  const why = result.is_cut && result.rows.length < MAX_ROWS && "The answer has reached 8 MiB.";
+  return card(result.is_cut ? `The first ${rows}` : rows, why, resultTable(result));
+}
+
+/**
+ * Says of each statement that an error has taken back that it is not saved.
+ * @param {import("./session.js").Answer} answer
+ */
+function settled({ results, error }) {
+  const tags = results.map(({ tag }) => tag);
+  const open = error
+    ? tags.findLastIndex((tag) => /^(COMMIT|ROLLBACK$)/.test(tag)) + 1
+    : tags.length;
+  const fate = error?.code === "40003" ? "may yet be saved" : "rolled back, and not saved";
+  return results.map((result, at) => {
+    const isInBlock = tags.slice(open, at + 1).some((tag) => BLOCK.test(tag));
+    const isUndone = at >= open && (isInBlock || WRITE.test(result.tag));
+    return isUndone ? { ...result, tag: `${result.tag}: ${fate}` } : result;
+  });
 }
 
 /** @param {string} message */
 const failure = (message) => h("p", { class: "error", role: "alert" }, message);
 
-async function toggle() {
-  if (running) return running.abort();
+async function run() {
   const sql = text.value.slice(text.selectionStart, text.selectionEnd).trim() || text.value;
   const began = performance.now();
-  running = new AbortController();
+  const own = { name: newName(), request: new AbortController(), isCancelled: false };
+  /** @param {string} sql */
+  const ask = (sql) => send(sql, own.request.signal, MAX_ROWS, own.name);
+  running = own;
   fill(button, "Cancel");
   fill(status, "Running…");
+  /** @type {import("./session.js").Answer | undefined} */
+  let answer;
   try {
-    const { results, notices, error } = await send(sql, running.signal, MAX_ROWS);
-    const remarks = notices.map((notice) => h("p", { class: "card" }, notice));
-    fill(
-      output,
-      error && failure(`${error.code}: ${error.message}`),
-      ...remarks,
-      ...results.map(shown),
-    );
-  } catch {
-    const what = running.signal.aborted ? "Cancelled." : "The node did not answer.";
-    fill(output, failure(`${what} A write may yet be saved.`));
-  }
+    const flushed = hasWritten ? await ask("FLUSH") : undefined;
+    hasWritten = false;
+    answer = flushed?.error ? flushed : await ask(sql);
+  } catch {}
+  if (running !== own) return;
   running = undefined;
   fill(button, "Run");
   fill(status, `Took ${duration((performance.now() - began) / 1000)}.`);
+  hasWritten = answer?.results.some(({ tag }) => WRITE.test(tag)) ?? false;
+  if (!answer) {
+    const what = own.isCancelled ? "The cancel was not confirmed." : "The node did not answer.";
+    return fill(output, failure(`${what} The statement may yet take effect.`));
+  }
+  const { notices, error } = answer;
+  const late = own.isCancelled && !error ? ["It ended before it could be cancelled."] : [];
+  const remarks = [...late, ...notices].map((notice) => h("p", { class: "card" }, notice));
+  const problem = error && failure(`${error.code}: ${error.message}`);
+  fill(output, problem, ...remarks, ...settled(answer).map(shown));
+}
+
+/**
+ * The run's own request stays open, since only its answer tells what became of the statement. It is
+ * dropped at a second click, or if the node takes no cancel.
+ * @param {Run} own
+ */
+async function cancel(own) {
+  if (own.isCancelled) return own.request.abort();
+  own.isCancelled = true;
+  fill(status, "Cancelling…");
+  const sql = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = '${own.name}'`;
+  try {
+    // The statement may not have reached the node yet.
+    while (running === own) {
+      await result(sql, own.request.signal);
+      await new Promise((resolve) => setTimeout(resolve, CANCEL_AGAIN_MS));
+    }
+  } catch {
+    own.request.abort();
+  }
 }
 
 /** Adds a query of the relation below what is there, selected. @param {string} name */

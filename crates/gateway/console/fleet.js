@@ -1,8 +1,8 @@
 // The nodes and the regions that they hold, and a map of them by zone.
 
 import { fill, h, toneOf } from "./dom.js";
-import { counted } from "./format.js";
-import { select } from "./session.js";
+import { count, counted } from "./format.js";
+import { readStatus, select } from "./session.js";
 
 /** @typedef {Awaited<ReturnType<typeof readFleet>>} Fleet */
 /** @typedef {Fleet["nodes"][number]} FleetNode */
@@ -18,19 +18,19 @@ export const restMs = (nodes) => Math.max(2000, 10 * nodes);
 export async function readFleet(signal) {
   /** @param {string} text */
   const numbers = (text) => (text ? text.split(",").map(Number) : []);
-  const [listed, regions] = await Promise.all([
-    select(
-      "SELECT node_id, address, zone, state, memory_bytes, role FROM system.nodes ORDER BY 1",
-      { id: Number, address: String, zone: String, state: String, memory: Number, role: String },
-      signal,
-    ),
-    select(
-      "SELECT region_id, leader_id, caught_up_replicas, replicas FROM system.regions",
-      { id: Number, leader: Number, caughtUp: Number, replicas: numbers },
-      signal,
-    ),
-  ]);
-  const nodes = listed.map((node) => ({ ...node, leads: 0, holds: 0 }));
+  const { coordinator, nodes: listed } = await readStatus(signal);
+  const hasMajority = coordinator !== null;
+  const regions = hasMajority
+    ? await select(
+        "SELECT region_id, leader_id, caught_up_replicas, replicas FROM system.regions",
+        { id: Number, leader: Number, caughtUp: Number, replicas: numbers },
+        signal,
+      )
+    : [];
+  const nodes = listed.map((node) => {
+    const role = node.id === coordinator ? "coordinator" : "";
+    return { ...node, memory: node.memory_bytes, role, leads: 0, holds: 0 };
+  });
   const byId = new Map(nodes.map((node) => [node.id, node]));
   for (const { leader, replicas } of regions) {
     for (const node of replicas.flatMap((id) => byId.get(id) ?? [])) {
@@ -40,8 +40,28 @@ export async function readFleet(signal) {
   }
   const wanted = Math.min(REPLICAS, nodes.length);
   const short = regions.filter((region) => region.caughtUp < wanted);
-  return { nodes, regions, short, up: nodes.filter((node) => node.state === "up").length };
+  return { nodes, regions, short, hasMajority };
 }
+
+/**
+ * A node that is catching up or draining is up, but worth a look.
+ * @param {FleetNode[]} nodes
+ * @returns {import("./dom.js").Figure}
+ */
+export function nodeCount(nodes) {
+  const up = nodes.filter((node) => node.state !== "down");
+  const changing = up.filter((node) => node.state !== "up").length;
+  const note = changing ? `are up, ${count(changing)} of them not ready` : "are up";
+  return [
+    "Nodes",
+    `${count(up.length)} of ${count(nodes.length)}`,
+    note,
+    up.length - changing < nodes.length,
+  ];
+}
+
+/** @type {import("./dom.js").Figure} */
+export const NO_REGIONS = ["Regions", "Unknown", "without a coordinator", true];
 
 export function nodeMap() {
   const element = h("div", { class: "map" });

@@ -2,11 +2,12 @@
 
 import { fill, h } from "./dom.js";
 import { editorPage } from "./editor.js";
+import { restMs } from "./fleet.js";
 import { count } from "./format.js";
 import { nodesPage } from "./nodes.js";
 import { overview } from "./overview.js";
 import { queriesPage } from "./queries.js";
-import { events, logIn, poll, select, trouble } from "./session.js";
+import { events, logIn, logOut, poll, readStatus, select, trouble } from "./session.js";
 import { viewPage } from "./view.js";
 import { viewsPage } from "./views.js";
 
@@ -25,12 +26,11 @@ const PAGES = new Map([
 const tabs = h("nav");
 const epoch = h("span", { class: "epoch" });
 const role = h("span", { class: "faint" });
-// The login is kept only in the page, so it goes with a reload, as does all that it has read.
-const logOut = h("button", { class: "link", click: () => location.reload() }, "Log out");
+const leave = h("button", { class: "link", click: logOut }, "Log out");
 const banner = h("p", { class: "error", role: "alert", hidden: true });
 const page = h("main", { class: "stack" });
 let visit = new AbortController();
-let hasTried = false;
+let hasLogin = false;
 
 /** @param {string} text */
 function decoded(text) {
@@ -53,14 +53,16 @@ function show() {
   );
   document.title = `${detail || name} · Tidemark`;
   fill(tabs, ...links);
+  leave.hidden = !hasLogin;
   fill(page, ...(PAGES.get(name)?.(signal, detail) ?? []));
   poll(signal, async () => {
     const sql = "SELECT current_epoch(), current_user";
     const [row] = await select(sql, { id: Number, user: String }, signal);
     fill(role, row?.user ?? null);
-    logOut.hidden = !hasTried;
     fill(epoch, `epoch ${count(row?.id ?? Number.NaN)}`);
   });
+  // SQL gets no answer once the cluster has lost its majority, and then this tells why.
+  poll(signal, async () => (trouble() ? restMs((await readStatus(signal)).nodes.length) : 0));
 }
 
 function askForPassword() {
@@ -68,25 +70,29 @@ function askForPassword() {
   visit.abort();
   const user = h("input", { value: "tidemark", autocomplete: "username", required: true });
   const password = h("input", { type: "password", autocomplete: "current-password" });
+  const refusal = h("p", { class: "error", role: "alert", hidden: true });
   /** @param {Event} event */
-  const submit = (event) => {
+  const submit = async (event) => {
     event.preventDefault();
-    logIn(user.value, password.value);
-    hasTried = true;
-    show();
+    refusal.hidden = true;
+    const why = await logIn(user.value, password.value);
+    hasLogin = why === undefined;
+    if (why === undefined) return show();
+    refusal.hidden = false;
+    fill(refusal, why);
   };
   const form = h(
     "form",
     { class: "card stack", submit },
     h("h1", {}, "Log in"),
-    hasTried && h("p", { class: "error", role: "alert" }, "The node did not accept that login."),
+    refusal,
     h("label", {}, "User", user),
     h("label", {}, "Password", password),
     h("button", { class: "primary" }, "Log in"),
   );
   fill(epoch);
   fill(role);
-  logOut.hidden = true;
+  leave.hidden = true;
   fill(page, form);
   password.focus();
 }
@@ -96,6 +102,7 @@ events.addEventListener("trouble", () => {
   const message = trouble();
   banner.hidden = message === undefined;
   epoch.classList.toggle("bad", !banner.hidden);
+  page.classList.toggle("old", !banner.hidden);
   fill(banner, `${message?.replace(/\.?$/, ".")} What is shown may be old.`);
 });
 addEventListener("hashchange", show);
@@ -106,6 +113,6 @@ const brand = h(
   h("img", { src: "console/icon.svg", alt: "" }),
   "Tidemark",
 );
-logOut.hidden = true;
-fill(document.body, h("header", {}, brand, tabs, epoch, role, logOut), banner, page);
+leave.hidden = true;
+fill(document.body, h("header", {}, brand, tabs, epoch, role, leave), banner, page);
 show();

@@ -1,7 +1,7 @@
 // The nodes, and where the regions' leaders and replicas are.
 
 import { badge, card, figures, h, meter } from "./dom.js";
-import { mapLegend, nodeMap, readFleet, restMs } from "./fleet.js";
+import { mapLegend, NO_REGIONS, nodeCount, nodeMap, readFleet, restMs } from "./fleet.js";
 import { bytes, count, most, sum } from "./format.js";
 import { poll } from "./session.js";
 import { table } from "./table.js";
@@ -60,17 +60,18 @@ export function nodesPage(signal, chosen) {
   const id = chosen ? Number(chosen) : undefined;
   const [totals, map, list, held] = [figures(), nodeMap(), nodeTable(() => mostLed), regionTable()];
   poll(signal, async () => {
-    const { nodes, regions, short, up } = await readFleet(signal);
+    const { nodes, regions, short, hasMajority } = await readFleet(signal);
     const leaderless = regions.filter((region) => !region.leader).length;
     const coordinator = nodes.find((node) => node.role);
     mostLed = most(nodes.map((node) => node.leads));
-    totals.show([
-      ["Nodes", `${count(up)} of ${count(nodes.length)}`, "are up", up < nodes.length],
+    /** @type {import("./dom.js").Figure[]} */
+    const details = [
       ["Coordinator", `Node ${coordinator?.id ?? "–"}`, coordinator?.address ?? "", !coordinator],
       ["Regions", count(regions.length), `${count(leaderless)} without a leader`, leaderless > 0],
       ["Short of a replica", count(short.length), "regions", short.length > 0],
       ["Memory", bytes(sum(nodes.map((node) => node.memory))), "on all nodes"],
-    ]);
+    ];
+    totals.show([nodeCount(nodes), ...(hasMajority ? details : [NO_REGIONS])]);
     map.show(nodes, id);
     list.show(nodes.filter((node) => id === undefined || node.id === id));
     held.show(regions.filter((region) => id === undefined || region.replicas.includes(id)));

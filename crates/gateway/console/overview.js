@@ -2,9 +2,9 @@
 
 import { chart } from "./chart.js";
 import { card, choice, figures, h } from "./dom.js";
-import { mapLegend, nodeMap, readFleet, restMs } from "./fleet.js";
+import { mapLegend, NO_REGIONS, nodeCount, nodeMap, readFleet, restMs } from "./fleet.js";
 import { compact, count, counted, duration, most, sum } from "./format.js";
-import { now, poll, select } from "./session.js";
+import { now, poll, select, trouble } from "./session.js";
 import { readViews, viewTable } from "./views.js";
 
 /** @typedef {Awaited<ReturnType<typeof readEpochs>>[number]} Epoch */
@@ -116,14 +116,20 @@ export function overview(signal) {
     epochs = all.filter((it, at) => it.committed > oldest || at > all.length - 3);
     draw();
   });
+  // The newest epoch ages even while no answer comes.
+  poll(signal, async () => void (trouble() && epochs[0] && draw()));
   poll(signal, async () => {
-    const [fleet, listed] = await Promise.all([readFleet(signal), readViews(signal)]);
-    const { nodes, regions, short, up } = fleet;
-    const failed = listed.filter((view) => view.error).length;
+    const { nodes, regions, short, hasMajority } = await readFleet(signal);
     map.show(nodes);
+    if (!hasMajority) {
+      health.show([nodeCount(nodes), NO_REGIONS]);
+      return restMs(nodes.length);
+    }
+    const listed = await readViews(signal);
+    const failed = listed.filter((view) => view.error).length;
     views.show(listed);
     health.show([
-      ["Nodes", `${count(up)} of ${count(nodes.length)}`, "are up", up < nodes.length],
+      nodeCount(nodes),
       ["Regions", count(regions.length), `${count(short.length)} short of a replica`, !!short[0]],
       ["Views", count(listed.length), `${count(failed)} in error`, failed > 0],
     ]);

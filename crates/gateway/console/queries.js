@@ -4,16 +4,15 @@ import { badge, card, figures, fill, h } from "./dom.js";
 import { restMs } from "./fleet.js";
 import { bytes, count, duration, sum } from "./format.js";
 import { nodeLink } from "./nodes.js";
-import { now, poll, result, select } from "./session.js";
+import { now, POLLING, poll, result, select } from "./session.js";
 import { table } from "./table.js";
 
-/** It is written as the node lists it, so that it can be left out. */
 const QUERIES =
   "SELECT node_id, state, EXTRACT(EPOCH FROM started_at), sql, stages, finished_tasks, " +
   "exchanged_rows, exchanged_bytes, user_name, pid FROM system.queries";
 const CONNECTIONS = `SELECT pid, node_id, usename, application_name, protocol, state,
-  EXTRACT(EPOCH FROM state_change), query FROM pg_stat_activity
-  WHERE pid <> pg_backend_pid() AND state IS NOT NULL`;
+  EXTRACT(EPOCH FROM state_change), query, query_start FROM pg_stat_activity
+  WHERE application_name <> '${POLLING}'`;
 const EXCHANGE = `SELECT node_id, open_channels, retained_bytes, buffered_bytes, peak_buffered_bytes,
   blocks_sent, blocks_resent, duplicates_dropped FROM system.exchange`;
 
@@ -66,15 +65,38 @@ const readConnections = (signal) =>
       state: String,
       changed: Number,
       sql: String,
+      began: String,
     },
     signal,
   );
 
-/** @typedef {(label: string, verb: "cancel" | "terminate", pid: number) => Node} Stopper */
+/** @typedef {Awaited<ReturnType<typeof readConnections>>[number]} Connection */
+/** @typedef {Awaited<ReturnType<typeof readQueries>>[number]} Query */
+
+/**
+ * Every running statement, with its figures if it is a query.
+ * @param {Connection[]} connections
+ * @param {Query[]} queries
+ */
+const statementsOf = (connections, queries) =>
+  connections
+    .filter((it) => it.state === "active")
+    .map((it) => ({
+      ...it,
+      state: "running",
+      started: it.changed,
+      stages: Number.NaN,
+      tasks: Number.NaN,
+      rows: Number.NaN,
+      moved: Number.NaN,
+      ...queries.find((query) => query.pid === it.pid),
+    }));
+
+/** @typedef {(label: string, verb: "cancel" | "terminate", of: Connection) => Node} Stopper */
 
 /** @param {Stopper} stopper */
 function connectionTable(stopper) {
-  /** @type {import("./table.js").Column<Awaited<ReturnType<typeof readConnections>>[number]>[]} */
+  /** @type {import("./table.js").Column<Connection>[]} */
   const columns = [
     { name: "Pid", value: (it) => it.pid, cell: (it) => String(it.pid) },
     { name: "Node", value: (it) => it.node, cell: (it) => nodeLink(it.node) },
@@ -84,22 +106,26 @@ function connectionTable(stopper) {
     {
       name: "For",
       value: (it) => -it.changed,
-      cell: (it) => duration(Math.max(0, now() - it.changed)),
+      cell: (it) => !!it.state && duration(Math.max(0, now() - it.changed)),
     },
     { name: "Last statement", value: (it) => it.sql, cell: (it) => h("code", {}, it.sql) },
     {
       name: "Stop",
       value: (it) => it.state,
-      cell: (it) => it.state === "active" && stopper("Stop", "cancel", it.pid),
+      cell: (it) => it.state === "active" && stopper("Stop", "cancel", it),
     },
-    { name: "End", value: () => "", cell: (it) => stopper("Disconnect", "terminate", it.pid) },
+    {
+      name: "End",
+      value: () => "",
+      cell: (it) => !!it.state && stopper("Disconnect", "terminate", it),
+    },
   ];
   return table(columns, { empty: "Nobody else is connected.", pageRows: 20 });
 }
 
 /** @param {Stopper} stopper */
 function queryTable(stopper) {
-  /** @type {import("./table.js").Column<Awaited<ReturnType<typeof readQueries>>[number]>[]} */
+  /** @type {import("./table.js").Column<ReturnType<typeof statementsOf>[number]>[]} */
   const columns = [
     { name: "Node", value: (it) => it.node, cell: (it) => nodeLink(it.node) },
     { name: "Role", value: (it) => it.user },
@@ -114,10 +140,10 @@ function queryTable(stopper) {
       value: (it) => -it.started,
       cell: (it) => duration(Math.max(0, now() - it.started)),
     },
-    { name: "Action", value: () => "", cell: (it) => stopper("Stop", "cancel", it.pid) },
+    { name: "Action", value: () => "", cell: (it) => stopper("Stop", "cancel", it) },
   ];
   return table(columns, {
-    empty: "No statement is running.",
+    empty: "No statement that this role may see is running.",
     by: "Age",
     isFalling: true,
     pageRows: 20,
@@ -143,24 +169,29 @@ function exchangeTable() {
 export function queriesPage(signal) {
   const refusal = h("p", { class: "error", role: "alert", hidden: true });
   /** @type {Stopper} */
-  const stopper = (label, verb, pid) => {
+  const stopper = (label, verb, { pid, began }) => {
+    // By the time of the click, the connection may be running another statement.
+    const same = verb === "cancel" ? `AND query_start = '${began}'` : "";
     const click = async () => {
-      const sent = result(`SELECT pg_${verb}_backend(${pid})`, signal);
-      const message = await sent.then(() => "").catch((error) => error.message);
+      const sql = `SELECT pg_${verb}_backend(pid) FROM pg_stat_activity WHERE pid = ${pid} ${same}`;
+      const sent = result(sql, signal).then(({ rows }) => (rows[0] ? "" : "It had already ended."));
+      const message = await sent.catch((error) => error.message);
       refusal.hidden = !message;
       fill(refusal, message);
     };
     // A table keeps a cell that looks the same, so the title must tell the buttons apart.
-    return h("button", { class: "link", title: `Connection ${pid}`, click }, label);
+    const title = `Connection ${pid}${same && `, statement of ${began}`}`;
+    return h("button", { class: "link", title, click }, label);
   };
   const [totals, exchanges] = [figures(), exchangeTable()];
   const [statements, connections] = [queryTable(stopper), connectionTable(stopper)];
   poll(signal, async () => {
-    const queries = (await readQueries(signal)).filter((query) => query.sql !== QUERIES);
+    const connected = await readConnections(signal);
+    const queries = statementsOf(connected, await readQueries(signal));
     const nodes = await readExchange(signal);
     const queued = queries.filter((query) => query.state === "queued").length;
     statements.show(queries);
-    connections.show(await readConnections(signal));
+    connections.show(connected);
     exchanges.show(nodes);
     totals.show([
       ["Running", count(queries.length - queued), "statements"],

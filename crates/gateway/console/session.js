@@ -7,12 +7,24 @@
 /** @typedef {{ code: string, message: string }} Failure */
 /** @typedef {{ results: Result[], notices: string[], error: Failure | null, unix_s: number }} Answer */
 
+/** @typedef {{ id: number, address: string, zone: string, state: string, memory_bytes: number }} NodeStatus */
+/** @typedef {{ coordinator: number | null, nodes: NodeStatus[], problems: string[] }} Status */
+
 const ALL_ROWS = 1_000_000;
 /** A page's own query gives up after this, so that a frozen node does not look healthy. */
 const POLL_LIMIT_MS = 10_000;
+/** What a page shows is marked as old once its next answer has taken this long. */
+const OVERDUE_MS = 4000;
 /** A page rests this many times as long as its queries took, which bounds what it costs. */
 const REST_FACTOR = 4;
 const MAX_REST_MS = 15_000;
+const NO_ANSWER = "The node does not answer.";
+
+/** A name by which this page finds a request of its own in `pg_stat_activity`. */
+export const newName = () =>
+  `console ${crypto.getRandomValues(new BigUint64Array(1))[0]?.toString(36)}`;
+/** The name of all that the pages ask by themselves. */
+export const POLLING = newName();
 
 let authorization = "";
 let clockAheadS = 0;
@@ -22,19 +34,47 @@ const troubles = new Map();
 /** Says `locked` when the node wants a password, and `trouble` when {@link trouble} may differ. */
 export const events = new EventTarget();
 
-export const trouble = () => troubles.values().next().value;
+export const trouble = () => troubles.get(readStatus) ?? troubles.values().next().value;
 
 /** The node's time, in seconds since 1970. */
 export const now = () => Date.now() / 1000 + clockAheadS;
 
 /**
+ * Tries a login with one request, since each wrong one counts against its role.
  * @param {string} user
  * @param {string} password
+ * @returns {Promise<string | undefined>} Why it is not taken.
  */
-export function logIn(user, password) {
+export async function logIn(user, password) {
   const pair = new TextEncoder().encode(`${user}:${password}`);
-  authorization = `Basic ${btoa(String.fromCharCode(...pair))}`;
+  const offered = `Basic ${btoa(String.fromCharCode(...pair))}`;
+  const signal = AbortSignal.timeout(POLL_LIMIT_MS);
+  const response = await ask("status", offered, signal).catch(() => undefined);
+  if (!response) return NO_ANSWER;
+  if (response.status === 401) return "The node did not accept that login.";
+  if (response.status === 429) return "There were too many wrong passwords. Wait, and try again.";
+  authorization = offered;
+  return undefined;
 }
+
+export function logOut() {
+  authorization = "";
+  events.dispatchEvent(new Event("locked"));
+}
+
+/**
+ * @param {string} path
+ * @param {string} login
+ * @param {AbortSignal} signal
+ * @param {object} [body]
+ */
+const ask = (path, login, signal, body) =>
+  fetch(path, {
+    method: body ? "POST" : "GET",
+    headers: { "content-type": "application/json", ...(login && { authorization: login }) },
+    body: body ? JSON.stringify(body) : null,
+    signal,
+  });
 
 /**
  * @param {string} sql
@@ -42,18 +82,40 @@ export function logIn(user, password) {
  * @param {number} maxRows
  * @returns {Promise<Answer>}
  */
-export async function send(sql, signal, maxRows) {
-  const response = await fetch("sql", {
-    method: "POST",
-    headers: { "content-type": "application/json", ...(authorization && { authorization }) },
-    body: JSON.stringify({ sql, max_rows: maxRows }),
-    signal,
-  });
-  if (response.status === 401) events.dispatchEvent(new Event("locked"));
+export async function send(sql, signal, maxRows, name = POLLING) {
+  const question = { sql, max_rows: maxRows, application_name: name };
+  const response = await ask("sql", authorization, signal, question);
+  if (response.status === 401) logOut();
   /** @type {Answer} */
   const answer = await response.json();
   clockAheadS = answer.unix_s - Date.now() / 1000;
   return answer;
+}
+
+/**
+ * @template T
+ * @param {AbortSignal} signal
+ * @param {(limited: AbortSignal) => Promise<T>} request
+ */
+const withinLimit = (signal, request) =>
+  request(AbortSignal.any([signal, AbortSignal.timeout(POLL_LIMIT_MS)])).catch((cause) => {
+    throw new Error(NO_ANSWER, { cause });
+  });
+
+/**
+ * The cluster as the node sees it. Unlike SQL, this needs no majority of the meta group.
+ * @param {AbortSignal} signal
+ * @returns {Promise<Status>}
+ */
+export async function readStatus(signal) {
+  const asked = withinLimit(signal, (limited) => ask("status", authorization, limited));
+  const response = await asked.finally(() => troubles.delete(readStatus));
+  if (response.status === 401) logOut();
+  const status = await response.json();
+  if (!response.ok) throw new Error(status.error);
+  if (status.coordinator === null)
+    troubles.set(readStatus, `The cluster has stopped: ${status.problems.join("; ")}`);
+  return status;
 }
 
 /**
@@ -62,10 +124,7 @@ export async function send(sql, signal, maxRows) {
  * @param {AbortSignal} signal
  */
 export async function result(sql, signal) {
-  const limited = AbortSignal.any([signal, AbortSignal.timeout(POLL_LIMIT_MS)]);
-  const { error, results } = await send(sql, limited, ALL_ROWS).catch((cause) => {
-    throw new Error("The node does not answer.", { cause });
-  });
+  const { error, results } = await withinLimit(signal, (limited) => send(sql, limited, ALL_ROWS));
   if (error || !results[0]) throw new Error(error?.message, { cause: error?.code });
   return results[0];
 }
@@ -105,6 +164,10 @@ export async function poll(signal, step, usualRestMs = 1000) {
   for (let isFirst = true; !signal.aborted; isFirst = false) {
     const began = performance.now();
     let restMs = usualRestMs;
+    const overdue = setTimeout(
+      () => report(troubles.get(key) ?? "An answer is overdue."),
+      OVERDUE_MS,
+    );
     try {
       const asked = isFirst || !document.hidden ? await step() : undefined;
       const forCost = Math.min(REST_FACTOR * (performance.now() - began), MAX_REST_MS);
@@ -113,6 +176,7 @@ export async function poll(signal, step, usualRestMs = 1000) {
     } catch (error) {
       report(error instanceof Error ? error.message : String(error));
     }
+    clearTimeout(overdue);
     await new Promise((resolve) => setTimeout(resolve, restMs));
   }
 }

@@ -112,6 +112,14 @@ export function viewPage(signal, name) {
   const sampleCost = sampler(cost);
   const [live, rows, query] = [h("div"), h("div"), h("pre")];
   const [flow, error] = [h("div", { class: "lineage" }), h("p", { class: "error", hidden: true })];
+  const details = h(
+    "div",
+    { class: "stack" },
+    totals.element,
+    h("div", { class: "halves" }, live, card("CPU for an epoch", null, cost.element)),
+    card("Lineage", null, flow),
+    h("div", { class: "halves" }, card("Query", null, query), card("Some rows", null, rows)),
+  );
   let liveColumns = "";
   let charting = new AbortController();
 
@@ -119,7 +127,12 @@ export function viewPage(signal, name) {
     const view = (await readViews(signal)).find((view) => view.name === name);
     error.hidden = !!view && !view.error;
     fill(error, view ? view.error : "There is no such view.");
-    if (!view) return;
+    details.hidden = !view;
+    if (!view) {
+      liveColumns = "";
+      fill(rows);
+      return charting.abort();
+    }
     if (!Number.isNaN(view.lastCpu)) sampleCost(view.lastCpu);
     totals.show([
       [
@@ -158,12 +171,5 @@ export function viewPage(signal, name) {
   };
   poll(signal, describe, 10_000);
 
-  return [
-    h("h1", {}, h("a", { href: "#/views" }, "Views"), " / ", name),
-    error,
-    totals.element,
-    h("div", { class: "halves" }, live, card("CPU for an epoch", null, cost.element)),
-    card("Lineage", null, flow),
-    h("div", { class: "halves" }, card("Query", null, query), card("Some rows", null, rows)),
-  ];
+  return [h("h1", {}, h("a", { href: "#/views" }, "Views"), " / ", name), error, details];
 }

@@ -1,6 +1,8 @@
 // The console, as a user meets it. The tests share one cluster, and the last one damages it.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { after, test } from "node:test";
 import { browser, cluster, lockedNode, otherSite } from "./nodes.js";
 
@@ -70,6 +72,41 @@ async function run(page, sql) {
 async function post(page, sql) {
   const headers = { authorization: `Basic ${btoa(`tidemark:${password}`)}` };
   return (await page.request.post(`${url}/sql`, { data: { sql }, headers })).json();
+}
+
+/**
+ * Has the page told of a made-up cluster.
+ * @param {Page} page
+ * @param {number} length
+ * @param {(id: number) => string} stateOf
+ */
+function describeNodes(page, length, stateOf) {
+  const nodes = Array.from({ length }, (_, at) => at + 1).map((id) => {
+    const [address, zone] = [`db${id}:7433`, `zone ${id % 3}`];
+    return { id, address, zone, state: stateOf(id), memory_bytes: 700_000_000 };
+  });
+  return page.route("**/status", (route) =>
+    route.fulfill({ json: { coordinator: 2, nodes, problems: [] } }),
+  );
+}
+
+/**
+ * Holds back the page's requests whose SQL has these words.
+ * @param {Page} page
+ * @param {string} words
+ */
+async function holdBack(page, words) {
+  let [arrive, release] = [() => {}, () => {}];
+  const arrived = new Promise((resolve) => (arrive = () => resolve(undefined)));
+  const released = new Promise((resolve) => (release = () => resolve(undefined)));
+  await page.route("**/sql", async (route) => {
+    if (route.request().postDataJSON().sql.includes(words)) {
+      arrive();
+      await released;
+    }
+    await route.fallback().catch(() => {});
+  });
+  return { arrived, release };
 }
 
 test("the editor runs statements, and shows rows, NULLs and errors as text", async (context) => {
@@ -154,9 +191,9 @@ test("a running query is listed until it is cancelled", async (context) => {
   assert.equal(await card(page, "Exchange, of queries and epochs").locator("tbody tr").count(), 3);
   await follow(page, "SQL");
   await page.getByRole("button", { name: "Cancel" }).click();
-  await page.getByText("Cancelled.").waitFor();
+  await page.getByText("57014").waitFor();
   await follow(page, "Queries");
-  await page.getByText("No statement is running.").waitFor();
+  await page.getByText("No statement that this role may see is running.").waitFor();
 });
 
 test("the Stop button ends a statement of another connection", async (context) => {
@@ -166,6 +203,112 @@ test("the Stop button ends a statement of another connection", async (context) =
   const row = card(page, "Statements").getByRole("row", { name: /c\.i < 0/ });
   await row.getByRole("button", { name: "Stop" }).click();
   assert.equal((await answer).error.code, "57014");
+});
+
+test("a double click or a held key runs a statement once", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE TABLE once (n int)");
+  await page.getByRole("textbox", { name: "SQL" }).fill("INSERT INTO once VALUES (1)");
+  const button = page.getByRole("button", { name: "Run" });
+  await button.click();
+  await page.getByText("INSERT 0 1").waitFor();
+  await button.dispatchEvent("click", { detail: 2 });
+  await page.getByRole("status").getByText("Took").waitFor();
+  const held = { key: "Enter", ctrlKey: true, repeat: true };
+  await page.getByRole("textbox", { name: "SQL" }).dispatchEvent("keydown", held);
+  await page.getByRole("status").getByText("Took").waitFor();
+  assert.deepEqual((await post(page, "FLUSH; SELECT count(*) FROM once")).results[1].rows, [["1"]]);
+});
+
+test("a run sees the rows of the one before", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "ALTER SYSTEM SET epoch_interval = '30s'; FLUSH");
+  await run(page, "INSERT INTO once VALUES (2)");
+  await run(page, "SELECT * FROM once WHERE n = 2");
+  const found = await card(page, "1 row").count();
+  await run(page, "ALTER SYSTEM RESET epoch_interval");
+  assert.equal(found, 1);
+});
+
+test("rows that an error took back are not reported as saved", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const saved = "BEGIN; INSERT INTO once VALUES (3); COMMIT";
+  await run(page, `${saved}; INSERT INTO once VALUES (4), (5); SELECT 1 / 0`);
+  assert.deepEqual(await page.getByText(/^INSERT 0/).allTextContents(), [
+    "INSERT 0 1",
+    "INSERT 0 2: rolled back, and not saved",
+  ]);
+  assert.deepEqual((await post(page, "FLUSH; SELECT max(n) FROM once")).results[1].rows, [["3"]]);
+});
+
+test("a result that the answer's size cut says so", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "SELECT repeat(' ', 3000000) FROM generate_series(1, 3); SELECT 1");
+  await card(page, "The first 0 rows").getByText("8 MiB").waitFor();
+});
+
+test("a cancel that comes too late says that the statement ended", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const [creation, cancel] = [await holdBack(page, "VIEW late"), await holdBack(page, "pg_cancel")];
+  await page
+    .getByRole("textbox", { name: "SQL" })
+    .fill("CREATE MATERIALIZED VIEW late AS SELECT * FROM once");
+  await page.getByRole("button", { name: "Run" }).click();
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await cancel.arrived;
+  creation.release();
+  await page.getByText("It ended before it could be cancelled.").waitFor();
+  assert.equal((await post(page, "SELECT * FROM late")).error, null);
+});
+
+test("a dropped view's page shows nothing of it", async (context) => {
+  const page = await open(context, `${url}/#/views/late`);
+  await card(page, "Some rows").getByRole("cell").first().waitFor();
+  await post(page, "DROP MATERIALIZED VIEW late");
+  await page.getByText("There is no such view.").waitFor();
+  assert.equal(await page.getByText("running").isVisible(), false);
+  assert.equal(await card(page, "Some rows").isVisible(), false);
+});
+
+test("Stop spares a connection's next statement, and every statement is listed", async (context) => {
+  const page = await open(context, `${url}/#/queries`);
+  const endless = "SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < -1";
+  const view = "CREATE MATERIALIZED VIEW slow AS SELECT max(a.i + b.i + c.i) FROM n a, n b, n c";
+  const psql = spawn("psql", ["-X", "-c", endless, "-c", view, nodes[0]?.sql ?? ""]);
+  context.after(() => psql.kill("SIGKILL"));
+  const stop = await holdBack(page, "pg_cancel");
+  const statements = card(page, "Statements");
+  await statements.getByRole("row", { name: /< -1/ }).getByRole("button", { name: "Stop" }).click();
+  await post(
+    page,
+    "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'psql'",
+  );
+  const next = statements.getByRole("row", { name: /VIEW slow/ });
+  await next.waitFor();
+  stop.release();
+  await page.getByText("It had already ended.").waitFor();
+
+  const stranger = await open(context, `${url}/#/queries`, "for a test", "ann");
+  await card(stranger, "Connections").getByText("psql").waitFor();
+  await next.getByRole("button", { name: "Stop" }).click();
+  await once(psql, "exit");
+});
+
+test("logging out needs no answer from the node", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "SELECT 'private'");
+  await page.route("**", () => {});
+  await page.getByRole("button", { name: "Log out" }).click();
+  await page.getByLabel("Password").waitFor();
+  assert.equal(await page.getByText("private").count(), 0);
+});
+
+test("nodes that are catching up count as up", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "SELECT 1");
+  await describeNodes(page, 3, (id) => (id === 1 ? "down" : "catching_up"));
+  await follow(page, "Nodes");
+  await page.getByText("2 of 3", { exact: true }).waitFor();
 });
 
 test("the next role sees nothing of the last one's work", async (context) => {
@@ -185,9 +328,6 @@ test("one node that is down stands out among 600", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   // The node still answers each query, over made-up tables of the fleet's size.
   const tables = {
-    "system.nodes": `(SELECT i AS node_id, 'db' || i || ':7433' AS address, 'zone ' || i % 3 AS zone,
-      CASE i WHEN 417 THEN 'down' ELSE 'up' END AS state, 700000000 AS memory_bytes,
-      CASE i WHEN 2 THEN 'coordinator' END AS role FROM generate_series(1, 600) s (i)) n`,
     "system.regions": `(SELECT i AS region_id, i % 600 + 1 AS leader_id,
       CASE WHEN i % 600 BETWEEN 414 AND 416 THEN 2 ELSE 3 END AS caught_up_replicas,
       concat_ws(',', i % 600 + 1, (i + 1) % 600 + 1, (i + 2) % 600 + 1) AS replicas
@@ -201,6 +341,7 @@ test("one node that is down stands out among 600", async (context) => {
     );
     return route.continue({ postData: { ...asked, sql } });
   });
+  await describeNodes(page, 600, (id) => (id === 417 ? "down" : "up"));
   await follow(page, "Nodes");
   await page.getByText("599 of 600").waitFor();
   assert.equal(await page.locator(".node").count(), 600);
@@ -215,6 +356,13 @@ test("a password is asked for, and stored nowhere", async (context) => {
   context.after(node.stop);
   const page = await open(context, node.url, "wrong");
   await page.getByText("did not accept").waitFor();
+  let tries = 0;
+  page.on("request", (it) => (tries += Number("authorization" in it.headers())));
+  for (const expected of [1, 2, 3, 4]) {
+    await page.keyboard.press("Enter");
+    await page.getByText("did not accept").waitFor();
+    assert.equal(tries, expected);
+  }
   await page.getByLabel("Password").fill("lösen:ord");
   await page.keyboard.press("Enter");
   await page.getByText("1 of 1").waitFor();
@@ -249,11 +397,21 @@ test("a page on another site can neither send SQL nor frame the console", async 
 
 test("a dead node shows as down, and a console without its node says so", async (context) => {
   const page = await open(context, `${url}/#/nodes`);
-  const [own, , other] = nodes;
-  assert.ok(own && other);
+  const [own, second, other] = nodes;
+  assert.ok(own && second && other);
   await page.getByText("are up").waitFor();
   process.kill(other.pid, "SIGKILL");
   await card(page, "Nodes").getByText("down").waitFor();
+  const overview = await open(context, url);
+  await overview.getByText("2 of 3", { exact: true }).waitFor();
+  process.kill(second.pid, "SIGKILL");
+  for (const shown of [page, overview]) {
+    await shown.getByText("1 of 3", { exact: true }).waitFor();
+    await shown
+      .getByText(new RegExp(`node ${second.id} is down; node ${other.id} is down`))
+      .waitFor();
+  }
+  await overview.locator(".bad").getByText("Freshness").waitFor();
   process.kill(own.pid, "SIGKILL");
   await page.getByText("The node does not answer.").waitFor();
 });

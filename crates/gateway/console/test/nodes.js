@@ -61,7 +61,7 @@ async function start(args, word, variables = {}) {
 /** Three nodes, and their password. */
 export async function cluster() {
   const { dir, stop } = await start(["up", "--port", "0"], "ready ");
-  /** @type {{ nodes: { id: number, pid: number, http: string }[] }} */
+  /** @type {{ nodes: { id: number, pid: number, http: string, sql: string }[] }} */
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
   const password = readFileSync(join(dir, "password"), "utf8").trim();
   return { nodes, url: nodes[0]?.http ?? "", password, stop };

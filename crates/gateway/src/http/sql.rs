@@ -38,6 +38,9 @@ struct Question {
     sql: String,
     /// For each result.
     max_rows: Option<usize>,
+    /// By this the sender can find its statement in `pg_stat_activity`, and cancel it.
+    #[serde(default)]
+    application_name: String,
     #[serde(skip)]
     memory: Option<Reservation>,
 }
@@ -125,7 +128,7 @@ async fn question(
     let user = guard::admit(shared, &head.headers, address).await?;
     guard::check_json(&head.headers)?;
     let admitted = shared.admit(Client { user, protocol: Protocol::Http, address }).await;
-    let (admitted, settings) =
+    let (admitted, mut settings) =
         admitted.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
     let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_REQUEST_BYTES as u64) as usize;
     let memory = (bytes > SMALL_BYTES).then(|| shared.node.connection_budget().try_reserve(bytes));
@@ -136,9 +139,13 @@ async fn question(
         return Err((StatusCode::PAYLOAD_TOO_LARGE, Code::LIMIT_EXCEEDED.error(message)));
     };
     let malformed = |error| Code::PROTOCOL_VIOLATION.error(format!("malformed request: {error}"));
-    let question = serde_json::from_slice(&body);
+    let question = serde_json::from_slice::<Question>(&body);
     let question = question.map_err(|error| (StatusCode::BAD_REQUEST, malformed(error)))?;
-    Ok((Connection::new(shared.clone(), admitted, settings), Question { memory, ..question }))
+    let named = settings.set("application_name", &question.application_name);
+    named.map_err(|error| (StatusCode::BAD_REQUEST, error))?;
+    let mut connection = Connection::new(shared.clone(), admitted, settings);
+    connection.settle(false);
+    Ok((connection, Question { memory, ..question }))
 }
 
 async fn answer(shared: Arc<Shared>, connection: Connection, question: Question) -> Answer {
