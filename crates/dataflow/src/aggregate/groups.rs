@@ -343,10 +343,10 @@ impl Groups {
         Ok(columns)
     }
 
-    /// Raises the errors in these columns. If none is a call, those of the keys still count.
+    /// Raises the errors in these columns. If none is a call, those of any keys still count.
     pub fn raise(&self, columns: &[usize], errors: &mut Errors) -> Result<()> {
         let mut slots = self.schema.slots_of(columns);
-        if slots.is_empty() {
+        if slots.is_empty() && !self.schema.key_types.is_empty() {
             let row_counts =
                 self.schema.layout.parts.iter().filter(|(part, _)| part.argument.is_none());
             slots.extend(row_counts.map(|(_, slot)| slot));

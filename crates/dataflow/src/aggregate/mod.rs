@@ -35,7 +35,7 @@ pub(crate) use combiner::{Combiner, Kept, Scope, Sending};
 pub(crate) use feeds::{Feeds, Grouped, Memory};
 pub(crate) use groups::{Groups, Schema};
 pub(crate) use interest::Interest;
-pub(crate) use layout::{Kind, Layout, Part, Slot};
+pub(crate) use layout::{Kind, Layout, Part, Slot, Term};
 pub(crate) use merge::{Audience, Gathering, Merge};
 pub(crate) use partners::Partners;
 pub(crate) use rollup::Rollups;

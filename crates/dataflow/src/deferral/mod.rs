@@ -28,7 +28,8 @@
 //! 4. No row is retracted while rows of its stripe wait. Its correction is postponed, the stripe is
 //!    drained, and it is *held*: its rows are prompt until the correction has had time to return.
 //! 5. A row whose expressions fail does not wait, nor does any row of a view whose last expressions
-//!    [can fail](tame). Only a result beyond its type's range is found later, by a read or the drain.
+//!    [can fail](tame), nor a number that is near the end of its type's range. Only if a row takes
+//!    a group past that end from just short of it is that found later, by a read or the drain.
 //!
 //! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt, and mirrors are made again.
 
@@ -50,7 +51,7 @@ use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Timestamp};
 use tidemark_catalog::Relation;
 
-use crate::aggregate::{Combine, Interest, Partners, Slot};
+use crate::aggregate::{Combine, Interest, Kind as PartKind, Partners, Slot, Term};
 use crate::arrangement::Mirror;
 use crate::backlog::Name;
 use crate::frame::ExprId;
@@ -236,6 +237,8 @@ impl Plan {
         sees_all |= target.followed.slots.iter().any(|slot| matches!(slot, Slot::Long(_)));
         let member = target.member().map(|member| &combine.members[member]);
         let mut parts = member.iter().flat_map(|it| &it.schema.layout.parts);
+        // A few million ordinary intervals add up to more than one can hold.
+        can_wait &= parts.clone().all(|(part, _)| part.kind != PartKind::Sum(Term::Nanos));
         let sees_each_row =
             parts.any(|(part, slot)| part.filter.is_empty() && target.followed.adds_up(*slot));
         // The groups of past times would soon make a mirror too large.

@@ -13,6 +13,7 @@ use tidemark_sql::batch::columns_bytes;
 
 use super::prefilter::{PROMPT, Prefilter};
 use super::queue::{Debt, Terms};
+use super::tame::are_moderate;
 use super::{Deferral, Kind, STRIPES, Target};
 use crate::aggregate::{Combiner, Kept};
 use crate::batch::joined;
@@ -60,7 +61,7 @@ impl Splitter {
         let Some(Eager { combiner, exprs, reads }) = &mut self.eager else { return false };
         let columns = rows.select(reads);
         let is_wide = columns_bytes(&columns) > MAX_ROW_BYTES * rows.len();
-        if is_wide || exprs.iter().any(|&expr| frame.whole(expr).is_none()) {
+        if is_wide || !exprs.iter().all(|&it| frame.whole(it).is_some_and(|it| are_moderate(it))) {
             return false;
         }
         combiner.push(frame, &rows.weights, outbox);

@@ -363,3 +363,13 @@ fn equal_intervals_that_shift_differently_stay_apart_below_a_join() {
     assert_eq!(after_epoch(&mut world, "v"), "2026-03-01 1, 2026-03-03 1");
     assert_eq!(world.show("w"), "1");
 }
+
+#[test]
+fn a_view_that_reads_no_result_of_a_shared_total_has_none_of_its_errors() {
+    let listed = "SELECT id FROM t CROSS JOIN (SELECT sum(n) AS n FROM s) AS totals";
+    let mut world =
+        world_with(&[("weak", "SELECT count(*) FROM s WHERE 100 / n > 1"), ("v", listed)]);
+    put(&mut world, 1, None, 0.0);
+    append(&mut world, [(1, 5), (2, 0)]);
+    assert_eq!([after_epoch(&mut world, "v"), world.show("weak")], ["1", "22012"]);
+}

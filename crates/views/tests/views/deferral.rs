@@ -259,9 +259,10 @@ fn a_view_fails_by_all_of_its_rows_and_not_by_those_that_are_merged() {
     world.commit_and_check(SECOND);
     assert!(world.engine.is_deferring());
     assert_eq!(fault(&world, "share"), Some(Code::DIVISION_BY_ZERO));
-    // An overflow is found by any read of its group, and then by the drain.
+    // So does one whose last expression overflows.
     world.insert("s", vec![row(1, 1, 1e10)]);
     world.commit_and_check(SECOND);
+    assert_eq!(fault(&world, "ratio"), Some(Code::OUT_OF_RANGE));
     assert_eq!(world.engine.rows("ratio").unwrap_err().code, Code::OUT_OF_RANGE);
     drain(&mut world);
     assert_eq!(fault(&world, "ratio"), Some(Code::OUT_OF_RANGE));
@@ -271,6 +272,46 @@ fn a_view_fails_by_all_of_its_rows_and_not_by_those_that_are_merged() {
     world.insert("s", vec![row(1, 1, 0.0), row(0, 1, 0.0)]);
     world.commit_and_check(SECOND);
     assert_eq!(fault(&world, "ratio"), Some(Code::DIVISION_BY_ZERO));
+}
+
+#[test]
+fn a_view_fails_in_the_epoch_in_which_a_group_overflows() {
+    for (call, f, times) in [
+        ("sum(f)", 1e308, 2),
+        ("sum(f::real)", 3e38, 2),
+        ("sum(f::numeric(38, 0))", 9e37, 2),
+        ("sum(f * interval '1 hour')", 1e6, 3),
+        ("sum(f) * sum(f)", 1e200, 1),
+        ("sum(f) * sum(f)", 1e-200, 1),
+        ("sum(f) * 1e300", 1e10, 1),
+    ] {
+        let mut world = world(1, "", false);
+        world.create_view(
+            "v",
+            &format!("SELECT k, date_trunc('hour', ts), {call} FROM s GROUP BY 1, 2"),
+        );
+        let row = |f: f64| vec![time(START.0), 1.into(), 1i16.into(), 1.into(), f.into()];
+        world.insert("s", vec![row(0.0); 2]);
+        world.commit_and_check(SECOND);
+        world.insert("s", vec![row(f); times]);
+        world.engine.commit(SECOND);
+        assert!(world.engine.errors.contains_key(&world.engine.id("v")), "{call} of {f}");
+    }
+}
+
+#[test]
+fn a_group_that_overflows_only_without_its_deferred_rows_fails_no_view() {
+    let mut world = world(1, "", false);
+    let share = "sum(f) / nullif(sum(x::float8 / 2), 0)";
+    world.create_view(
+        "v",
+        &format!("SELECT k, date_trunc('hour', ts), {share} FROM s GROUP BY 1, 2"),
+    );
+    for (x, f) in [(100, 0.0), (1, 1e308)] {
+        world.insert("s", vec![vec![time(START.0), 1.into(), 1i16.into(), x.into(), f.into()]]);
+        world.commit_and_check(SECOND);
+        assert!(world.engine.defers("v") && world.engine.errors.is_empty());
+    }
 }
 
 #[test]
