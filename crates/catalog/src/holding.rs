@@ -8,9 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, RelationId};
+use tidemark_base::{Code, Error, RelationId, Timestamp};
 
-use crate::{Catalog, Omission, SUSPENDED};
+use crate::{Catalog, Omission, Relation, SUSPENDED};
 
 /// An epoch's errors, which include those of the views that have a backlog.
 type Errors = BTreeMap<RelationId, Error>;
@@ -59,7 +59,7 @@ impl Catalog {
     }
 
     /// The views that may yet turn out to fail, or do, given the errors of an epoch.
-    pub fn unproven(&self, errors: &Errors) -> BTreeSet<RelationId> {
+    fn unproven(&self, errors: &Errors) -> BTreeSet<RelationId> {
         errors.keys().chain(self.unfilled.keys()).copied().chain(self.views_in_fills()).collect()
     }
 
@@ -78,6 +78,30 @@ impl Catalog {
     pub fn needless_holds(&self, ran: &Self, errors: &Errors) -> BTreeSet<RelationId> {
         let needless = |it: &Self| it.holds_apart_from(it.unproven(errors).into_iter());
         &needless(self) & &needless(ran)
+    }
+
+    /// A sentence for each hold that some view still needs, in an epoch that was pinned at `now`.
+    pub fn describe_holds(&self, errors: &Errors, now: Timestamp) -> Vec<String> {
+        let unproven = self.unproven(errors);
+        let why = |id: &RelationId| match errors.get(id).map(|error| error.code) {
+            None => "is being filled",
+            Some(_) if self.suspended.contains_key(id) => "is suspended",
+            Some(Code::RETRY) => "is catching up",
+            Some(_) => "fails",
+        };
+        let describe = |held: &Arc<Relation>| {
+            let seconds = now.since(held.hold.as_ref()?.expired_at).as_secs();
+            let views = &self.with_dependents([held.id].into()) & &unproven;
+            let mut views = views.iter().filter(|id| **id != held.id);
+            let (first, name) = (views.next()?, &held.name);
+            let more = match views.count() {
+                0 => String::new(),
+                count => format!("; other views that hold it: {count}"),
+            };
+            let (view, why) = (&self.relations[first].name, why(first));
+            Some(format!("no row of {name} has expired for {seconds} s, since {view} {why}{more}"))
+        };
+        self.live().filter_map(describe).collect()
     }
 
     /// Starts and ends holds. A new one goes on hiding the rows that have `expired`.

@@ -32,6 +32,9 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// What is wrong, a sentence each. Empty when the cluster is healthy.
     pub problems: Vec<String>,
+    /// Whose rows do not expire for now, and why, a sentence each.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub holds: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +95,12 @@ impl Node {
             views,
             nodes: overview.nodes.iter().map(|node| describe(node, &overview.groups)).collect(),
             problems,
+            holds: current
+                .iter()
+                .flat_map(|it| {
+                    it.catalog.describe_holds(&it.record.view_errors, it.record.pinned_at)
+                })
+                .collect(),
         })
     }
 

@@ -318,3 +318,37 @@ async fn backlogs_outlast_a_crash_of_all_nodes_and_are_in_backups() {
         assert_eq!(ask(cluster, "SELECT sum(length(note)) FROM noted").await, ["120000000"]);
     }
 }
+
+/// A stream with a retention, and a suspended view of it whose next rows wait in a backlog.
+async fn with_suspended_view() -> (Cluster, Client) {
+    let cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE s (ts timestamptz, n int) WITH (time_column = 'ts', retention = '7 days')",
+        "CREATE MATERIALIZED VIEW copy AS SELECT * FROM s",
+        "INSERT INTO s VALUES (now(), 1)",
+        "FLUSH",
+        "ALTER MATERIALIZED VIEW copy SUSPEND",
+        "FLUSH",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    (cluster, client)
+}
+
+async fn holds(cluster: &Cluster) -> Vec<String> {
+    serde_json::from_value(cluster.status().await["holds"].clone()).unwrap()
+}
+
+#[tokio::test]
+async fn status_says_whose_rows_do_not_expire_and_why() {
+    let (cluster, client) = with_suspended_view().await;
+    assert_eq!(holds(&cluster).await, [""; 0]);
+    client.batch_execute("INSERT INTO s VALUES (now(), 2)").await.unwrap();
+    let hold = eventually("the stream is held", async || holds(&cluster).await.pop()).await;
+    assert!(hold.starts_with("no row of s has") && hold.ends_with("copy is suspended"), "{hold}");
+    let printed = String::from_utf8(cluster.command(&["status"]).stdout).unwrap();
+    assert!(printed.contains("held: no row of s has"), "{printed}");
+    client.batch_execute("ALTER MATERIALIZED VIEW copy RESUME").await.unwrap();
+    assert_eq!(holds(&cluster).await, [""; 0]);
+}
