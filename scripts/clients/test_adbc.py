@@ -78,3 +78,18 @@ def test_the_default_is_a_transaction(cursor: dbapi.Cursor) -> None:
             writer.adbc_ingest("t", TABLE, mode="append")
             end()
             assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(count,)]
+
+
+def test_a_failed_commit_leaves_no_write_outside_a_transaction(cursor: dbapi.Cursor) -> None:
+    cursor.execute("CREATE TABLE k (id int PRIMARY KEY, n int); INSERT INTO k VALUES (1, 0)")
+    with cursor.connection.adbc_clone() as db, db.cursor() as writer:
+        add = "UPDATE k SET n = n + $1"
+        writer.execute(add, (10,))
+        cursor.execute("UPDATE k SET n = 1")
+        with pytest.raises(dbapi.Error, match="40001"):
+            db.commit()
+        with pytest.raises(dbapi.Error, match="25P02"):
+            writer.execute(add, (10,))
+        with pytest.raises(dbapi.Error):
+            writer.adbc_ingest("k", pa.table({"id": [2]}), mode="append")
+    assert rows(cursor, "SELECT * FROM k") == [(1, 1)]

@@ -178,8 +178,10 @@ fn readable(snapshot: &Snapshot, name: &str) -> Result<Arc<Relation>> {
 }
 
 fn check_columns(view: &Relation, columns: &[Column]) -> Result<()> {
-    let types = |columns: &[Column]| columns.iter().map(|it| it.data_type).collect::<Vec<_>>();
-    if types(&view.columns) == types(columns) {
+    fn shape(column: &Column) -> (&str, ColumnType) {
+        (&column.name, column.data_type)
+    }
+    if view.columns.iter().map(shape).eq(columns.iter().map(shape)) {
         return Ok(());
     }
     let message = format!("the columns of \"{}\" have changed; subscribe again", view.name);

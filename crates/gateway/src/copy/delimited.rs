@@ -82,7 +82,14 @@ pub fn decode(
         if record.is_end_marker() {
             *progress = Progress::Ended;
         } else if !is_first || options.header == Header::Absent {
-            if !record.is_blank(target) {
+            if record.is_blank(target) {
+                target.blank_line.get_or_insert(target.line);
+            } else if let Some(line) = target.blank_line {
+                target.line = line;
+                let name = &target.column(1).name;
+                let message = format!("missing data for column \"{name}\": the line is blank");
+                return Err(target.malformed(message));
+            } else {
                 record.push(target)?;
                 target.end_row(end - start)?;
             }

@@ -59,6 +59,8 @@ struct Target {
     line: u64,
     /// How the first line of delimited data ended.
     line_end: Option<LineEnd>,
+    /// The first blank line. Only the end of the data may follow it.
+    blank_line: Option<u64>,
     warning: Option<String>,
 }
 
@@ -94,6 +96,7 @@ impl Decoder {
             rows: 0,
             line: 1,
             line_end: None,
+            blank_line: None,
             warning: None,
         };
         let progress = Progress::BeforeHeader;

@@ -84,7 +84,7 @@ fn delimited_data_loads_as_in_postgresql() {
         ("FROM STDIN (FORMAT csv, FORCE_NULL (note))", "1,\"\"", "1|\\N\n"),
         ("FROM STDIN CSV FORCE NOT NULL note", "1,", "1|\n"),
         ("FROM STDIN CSV HEADER", "", ""),
-        ("FROM STDIN CSV", "1,a\n \n2,b\n\r\n", "1|a\n2|b\n"),
+        ("FROM STDIN CSV", "1,a\n2,b\n \n\r\n", "1|a\n2|b\n"),
     ];
     for (clause, data, rows) in cases {
         assert_eq!(outcome(clause, data), rows, "{clause}");
@@ -103,6 +103,8 @@ fn a_bad_row_is_named_by_line_column_and_cause() {
         ("FROM STDIN CSV", "1,a\n,b\n", "23502 COPY t, line 2, column id: null value"),
         ("(note) FROM STDIN", "a\n", "23502 COPY t, line 1, column id: null value"),
         ("FROM STDIN CSV", "1;a\n", "22P04 COPY t, line 1: missing data for column \"note\"; the"),
+        ("FROM STDIN CSV", "1,a\n \n\n2,b\n", "22P04 COPY t, line 2: missing data for column"),
+        ("FROM STDIN", "\n1\ta\n", "22P04 COPY t, line 1: missing data for column \"note\": the"),
         ("FROM STDIN CSV", "1,a,b\n", "22P04 COPY t, line 1: extra data"),
         ("FROM STDIN CSV", "1,a\n2,\"b\n", "22P04 COPY t, line 2: unterminated"),
         ("FROM STDIN", "1\t\\377\n", "22021 COPY t, line 1, column note: invalid byte"),

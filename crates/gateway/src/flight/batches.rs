@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
@@ -16,11 +17,17 @@ use arrow::ipc::{MessageHeader, root_as_message};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream;
 use futures::stream::BoxStream;
-use futures::{StreamExt, future};
+use futures::{Stream, StreamExt, future, stream};
 use tidemark_base::{Code, Result};
+use tokio::time::timeout;
+
+use super::socket::Queue;
 
 /// A longer schema is not remembered.
 const MAX_REMEMBERED_BYTES: usize = 16 << 10;
+/// A client that sends nothing for this long, and has made another call, has given its batches up.
+/// ADBC does so when their source fails, and neither closes nor cancels the call.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
 thread_local! {
     /// The last schema that this thread read: its message, and a batch without rows.
@@ -30,7 +37,7 @@ thread_local! {
 /// A client's batches. Its schema comes first, as a batch without rows.
 pub type Incoming = BoxStream<'static, Result<RecordBatch>>;
 
-pub fn decode(messages: PeekableFlightDataStream) -> Incoming {
+pub fn decode(messages: PeekableFlightDataStream, queue: Queue) -> Incoming {
     let mut decoder = Decoder::default();
     let invalid =
         |error: String| Code::INVALID_BINARY.error(format!("cannot read the batches: {error}"));
@@ -39,7 +46,26 @@ pub fn decode(messages: PeekableFlightDataStream) -> Incoming {
         let batch = message.and_then(|data| decoder.read(data).map_err(|error| error.to_string()));
         future::ready(batch.map_err(invalid).transpose())
     });
-    batches.boxed()
+    unless_abandoned(batches, queue).boxed()
+}
+
+fn unless_abandoned(
+    batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
+    queue: Queue,
+) -> impl Stream<Item = Result<RecordBatch>> {
+    stream::unfold((batches, queue), |(mut batches, queue)| async move {
+        let next = loop {
+            match timeout(ABANDONED_AFTER, batches.next()).await {
+                Ok(next) => break next?,
+                Err(_) if queue.is_empty() => {}
+                Err(_) => {
+                    let message = "the call's batches have stopped coming, and another call waits";
+                    break Err(Code::CANCELED.error(message));
+                }
+            }
+        };
+        Some((next, (batches, queue)))
+    })
 }
 
 #[derive(Default)]

@@ -1,20 +1,39 @@
-//! Who calls on a socket. A call is let in before its body is read.
+//! Who calls on a socket. A call is let in before more than the start of its body is read.
 
 use std::task::{Context, Poll};
 
+use arrow_flight::sql::{Any, CommandGetSqlInfo};
+use arrow_flight::{Action, FlightDescriptor, Ticket};
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use prost::Message;
+use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
 
+use super::metering::PREFIX_BYTES;
 use super::socket::Caller;
 use super::status;
+
+/// The messages of a driver's own calls are shorter than this.
+const MAX_PEEKED_BYTES: usize = 1024;
+
+/// Drivers make two calls by themselves, and misread their failure. Neither touches any data.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// If it fails, ADBC takes the server to have no transactions, and saves every statement.
+    ServerInfo,
+    /// It is the second half of ADBC's `commit()`, whose error would deny a commit that is saved.
+    Begin,
+    Other,
+}
 
 #[derive(Clone)]
 pub struct Guarded<S>(pub S);
 
-impl<S, In, Out> Service<http::Request<In>> for Guarded<S>
+impl<S, Out> Service<http::Request<Body>> for Guarded<S>
 where
-    S: Service<http::Request<In>, Response = http::Response<Out>, Future: Send>,
+    S: Service<http::Request<Body>, Response = http::Response<Out>, Future: Send>,
     S: Clone + Send + 'static,
-    In: Send + 'static,
     Out: Default,
 {
     type Response = S::Response;
@@ -25,15 +44,56 @@ where
         self.0.poll_ready(context)
     }
 
-    fn call(&mut self, request: http::Request<In>) -> Self::Future {
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
         let mut service = self.0.clone();
         Box::pin(async move {
             let (mut head, body) = request.into_parts();
-            match Caller::admit(&head).await {
-                Ok(peer) => head.extensions.insert(peer),
+            let (purpose, body) = find_purpose(head.uri.path(), body).await;
+            match Caller::admit(&head, purpose).await {
+                Ok(Some(peer)) => _ = head.extensions.insert(peer),
+                Ok(None) => {}
                 Err(error) => return Ok(status(error).into_http()),
-            };
+            }
             service.call(http::Request::from_parts(head, body)).await
         })
     }
+}
+
+/// Gives back the whole body.
+async fn find_purpose(path: &str, mut body: Body) -> (Purpose, Body) {
+    let (purpose, is_meant): (_, fn(&[u8]) -> bool) = match path.rsplit('/').next() {
+        Some("GetFlightInfo") => (Purpose::ServerInfo, |message| {
+            FlightDescriptor::decode(message).is_ok_and(|it| is_server_info(&it.cmd))
+        }),
+        Some("DoGet") => (Purpose::ServerInfo, |message| {
+            Ticket::decode(message).is_ok_and(|it| is_server_info(&it.ticket))
+        }),
+        Some("DoAction") => (Purpose::Begin, |message| {
+            Action::decode(message).is_ok_and(|it| it.r#type == "BeginTransaction")
+        }),
+        _ => return (Purpose::Other, body),
+    };
+    let (mut frames, mut start) = (Vec::new(), Vec::new());
+    while first_message(&start).is_none() && start.len() < MAX_PEEKED_BYTES {
+        let Some(frame) = body.frame().await else { break };
+        let data = frame.as_ref().ok().and_then(|frame| frame.data_ref());
+        start.extend(data.into_iter().flatten().take(MAX_PEEKED_BYTES));
+        let has_more = data.is_some();
+        // Empty frames could be sent without end.
+        frames.extend(data.is_none_or(|data| !data.is_empty()).then_some(frame));
+        if !has_more {
+            break;
+        }
+    }
+    let body = Body::new(StreamBody::new(stream::iter(frames).chain(BodyStream::new(body))));
+    (if first_message(&start).is_some_and(is_meant) { purpose } else { Purpose::Other }, body)
+}
+
+fn first_message(body: &[u8]) -> Option<&[u8]> {
+    let ([_, length @ ..], rest) = body.split_first_chunk::<PREFIX_BYTES>()?;
+    rest.get(..u32::from_be_bytes(*length) as usize)
+}
+
+fn is_server_info(command: &[u8]) -> bool {
+    Any::decode(command).is_ok_and(|it| it.is::<CommandGetSqlInfo>())
 }

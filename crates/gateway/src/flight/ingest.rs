@@ -31,7 +31,8 @@ pub async fn run(
     call.connection().note_write(true);
     named?;
     command.schema.as_deref().filter(|schema| !schema.is_empty()).map_or(Ok(()), check_schema)?;
-    call.check_transaction(command.transaction_id.as_ref())?;
+    call.transaction().check_id(command.transaction_id.as_ref())?;
+    call.transaction().check_writable()?;
     if command.temporary {
         return Err(Error::unsupported("ingest into a temporary table"));
     }
@@ -41,8 +42,11 @@ pub async fn run(
     let names: Vec<_> = first.schema_ref().fields().iter().map(|it| it.name().clone()).collect();
     let table = call.connection().table_to_write(&command.table, &names).await?;
     let (mut batches, mut total) = (stream::iter([Ok(first)]).chain(batches), 0);
+    let schema = table.schema();
     while let Some(batch) = batches.try_next().await? {
         if is_exact(&batch, &table) {
+            // The client's schema may say NOT NULL, and the next ingest's rows may join these.
+            let batch = batch_of(&schema, batch.columns().to_vec(), batch.num_rows())?;
             total += call.connection().insert(&table, batch).await?;
             continue;
         }

@@ -9,7 +9,7 @@ use super::{MAX_MESSAGE_BYTES, status};
 use crate::places::SMALL_BYTES;
 
 /// A flag, then the message's length.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 
 struct Meter {
     /// For the longest message so far, as the call's buffer keeps that size.

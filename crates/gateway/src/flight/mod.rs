@@ -13,6 +13,7 @@ mod receipt;
 mod server;
 mod session;
 mod socket;
+mod transaction;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -43,7 +44,7 @@ use crate::accept::Acceptor;
 use crate::batching::Batching;
 use guard::Guarded;
 use receipt::{Receipt, WithReceipts};
-use session::{Call, Outcome};
+use session::{Call, Outcome, Unfetched};
 use socket::Peer;
 
 /// The longest gRPC message, and so the largest record batch that a client may send.
@@ -93,11 +94,11 @@ impl FlightSqlService for Service {
     ) -> Reply<FlightInfo> {
         let mut call = Call::begin(&request).await?;
         let outcome = async {
-            call.check_transaction(command.transaction_id.as_ref())?;
+            call.check_text(&command.query, command.transaction_id.as_ref())?;
             call.run_text(&command.query).await
         };
         let outcome = outcome.await;
-        let outcome = call.end(outcome).await?;
+        let outcome = call.end_with_rows(outcome).await?;
         flight_info(&mut call, outcome, request)
     }
 
@@ -108,16 +109,18 @@ impl FlightSqlService for Service {
     ) -> Reply<FlightInfo> {
         let mut call = Call::begin(&request).await?;
         let outcome = call.run_prepared(&command.prepared_statement_handle).await;
-        let outcome = call.end(outcome).await?;
+        let outcome = call.end_with_rows(outcome).await?;
         flight_info(&mut call, outcome, request)
     }
 
+    /// The ticket is the question itself, so that the answer needs no session and cannot fail.
     async fn get_flight_info_sql_info(
         &self,
         command: CommandGetSqlInfo,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        describe(request, |_| metadata::server(command)).await
+        let ticket = command.as_any();
+        info_of(&metadata::server(command)?.schema(), ticket, request)
     }
 
     async fn get_flight_info_catalogs(
@@ -158,15 +161,30 @@ impl FlightSqlService for Service {
         request: Request<Ticket>,
     ) -> Reply<<Self as FlightService>::DoGetStream> {
         let peer = Peer::of(&request).map_err(status)?;
-        let (schema, rows) =
+        let Unfetched { schema, rows, block } =
             peer.session().await.take_result(&ticket.statement_handle).map_err(status)?;
-        let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+        let (own, sent) = (peer.clone(), schema.clone());
         let rows = rows.and_then(move |batch| {
-            peer.shared().metrics.rows_returned.add(batch.num_rows() as u64);
-            std::future::ready(as_sent(&batch, &schema))
+            own.shared().metrics.rows_returned.add(batch.num_rows() as u64);
+            std::future::ready(as_sent(&batch, &sent))
         });
-        let data = encoder.build(rows.map_err(|error| status(error).into()));
-        Ok(Response::new(data.map_err(Status::from).boxed()))
+        let rows = rows.or_else(move |error| {
+            let peer = peer.clone();
+            async move {
+                let Some(block) = block else { return Err(error) };
+                Err(peer.session().await.fail_block(block, error))
+            }
+        });
+        Ok(send(schema, rows.boxed()))
+    }
+
+    async fn do_get_sql_info(
+        &self,
+        command: CommandGetSqlInfo,
+        _: Request<Ticket>,
+    ) -> Reply<<Self as FlightService>::DoGetStream> {
+        let rows = metadata::server(command)?;
+        Ok(send(rows.schema(), stream::iter([Ok(rows)]).boxed()))
     }
 
     async fn do_put_statement_update(
@@ -176,7 +194,7 @@ impl FlightSqlService for Service {
     ) -> Result<i64, Status> {
         let mut call = Call::begin(&request).await?;
         let outcome = async {
-            call.check_transaction(command.transaction_id.as_ref())?;
+            call.check_text(&command.query, command.transaction_id.as_ref())?;
             call.run_text(&command.query).await?.count().await
         };
         let outcome = outcome.await;
@@ -190,7 +208,7 @@ impl FlightSqlService for Service {
     ) -> Result<i64, Status> {
         Receipt::of(&request).map_err(status)?.note_ingest();
         let mut call = Call::begin(&request).await?;
-        let (interrupt, batches) = (call.interrupt.clone(), batches::decode(request.into_inner()));
+        let (interrupt, batches) = (call.interrupt.clone(), incoming(request)?);
         let outcome = interrupt.guard(ingest::run(&mut call, command, batches)).await;
         call.end(outcome).await
     }
@@ -202,7 +220,7 @@ impl FlightSqlService for Service {
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
         let mut call = Call::resume(&request).await?;
         let outcome = async {
-            call.check_transaction(command.transaction_id.as_ref())?;
+            call.check_text(&command.query, command.transaction_id.as_ref())?;
             call.prepare(command.query).await
         };
         let outcome = outcome.await;
@@ -230,7 +248,7 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<DoPutPreparedStatementResult, Status> {
         let (mut call, handle) = (Call::resume(&request).await?, command.prepared_statement_handle);
-        let outcome = call.bind(&handle, batches::decode(request.into_inner())).await;
+        let outcome = call.bind(&handle, incoming(request)?).await;
         call.pause(outcome)?;
         Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })
     }
@@ -241,8 +259,9 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<i64, Status> {
         let (mut call, handle) = (Call::begin(&request).await?, command.prepared_statement_handle);
+        let batches = incoming(request)?;
         let outcome = async {
-            call.bind(&handle, batches::decode(request.into_inner())).await?;
+            call.bind(&handle, batches).await?;
             call.run_prepared(&handle).await?.count().await
         };
         let outcome = outcome.await;
@@ -254,9 +273,12 @@ impl FlightSqlService for Service {
         _: ActionBeginTransactionRequest,
         request: Request<Action>,
     ) -> Result<ActionBeginTransactionResult, Status> {
-        let mut call = Call::resume(&request).await?;
-        let outcome = call.begin_transaction();
-        Ok(ActionBeginTransactionResult { transaction_id: call.pause(outcome)? })
+        let transaction_id = match request.extensions().get::<Peer>() {
+            Some(peer) => peer.session().await.begin_transaction().map_err(status)?,
+            // The caller's connection is gone, as its next call will be told.
+            None => Bytes::from_static(b"gone"),
+        };
+        Ok(ActionBeginTransactionResult { transaction_id })
     }
 
     async fn do_action_end_transaction(
@@ -310,11 +332,26 @@ fn offer(
     rows: Rows,
     request: Request<FlightDescriptor>,
 ) -> Reply<FlightInfo> {
+    let ticket = TicketStatementQuery { statement_handle: call.keep_result(schema.clone(), rows) };
+    info_of(&schema, ticket.as_any(), request)
+}
+
+fn info_of(schema: &Schema, ticket: Any, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
     let mut info = FlightInfo::new().with_descriptor(request.into_inner());
-    info.schema = encode_schema(&schema)?;
-    let ticket = TicketStatementQuery { statement_handle: call.keep_result(schema, rows) };
-    let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
+    info.schema = encode_schema(schema)?;
+    let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.encode_to_vec()));
     Ok(Response::new(info.with_endpoint(endpoint)))
+}
+
+fn send(schema: SchemaRef, rows: Rows) -> Response<<Service as FlightService>::DoGetStream> {
+    let encoder = FlightDataEncoderBuilder::new().with_schema(schema);
+    let data = encoder.build(rows.map_err(|error| status(error).into()));
+    Response::new(data.map_err(Status::from).boxed())
+}
+
+fn incoming(request: Batches) -> Result<batches::Incoming, Status> {
+    let queue = Peer::of(&request).map_err(status)?.queue();
+    Ok(batches::decode(request.into_inner(), queue))
 }
 
 /// No decimal type of Arrow's holds a numeric without a scale, so it is sent as text.

@@ -21,8 +21,10 @@ use super::ingest::normalize;
 use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;
+use super::transaction::Transaction;
 use crate::connection::{Block, Connection, MAX_PREPARED, Output, Prepared, Reply};
 use crate::interrupt::Interrupt;
+use crate::statement::{Statement, attempts_write};
 
 /// How many results may wait to be fetched. The oldest is dropped for a new one.
 const MAX_RESULTS: usize = 100;
@@ -33,11 +35,19 @@ pub struct Session {
     connection: Connection,
     statements: HashMap<Bytes, Stored>,
     /// Handles are big-endian counts, so the first is the oldest.
-    results: BTreeMap<Bytes, (SchemaRef, Rows)>,
+    results: BTreeMap<Bytes, Unfetched>,
     last_handle: u64,
     parameter_bytes: usize,
-    /// The id of Flight's own open transaction, which is a block from its first statement on.
-    transaction: Option<Bytes>,
+    transaction: Transaction,
+    /// How often a block has ended or gone back to a savepoint.
+    ends: u64,
+}
+
+pub struct Unfetched {
+    pub schema: SchemaRef,
+    pub rows: Rows,
+    /// The block that its query ran in, as the count of [`Session::ends`] before it.
+    pub block: Option<u64>,
 }
 
 struct Stored {
@@ -66,13 +76,43 @@ pub struct Call {
 
 impl Session {
     pub fn new(connection: Connection) -> Self {
-        let (statements, results) = Default::default();
+        let (statements, results, transaction) = Default::default();
         // A client that gRPC has reconnected must not find its old handles in use.
         let last_handle = tidemark_base::env::random() >> 1;
-        Self { connection, statements, results, last_handle, parameter_bytes: 0, transaction: None }
+        Self {
+            connection,
+            statements,
+            results,
+            last_handle,
+            parameter_bytes: 0,
+            transaction,
+            ends: 0,
+        }
     }
 
-    pub fn take_result(&mut self, handle: &Bytes) -> Result<(SchemaRef, Rows)> {
+    /// It cannot be cancelled or refused, as a statement can: see [`super::guard::Purpose`].
+    pub fn begin_transaction(&mut self) -> Result<Bytes> {
+        let id = self.new_handle();
+        self.transaction.begin(id.clone()).map(|()| id)
+    }
+
+    pub fn note_failed_begin(&mut self) {
+        if !self.transaction.is_open() {
+            self.transaction = Transaction::Lost;
+        }
+    }
+
+    /// Fails the block of a query whose rows have failed, unless that has ended.
+    pub fn fail_block(&mut self, block: u64, error: Error) -> Error {
+        if block != self.ends || self.connection.block() != Block::Open {
+            return error;
+        }
+        let error = self.connection.fail(error);
+        self.connection.settle(false);
+        error
+    }
+
+    pub fn take_result(&mut self, handle: &Bytes) -> Result<Unfetched> {
         let message = "the result has been fetched or dropped, or belongs to another connection";
         self.results.remove(handle).ok_or_else(|| Code(*b"34000").error(message))
     }
@@ -122,7 +162,7 @@ impl Call {
         let call = Self::resume(request);
         async move {
             let mut call = call.await?;
-            if call.session.transaction.is_some() && call.connection().block() == Block::None {
+            if call.transaction().is_open() && call.connection().block() == Block::None {
                 call.connection().begin(Default::default()).map_err(|error| call.fail(error))?;
             }
             if let Some(name) = name {
@@ -160,43 +200,56 @@ impl Call {
         self.connection().set("write_id", Some(name), true)
     }
 
-    pub fn begin_transaction(&mut self) -> Result<Bytes> {
-        if self.session.transaction.is_some() {
-            return Err(
-                Code::ACTIVE_TRANSACTION.error("there is already a transaction in progress")
-            );
-        }
-        let id = self.session.new_handle();
-        Ok(self.session.transaction.insert(id).clone())
-    }
-
-    /// Refuses a command for a transaction that is not this connection's open one.
-    pub fn check_transaction(&self, id: Option<&Bytes>) -> Result<()> {
-        match id.filter(|id| !id.is_empty() && Some(*id) != self.session.transaction.as_ref()) {
-            Some(_) => Err(Code(*b"25P01")
-                .error("the transaction has ended, or belongs to another connection")),
-            None => Ok(()),
-        }
+    pub fn transaction(&self) -> &Transaction {
+        &self.session.transaction
     }
 
     /// A transaction that is gone has been rolled back, so doing that again succeeds.
     pub async fn end_transaction(&mut self, id: &Bytes, commits: bool) -> Result<()> {
-        if let Err(error) = self.check_transaction(Some(id)) {
-            return if commits { Err(error) } else { Ok(()) };
+        if let Err(error) = self.transaction().check_id(Some(id)) {
+            if commits {
+                return Err(error);
+            }
+            if !self.transaction().is_open() {
+                self.session.transaction = Transaction::None;
+            }
+            return Ok(());
         }
-        self.session.transaction = None;
+        // It stays so if this fails or is dropped.
+        self.session.transaction = Transaction::Lost;
+        self.session.ends += 1;
         let has_failed = self.connection().block() == Block::Failed;
         self.interrupt.guard(self.session.connection.end_block(commits)).await?;
         if commits && has_failed {
             let message = "a statement of the transaction has failed, so it was rolled back";
             return Err(Code::FAILED_TRANSACTION.error(message));
         }
+        self.session.transaction = Transaction::None;
         Ok(())
     }
 
     /// Whether the client would notice that gRPC has reconnected, and so lost its block.
     fn may_keep_block(&self) -> bool {
-        self.has_token || self.session.transaction.is_some()
+        self.has_token || self.transaction().is_open()
+    }
+
+    /// Ends a call whose client fetches the rows later. If there is something to commit they are
+    /// computed first, since their error must save nothing.
+    pub async fn end_with_rows(&mut self, outcome: Result<Outcome>) -> Result<Outcome, Status> {
+        let commits = self.connection().block() == Block::None && self.connection().has_changes();
+        let outcome = match outcome {
+            Ok(Outcome::Rows(output)) if commits => self.compute(output).await.map(Outcome::Rows),
+            other => other,
+        };
+        self.end(outcome).await
+    }
+
+    async fn compute(&mut self, mut output: Output) -> Result<Output> {
+        let mut batches = Vec::new();
+        while let Some(batch) = output.rows.try_next().await? {
+            batches.push((self.connection().session().keep(size_bytes(&batch))?, batch));
+        }
+        Ok(Output { rows: stream::iter(batches).map(|(_, batch)| Ok(batch)).boxed(), ..output })
     }
 
     /// Ends a call, and commits its transaction unless that is a block.
@@ -240,6 +293,12 @@ impl Call {
         status(error)
     }
 
+    /// Refuses a text that is meant for a transaction which is not the open one.
+    pub fn check_text(&mut self, sql: &str, transaction: Option<&Bytes>) -> Result<()> {
+        let checked = self.transaction().check_id(transaction);
+        checked.inspect_err(|_| self.connection().note_write(attempts_write(sql)))
+    }
+
     /// Runs a text's statements, and returns the outcome of the last.
     pub async fn run_text(&mut self, sql: &str) -> Result<Outcome> {
         let mut statements = self.connection().parse(sql.as_bytes()).await?.into_iter();
@@ -265,13 +324,23 @@ impl Call {
         is_last: bool,
     ) -> Result<Outcome> {
         let (supplied, required) = (parameters.len(), prepared.parameters.len());
+        self.connection().note_write(prepared.statement.is_write());
         if supplied != required {
-            self.connection().note_write(prepared.statement.is_write());
             let message =
                 format!("{supplied} parameters are bound, but the statement requires {required}");
             return Err(Code::PROTOCOL_VIOLATION.error(message));
         }
         self.interrupt.check()?;
+        match &*prepared.statement {
+            Statement::Commit | Statement::Rollback | Statement::RollbackTo(_) => {
+                self.session.ends += 1;
+            }
+            Statement::Define(_) | Statement::CreateTableAs(_) => {
+                self.transaction().check_writable()?;
+            }
+            other if other.is_write() => self.transaction().check_writable()?,
+            _ => {}
+        }
         let execute = self.session.connection.execute(prepared, parameters, is_last);
         match self.interrupt.guard(execute).await? {
             Reply::Empty | Reply::Done(_) | Reply::Forget(..) => Ok(Outcome::Count(0)),
@@ -330,7 +399,18 @@ impl Call {
     }
 
     /// Replaces a statement's parameters, if any are sent. They may have come in an earlier call.
-    pub async fn bind(&mut self, handle: &Bytes, mut batches: Incoming) -> Result<()> {
+    pub async fn bind(&mut self, handle: &Bytes, batches: Incoming) -> Result<()> {
+        let bound = self.interrupt.clone().guard(self.take_parameters(handle, batches)).await;
+        bound.inspect_err(|_| self.note_attempt(handle))
+    }
+
+    /// A write uses up its name even if it fails before it runs.
+    fn note_attempt(&mut self, handle: &Bytes) {
+        let is_write = self.session.stored(handle).is_ok_and(|it| attempts_write(&it.sql));
+        self.connection().note_write(is_write);
+    }
+
+    async fn take_parameters(&mut self, handle: &Bytes, mut batches: Incoming) -> Result<()> {
         let Some(first) = batches.next().await else { return Ok(()) };
         let mut batches = stream::iter([first]).chain(batches);
         self.session.replace_parameters(handle, Vec::new())?;
@@ -351,6 +431,11 @@ impl Call {
 
     /// Runs a statement once for each row of its parameters.
     pub async fn run_prepared(&mut self, handle: &Bytes) -> Result<Outcome> {
+        let outcome = self.run_for_each_row(handle).await;
+        outcome.inspect_err(|_| self.note_attempt(handle))
+    }
+
+    async fn run_for_each_row(&mut self, handle: &Bytes) -> Result<Outcome> {
         let stored = self.session.stored(handle)?;
         let (sql, batches) = (stored.sql.clone(), stored.parameters.clone());
         let (mut prepared, first) = match (stored.prepared.clone(), batches.first()) {
@@ -392,7 +477,8 @@ impl Call {
             self.session.results.pop_first();
         }
         let handle = self.session.new_handle();
-        self.session.results.insert(handle.clone(), (schema, rows));
+        let block = (self.connection().block() == Block::Open).then_some(self.session.ends);
+        self.session.results.insert(handle.clone(), Unfetched { schema, rows, block });
         handle
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::Request;
 use tonic::codegen::http::request::Parts;
 
+use super::guard::Purpose;
 use super::session::Session;
 use crate::Shared;
 use crate::accept::{Socket, tls_required};
@@ -38,9 +39,21 @@ pub struct Caller {
 pub struct Peer {
     shared: Arc<Shared>,
     session: Arc<Mutex<Session>>,
+    /// The calls that wait for the session.
+    queue: Queue,
     token: Arc<str>,
     /// Whether the current call came with the token.
     pub has_token: bool,
+}
+
+/// Each call that waits holds a weak reference.
+#[derive(Clone, Default)]
+pub struct Queue(Arc<()>);
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        Arc::weak_count(&self.0) == 0
+    }
 }
 
 impl Caller {
@@ -55,26 +68,54 @@ impl Caller {
         }
     }
 
-    /// Lets a call in if it has its socket's token, or a login.
-    pub async fn admit(call: &Parts) -> Result<Peer> {
+    /// Lets a call in if it has its socket's token, or a login. A driver's own calls are let in
+    /// wherever that is harmless, if need be without a session.
+    pub async fn admit(call: &Parts, purpose: Purpose) -> Result<Option<Peer>> {
         let caller = call.extensions.get::<Self>();
-        let Self { shared, address, lacks_tls, deadline, login } =
-            caller.ok_or_else(|| Error::internal("a call has no socket"))?;
-        if *lacks_tls {
+        let caller = caller.ok_or_else(|| Error::internal("a call has no socket"))?;
+        if caller.lacks_tls {
             return Err(tls_required("connect to grpc+tls://"));
         }
-        if shared.closed.is_cancelled() {
-            return Err(crate::shutting_down());
-        }
-        let refuse = |message| Err(Code(*b"28000").error(message));
         let header = call.headers.get("authorization").and_then(|value| value.to_str().ok());
         if let Some(token) = header.and_then(|header| header.strip_prefix("Bearer ")) {
-            let Some((user, peer)) = login.get().filter(|it| token == &*it.1.token) else {
-                return refuse("the token belongs to another connection; connect again");
-            };
-            shared.authorize(user, |_| Ok(())).await?;
-            return Ok(Peer { has_token: true, ..peer.clone() });
+            return caller.admit_token(token, purpose).await;
         }
+        match caller.log_in(header).await {
+            Ok(peer) => Ok(Some(peer)),
+            Err(error) if purpose == Purpose::ServerInfo && !error.code.0.starts_with(b"28") => {
+                Ok(None)
+            }
+            Err(error) => {
+                if let Some((_, peer)) = caller.login.get().filter(|_| purpose == Purpose::Begin) {
+                    peer.session().await.note_failed_begin();
+                }
+                Err(error)
+            }
+        }
+    }
+
+    async fn admit_token(&self, token: &str, purpose: Purpose) -> Result<Option<Peer>> {
+        let Some((user, peer)) = self.login.get().filter(|it| token == &*it.1.token) else {
+            // Whatever the client goes on to do with this token is refused.
+            return match purpose {
+                Purpose::Begin => Ok(None),
+                _ => Err(refusal("the token belongs to another connection; connect again")),
+            };
+        };
+        if purpose == Purpose::Other {
+            self.check_open()?;
+            self.shared.authorize(user, |_| Ok(())).await?;
+        }
+        Ok(Some(Peer { has_token: true, ..peer.clone() }))
+    }
+
+    fn check_open(&self) -> Result<()> {
+        if self.shared.closed.is_cancelled() { Err(crate::shutting_down()) } else { Ok(()) }
+    }
+
+    async fn log_in(&self, header: Option<&str>) -> Result<Peer> {
+        let Self { shared, address, deadline, login, .. } = self;
+        self.check_open()?;
         let user = shared.log_in(header, *address).await?;
         if login.get().is_none() {
             let protocol = tidemark_query::Protocol::Flight;
@@ -85,9 +126,13 @@ impl Caller {
         }
         match login.get() {
             Some((first, peer)) if *first == user => Ok(peer.clone()),
-            _ => refuse("another user has logged in on this connection; connect again"),
+            _ => Err(refusal("another user has logged in on this connection; connect again")),
         }
     }
+}
+
+fn refusal(message: &str) -> Error {
+    Code(*b"28000").error(message)
 }
 
 impl Peer {
@@ -100,7 +145,8 @@ impl Peer {
             deadline.set(CLOSE_AFTER);
         });
         let session = Arc::new(Mutex::new(Session::new(connection)));
-        Self { shared: shared.clone(), session, token: random_nonce().into(), has_token: false }
+        let (queue, token) = (Queue::default(), random_nonce().into());
+        Self { shared: shared.clone(), session, queue, token, has_token: false }
     }
 
     pub fn of<T>(request: &Request<T>) -> Result<Self> {
@@ -116,7 +162,12 @@ impl Peer {
         &self.shared
     }
 
+    pub fn queue(&self) -> Queue {
+        self.queue.clone()
+    }
+
     pub async fn session(&self) -> OwnedMutexGuard<Session> {
+        let _waiting = Arc::downgrade(&self.queue.0);
         self.session.clone().lock_owned().await
     }
 }

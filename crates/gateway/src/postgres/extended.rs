@@ -37,6 +37,18 @@ pub struct Portal {
     _memory: Option<Kept>,
 }
 
+impl Named {
+    pub fn is_write(&self) -> bool {
+        self.prepared.statement.is_write()
+    }
+}
+
+impl Portal {
+    pub fn is_waiting_write(&self) -> bool {
+        self.parameters.is_some() && self.statement.is_write()
+    }
+}
+
 impl Client {
     pub(super) async fn parse(&mut self, mut body: Body) -> Result<()> {
         let (name, sql, oids) = (body.string()?, body.raw_string()?, body.list(Body::int)?);
@@ -93,7 +105,7 @@ impl Client {
 
     pub(super) fn bind(&mut self, mut body: Body) -> Result<()> {
         let (name, statement) = (body.string()?, self.statement(&body.string()?)?);
-        let is_write = statement.prepared.statement.is_write();
+        let is_write = statement.is_write();
         let portal = self.open_portal(&name, statement, body);
         let portal = portal.inspect_err(|_| self.connection.note_write(is_write))?;
         self.portals.insert(name, portal);

@@ -32,7 +32,7 @@ use crate::accept::{Acceptor, Socket};
 use crate::batching::{self, Batching};
 use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
 use crate::interrupt::Interrupt;
-use crate::statement::Statement;
+use crate::statement::{Statement, attempts_write};
 pub use arrays::array_of;
 use extended::{Named, Portal};
 use login::Request;
@@ -66,7 +66,10 @@ enum State {
     /// Messages of the extended protocol have come since the last Sync.
     Pipeline,
     /// One of them has failed, and the rest are dropped.
-    Skipping,
+    Skipping {
+        /// Whether a Parse of the unnamed statement was among those.
+        has_unnamed: bool,
+    },
 }
 
 /// Accepts connections until the gateway closes.
@@ -149,7 +152,10 @@ impl Client {
             match (tag, self.state) {
                 (b'X', _) => break,
                 (b'S', _) | (_, State::Ready | State::Pipeline) => {}
-                (_, State::Skipping) => continue,
+                (_, State::Skipping { .. }) => {
+                    self.skip(tag, body);
+                    continue;
+                }
             }
             let working = self.connection.session().work();
             if let Err(error) = self.handle(tag, refusal.map(|()| body)).await {
@@ -198,15 +204,42 @@ impl Client {
 
     /// Fails the transaction and tells the client, or returns the error if it ends the connection.
     fn report(&mut self, error: Error) -> Result<()> {
+        self.connection.note_write(self.portals.drain().any(|(_, it)| it.is_waiting_write()));
         let error = self.connection.fail(error);
         if self.wire.is_broken {
             return Err(error);
         }
-        self.portals.clear();
         self.send_notices();
         self.wire.send(ErrorResponse::new(fields("ERROR", error)));
-        (self.state, self.wire.is_awaited) = (State::Skipping, true);
+        (self.state, self.wire.is_awaited) = (State::Skipping { has_unnamed: false }, true);
         Ok(())
+    }
+
+    /// Drops a message that follows a failed one. A write uses up its name all the same.
+    fn skip(&mut self, tag: u8, body: Body) {
+        let is_write = self.is_skipped_write(tag, body);
+        self.connection.note_write(is_write.unwrap_or(false));
+    }
+
+    fn is_skipped_write(&mut self, tag: u8, mut body: Body) -> Result<bool> {
+        if !matches!(tag, b'Q' | b'P' | b'B') {
+            return Ok(false);
+        }
+        let is_write = |sql: &[u8]| attempts_write(&String::from_utf8_lossy(sql));
+        let (first, has_unnamed) = (body.raw_string()?, State::Skipping { has_unnamed: true });
+        Ok(match tag {
+            b'Q' => is_write(&first),
+            b'P' => {
+                if first.is_empty() {
+                    self.state = has_unnamed;
+                }
+                is_write(&body.raw_string()?)
+            }
+            _ => match body.string()? {
+                name if name.is_empty() && self.state == has_unnamed => false,
+                name => self.statements.get(&name).is_some_and(|it| it.is_write()),
+            },
+        })
     }
 
     async fn query(&mut self, mut body: Body) -> Result<()> {
@@ -352,7 +385,12 @@ async fn wait<T>(
 
 fn fields(severity: &str, error: Error) -> Vec<(u8, String)> {
     let (code, message) = (error.code.as_str().into(), error.message.replace('\0', "\\0"));
-    vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', code), (b'M', message)]
+    let is_stale = error.code == Code::NOT_SUPPORTED && message.starts_with("cached plan must");
+    let mut fields =
+        vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', code), (b'M', message)];
+    // Drivers know by this routine of PostgreSQL's that they should prepare the statement again.
+    fields.extend(is_stale.then(|| (b'R', "RevalidateCachedQuery".into())));
+    fields
 }
 
 #[cfg(test)]

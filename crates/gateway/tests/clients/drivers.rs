@@ -46,7 +46,10 @@ async fn a_prepared_statement_follows_its_table_or_says_that_it_cannot() {
     client.execute(&insert, &[&7]).await.unwrap();
     assert_eq!(client.query_one(&select, &[]).await.unwrap().get::<_, i32>(0), 7);
     client.batch_execute("DROP TABLE t; CREATE TABLE t (a text)").await.unwrap();
-    assert_eq!(code(client.query(&select, &[]).await.unwrap_err()), "0A000");
+    let stale = client.query(&select, &[]).await.unwrap_err();
+    // By this JDBC and asyncpg know to prepare it again.
+    assert_eq!(stale.as_db_error().unwrap().routine(), Some("RevalidateCachedQuery"));
+    assert_eq!(code(stale), "0A000");
     server.stop().await;
 }
 

@@ -7,10 +7,11 @@ use arrow::array::{
 use arrow::datatypes::Int8Type;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
+use arrow_flight::sql::EndTransaction::{Commit, Rollback};
 use arrow_flight::sql::client::FlightSqlServiceClient;
-use arrow_flight::sql::{CommandStatementIngest, ProstMessageExt};
+use arrow_flight::sql::{CommandStatementIngest, ProstMessageExt, SqlInfo};
 use arrow_flight::{FlightDescriptor, FlightInfo};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::codegen::http::Request;
 use tonic::transport::{Channel, Endpoint};
@@ -307,8 +308,6 @@ async fn a_role_has_the_rights_that_it_has_in_sql_and_keeps_its_connection_to_it
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_of_flight_commits_or_leaves_nothing() {
-    use arrow_flight::sql::EndTransaction::{Commit, Rollback};
-
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
     for (id, end, fails) in [(1, Rollback, false), (2, Commit, false), (3, Commit, true)] {
@@ -323,5 +322,141 @@ async fn a_transaction_of_flight_commits_or_leaves_nothing() {
         assert!(late.to_string().contains("25P01"), "{late}");
     }
     assert_eq!(ask(&sql, "FLUSH; SELECT * FROM t").await, "2");
+    server.stop().await;
+}
+
+fn ids(ids: &[Option<i64>]) -> Vec<(&'static str, ArrayRef)> {
+    vec![("id", Arc::new(Int64Array::from(ids.to_vec())))]
+}
+
+/// The error of a query that fails only once its rows are fetched.
+async fn fetch_error(client: &mut Flight, mut info: FlightInfo) -> String {
+    match client.do_get(info.endpoint.remove(0).ticket.unwrap()).await {
+        Ok(rows) => rows.try_collect::<Vec<_>>().await.unwrap_err().to_string(),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_failed_commit_nothing_is_saved_outside_a_transaction() {
+    let setup = "CREATE TABLE t (id bigint); CREATE TABLE k (id int PRIMARY KEY, n int);
+        INSERT INTO k VALUES (1, 0)";
+    let (server, sql) = Server::with(setup).await;
+    let mut client = connect(&server).await;
+    let transaction = client.begin_transaction().await.unwrap();
+    let add = client.prepare("UPDATE k SET n = n + 10".into(), Some(transaction.clone()));
+    let mut add = add.await.unwrap();
+    add.execute_update().await.unwrap();
+    assert_eq!(ask(&sql, "UPDATE k SET n = 1").await, "");
+    let conflict = client.end_transaction(transaction, Commit).await.unwrap_err();
+    assert!(conflict.to_string().contains("40001"), "{conflict}");
+
+    let refusals = [
+        add.execute_update().await.unwrap_err().to_string(),
+        ingest(&mut client, "p:1", vec![ids(&[Some(1)])]).await.unwrap_err(),
+        run(&mut client, "DROP TABLE t").await,
+    ];
+    assert!(refusals.iter().all(|it| it.contains("25P02")), "{refusals:?}");
+    assert_eq!(run(&mut client, "FLUSH; SELECT n, (SELECT count(*) FROM t) FROM k").await, "1|0");
+
+    let transaction = client.begin_transaction().await.unwrap();
+    add.execute_update().await.unwrap();
+    client.end_transaction(transaction, Commit).await.unwrap();
+    add.execute_update().await.unwrap();
+    assert_eq!(ask(&sql, "SELECT n FROM k").await, "21");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_calls_that_a_driver_makes_by_itself_succeed_where_statements_are_refused() {
+    let server = Server::start(Some("tide")).await;
+    let admin = server.connect("password=tide").await.unwrap();
+    assert_eq!(ask(&admin, "CREATE USER ann PASSWORD 'own'").await, "");
+    let (mut client, mut reconnected) = (connect(&server).await, connect(&server).await);
+    let question = || vec![SqlInfo::FlightSqlServerTransaction];
+    assert!(client.get_sql_info(question()).await.unwrap_err().to_string().contains("28P01"));
+    client.handshake("ann", "own").await.unwrap();
+    assert_eq!(ask(&admin, "ALTER ROLE ann NOLOGIN").await, "");
+    let info = client.get_sql_info(question()).await.unwrap();
+    assert_eq!(fetch(&mut client, info).await, ["8", "{int32_bitmask=1}"]);
+
+    reconnected.set_token(client.token().unwrap().clone());
+    for (client, refusal) in [(&mut client, "42501"), (&mut reconnected, "28000")] {
+        client.begin_transaction().await.unwrap();
+        assert!(run(client, "SELECT 1").await.contains(refusal));
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_fails_on_a_row_fails_its_transaction() {
+    let (server, sql) = Server::with(&format!("CREATE TABLE t (id int); {}", numbers(3))).await;
+    let mut client = connect(&server).await;
+    let failing = "SELECT 1 / (i - 2) FROM n";
+    let text = format!("INSERT INTO t VALUES (1); {failing}");
+    let error = client.execute(text.clone(), None).await.unwrap_err();
+    assert!(error.to_string().contains("22012"), "{error}");
+    assert_eq!(run(&mut client, "INSERT INTO t VALUES (2); SELECT sum(i) FROM n").await, "6");
+
+    let transaction = client.begin_transaction().await.unwrap();
+    let info = client.execute(text, Some(transaction.clone())).await.unwrap();
+    let late = client.execute(failing.into(), Some(transaction.clone())).await.unwrap();
+    assert!(fetch_error(&mut client, info).await.contains("22012"));
+    let error = client.end_transaction(transaction, Commit).await.unwrap_err();
+    assert!(error.to_string().contains("25P02"), "{error}");
+
+    // The query of an earlier transaction does not fail this one.
+    let transaction = client.begin_transaction().await.unwrap();
+    run(&mut client, "INSERT INTO t VALUES (3)").await;
+    assert!(fetch_error(&mut client, late).await.contains("22012"));
+    client.end_transaction(transaction, Commit).await.unwrap();
+    assert_eq!(ask(&sql, "FLUSH; SELECT id FROM t ORDER BY id").await, "2;3");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_whose_parameters_are_refused_uses_up_its_name() {
+    let (server, _sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let mut insert = client.prepare("INSERT INTO t VALUES ($1)".into(), None).await.unwrap();
+    let bytes = Arc::new(BinaryArray::from_iter_values([b"\xff"])) as ArrayRef;
+    insert.set_parameters(RecordBatch::try_from_iter([("$1", bytes)]).unwrap()).unwrap();
+    run(&mut client, "SET write_id = 'p:1'").await;
+    insert.execute_update().await.unwrap_err();
+    run(&mut client, "INSERT INTO t VALUES (1)").await;
+    ingest(&mut client, "p:1", vec![ids(&[Some(2)])]).await.unwrap();
+    assert_eq!(run(&mut client, "SELECT id FROM t ORDER BY id").await, "1|2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ingests_with_and_without_nulls_commit_together() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let transaction = client.begin_transaction().await.unwrap();
+    // A batch without NULLs gets a schema that forbids them.
+    for id in [Some(1), None] {
+        assert_eq!(ingest(&mut client, "p:1", vec![ids(&[id])]).await, Ok(1));
+    }
+    client.end_transaction(transaction, Commit).await.unwrap();
+    assert_eq!(ask(&sql, "FLUSH; SELECT count(*), count(id) FROM t").await, "2|1");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_that_its_client_has_abandoned_gives_way_to_the_next_call() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let batch = RecordBatch::try_from_iter(ids(&[Some(1)])).unwrap();
+    let command = CommandStatementIngest { table: "t".into(), ..Default::default() };
+    let (mut own, batches) = (client.clone(), stream::iter([Ok(batch)]).chain(stream::pending()));
+    let abandoned = tokio::spawn(async move { own.execute_ingest(command, batches).await });
+    let active = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active'";
+    while ask(&sql, active).await != "2" {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let next = run(&mut client, "FLUSH; SELECT count(*) FROM t");
+    assert_eq!(tokio::time::timeout(Duration::from_secs(120), next).await.unwrap(), "0");
+    assert!(abandoned.await.unwrap().unwrap_err().to_string().contains("57014"));
     server.stop().await;
 }

@@ -170,3 +170,32 @@ async fn malformed_input_costs_at_most_its_own_connection() {
     assert_eq!(ask(&bystander, "SELECT 1").await, "1");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_a_pipeline_skips_uses_up_its_name() {
+    let (server, client) = Server::with("CREATE TABLE t (a int)").await;
+    let mut raw = Raw::connect(&server).await;
+    let (insert, failure) = ("INSERT INTO t VALUES (0)", bind("SELECT nothing"));
+    raw.send(&[message(b'P', format!("s\0{insert}\0\0\0").as_bytes()), sync()]).await;
+    let pipelines = [
+        [failure.clone(), bind(insert), execute(0)],
+        [failure.clone(), message(b'B', b"\0s\0\0\0\0\0\0\0"), execute(0)],
+        [bind(insert), failure.clone(), execute(0)],
+    ];
+    for (number, pipeline) in (1..).zip(pipelines) {
+        let name = query(&format!("SET write_id = 'p:{number}'"));
+        raw.send(std::slice::from_ref(&name)).await;
+        assert!(raw.send(&[pipeline.concat(), sync()]).await.ends_with("E(42703) Z(I)"));
+        raw.send(&[query("INSERT INTO t VALUES (NULL)")]).await;
+        raw.send(&[name]).await;
+        raw.send(&[query(&format!("INSERT INTO t VALUES ({number})"))]).await;
+    }
+    assert_eq!(ask(&client, "FLUSH; SELECT count(*), sum(a) FROM t").await, "6|6");
+
+    // A skipped query leaves the name for the write that it was set for.
+    raw.send(&[query("SET write_id = 'p:3'")]).await;
+    raw.send(&[failure, bind("SELECT 1"), execute(0), sync()]).await;
+    raw.send(&[query("INSERT INTO t VALUES (3)")]).await;
+    assert_eq!(ask(&client, "FLUSH; SELECT count(*), sum(a) FROM t").await, "6|6");
+    server.stop().await;
+}

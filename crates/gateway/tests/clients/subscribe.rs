@@ -196,3 +196,14 @@ async fn a_stalled_subscriber_holds_up_nobody_and_falls_out_of_the_history() {
     while stalled.changes().await != "72000" {}
     server.stop().await;
 }
+
+#[tokio::test]
+async fn a_subscription_ends_when_columns_of_one_type_change_places() {
+    let view = |columns| format!("MATERIALIZED VIEW pairs AS SELECT {columns} FROM t");
+    let (server, client) = Server::with(&format!("{SETUP}; CREATE {}", view("k, v"))).await;
+    let mut subscriber = Subscriber::start(&server, "pairs").await.unwrap();
+    assert_eq!(subscriber.changes().await, "1,1,10 1,2,20");
+    client.batch_execute(&format!("CREATE OR REPLACE {}", view("v, k"))).await.unwrap();
+    assert_eq!(subscriber.changes().await, "55000");
+    server.stop().await;
+}
