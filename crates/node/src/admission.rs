@@ -1,5 +1,6 @@
 //! What a reader does with a guarded write that rests on definitions.
 
+use arrow::array::AsArray;
 use tidemark_base::{Parcel, Position, RegionId, Result, WriteAt};
 use tidemark_catalog::{Admission, Catalog, Op, TransactionId};
 use tidemark_dataflow::correct::{Correction, Note, Objection};
@@ -23,8 +24,8 @@ pub(crate) fn stop_before_due(
     Some((id, at))
 }
 
-/// The parcels that reject a write, if its transaction was aborted, or if it would empty a column
-/// that its statement did not know.
+/// The parcels that reject a write, if its transaction was aborted, if it would empty a column that
+/// its statement did not know, or if it is part of a load that a truncation has overtaken.
 pub(crate) fn rejection(
     Planned { step, catalog }: &Planned,
     at: WriteAt,
@@ -37,9 +38,26 @@ pub(crate) fn rejection(
         }
         _ => false,
     };
-    if !write.guarded || !write.parts.iter().any(is_outdated) {
+    if !write.guarded || !(write.parts.iter().any(is_outdated) || is_overtaken(catalog, write)?) {
         return Ok(None);
     }
     let rejected = Correction { step, at, note: &Note::default(), parts: &|_| Ok(()) };
     rejected.read(Some(Objection::Conflict), 0).map(Some)
+}
+
+/// Whether a write adds rows to a stream, and counts them in a record of `tidemark load` that no
+/// later load would find.
+fn is_overtaken(catalog: &Catalog, write: &SavedWrite) -> Result<bool> {
+    let parts = || write.parts.iter().filter_map(|it| Some((it, catalog.get(it.table).ok()?)));
+    let streams = || parts().filter(|(part, table)| part.op == Op::Insert && table.is_stream());
+    for (part, table) in parts() {
+        if matches!(part.op, Op::Replace { .. }) && table.is_load_ledger() {
+            let records = part.decode(table)?;
+            let mut ids = records.column(0).as_string::<i32>().iter().flatten();
+            if ids.any(|id| streams().any(|(_, stream)| catalog.outlives_load(stream, id))) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

@@ -7,6 +7,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::functions::string::expr_fn::split_part;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use tidemark_base::{Code, Result};
+use tidemark_catalog::access::loaded_oid;
 use tidemark_node::Node;
 use tidemark_sql::{Action, error};
 
@@ -34,7 +35,8 @@ impl Confinement {
             if !matches!(Source::of(scan), Some(Source::Relation(it)) if it.is_load_ledger()) {
                 return Ok(Transformed::no(node));
             }
-            let id = split_part(Expr::from(node.schema().qualified_field(0)), lit(":"), lit(1i64));
+            let before = |id, mark| split_part(id, lit(mark), lit(1i64));
+            let id = before(before(Expr::from(node.schema().qualified_field(0)), ":"), " ");
             let is_own = id.in_list(self.0.iter().map(lit).collect(), false);
             // No condition is moved below a limit, where its errors could quote the others' rows.
             let own = LogicalPlanBuilder::new(node).filter(is_own)?;
@@ -46,7 +48,7 @@ impl Confinement {
     /// Fails if a statement's rows would be another table's progress.
     pub(crate) fn check(&self, action: &Action, rows: &RecordBatch) -> Result<()> {
         let (Action::Insert(table) | Action::Update(table)) = action else { return Ok(()) };
-        let is_own = |id: &str| self.0.contains(id.split_once(':').map_or(id, |(table, _)| table));
+        let is_own = |id: &str| self.0.contains(loaded_oid(id));
         if !table.is_load_ledger() || rows.column(0).as_string::<i32>().iter().flatten().all(is_own)
         {
             return Ok(());

@@ -6,11 +6,30 @@
 use tidemark_base::{Code, Result};
 
 use super::{Privilege, Rights};
-use crate::{ColumnType, Relation};
+use crate::{Catalog, ColumnType, Relation};
 
 const NAME: &str = "tidemark_loads";
 /// That of PostgreSQL's first user object.
 const FIRST_OID: u64 = 16_384;
+
+/// The `table_id` of a table's loads. A truncation changes it, so that they are forgotten.
+pub fn load_id(oid: u64, truncations: u32) -> String {
+    if truncations == 0 { oid.to_string() } else { format!("{oid}:{truncations}") }
+}
+
+/// The OID that a `table_id` begins with.
+pub fn loaded_oid(table_id: &str) -> &str {
+    table_id.split([':', ' ']).next().unwrap_or(table_id)
+}
+
+impl Catalog {
+    /// Whether rows that were added to a stream now would outlive their record under this `table_id`.
+    pub fn outlives_load(&self, stream: &Relation, table_id: &str) -> bool {
+        loaded_oid(table_id) == stream.oid().to_string()
+            && (self.truncating.contains(&stream.id)
+                || table_id != load_id(stream.oid(), stream.truncations))
+    }
+}
 
 impl Relation {
     /// What `pg_class` calls it. The next number is its primary key's.

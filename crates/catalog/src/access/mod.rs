@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, RelationId, Result};
 
 pub use change::{AccessChange, Grantable, RoleName, RoleOptions};
+pub use loads::{load_id, loaded_oid};
 pub use rights::Rights;
 
 /// Never reused, so a connection does not outlive its role under a new role's name.

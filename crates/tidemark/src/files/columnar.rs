@@ -9,14 +9,17 @@ use anyhow::{Context, bail};
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
+use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeZone};
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+use tidemark_catalog::ColumnType;
 use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::source::Source;
@@ -31,6 +34,8 @@ const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOpt
 enum Form {
     /// As Arrow shows them.
     Plain,
+    /// A float for a column of integers. A short float's own text would lack its last digits.
+    Whole,
     /// Some writers store text without saying so.
     Bytes,
     Uuid,
@@ -59,10 +64,18 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
     let places = fields.iter().map(|field| table.place(field.name(), skips_extra));
     let places: Vec<_> = places.collect::<anyhow::Result<_>>()?;
     source.take_header(&places)?;
+    let written = written_schema(described.metadata());
     let (stored, mut columns) = (described.parquet_schema().root_schema().get_fields(), Vec::new());
     for ((field, stored), place) in fields.iter().zip(stored).zip(&places) {
         let Some(place) = *place else { continue };
-        let form = Form::of(stored, field.data_type());
+        let column = &table.columns[place];
+        let form = match written.as_ref().and_then(|it| zoned_as_written(field, it)) {
+            Some(own) if column.data_type != Some(ColumnType::TimestampTz) => {
+                Form::of(stored, &own)
+            }
+            _ if column.kind == Kind::Integer && field.data_type().is_floating() => Ok(Form::Whole),
+            _ => Form::of(stored, field.data_type()),
+        };
         columns.push((place, form.with_context(|| format!("column {}", field.name()))?));
     }
     let raw = with_raw_times(described.metadata())?;
@@ -99,6 +112,23 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
         source.progress.show(number, rows);
     }
     Ok(())
+}
+
+/// The Arrow schema that the file's writer had, if it says.
+fn written_schema(metadata: &ParquetMetaData) -> Option<Schema> {
+    let pairs = metadata.file_metadata().key_value_metadata()?;
+    let text = pairs.iter().find(|it| it.key == ARROW_SCHEMA_META_KEY)?.value.as_ref()?;
+    try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(text).ok()?).ok()
+}
+
+/// A timestamp's type with its writer's zone, which the library forgets if the unit was changed.
+fn zoned_as_written(field: &Field, written: &Schema) -> Option<DataType> {
+    match (field.data_type(), written.field_with_name(field.name()).ok()?.data_type()) {
+        (DataType::Timestamp(unit, _), DataType::Timestamp(_, zone @ Some(_))) => {
+            Some(DataType::Timestamp(*unit, zone.clone()))
+        }
+        _ => None,
+    }
 }
 
 fn is_int96(stored: &Type) -> bool {
@@ -179,6 +209,7 @@ impl Form {
         Ok(match self {
             Self::Bytes => cast(&cast(&array, &DataType::Binary)?, &DataType::Utf8)
                 .context("it holds bytes that are not text")?,
+            Self::Whole => cast(&array, &DataType::Float64)?,
             Self::Date { .. } | Self::Timestamp { .. } | Self::Duration { .. } => {
                 cast(&array, &DataType::Int64)?
             }
@@ -196,7 +227,7 @@ impl Form {
         let number = || array.as_primitive::<Int64Type>().value(row);
         let bytes = || array.as_fixed_size_binary().value(row);
         match self {
-            Self::Plain | Self::Bytes => formatter.value(row).write(out)?,
+            Self::Plain | Self::Whole | Self::Bytes => formatter.value(row).write(out)?,
             Self::Uuid => {
                 let parts = [0..4, 4..6, 6..8, 8..10, 10..16].map(|at| hex::encode(&bytes()[at]));
                 out.push_str(&parts.join("-"));

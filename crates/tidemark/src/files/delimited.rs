@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 
 use super::records::{Field, Record, Records};
 use super::source::{Source, Text, utf8};
-use super::spelling::{Spelling, is_no_value};
+use super::spelling::{DecimalMark, Spelling, is_no_value};
 use super::table::{Kind, Table};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -23,21 +23,18 @@ pub enum EmptyRows {
 }
 
 /// The delimiter, and how many records stand before the header.
-fn find_layout(head: &[u8], table: &Table, has_header: bool) -> anyhow::Result<(u8, usize)> {
+fn find_header(head: &[u8], table: &Table) -> anyhow::Result<(u8, usize)> {
     let mut best = (0, (DELIMITERS[0], 0));
     for delimiter in DELIMITERS {
         let mut records = Records::new(head, delimiter);
-        for row in 0..if has_header { HEAD_ROWS } else { 1 } {
+        for row in 0..HEAD_ROWS {
             // The head may end inside a quote.
             if !records.advance_to_text().unwrap_or(false) {
                 break;
             }
             let record = &records.record;
             let is_column = |it: &Field| table.column(&String::from_utf8_lossy(it.bytes)).is_some();
-            let score = match has_header {
-                true => record.fields().filter(is_column).count(),
-                false => usize::from(record.len() == table.columns.len()),
-            };
+            let score = record.fields().filter(is_column).count();
             // Such a first line is no title, whatever the values below it look like.
             if row == 0
                 && score == record.len()
@@ -51,11 +48,47 @@ fn find_layout(head: &[u8], table: &Table, has_header: bool) -> anyhow::Result<(
         }
     }
     ensure!(
-        best.0 > 0 || !has_header,
+        best.0 > 0,
         "no line near the top names a column of {}; if there is no header, say --no-header",
         table.name
     );
     Ok(best.1)
+}
+
+/// The delimiter of a file without a header, which is the one that gives its lines all the columns.
+fn find_delimiter(head: &[u8], source: &Source) -> anyhow::Result<u8> {
+    let columns = source.table.columns.len();
+    let widths = |delimiter| {
+        let mut records = Records::new(head, delimiter);
+        let next = || records.advance_to_text().ok()?.then_some(records.record.len());
+        let mut widths: Vec<_> = std::iter::from_fn(next).collect();
+        if head.len() as u64 == HEAD_BYTES && widths.len() > 1 {
+            // The head may end inside its last line.
+            widths.pop();
+        }
+        widths
+    };
+    let mut fitting = DELIMITERS.to_vec();
+    fitting.retain(|it| widths(*it).first() == Some(&columns));
+    let first = *fitting.first().unwrap_or(&DELIMITERS[0]);
+    if columns == 1 {
+        return Ok(first);
+    }
+    fitting.retain(|it| widths(*it).iter().all(|width| *width == columns));
+    if fitting.len() > 1 && source.options.decimal == Some(DecimalMark::Comma) {
+        fitting.retain(|it| *it != b',');
+    }
+    match fitting[..] {
+        // Reading it will name the line that does not fit.
+        [] => Ok(first),
+        [only] => Ok(only),
+        [one, other, ..] => bail!(
+            "both {:?} and {:?} split its lines into {columns} fields; give it a header, or say \
+             --decimal comma if its commas are decimal marks",
+            char::from(one),
+            char::from(other)
+        ),
+    }
 }
 
 /// For each field, the column that it fills. A field without a name must stay empty.
@@ -91,7 +124,10 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
     if is_blank && !options.no_header {
         return Ok(());
     }
-    let (delimiter, titles) = find_layout(&head, source.table, !options.no_header)?;
+    let (delimiter, titles) = match options.no_header {
+        true => (find_delimiter(&head, source)?, 0),
+        false => find_header(&head, source.table)?,
+    };
     let mut records = Records::new(head.as_slice().chain(text), delimiter);
     let first_end = head.iter().find(|byte| matches!(byte, b'\r' | b'\n'));
     let is_like_copy = delimiter == b',' && first_end != Some(&b'\r');
@@ -111,37 +147,61 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
             empty_rows = empty_rows.or(Some(EmptyRows::Keep));
         }
     }
-    let mut spelling = Spelling::new(options, delimiter != b',');
+    records.is_spaced = is_spaced;
+    let (mut spelling, mut width) =
+        (Spelling::new(options, delimiter != b','), Width::of(&targets));
     while records.advance()? {
         row_bytes.set(0);
-        let unspaced = is_spaced.then(|| records.record.unspaced());
-        let record = unspaced.as_ref().unwrap_or(&records.record);
+        let record = &records.record;
         let at = || format!("line {}", record.line);
-        if record.is_blank() {
-            let choice = empty_rows.or((!is_like_copy).then_some(EmptyRows::Skip));
-            if !is_row(record, targets.len(), choice, source.table).with_context(at)? {
-                continue;
-            }
+        if record.is_blank()
+            && !(width.allows(record.len()) && is_row(empty_rows, source.table).with_context(at)?)
+        {
+            continue;
         }
         read_row(record, &targets, &mut spelling, source).with_context(at)?;
+        width.check(record.len(), options.skip_extra_columns).with_context(at)?;
         source.end_row(record.line)?;
     }
     spelling.finish()
 }
 
-/// Whether a blank record is a row.
-fn is_row(
-    record: &Record,
-    width: usize,
-    choice: Option<EmptyRows>,
-    table: &Table,
-) -> anyhow::Result<bool> {
-    let needs_value = table.columns.iter().any(|it| it.is_required && it.kind != Kind::Text);
-    let is_bare_line = record.len() == 1 && !record.fields().any(|field| field.is_quoted);
+/// How many fields a row has. One too many, even an empty one, may be a value that was split in two
+/// and has pushed the others along.
+struct Width {
+    /// Up to the last that has a name.
+    named: usize,
+    of_header: usize,
+    of_first_row: Option<usize>,
+}
+
+impl Width {
+    fn of(targets: &[Target]) -> Self {
+        let named = targets.iter().rposition(|it| *it != Target::Unnamed).map_or(0, |at| at + 1);
+        Self { named, of_header: targets.len(), of_first_row: None }
+    }
+
+    fn allows(&self, fields: usize) -> bool {
+        self.of_first_row.map_or((self.named..=self.of_header).contains(&fields), |it| it == fields)
+    }
+
+    fn check(&mut self, fields: usize, skips_extra: bool) -> anyhow::Result<()> {
+        let (of_header, first) = (self.of_header, *self.of_first_row.get_or_insert(fields));
+        ensure!(fields == first, "there are {fields} fields, and {first} in the rows above");
+        ensure!(
+            fields <= of_header || skips_extra,
+            "there are {fields} fields, not {of_header}; quote any value that holds the delimiter, \
+             or say --skip-extra-columns if every row ends with one"
+        );
+        Ok(())
+    }
+}
+
+/// Whether a line with a row's number of fields, all empty, is a row.
+fn is_row(choice: Option<EmptyRows>, table: &Table) -> anyhow::Result<bool> {
     match choice {
-        _ if needs_value || record.len() != width => Ok(false),
+        _ if table.columns.iter().any(|it| it.is_required && it.kind != Kind::Text) => Ok(false),
         Some(choice) => Ok(choice == EmptyRows::Keep),
-        None if is_bare_line => Ok(false),
         None => bail!(
             "it has only empty fields, which may be a gap or a row of NULLs; \
              say --empty-rows skip or --empty-rows keep"
@@ -155,7 +215,7 @@ fn read_row(
     spelling: &mut Spelling,
     source: &mut Source,
 ) -> anyhow::Result<()> {
-    let named = targets.iter().rposition(|it| *it != Target::Unnamed).map_or(0, |at| at + 1);
+    let named = Width::of(targets).named;
     ensure!(record.len() >= named, "there are only {} of {named} fields", record.len());
     for (index, Field { bytes, is_quoted }) in record.fields().enumerate() {
         let place = match targets.get(index).unwrap_or(&Target::Unnamed) {
@@ -171,6 +231,11 @@ fn read_row(
         let column = &source.table.columns[place];
         let mut read = || {
             let value = utf8(bytes)?;
+            let opens_quote = value.trim_start().starts_with('"') && !is_quoted;
+            ensure!(
+                !opens_quote || value.matches('"').count() % 2 == 0,
+                "{value:?} has a space before its quote, and was cut at a delimiter"
+            );
             if source.options.null.as_deref() == Some(value) {
                 return Ok(());
             }

@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use arrow::array::{ArrayRef, RecordBatch, make_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::TryStreamExt;
+use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -58,6 +59,7 @@ pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
         builder.permissions(PermissionsExt::from_mode(0o666));
         builder.tempfile_in(folder).with_context(cannot_write)
     };
+    hold_epoch(&client, &query).await?;
     let statement = client.prepare(&query).await.map_err(explain)?;
     let result = Rows { client: &client, query: &query, columns: statement.columns() };
     ensure!(!result.columns.is_empty(), "the statement gives no rows");
@@ -71,6 +73,14 @@ pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
     tidemark_base::fs::sync_parent(&file).with_context(cannot_write)?;
     say(format_args!("wrote {}", file.display()));
     Ok(())
+}
+
+/// Begins a transaction in which the query's description and its rows are of one epoch. Declaring
+/// a cursor chooses the epoch as running the query would, and computes no row.
+async fn hold_epoch(client: &Client, query: &str) -> anyhow::Result<()> {
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await.map_err(explain)?;
+    client.execute(&format!("DECLARE export CURSOR FOR {query}"), &[]).await.map_err(explain)?;
+    client.batch_execute("CLOSE export").await.map_err(explain)
 }
 
 struct Rows<'a> {
@@ -126,6 +136,11 @@ impl Rows<'_> {
     async fn write_json(&self, draft: NamedTempFile) -> anyhow::Result<NamedTempFile> {
         const NUMBERS: [Type; 6] =
             [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
+        if let Some(name) = self.columns.iter().map(Column::name).duplicates().next() {
+            bail!(
+                "two columns are named {name:?}, and JSON would keep only one; rename one with AS"
+            );
+        }
         let mut file = BufWriter::new(draft);
         self.for_each(|row| {
             for (index, column) in self.columns.iter().enumerate() {

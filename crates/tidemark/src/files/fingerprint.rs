@@ -14,6 +14,8 @@ use super::ledger::Record;
 const SAMPLE_ROWS: usize = 32;
 /// How many stand for the last load from a path. The same goes for a file that keeps one in 9,000.
 const LARGE_SAMPLE_ROWS: usize = 1 << 16;
+/// Files that open with so many of the same rows are editions of one another, whatever their sizes.
+const FIRST_ROWS: i64 = 32;
 /// Rows that seldom repeat may show no repeat at all in one file, so this many are added.
 const UNSEEN_REPEATS: f64 = 4.0;
 /// A file is an edition of another if it has this many times more of its rows than chance gives.
@@ -26,8 +28,10 @@ pub struct Fingerprint {
     /// The smallest hashes of its rows, which are the same whatever the rows' order, and how many
     /// rows have each.
     sample: BTreeMap<u64, u64>,
-    /// For the length of each earlier load, the digest of as many of these rows.
+    /// For the length of each earlier load, and any up to [`FIRST_ROWS`], the digest of as many of these rows.
     beginnings: BTreeMap<i64, Option<String>>,
+    /// Whether the first rows all differ. Rows that repeat may be alike by chance.
+    opens_distinctly: bool,
     /// Whether each row in the earlier loads' samples is among these.
     sampled: HashMap<u64, bool>,
     /// The last load from the same path, with its large sample.
@@ -46,9 +50,16 @@ impl Fingerprint {
             file.consume(length);
         }
         let of_bytes = format!("={:032x}", bytes.digest128());
-        let beginnings = earlier.iter().map(|record| (record.rows_in_file, None)).collect();
+        Ok(Self { of_bytes, ..Self::default() }.anew(earlier, last))
+    }
+
+    /// One of the same file that has no rows yet, and compares them with these loads.
+    pub fn anew(self, earlier: &[Record], last: Option<Record>) -> Self {
+        let lengths = earlier.iter().map(|record| record.rows_in_file).chain(1..=FIRST_ROWS);
+        let beginnings = lengths.map(|rows| (rows, None)).collect();
         let sampled = earlier.iter().chain(&last).flat_map(sample_of).map(|hash| (hash, false));
-        Ok(Self { beginnings, sampled: sampled.collect(), last, of_bytes, ..Self::default() })
+        let (sampled, of_bytes) = (sampled.collect(), self.of_bytes);
+        Self { beginnings, sampled, last, of_bytes, ..Self::default() }
     }
 
     /// Takes a line of COPY's text. Its last NULLs do not count, as a table can gain columns.
@@ -74,6 +85,7 @@ impl Fingerprint {
                 self.sample.pop_last();
             }
         }
+        self.opens_distinctly |= self.rows == FIRST_ROWS && self.sample.len() as i64 == FIRST_ROWS;
     }
 
     pub fn digest(&self) -> String {
@@ -81,7 +93,31 @@ impl Fingerprint {
     }
 
     pub fn sample(&self) -> String {
-        format!("{} {}", self.hashes(SAMPLE_ROWS), self.of_bytes)
+        let (hashes, opening) = (self.hashes(SAMPLE_ROWS), self.opening());
+        [&hashes].into_iter().chain(&opening).chain([&self.of_bytes]).join(" ")
+    }
+
+    /// The digest of the first rows, as a word of a sample that is no row's.
+    fn opening(&self) -> Option<String> {
+        self.beginnings.get(&FIRST_ROWS)?.as_ref().map(|digest| format!("^{digest}"))
+    }
+
+    /// Whether a load's first rows are these, if both say.
+    fn opens_as(&self, earlier: &Record) -> Option<bool> {
+        let word = earlier.sample.split(' ').find(|word| word.starts_with('^'))?;
+        Some(word == self.opening()?)
+    }
+
+    /// Whether these rows may begin with those of a load that they were not compared with.
+    pub fn has_missed(&self, earlier: &Record) -> bool {
+        earlier.rows_in_file < self.rows
+            && !self.beginnings.contains_key(&earlier.rows_in_file)
+            && self.opens_as(earlier) != Some(false)
+    }
+
+    /// Release 0.1.0 read some values in another way, and kept no hash of the file to show that.
+    pub fn is_comparable(earlier: &Record) -> bool {
+        earlier.sample.contains('=')
     }
 
     /// Whether an earlier load was of this very file. Other flags or columns give it other rows.
@@ -111,15 +147,23 @@ impl Fingerprint {
         let (distinct, rows) = (self.sample.len() as f64, self.sample.values().sum::<u64>() as f64);
         let chance = 2.0 * (rows - distinct + UNSEEN_REPEATS) / rows;
         let found = sample_of(earlier).filter(|hash| self.has(*hash)).count();
-        let shared = found as f64 / SAMPLE_ROWS as f64;
-        self.sample.len() >= SAMPLE_ROWS
-            && (found > 1 && shared > BEYOND_CHANCE * chance
-                || shared > 0.5 && distinct > rows / 2.0)
+        // A full sample has all the load's hashes up to its largest. Any other has them all.
+        let largest = sample_of(earlier).nth(SAMPLE_ROWS - 1).unwrap_or(u64::MAX);
+        let own = self.sample.range(..=largest).take(SAMPLE_ROWS).count();
+        // As a share of the smaller of the two.
+        let shared = found as f64 / sample_of(earlier).count().min(own).max(found) as f64;
+        found > 1 && (shared > BEYOND_CHANCE * chance || shared > 0.5 && distinct > rows / 2.0)
+            || self.has_opening_of(earlier)
+    }
+
+    fn has_opening_of(&self, earlier: &Record) -> bool {
+        self.opens_distinctly && self.opens_as(earlier) == Some(true)
     }
 
     pub fn shares_rows_with(&self, earlier: &Record) -> bool {
         let last = self.last.as_ref().filter(|last| last.digest == earlier.digest);
         sample_of(last.unwrap_or(earlier)).any(|hash| self.has(hash))
+            || self.has_opening_of(earlier)
     }
 
     /// Of a load that began after these rows were read, only the two samples can be compared.

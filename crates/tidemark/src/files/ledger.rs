@@ -29,15 +29,45 @@ pub struct Record {
     pub file: String,
     pub rows_saved: i64,
     pub rows_in_file: i64,
+    /// Words: hashes of rows, and others that each begin with a mark of their own.
     pub sample: String,
+}
+
+/// Before the digest of the load that has taken over, and counts this one's rows from then on.
+const SUCCESSOR: char = '>';
+/// Says that another edition from the same path has since been loaded with `--again`.
+const RETIRED: &str = "!";
+
+impl Record {
+    fn successor(&self) -> Option<&str> {
+        self.sample.split(' ').find_map(|word| word.strip_prefix(SUCCESSOR))
+    }
+
+    pub fn is_continued_by(&self, other: &Self) -> bool {
+        self.successor() == Some(&other.digest) && other.rows_in_file > self.rows_in_file
+    }
+
+    pub fn continued_by(self, longer: &Self) -> Self {
+        Self { sample: format!("{SUCCESSOR}{} {}", longer.digest, self.sample), ..self }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.sample.split(' ').any(|word| word == RETIRED)
+    }
+
+    pub fn retired(self) -> Self {
+        Self { sample: format!("{RETIRED} {}", self.sample), ..self }
+    }
 }
 
 /// How a load's record begins.
 #[derive(Default)]
 pub struct Opening {
     pub rows_saved: i64,
-    /// The digest of an unfinished load whose rows are this one's first.
-    pub replaces: Option<String>,
+    /// Other records, as they are from now on.
+    pub changed: Vec<Record>,
+    /// The digests of loads that have saved nothing, and now must not.
+    pub dropped: Vec<String>,
 }
 
 pub struct Ledger<'a> {
@@ -125,12 +155,16 @@ impl Ledger<'_> {
             if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
                 return Ok(None);
             }
+            let Some(Opening { rows_saved, mut changed, dropped }) = opening else {
+                return Ok(Some(outcome));
+            };
+            changed.push(Record { rows_saved, ..new.clone() });
             // The DELETE also guards against a command that is saving rows of those loads.
-            for digest in opening.iter().flat_map(|it| it.replaces.iter().chain([&new.digest])) {
+            for digest in changed.iter().map(|it| &it.digest).chain(&dropped) {
                 self.client.execute(DELETE, &[&self.table.id, digest]).await?;
             }
-            if let Some(Opening { rows_saved, .. }) = opening {
-                self.insert(&self.table.id, &Record { rows_saved, ..new.clone() }).await?;
+            for record in &changed {
+                self.insert(&self.table.id, record).await?;
             }
             Ok(Some(outcome))
         })
@@ -139,6 +173,8 @@ impl Ledger<'_> {
 
     /// Has `copy` add the rows from those that are saved up to `end`, and commits them with their
     /// count. Returns how many were saved before.
+    ///
+    /// The cluster rejects the commit if the table has been truncated or dropped, or is being so.
     pub async fn save(
         &self,
         digest: &str,
@@ -147,15 +183,40 @@ impl Ledger<'_> {
     ) -> anyhow::Result<i64> {
         let saved = self.until_committed(async || {
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-            let saved = self.find(Some(digest)).await?.first().map(|record| record.rows_saved);
-            if let Some(saved) = saved.filter(|saved| (start..end).contains(saved)) {
-                copy(saved).await?;
-                self.advance(digest, end).await?;
+            let holder = self.holder(digest).await?;
+            let saved = holder.as_ref().map(|record| record.rows_saved);
+            let next = holder.filter(|it| (start..end).contains(&it.rows_saved));
+            if let Some(next) = &next {
+                copy(next.rows_saved).await?;
             }
-            Ok(Some(saved))
+            // COPY goes by name, so only now is it known which table that has reached.
+            if !self.table.is_unchanged(self.client).await? {
+                // Leaves nothing to commit.
+                self.client.batch_execute("ROLLBACK; BEGIN").await?;
+                return Ok(Some(Err(self.table.overtaken())));
+            }
+            if let Some(next) = &next {
+                self.advance(&next.digest, end).await?;
+            }
+            let saved = saved.filter(|saved| *saved >= start);
+            Ok(Some(saved.context("another command has started this load again")))
         });
-        let saved = saved.await?.filter(|saved| *saved >= start);
-        saved.context("another command has started this load again")
+        saved.await?
+    }
+
+    /// The record that counts a load's rows: its own, or that of the longer file that took it over.
+    async fn holder(&self, digest: &str) -> Result<Option<Record>, Error> {
+        let mut holder = self.find(Some(digest)).await?.pop();
+        while let Some(own) = &holder
+            && let Some(digest) = own.successor()
+        {
+            match self.find(Some(digest)).await?.pop().filter(|it| own.is_continued_by(it)) {
+                Some(next) => holder = Some(next),
+                // It was dropped before it had saved a row.
+                None => break,
+            }
+        }
+        Ok(holder)
     }
 
     async fn advance(&self, digest: &str, rows_saved: i64) -> Result<u64, Error> {

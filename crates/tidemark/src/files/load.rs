@@ -17,7 +17,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::explain;
 use super::fingerprint::Fingerprint;
-use super::ledger::{self, Ledger, Opening, Record};
+use super::history::{self, Start};
+use super::ledger::{self, Ledger, Record};
 use super::progress::Progress;
 use super::session::{Server, Session};
 use super::source::{self, Chunk, Findings, Options, Pass};
@@ -50,21 +51,6 @@ struct Load<'a> {
     options: &'a Options,
 }
 
-/// How a file stands to the earlier loads into its table.
-enum Start {
-    New,
-    /// These rows, of which so many are saved.
-    Known(i64),
-    /// The file has grown, and so many of its first rows are saved.
-    Grown(i64),
-    /// The file has none of the rows that it had, or the table keeps only one row for each key.
-    Changed,
-    /// The file has some of the rows that it had, of which so many are saved.
-    Edited(i64),
-    /// The file is as it was, and so many of its rows are saved, but with other values.
-    Reread(i64),
-}
-
 pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     let session = &runtime.block_on(args.server.connect())?;
     let client = &session.client;
@@ -86,10 +72,9 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 impl Load<'_> {
     fn run(self, again: bool) -> anyhow::Result<String> {
         let file = self.path.canonicalize()?.display().to_string();
-        let earlier = self.runtime.block_on(self.ledger.find(None)).map_err(ledger::explain)?;
-        let last = self.runtime.block_on(self.ledger.last_of(&file)).map_err(ledger::explain)?;
         // Opening a pipe would wait for its writer.
         ensure!(self.path.metadata()?.is_file(), "this is not a regular file");
+        let (earlier, last) = self.earlier_loads(&file)?;
         let mut print = Fingerprint::of(self.path, &earlier, last)?;
         let (chunks, replaced) = self.check(&mut print)?;
         if print.rows == 0 {
@@ -97,31 +82,49 @@ impl Load<'_> {
         }
         let (digest, sample, rows_in_file) = (print.digest(), print.sample(), print.rows);
         let new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
-        let decide = |earlier| match again {
-            true => (Some(Opening::default()), Start::New),
-            false => self.compare(&print, &new, earlier),
-        };
-        let (start, table) =
-            (self.runtime.block_on(self.ledger.start(&new, decide))?, &self.table.name);
-        let (before, remark) = match start {
-            Start::Edited(saved) => bail!(
-                "it has been edited since {saved} of its rows were loaded into {table}, and some \
+        let table = &self.table.name;
+        let (before, remark) = loop {
+            let decide = |earlier| match (again, self.table.is_keyed) {
+                (true, _) => history::again(&new, earlier),
+                (false, true) => history::of_keyed(&print, &new, earlier),
+                (false, false) => history::of_stream(&print, &new, earlier),
+            };
+            let start = self.runtime.block_on(self.ledger.start(&new, decide))?;
+            break match start {
+                Start::Overtaken => {
+                    let (earlier, last) = self.earlier_loads(&new.file)?;
+                    print = print.anew(&earlier, last);
+                    self.read_checked(&chunks, async |chunk| {
+                        chunk.rows().for_each(|row| print.add(row));
+                        Ok(())
+                    })?;
+                    continue;
+                }
+                Start::Incomparable(saved) => bail!(
+                    "release 0.1.0 loaded {saved} rows from this path into {table}, and read files in \
+                 another way, so they may be these. Nothing is loaded; if these are new, say --again"
+                ),
+                Start::Edited(saved) => bail!(
+                    "it has been edited since {saved} of its rows were loaded into {table}, and some \
                  of them would be there twice. Nothing is loaded; delete them and say --again"
-            ),
-            Start::Reread(saved) => bail!(
-                "{saved} of its rows were loaded into {table} with other flags or columns, and would \
+                ),
+                Start::Reread(saved) => bail!(
+                    "{saved} of its rows were loaded into {table} with other flags or columns, and would \
                  be there twice. Nothing is loaded; delete them and say --again"
-            ),
-            Start::Known(saved) if saved == rows_in_file => {
-                return Ok(format!(
-                    "these {saved} rows are in {table} already, unless they have been deleted or \
+                ),
+                Start::Known(saved) if saved == rows_in_file => {
+                    return Ok(format!(
+                        "these {saved} rows are in {table} already, unless they have been deleted or \
                      have expired; --again adds them again"
-                ));
-            }
-            Start::New => (0, ""),
-            Start::Changed => (0, "; the file has changed, and the rows that it had before stay"),
-            Start::Known(saved) => (saved, ""),
-            Start::Grown(saved) => (saved, "; the file has grown"),
+                    ));
+                }
+                Start::New => (0, ""),
+                Start::Changed => {
+                    (0, "; the file has changed, and the rows that it had before stay")
+                }
+                Start::Known(saved) => (saved, ""),
+                Start::Grown(saved) => (saved, "; the file has grown"),
+            };
         };
         if let Some(rows) = print.large_sample().filter(|_| !self.table.is_keyed) {
             self.runtime.block_on(self.ledger.keep_last(&new, rows)).map_err(ledger::explain)?;
@@ -143,47 +146,10 @@ impl Load<'_> {
         Ok(outcome + remark)
     }
 
-    /// How the load's record begins, if it needs a new one, and what kind of load it is.
-    fn compare(
-        &self,
-        print: &Fingerprint,
-        new: &Record,
-        earlier: Vec<Record>,
-    ) -> (Option<Opening>, Start) {
-        let is_related = |record: &Record| {
-            record.file == new.file || print.begins_with(record) || print.is_edition_of(record)
-        };
-        let saved = earlier.iter().find(|it| it.digest == new.digest).map(|it| it.rows_saved);
-        let reread =
-            earlier.iter().filter(|it| print.has_bytes_of(it)).map(|it| it.rows_saved).max();
-        let earlier: Vec<_> = earlier.into_iter().filter(is_related).collect();
-        match saved {
-            Some(_) if self.table.is_keyed => return (None, Start::New),
-            Some(saved) => return (None, Start::Known(saved)),
-            None if let Some(saved @ 1..) = reread.filter(|_| !self.table.is_keyed) => {
-                return (None, Start::Reread(saved));
-            }
-            None if earlier.is_empty() => return (Some(Opening::default()), Start::New),
-            None if self.table.is_keyed => return (Some(Opening::default()), Start::Changed),
-            None => {}
-        }
-        let (beginnings, others): (Vec<_>, Vec<_>) =
-            earlier.into_iter().partition(|record| print.begins_with(record));
-        let base = beginnings.into_iter().max_by_key(|record| record.rows_in_file);
-        let overlaps = |record: &&Record| {
-            // A shorter one that is no beginning was accepted before the base was.
-            let is_later = base.as_ref().is_none_or(|base| record.rows_in_file > base.rows_in_file);
-            record.rows_saved > 0 && is_later && print.shares_rows_with(record)
-        };
-        match (others.iter().filter(overlaps).map(|record| record.rows_saved).max(), base) {
-            (Some(saved), _) => (None, Start::Edited(saved)),
-            (None, None) => (Some(Opening::default()), Start::Changed),
-            // The new load takes over whatever the old one has left.
-            (None, Some(Record { digest, rows_saved, rows_in_file, .. })) => {
-                let replaces = (rows_saved < rows_in_file).then_some(digest);
-                (Some(Opening { rows_saved, replaces }), Start::Grown(rows_saved))
-            }
-        }
+    /// All the loads into the table, and the last from this path with its large sample.
+    fn earlier_loads(&self, file: &str) -> anyhow::Result<(Vec<Record>, Option<Record>)> {
+        let both = async { Ok((self.ledger.find(None).await?, self.ledger.last_of(file).await?)) };
+        self.runtime.block_on(both).map_err(ledger::explain)
     }
 
     fn read(
@@ -217,25 +183,40 @@ impl Load<'_> {
         Ok((chunks, replaced_rows))
     }
 
+    /// Reads the rows that were checked. Those that have been appended since are left out.
+    fn read_checked(
+        &self,
+        checked: &[(usize, u128)],
+        mut take: impl AsyncFnMut(Chunk) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        const CHANGED: &str = "the file has changed since it was checked";
+        let mut checked = checked.iter();
+        self.read(Pass::Loading, async |mut chunk| {
+            let Some(&(bytes, hash)) = checked.next() else { return Ok(()) };
+            chunk.data.truncate(bytes);
+            ensure!(xxh3_128(&chunk.data) == hash, CHANGED);
+            take(chunk).await
+        })?;
+        ensure!(checked.next().is_none(), CHANGED);
+        Ok(())
+    }
+
     /// Saves the rows that were checked, from row `saved` on, and counts those that no other
-    /// command saves first, and those of them that had expired. Rows that have been appended since
-    /// are left for another time.
+    /// command saves first, and those of them that had expired.
     fn save(
         &self,
         digest: &str,
         mut saved: i64,
         checked: &[(usize, u128)],
     ) -> anyhow::Result<(i64, i64)> {
-        const CHANGED: &str = "the file has changed since it was checked";
-        let (mut checked, mut start, mut loaded, mut expired) = (checked.iter(), 0, 0, 0);
-        self.read(Pass::Loading, async |mut chunk| {
-            let Some(&(bytes, hash)) = checked.next() else { return Ok(()) };
-            chunk.data.truncate(bytes);
-            ensure!(xxh3_128(&chunk.data) == hash, CHANGED);
+        let (mut start, mut loaded, mut expired) = (0, 0, 0);
+        self.read_checked(checked, async |chunk| {
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
             let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
             if self.table.is_keyed {
                 self.copy(data).await.map_err(explain)?;
+                let is_unchanged = self.table.is_unchanged(&self.session.client).await;
+                ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
                 loaded += end - start;
             } else if saved < end {
                 let copy = async |from: i64| {
@@ -251,15 +232,19 @@ impl Load<'_> {
             start = end;
             Ok(())
         })?;
-        ensure!(checked.next().is_none(), CHANGED);
         Ok((loaded, expired))
     }
 
     async fn copy(&self, data: Bytes) -> Result<(), tokio_postgres::Error> {
-        let sql = format!("COPY \"{}\" FROM STDIN", self.table.name.replace('"', "\"\""));
+        const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+        let sql = self.table.copy_statement();
         // An earlier try may have been rolled back.
         self.session.take_expired_rows();
         let mut sink = pin!(self.session.client.copy_in(&sql).await?);
+        if data.starts_with(BYTE_ORDER_MARK) {
+            // COPY drops the first, and the one here belongs to a value.
+            sink.feed(Bytes::from_static(BYTE_ORDER_MARK)).await?;
+        }
         // A message is limited in size, and a chunk may be twice its usual size.
         for piece in data.chunks(1 << 20) {
             sink.feed(data.slice_ref(piece)).await?;

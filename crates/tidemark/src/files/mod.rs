@@ -4,19 +4,22 @@
 //! |---|---|
 //! | `source` | the rows of a file, in the table's order of columns, whatever its format |
 //! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
+//! | `decoding` | text of any encoding, as UTF-8 |
 //! | `records` | the fields of CSV |
 //! | `local_times` | times that clocks repeat or skip |
 //! | `keys` | rows that replace one another |
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `load` | checking a file, then saving it exactly once |
-//! | `ledger`, `fingerprint` | what has been loaded, and whether a file has those rows |
+//! | `ledger`, `fingerprint`, `history` | what has been loaded, and whether a file has those rows |
 //! | `session`, `table` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
 mod columnar;
+mod decoding;
 mod delimited;
 pub mod export;
 mod fingerprint;
+mod history;
 mod json;
 mod keys;
 mod ledger;

@@ -36,26 +36,6 @@ impl Record {
     pub fn is_blank(&self) -> bool {
         self.bytes.trim_ascii().is_empty()
     }
-
-    /// For a file whose header has a space behind each delimiter. Such a space hides a quote from
-    /// the parser, so the quotes are taken off here.
-    pub fn unspaced(&self) -> Self {
-        let mut plain = Self { line: self.line, ..Self::default() };
-        for (index, Field { bytes, is_quoted }) in self.fields().enumerate() {
-            let is_spaced = index > 0 && !is_quoted;
-            let (bytes, is_quoted) = match bytes {
-                [b' ', b'"', quoted @ .., b'"'] if is_spaced => match str::from_utf8(quoted) {
-                    Ok(text) => (text.replace("\"\"", "\"").into_bytes(), true),
-                    Err(_) => (quoted.to_vec(), true),
-                },
-                [b' ', rest @ ..] if index > 0 => (rest.to_vec(), is_quoted),
-                _ => (bytes.to_vec(), is_quoted),
-            };
-            plain.bytes.extend(bytes);
-            plain.ends.push((plain.bytes.len(), is_quoted));
-        }
-        plain
-    }
 }
 
 pub struct Records<R> {
@@ -63,6 +43,8 @@ pub struct Records<R> {
     parser: Reader,
     output: Box<[u8; 4096]>,
     pub record: Record,
+    /// Whether a space behind a delimiter belongs to it.
+    pub is_spaced: bool,
     next_line: u64,
     /// The last record ended with a CR, to which an LF may belong.
     is_after_cr: bool,
@@ -75,6 +57,7 @@ impl<R: Read> Records<R> {
             parser: ReaderBuilder::new().delimiter(delimiter).build(),
             output: Box::new([0; _]),
             record: Record::default(),
+            is_spaced: false,
             next_line: 1,
             is_after_cr: false,
         }
@@ -118,6 +101,9 @@ impl<R: Read> Records<R> {
 
     /// Returns whether the field is its record's last.
     fn read_field(&mut self) -> anyhow::Result<bool> {
+        let (start, is_spaced) = (self.record.bytes.len(), self.is_spaced && self.record.len() > 0);
+        let had_space = is_spaced && self.input.fill_buf()?.starts_with(b" ");
+        self.input.consume(had_space.into());
         let is_quoted = self.input.fill_buf()?.starts_with(b"\"");
         loop {
             // The last line may lack its end. Only an open quote takes this one as text.
@@ -129,6 +115,10 @@ impl<R: Read> Records<R> {
             self.input.consume(if is_at_end { 0 } else { read });
             self.record.bytes.extend_from_slice(&self.output[..written]);
             if let ReadFieldResult::Field { record_end } = result {
+                // A program that saves such a file again puts the space inside the quotes.
+                if is_spaced && !had_space && self.record.bytes.get(start) == Some(&b' ') {
+                    self.record.bytes.remove(start);
+                }
                 self.record.ends.push((self.record.bytes.len(), is_quoted));
                 return Ok(record_end);
             }

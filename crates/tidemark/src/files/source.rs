@@ -3,16 +3,16 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, BufReader, Read, Seek};
 use std::path::Path;
 
 use anyhow::Context;
-use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::{Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
 
+use super::decoding::Decoded;
 use super::delimited::EmptyRows;
 use super::keys::Keys;
 use super::local_times::{ClockChange, LocalTimes};
@@ -176,9 +176,9 @@ pub fn read(
             true => Box::new(MultiGzDecoder::new(file)),
             false => Box::new(file),
         };
-        let mut decoder = DecodeReaderBytesBuilder::new();
-        decoder.encoding(options.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
-        Text { inner: Box::new(decoder.build(file)), row_bytes: &row_bytes }
+        let file = BufReader::with_capacity(32 << 10, file);
+        let text = Decoded::new(file, options.encoding.unwrap_or(UTF_8));
+        Text { inner: Box::new(text), row_bytes: &row_bytes }
     };
     match options.format_of(path) {
         Format::Csv => delimited::read(text(file), &mut source)?,
@@ -270,6 +270,9 @@ impl Read for Text<'_> {
 
 pub fn utf8(bytes: &[u8]) -> anyhow::Result<&str> {
     str::from_utf8(bytes).map_err(|_| {
-        anyhow::anyhow!("the text is not UTF-8; name its --encoding, such as windows-1252")
+        anyhow::anyhow!(
+            "the text is not UTF-8, or is not of the encoding that was named or marked; \
+             name its --encoding, such as windows-1252"
+        )
     })
 }

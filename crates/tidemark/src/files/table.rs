@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail};
 use tidemark_catalog::ColumnType;
+use tidemark_catalog::access::load_id;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
@@ -37,9 +38,9 @@ pub enum Kind {
 impl Table {
     /// `name` is taken as it is, or else in lower case as SQL would.
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
-        let sql = "SELECT c.oid::text, a.attname::text, a.atttypid::bigint, a.attnotnull, \
+        let sql = "SELECT c.oid::bigint AS id, a.attname::text, a.atttypid::bigint, a.attnotnull, \
             c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
-            (c.relfilenode - c.oid)::bigint \
+            (c.relfilenode - c.oid)::bigint AS truncations \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
@@ -60,14 +61,29 @@ impl Table {
                         .any(|it| it.parse() == Ok(row.get::<_, i32>(6))),
                 }
             };
-            let (oid, is_keyed): (String, _) = (first.get(0), first.get(4));
-            let id = match first.get::<_, i64>(8) {
-                0 => oid,
-                truncations => format!("{oid}:{truncations}"),
-            };
+            let (id, is_keyed) = (id_of(first), first.get(4));
             return Ok(Self { name, id, columns: rows.iter().map(column).collect(), is_keyed });
         }
         bail!("there is no table \"{name}\"; create it first")
+    }
+
+    /// Whether its name still means this table, and that has not been truncated.
+    pub async fn is_unchanged(&self, client: &Client) -> Result<bool, tokio_postgres::Error> {
+        let sql = "SELECT oid::bigint AS id, (relfilenode - oid)::bigint AS truncations \
+            FROM pg_catalog.pg_class WHERE relname = $1";
+        let rows = client.query_typed(sql, &[(&self.name, Type::TEXT)]).await?;
+        Ok(rows.iter().any(|row| id_of(row) == self.id))
+    }
+
+    pub fn overtaken(&self) -> anyhow::Error {
+        anyhow::anyhow!("{} was truncated or dropped during the load", self.name)
+    }
+
+    /// The statement that takes rows with all its columns.
+    pub fn copy_statement(&self) -> String {
+        let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+        let columns: Vec<_> = self.columns.iter().map(|column| quote(&column.name)).collect();
+        format!("COPY {} ({}) FROM STDIN", quote(&self.name), columns.join(", "))
     }
 
     /// The column with exactly this name, or else the only one that differs from it just in case
@@ -109,6 +125,10 @@ impl Table {
         }
         Ok(())
     }
+}
+
+fn id_of(row: &tokio_postgres::Row) -> String {
+    load_id(row.get::<_, i64>("id") as u64, row.get::<_, i64>("truncations") as u32)
 }
 
 /// The type that a result or the catalog describes. `None` is text, a list, or a `numeric` in which

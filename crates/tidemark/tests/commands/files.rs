@@ -4,11 +4,13 @@
 mod counting;
 #[path = "files/identity.rs"]
 mod identity;
+#[path = "files/overlaps.rs"]
+mod overlaps;
 
 use std::fmt::Write;
 use std::fs;
 use std::io::Read;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use flate2::read::GzEncoder;
 use nix::sys::signal::Signal;
@@ -42,9 +44,7 @@ impl Desk {
 
     /// What the command says, on success or on failure.
     fn run(&self, arguments: &[&str]) -> Result<String, String> {
-        let output = self.command(arguments).output().unwrap();
-        let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
-        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+        outcome(self.command(arguments).output().unwrap())
     }
 
     fn write(&self, name: &str, content: impl AsRef<[u8]>) {
@@ -55,6 +55,11 @@ impl Desk {
         self.client.batch_execute("FLUSH").await.unwrap();
         rows(&self.client, sql).await.unwrap()
     }
+}
+
+fn outcome(output: Output) -> Result<String, String> {
+    let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }
 
 fn gzip(text: &str) -> Vec<u8> {
@@ -224,7 +229,9 @@ async fn a_role_that_may_only_insert_is_told_what_else_a_load_needs() {
     let desk = Desk::start(setup).await;
     let url = desk.cluster.nodes[0].url_for("ann", "a");
     let load = || desk.run(&["load", "public.t", "t.jsonl.gz", "--connect", &url]);
-    desk.write("t.jsonl.gz", gzip(r#"{"n": 7}"#));
+    // So many rows have a large sample too.
+    let lines: String = (0..100).map(|n| format!("{{\"n\": {n}}}\n")).collect();
+    desk.write("t.jsonl.gz", gzip(&lines));
     desk.write("empty.csv", "");
 
     assert!(load().unwrap_err().contains("any load by an administrator"));
@@ -233,7 +240,10 @@ async fn a_role_that_may_only_insert_is_told_what_else_a_load_needs() {
     let grant = refusal.split_once("needs ").expect(&refusal).1;
     desk.client.batch_execute(&format!("{grant} TO ann")).await.unwrap();
     load().unwrap();
-    assert_eq!(desk.rows("SELECT n FROM t").await, ["7"]);
+    assert_eq!(desk.rows("SELECT count(*), sum(n) FROM t").await, ["100 4950"]);
+    // Only that sample has the one row that this edition keeps.
+    desk.write("t.jsonl.gz", gzip("{\"n\": 7}\n{\"n\": -1}"));
+    assert!(load().unwrap_err().contains("it has been edited"));
 }
 
 #[tokio::test]

@@ -107,11 +107,16 @@ async fn points_and_empty_rows_are_read_only_where_the_file_settles_them() {
         ("shop,amount\n1,2\n,\n", "", Err("line 3: it has only empty fields")),
         ("at\n1700000000000", "", Err("perhaps a Unix time")),
         ("shop;amount\n1;1.234\n2;12.5", "", Ok("2 13.734")),
-        ("shop;amount\n1;1.234\n;\n2;12.500", "--decimal=comma", Ok("2 13734")),
+        ("shop;amount\n1;1.234\n2;12.500", "--decimal=comma", Ok("2 13734")),
         ("shop;amount\n1;7.251E+02", "", Ok("1 725.1")),
         ("shop,amount\n1,3\n,\n\n", "--empty-rows=keep", Ok("2 3")),
         ("shop,amount\n1,4\n,\n", "--empty-rows=skip", Ok("1 4")),
-        ("shop,amount\r\n1,5\r\n,\r\n", "", Ok("1 5")),
+        ("shop,amount\r\n1,5\r\n,\r\n", "", Err("line 3: it has only empty fields")),
+        ("shop,amount\r\n1,5\r\n,\r\n", "--empty-rows=skip", Ok("1 5")),
+        ("shop;amount\n;\n1;6\n", "", Err("line 2: it has only empty fields")),
+        ("shop;amount\n;\n1;6\n", "--empty-rows=keep", Ok("2 6")),
+        ("amount\n1\n\n3\n", "", Err("line 3: it has only empty fields")),
+        ("amount\n1\n\n3\n", "--empty-rows=keep", Ok("3 4")),
     ];
     for (content, flag, expected) in cases {
         desk.write("t.csv", content);
@@ -157,4 +162,51 @@ async fn so_does_one_whose_views_keep_history_from_another() {
         assert_eq!(desk.rows("FLUSH; SELECT * FROM v").await, ["101"]);
         desk.rows(between).await;
     }
+}
+
+#[tokio::test]
+async fn an_edition_is_known_however_short_it_or_the_earlier_file_is() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for (name, range, is_new) in [
+        ("a.csv", 0..30, true),
+        ("b.csv", 1..31, false),
+        ("c.csv", 10..20, false),
+        ("d.csv", 29..59, true),
+        ("e.csv", 1000..21_000, true),
+        ("f.csv", 1000..1040, false),
+    ] {
+        desk.write(name, format!("n{}", range.map(|n| format!("\n{n}")).collect::<String>()));
+        let outcome = desk.run(&["load", "t", name]);
+        assert_eq!(outcome.is_ok(), is_new, "{outcome:?}");
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["20060"]);
+}
+
+#[tokio::test]
+async fn a_file_that_was_cut_and_loaded_again_can_grow() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let load = |range: std::ops::Range<i32>, flags: &[&str]| {
+        desk.write("t.csv", format!("n{}", range.map(|n| format!("\n{n}")).collect::<String>()));
+        desk.run(&[&["load", "t", "t.csv"], flags].concat()).unwrap();
+    };
+    for (cut, grown, sizes) in [(5..100, 5..110, "105 105"), (5..50, 5..120, "115 115")] {
+        load(0..100, &["--again"]);
+        desk.rows("DELETE FROM t").await;
+        load(cut, &["--again"]);
+        load(grown, &[]);
+        assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, [sizes]);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_the_first_release_may_have_read_otherwise_is_not_added_again() {
+    let desk = Desk::start("CREATE TABLE t (remark text, n int)").await;
+    // That release read `""` as NULL, and its samples had only rows.
+    desk.write("t.csv", "remark,n\n,1\n");
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    desk.rows("UPDATE tidemark_loads SET sample = split_part(sample, ' ', 1)").await;
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
+    desk.write("t.csv", "remark,n\n\"\",1\n");
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("release 0.1.0 loaded 1 rows"));
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
 }

@@ -4,8 +4,9 @@ use std::fs::File;
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::datatypes::Int32Type;
-use parquet::arrow::ArrowWriter;
+use arrow::datatypes::{DataType, Field, Int32Type, Schema, TimeUnit};
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::arrow::{ArrowWriter, add_encoded_arrow_schema_to_metadata};
 use parquet::data_type::{FixedLenByteArrayType, Int96, Int96Type};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -55,6 +56,7 @@ async fn an_export_loads_back_unchanged() {
              ('\\.', '\\N'), ('a;b', ' \"x\"'), (NULL, NULL)",
         ),
         ("a text", "(NULL), (''), (' '), ('\\.'), ('a|a'), (NULL)"),
+        ("a text", "('\u{feff}first')"),
         ("a int", "(NULL), (1), (NULL)"),
         ("a text NOT NULL, b int", "('', NULL), (' ', NULL), ('x', 1)"),
     ];
@@ -79,6 +81,8 @@ async fn an_export_loads_back_unchanged() {
     let failed = desk.run(&["export", "SELECT 1 / (b + 3) FROM t0;", "none.csv"]);
     assert!(failed.unwrap_err().contains("zero"));
     assert!(!desk.cluster.dir.path().join("none.csv").exists());
+    let twins = desk.run(&["export", "SELECT 1 AS a, 2 AS a", "none.jsonl"]);
+    assert!(twins.unwrap_err().contains("two columns are named \"a\""));
 }
 
 #[tokio::test]
@@ -119,6 +123,7 @@ async fn each_other_type_of_parquet_loads_exactly_or_is_refused_by_name() {
     let decimal = Decimal128Array::from(vec![-5]).with_precision_and_scale(9, 3).unwrap();
     let list = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1)])]);
     let cases: [(ArrayRef, &str, Result<&str, &str>); _] = [
+        (Arc::new(Float32Array::from(vec![123_456_792.0])), "bigint", Ok("123456792")),
         (Arc::new(old), "timestamptz", Ok("1850-01-01 00:00:00+00")),
         (Arc::new(Date32Array::from(vec![-719_163])), "date", Ok("0001-12-31 BC")),
         (Arc::new(Date64Array::from(vec![-86_400_000])), "date", Ok("1969-12-31")),
@@ -157,5 +162,58 @@ async fn each_other_type_of_parquet_loads_exactly_or_is_refused_by_name() {
             (Err(said), Err(cause)) => assert!(said.contains(cause), "{said}"),
             other => panic!("{other:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn a_zoned_time_keeps_its_zone_where_its_writer_changed_its_unit() {
+    let desk = Desk::start("CREATE TABLE t (at timestamp)").await;
+    // As pyarrow writes seconds, which Parquet lacks.
+    let stored = TimestampMillisecondArray::from(vec![84_600_000]).with_timezone("UTC");
+    let batch = RecordBatch::try_from_iter([("at", Arc::new(stored) as ArrayRef)]).unwrap();
+    let own = DataType::Timestamp(TimeUnit::Second, Some("Europe/Oslo".into()));
+    let (own, mut properties) =
+        (Schema::new(vec![Field::new("at", own, false)]), Default::default());
+    add_encoded_arrow_schema_to_metadata(&own, &mut properties);
+    let options = ArrowWriterOptions::new().with_properties(properties);
+    let options = options.with_skip_arrow_metadata(true);
+    let file = ArrowWriter::try_new_with_options(desk.create("t.pq"), batch.schema(), options);
+    let mut file = file.unwrap();
+    file.write(&batch).unwrap();
+    file.close().unwrap();
+    desk.run(&["load", "t", "t.pq"]).unwrap();
+    assert_eq!(desk.rows("TABLE t").await, ["1970-01-02 00:30:00"]);
+}
+
+#[tokio::test]
+async fn no_value_is_replaced_split_or_moved_to_another_column() {
+    let desk = Desk::start("CREATE TABLE t (name text, note text)").await;
+    let cases: [(&[u8], &str, Result<&str, &str>); _] = [
+        (b"name,note\nS\xf8r,a\n", "--encoding=utf-8", Err("line 2: column name: the text is not")),
+        (b"name,note\na,\x81\n", "--encoding=shift_jis", Err("line 2: column note: the text is")),
+        (b"\xff\xfen\0a\0m\0e\0\n\0a\0b", "", Err("line 2: column name: the text is not")),
+        ("name,note\n\u{fffd},a\n".as_bytes(), "--encoding=utf-8", Ok("\u{fffd}|a")),
+        (b"Oslo;2,50\r\nBergen;13,25\r\n", "--no-header", Err("both ',' and ';' split")),
+        (b"Oslo;2,50\r\n", "--no-header --decimal=comma", Ok("Oslo|2,50")),
+        (b"Oslo;2,50\r\nBergen;13\r\n", "--no-header", Ok("Bergen|13 Oslo|2,50")),
+        (b"a;b,c\nd,e\n", "--no-header", Ok("a;b|c d|e")),
+        (b"note, name\nx, \"Smith, John\"\n", "", Ok("Smith, John|x")),
+        (b"name,note\n \"Smith, John\"\n", "", Err("line 2: column name: \" \\\"Smith\" has a")),
+        (b"name,note\n12,5,\n", "", Err("line 2: there are 3 fields, not 2")),
+        (b"name,note\na,b,\n", "--skip-extra-columns", Ok("a|b")),
+        (b"name,note,\na,b\n12,5,\n", "", Err("line 3: there are 3 fields, and 2 in the rows")),
+        (br#"{"name": "a", "name": "b"}"#, "--format=jsonl", Err("name is given twice")),
+    ];
+    for (content, flags, expected) in cases {
+        desk.write("t.csv", content);
+        let arguments = ["load", "t", "t.csv"].into_iter().chain(flags.split_whitespace());
+        let outcome = desk.run(&arguments.collect::<Vec<_>>());
+        let rows = desk.rows("SELECT name || '|' || note FROM t ORDER BY 1").await.join(" ");
+        match (outcome, expected) {
+            (Ok(_), Ok(values)) => assert_eq!(rows, values),
+            (Err(said), Err(cause)) => assert!(said.contains(cause) && rows.is_empty(), "{said}"),
+            other => panic!("{other:?}"),
+        }
+        desk.rows("TRUNCATE t").await;
     }
 }

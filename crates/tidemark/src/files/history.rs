@@ -1,0 +1,101 @@
+//! How a file stands to the earlier loads into its stream. A doubt refuses it.
+
+use super::fingerprint::Fingerprint;
+use super::ledger::{Opening, Record};
+
+pub enum Start {
+    New,
+    /// These rows, of which so many are saved.
+    Known(i64),
+    /// The file has grown, and so many of its first rows are saved.
+    Grown(i64),
+    /// The file has none of the rows that it had, or the table keeps only one row for each key.
+    Changed,
+    /// The file has some of the rows that it had, of which so many are saved.
+    Edited(i64),
+    /// The file is as it was, and so many of its rows are saved, but with other values.
+    Reread(i64),
+    /// So many rows from its path were saved by a release that read files in another way.
+    Incomparable(i64),
+    /// A load that began while the file was read may have its first rows.
+    Overtaken,
+}
+
+/// How the load's record begins, if it needs a new one, and what kind of load it is.
+pub type Decision = (Option<Opening>, Start);
+
+/// All the rows are loaded, and what the path held before may have been deleted.
+pub fn again(new: &Record, earlier: Vec<Record>) -> Decision {
+    let is_outdone = |it: &Record| it.file == new.file && it.digest != new.digest;
+    let outdone = earlier.into_iter().filter(|it| is_outdone(it) && !it.is_retired());
+    let changed = outdone.map(Record::retired).collect();
+    (Some(Opening { changed, ..Opening::default() }), Start::New)
+}
+
+/// Rows with a primary key cannot count twice, so the earlier loads matter only to the report.
+pub fn of_keyed(print: &Fingerprint, new: &Record, earlier: Vec<Record>) -> Decision {
+    if earlier.iter().any(|it| it.digest == new.digest) {
+        return (None, Start::New);
+    }
+    let has_changed = earlier.iter().any(|it| is_related(print, new, it));
+    (Some(Opening::default()), if has_changed { Start::Changed } else { Start::New })
+}
+
+pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decision {
+    let holder = |record| holder(record, &all);
+    let saved = |record| holder(record).rows_saved.min(record.rows_in_file);
+    let begins = |it: &&Record| it.digest == new.digest || print.begins_with(it);
+    let is_renewed = all.iter().filter(begins).any(|it| !it.is_retired());
+    let earlier = || all.iter().filter(|it| !(is_renewed && it.is_retired()));
+    if let Some(own) = earlier().find(|it| it.digest == new.digest) {
+        return (None, Start::Known(saved(own)));
+    }
+    if earlier().any(|it| print.has_missed(it)) {
+        return (None, Start::Overtaken);
+    }
+    let base = earlier().filter(begins).max_by_key(|it| it.rows_in_file);
+    let unfinished = base.filter(|it| saved(it) < it.rows_in_file);
+    let (mut edited, mut dropped) = (None, Vec::new());
+    for other in earlier().filter(|it| !begins(it)) {
+        // It has taken over rows of this file, and has yet to save some.
+        let is_rival = unfinished.is_some_and(|it| holder(it).digest == holder(other).digest);
+        let overlaps = is_rival || is_related(print, new, other) && print.shares_rows_with(other);
+        // A shorter one that is no beginning was accepted before the base was.
+        let is_later = base.is_none_or(|base| other.rows_in_file > base.rows_in_file);
+        match saved(other) {
+            // Its command may be alive, and stops when it finds the record gone.
+            0 if overlaps || print.has_bytes_of(other) => dropped.push(other.digest.clone()),
+            0 => {}
+            rows if print.has_bytes_of(other) => return (None, Start::Reread(rows)),
+            rows if overlaps && is_later => edited = edited.max(Some(rows)),
+            _ => {}
+        }
+    }
+    if let Some(rows) = edited {
+        return (None, Start::Edited(rows));
+    }
+    if let Some(base) = base {
+        // The new load takes over whatever the old one has left.
+        let changed = unfinished.map(|it| it.clone().continued_by(new)).into_iter().collect();
+        let rows_saved = saved(base);
+        return (Some(Opening { rows_saved, changed, dropped }), Start::Grown(rows_saved));
+    }
+    let of_path = || earlier().filter(|it| it.file == new.file && saved(it) > 0);
+    if let Some(rows) = of_path().map(saved).max()
+        && !of_path().any(Fingerprint::is_comparable)
+    {
+        return (None, Start::Incomparable(rows));
+    }
+    let start = if of_path().next().is_some() { Start::Changed } else { Start::New };
+    (Some(Opening { dropped, ..Opening::default() }), start)
+}
+
+fn is_related(print: &Fingerprint, new: &Record, earlier: &Record) -> bool {
+    earlier.file == new.file || print.begins_with(earlier) || print.is_edition_of(earlier)
+}
+
+/// The record that counts a load's rows: its own, or that of the longer file that took it over.
+fn holder<'a>(record: &'a Record, all: &'a [Record]) -> &'a Record {
+    let next = all.iter().find(|it| record.is_continued_by(it));
+    next.map_or(record, |next| holder(next, all))
+}

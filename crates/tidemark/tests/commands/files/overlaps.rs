@@ -1,0 +1,154 @@
+//! Commands that something else overtakes. A proxy stalls each at a chosen statement.
+
+use std::process::{Output, Stdio};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use super::Desk;
+
+struct Stalled {
+    go: oneshot::Sender<()>,
+    output: JoinHandle<Output>,
+}
+
+impl Desk {
+    /// Runs a command until it is about to send `text` for the `nth` time, counted from 1.
+    async fn stall(&self, arguments: &[&str], text: &'static str, mut nth: usize) -> Stalled {
+        let (login, rest) = self.cluster.nodes[0].sql.rsplit_once('@').unwrap();
+        let (address, rest) = rest.split_once('/').unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("{login}@{}/{rest}", listener.local_addr().unwrap());
+        let mut command = self.command(arguments);
+        command.env("TIDEMARK_URL", url).stdin(Stdio::null());
+        let output = tokio::task::spawn_blocking(move || command.output().unwrap());
+        let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_node, mut to_node) = TcpStream::connect(address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_client).await });
+        let mut buffer = vec![0; 1 << 16];
+        let held = loop {
+            let count = from_client.read(&mut buffer).await.unwrap();
+            assert!(count > 0, "the command has ended before {text}");
+            nth -= usize::from(String::from_utf8_lossy(&buffer[..count]).contains(text));
+            if nth == 0 {
+                break count;
+            }
+            to_node.write_all(&buffer[..count]).await.unwrap();
+        };
+        let (go, gone) = oneshot::channel();
+        tokio::spawn(async move {
+            if gone.await.is_ok() {
+                to_node.write_all(&buffer[..held]).await.unwrap();
+                _ = tokio::io::copy(&mut from_client, &mut to_node).await;
+            }
+        });
+        Stalled { go, output }
+    }
+
+    fn write_numbers(&self, name: &str, rows: usize, filler_bytes: usize) {
+        let line = |n| format!("{n},{}.\n", " ".repeat(filler_bytes));
+        self.write(name, format!("n,filler\n{}", (0..rows).map(line).collect::<String>()));
+    }
+
+    async fn sizes(&self) -> String {
+        self.rows("SELECT count(*), count(DISTINCT n) FROM t").await.remove(0)
+    }
+}
+
+impl Stalled {
+    /// What the command says, on success or on failure.
+    async fn finish(self) -> Result<String, String> {
+        self.go.send(()).unwrap();
+        super::outcome(self.output.await.unwrap())
+    }
+
+    /// Breaks its connection.
+    async fn interrupt(self) {
+        drop(self.go);
+        assert!(!self.output.await.unwrap().status.success());
+    }
+}
+
+const CREATE: &str = "CREATE TABLE t (n int, filler text)";
+const LOAD: &[&str] = &["load", "t", "t.csv"];
+/// A load sends this when it has checked its file, and is about to be recorded.
+const TICKET: &str = "INSERT INTO tidemark_loads (table_id, digest)";
+/// And this once for its record, and then for each part.
+const COMMIT: &str = "COMMIT";
+const BEGIN: &str = "BEGIN ISOLATION";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loads_that_overlap_on_a_growing_file_save_each_row_once() {
+    let desk = Desk::start(CREATE).await;
+    desk.write_numbers("a.csv", 100, 0);
+    desk.write_numbers("t.csv", 110, 0);
+    // The shorter edition is recorded after the longer was read, and neither has saved a row.
+    let longer = desk.stall(LOAD, TICKET, 1).await;
+    let shorter = desk.stall(&["load", "t", "a.csv"], BEGIN, 2).await;
+    longer.finish().await.unwrap();
+    assert!(shorter.finish().await.unwrap().contains("and 100 by another run"));
+    assert_eq!(desk.sizes().await, "110 110");
+
+    // The longer one is recorded first.
+    desk.rows("TRUNCATE t").await;
+    let longer = desk.stall(LOAD, BEGIN, 2).await;
+    desk.run(&["load", "t", "a.csv"]).unwrap();
+    assert!(longer.finish().await.unwrap_err().contains("run it again"));
+    desk.run(LOAD).unwrap();
+    assert_eq!(desk.sizes().await, "110 110");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_load_is_remembered_when_a_longer_copy_takes_over() {
+    let desk = Desk::start(CREATE).await;
+    desk.write_numbers("t.csv", 20, 500_000);
+    let early = std::fs::read_to_string(desk.cluster.dir.path().join("t.csv")).unwrap();
+    let more: String = (20..5000).map(|n| format!("{n},\n")).collect();
+    desk.write("grown.csv", early + &more);
+    let grown = &["load", "t", "grown.csv"];
+    desk.stall(LOAD, BEGIN, 3).await.interrupt().await;
+    desk.stall(grown, BEGIN, 2).await.interrupt().await;
+    assert_eq!(desk.sizes().await, "17 17");
+    desk.run(LOAD).unwrap();
+    assert_eq!(desk.sizes().await, "20 20");
+    desk.run(grown).unwrap();
+    assert!(desk.run(LOAD).unwrap().contains("are in t already"));
+    assert_eq!(desk.sizes().await, "5000 5000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_saves_nothing_into_a_table_that_was_emptied_meanwhile() {
+    let desk = Desk::start(CREATE).await;
+    desk.write_numbers("t.csv", 10, 0);
+    let changes = [
+        (COMMIT, "TRUNCATE t"),
+        (BEGIN, "TRUNCATE t"),
+        (COMMIT, "BEGIN; TRUNCATE t; CREATE TABLE other (n int); COMMIT"),
+        (BEGIN, "DROP TABLE t; CREATE TABLE t (filler text, n int)"),
+        (COMMIT, "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t; TRUNCATE t"),
+    ];
+    for (statement, change) in changes {
+        let load = desk.stall(LOAD, statement, 2).await;
+        desk.rows(change).await;
+        let said = load.finish().await.unwrap_err();
+        assert!(said.contains("t was truncated or dropped during the load"), "{change}: {said}");
+        desk.run(LOAD).unwrap();
+        assert_eq!(desk.sizes().await, "10 10", "{change}");
+        desk.rows("TRUNCATE t").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_has_the_columns_of_the_epoch_that_its_rows_are_from() {
+    let view = |columns| format!("MATERIALIZED VIEW v AS SELECT {columns} FROM k");
+    let table = "CREATE TABLE k (low int PRIMARY KEY, high int); INSERT INTO k VALUES (1, 9)";
+    let desk = Desk::start(table).await;
+    desk.rows(&format!("CREATE {}", view("low, high"))).await;
+    let export = desk.stall(&["export", "v", "v.csv"], "COPY (", 1).await;
+    desk.rows(&format!("CREATE OR REPLACE {}", view("high, 5 AS mean, low"))).await;
+    export.finish().await.unwrap();
+    let file = std::fs::read_to_string(desk.cluster.dir.path().join("v.csv")).unwrap();
+    assert_eq!(file, "low,high\n1,9\n");
+}
