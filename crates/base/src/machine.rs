@@ -32,7 +32,8 @@ pub trait StateMachine: Send + Sync + 'static {
     fn checkpoint(&self) -> Result<Checkpoint>;
 
     /// Durably replaces the whole state with another replica's checkpoint, moving its files, which
-    /// are synced and keep their names, into place. Blocks.
+    /// are synced and keep their names, into place. It may be of an earlier position. Blocks. After
+    /// an error, such as `CORRUPTED` for a damaged file, the state is as it was.
     fn restore(&self, checkpoint: Checkpoint) -> Result<()>;
 
     /// The files of another replica's checkpoint that can be told by their contents, so that none

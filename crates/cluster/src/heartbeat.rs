@@ -39,15 +39,19 @@ pub struct Known {
     pub news: Arc<News>,
     /// The newest epoch that this node has seen, and when it first did.
     pub current: Option<(Arc<Committed>, Instant)>,
-    /// The groups that the topology places on this node.
+    /// The groups that this node should have.
     placed: Arc<[GroupId]>,
     heard_at: Option<Instant>,
     settling_reports: u32,
     offset: ClockOffset,
 }
 
+/// The groups that are placed on a node, and those that it may yet get because they have too few
+/// replicas. A cluster that has grown is not whole until they have them.
 fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
-    topology.placement.iter().filter(|(_, nodes)| nodes.contains(&node)).map(|it| *it.0).collect()
+    let wanted = topology.wanted_replicas();
+    let is_due = |nodes: &[NodeId]| nodes.contains(&node) || nodes.len() < wanted;
+    topology.placement.iter().filter(|(_, nodes)| is_due(nodes)).map(|it| *it.0).collect()
 }
 
 impl Known {

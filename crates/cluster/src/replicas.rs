@@ -63,12 +63,33 @@ impl Machines for Replicas {
         Ok(machine)
     }
 
+    fn lacks_checkpoint(&self, group: GroupId) -> bool {
+        group != GroupId::Meta && self.tenant.lacks_checkpoint(group)
+    }
+
+    fn close(&self, group: GroupId) {
+        if group != GroupId::Meta {
+            return self.tenant.close(group);
+        }
+        let machine = self.meta.lock().take();
+        machine.inspect(|machine| machine.retire());
+    }
+
+    fn set_aside(&self, group: GroupId) {
+        if group == GroupId::Meta { self.destroy(group) } else { self.tenant.set_aside(group) }
+    }
+
+    fn note_restored(&self, group: GroupId) {
+        if group != GroupId::Meta {
+            self.tenant.note_restored(group);
+        }
+    }
+
     fn destroy(&self, group: GroupId) {
         if group != GroupId::Meta {
             return self.tenant.destroy(group);
         }
-        let machine = self.meta.lock().take();
-        machine.inspect(|machine| machine.retire());
+        self.close(group);
         if let Err(error) = self.shelf.clear() {
             env::halt(format_args!("cannot delete the meta group's checkpoint: {error}"));
         }

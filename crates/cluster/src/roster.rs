@@ -71,8 +71,9 @@ pub struct GroupOverview {
 }
 
 impl GroupOverview {
+    /// How many voters could each stand in for the others.
     pub fn caught_up(&self) -> usize {
-        self.members.iter().filter(|member| member.voter && member.caught_up).count()
+        self.members.iter().filter(|it| it.voter && it.caught_up && !it.is_damaged).count()
     }
 }
 
@@ -278,8 +279,12 @@ impl Roster {
                 GroupOverview { group, leader: Some(node), members: members.to_vec() }
             }
             None => {
-                let members =
-                    placed.iter().map(|&node| Member { node, voter: true, caught_up: false });
+                let members = placed.iter().map(|&node| Member {
+                    node,
+                    voter: true,
+                    caught_up: false,
+                    is_damaged: false,
+                });
                 GroupOverview { group, leader: None, members: members.collect() }
             }
         };

@@ -479,7 +479,10 @@ impl<'a> Injector<'a> {
         self.stop(&[node, second], Signal::SIGKILL).await?;
         self.start(&[second])?;
         self.linger(2000..3000).await;
-        let has_problems = |status: &Value| status["problems"].as_array()?.first().map(drop);
+        // The workload suspends views, which is no sign of this fault.
+        let is_own = |it: &&Value| it.as_str().is_some_and(|it| !it.starts_with("suspended views"));
+        let has_problems =
+            |status: &Value| status["problems"].as_array()?.iter().find(is_own).map(drop);
         let said = self.await_status("the status says what is wrong", second, has_problems).await;
         self.start(&[node]).and(said)
     }

@@ -61,6 +61,11 @@ impl Topology {
         self.placement.get(&group).map_or(&[], Vec::as_slice)
     }
 
+    /// How many replicas each group should have, whether or not they have been placed yet.
+    pub fn wanted_replicas(&self) -> usize {
+        self.nodes.values().filter(|node| !node.leaving).take(crate::placement::REPLICAS).count()
+    }
+
     pub fn node_at(&self, address: &str) -> Option<NodeId> {
         self.nodes.iter().find(|(_, node)| node.address == address).map(|(id, _)| *id)
     }

@@ -220,7 +220,8 @@ impl Node {
     /// Whether this node has a replica of a group that is neither damaged nor on probation.
     pub fn is_fit_to_read(&self, group: GroupId) -> bool {
         let status = self.cluster().ok().and_then(|cluster| cluster.host().status(group));
-        status.is_some_and(|status| !status.on_probation) && !self.replicas.is_damaged(group)
+        status.is_some_and(|status| !status.on_probation && !status.health.is_damaged())
+            && !self.replicas.is_damaged(group)
     }
 
     async fn reach(&self, group: GroupId, position: Position) -> Result<()> {

@@ -54,6 +54,8 @@ struct GoOnAlone {
 struct Holding {
     node: NodeId,
     leads: bool,
+    /// Its machine takes its log's entries. One that does not is revived only if there is no other.
+    applies: bool,
     applied: Position,
     /// Of a region: where its tail begins.
     flushed: Position,
@@ -88,7 +90,8 @@ impl Node {
     fn inventory(&self) -> Result<Vec<(GroupId, Holding)>> {
         let holding = |(group, status): (GroupId, tidemark_replication::Status)| {
             let (node, leads, applied) = (self.id(), status.leads, status.applied);
-            let mut holding = Holding { node, leads, applied, ..Holding::default() };
+            let applies = status.health.applies();
+            let mut holding = Holding { node, leads, applies, applied, ..Holding::default() };
             match self.replicas.machine(group) {
                 Some(Machine::Region(_, region)) => holding.flushed = region.stats().flushed,
                 Some(Machine::State(_, store)) => {
@@ -110,7 +113,7 @@ impl Node {
             let calls = topology.nodes.keys().map(|node| self.net.call(*node, Inventory));
             let mut holdings: Vec<_> =
                 join_all(calls).await.into_iter().flatten().flatten().collect();
-            holdings.sort_by_key(|(_, holding)| (holding.leads, holding.applied));
+            holdings.sort_by_key(|(_, holding)| (holding.leads, holding.applies, holding.applied));
             let survey: Survey = holdings.into_iter().collect();
             if let Some(group) = topology.placement.keys().find(|group| !survey.contains_key(group))
             {

@@ -22,6 +22,8 @@ pub(crate) struct Replicas {
     state: Budget,
     unsynced: Budget,
     open: RwLock<BTreeMap<GroupId, Replica>>,
+    /// Held while folders are set aside, or those are deleted.
+    moving: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -34,16 +36,13 @@ pub(crate) struct Replica {
 pub(crate) struct Life {
     /// Locked during upkeep. False once the replica is closed, and must write no more files.
     pub is_open: Mutex<bool>,
-    /// Damage has been reported since the last clean scrub.
+    /// Damage has been reported since the last clean scrub or repair.
     pub is_damaged: AtomicBool,
-    /// It may be about to be discarded.
-    pub is_leaving: AtomicBool,
 }
 
 impl Replica {
     fn new(machine: Machine) -> Self {
-        let life =
-            Life { is_open: true.into(), is_damaged: false.into(), is_leaving: false.into() };
+        let life = Life { is_open: true.into(), is_damaged: false.into() };
         Self { machine, life: Arc::new(life) }
     }
 
@@ -58,7 +57,7 @@ impl Replica {
             && !self.life.is_damaged.swap(true, SeqCst)
             && self.life.is_open.try_lock().is_none_or(|is_open| *is_open)
         {
-            tracing::error!(%error, "a replica is damaged, and is rebuilt once the others are sound");
+            tracing::error!(%error, "a replica is damaged, and is kept until it is replaced");
         }
     }
 }
@@ -76,7 +75,14 @@ fn absent(group: GroupId) -> Error {
 impl Replicas {
     pub fn new(dir: PathBuf, budgets: &Budgets) -> Self {
         let (tails, state) = (budgets.tails.clone(), budgets.state.clone());
-        Self { dir, tails, state, unsynced: budgets.unsynced.clone(), open: RwLock::default() }
+        Self {
+            dir,
+            tails,
+            state,
+            unsynced: budgets.unsynced.clone(),
+            open: RwLock::default(),
+            moving: Mutex::default(),
+        }
     }
 
     pub fn all(&self) -> Vec<(GroupId, Replica)> {
@@ -122,21 +128,47 @@ impl Replicas {
     fn folder(&self, group: GroupId) -> io::Result<PathBuf> {
         let parent = self.dir.join(group.to_string());
         fs::create_dir(&parent)?;
-        for entry in std::fs::read_dir(&parent)? {
-            let path = entry?.path();
-            if path.is_dir() {
-                return Ok(path);
-            }
+        if let Some(folder) = self.existing_folder(group)? {
+            return Ok(folder);
         }
         let folder = parent.join(format!("{:08x}", env::random() as u32));
         fs::create_dir(&folder)?;
         Ok(folder)
     }
 
-    fn close(&self, group: GroupId) {
-        let replica = self.open.write().remove(&group);
-        if let Some(replica) = replica {
-            *replica.life.is_open.lock() = false;
+    fn existing_folder(&self, group: GroupId) -> io::Result<Option<PathBuf>> {
+        let parent = self.dir.join(group.to_string());
+        if !parent.try_exists()? {
+            return Ok(None);
+        }
+        let paths = std::fs::read_dir(&parent)?.map(|entry| Ok(entry?.path()));
+        Ok(paths.collect::<io::Result<Vec<_>>>()?.into_iter().find(|path| path.is_dir()))
+    }
+
+    /// Where a group's earlier lives are kept, until a later one is sound.
+    fn aside(&self, group: GroupId) -> PathBuf {
+        self.dir.join(format!("{group}.damaged"))
+    }
+
+    fn move_aside(&self, group: GroupId) -> io::Result<()> {
+        let Some(folder) = self.existing_folder(group)? else { return Ok(()) };
+        if folder.read_dir()?.next().is_some() {
+            let kept = self.aside(group).join(folder.file_name().unwrap_or_default());
+            fs::create_dir(&self.aside(group))?;
+            std::fs::rename(&folder, &kept)?;
+            fs::sync_parent(&kept)?;
+        }
+        delete(&self.dir.join(group.to_string()))
+    }
+
+    /// Deletes what was set aside of the groups that are sound again. Blocks.
+    pub fn delete_replaced(&self, is_sound: impl Fn(GroupId) -> bool) {
+        let _moving = self.moving.lock();
+        let groups: Vec<_> = self.open.read().keys().copied().collect();
+        for group in groups.into_iter().filter(|it| self.aside(*it).exists() && is_sound(*it)) {
+            if let Err(error) = delete(&self.aside(group)) {
+                tracing::warn!(%group, %error, "cannot delete a replica that was replaced");
+            }
         }
     }
 }
@@ -173,9 +205,39 @@ impl Machines for Replicas {
         Ok(opened)
     }
 
+    fn lacks_checkpoint(&self, group: GroupId) -> bool {
+        let has_checkpoint = self.existing_folder(group).and_then(|folder| match (folder, group) {
+            (None, _) => Ok(false),
+            (Some(folder), GroupId::Region(_)) => Region::has_checkpoint(&folder),
+            (Some(folder), _) => Store::has_checkpoint(&folder),
+        });
+        has_checkpoint.is_ok_and(|has| !has)
+    }
+
+    fn close(&self, group: GroupId) {
+        let replica = self.open.write().remove(&group);
+        if let Some(replica) = replica {
+            *replica.life.is_open.lock() = false;
+        }
+    }
+
+    fn set_aside(&self, group: GroupId) {
+        self.close(group);
+        let _moving = self.moving.lock();
+        if let Err(error) = self.move_aside(group) {
+            env::halt(format_args!("cannot set the replica of {group} aside: {error}"));
+        }
+    }
+
+    fn note_restored(&self, group: GroupId) {
+        self.get(group).inspect(|replica| replica.life.is_damaged.store(false, SeqCst));
+    }
+
     fn destroy(&self, group: GroupId) {
         self.close(group);
-        if let Err(error) = delete(&self.dir.join(group.to_string())) {
+        let _moving = self.moving.lock();
+        let deleted = delete(&self.dir.join(group.to_string())).and(delete(&self.aside(group)));
+        if let Err(error) = deleted {
             env::halt(format_args!("cannot delete the replica of {group}: {error}"));
         }
     }
@@ -193,5 +255,82 @@ impl Tenant for Replicas {
 
     fn memory_bytes(&self) -> u64 {
         resident_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidemark_base::NodeId;
+    use tidemark_net::sim::Network;
+    use tidemark_replication::{Health, Host, Limits, Log, MemoryLog};
+
+    use super::*;
+
+    const GROUPS: [GroupId; 2] = [GroupId::Region(RegionId(0)), GroupId::State(PartitionId(0))];
+
+    fn replicas_in(dir: &Path) -> Arc<Replicas> {
+        Arc::new(Replicas::new(dir.into(), &Budgets::within(1 << 30)))
+    }
+
+    fn files_in(dir: &Path) -> Vec<PathBuf> {
+        let mut paths: Vec<_> = dir.read_dir().unwrap().map(|it| it.unwrap().path()).collect();
+        paths.sort();
+        paths
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_only_copy_outlives_a_start_without_its_manifest() {
+        env::simulate(<_>::default());
+        let (dir, log) =
+            (tempfile::tempdir().unwrap(), MemoryLog::new(Limits::default(), Duration::ZERO));
+        let start = async || {
+            let (net, replicas) = (Network::new(0).node(NodeId(1)), replicas_in(dir.path()));
+            Host::open(net, Arc::new(log.clone()), replicas, PathBuf::new()).await.unwrap()
+        };
+        let host = start().await;
+        host.found(GROUPS.map(|group| (group, vec![NodeId(1)])).into()).await.unwrap();
+        host.shutdown().await;
+        // A start saves what it replays, and then drops it from the log.
+        let host = start().await;
+        while log.stored().iter().any(|stored| stored.positions.contains(&1)) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        host.shutdown().await;
+
+        let folders = GROUPS.map(|group| replicas_in(dir.path()).folder(group).unwrap());
+        for folder in &folders {
+            std::fs::write(folder.join("0000000000000001.runs"), "rows").unwrap();
+            std::fs::rename(folder.join("manifest"), folder.join("lost")).unwrap();
+        }
+        let before = folders.each_ref().map(|folder| files_in(folder));
+        let host = start().await;
+        assert_eq!(folders.each_ref().map(|folder| files_in(folder)), before);
+        assert!(GROUPS.iter().all(|group| host.status(*group).unwrap().health == Health::Unopened));
+        host.shutdown().await;
+
+        for folder in &folders {
+            std::fs::rename(folder.join("lost"), folder.join("manifest")).unwrap();
+        }
+        let host = start().await;
+        for group in GROUPS {
+            assert!(host.wait_leads(group).await.is_some());
+        }
+    }
+
+    #[test]
+    fn files_without_a_log_are_kept_until_their_replica_is_sound_again() {
+        let (dir, group) = (tempfile::tempdir().unwrap(), GROUPS[0]);
+        let replicas = replicas_in(dir.path());
+        replicas.open(group).unwrap().checkpoint().unwrap();
+        let count = files_in(&replicas.folder(group).unwrap()).len();
+        replicas.set_aside(group);
+        assert!(replicas.lacks_checkpoint(group));
+        replicas.open(group).unwrap();
+        replicas.delete_replaced(|_| false);
+        assert_eq!(files_in(&files_in(&replicas.aside(group))[0]).len(), count);
+        replicas.delete_replaced(|_| true);
+        assert_eq!(files_in(dir.path()), [dir.path().join(group.to_string())]);
     }
 }

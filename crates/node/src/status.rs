@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, GroupId, NodeId, Result, Timestamp};
+use tidemark_catalog::Catalog;
 use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, requests};
 use tidemark_meta::{EpochRecord, Topology};
 use tidemark_net::Net;
@@ -74,6 +75,7 @@ impl Node {
         let age = record.map(|record| Timestamp::now().since(record.pinned_at));
         let mut problems =
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
+        problems.extend(current.iter().flat_map(|current| catalog_problems(&current.catalog)));
         let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);
@@ -129,14 +131,84 @@ fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> V
         nodes.map(|node| format!("node {} is {}", node.id, node.state.name().replace('_', " ")));
     let (led, leaderless): (Vec<_>, Vec<_>) =
         overview.groups.iter().partition(|g| g.leader.is_some());
-    let is_short =
-        |group: &&GroupOverview| group.caught_up() < topology.replicas(group.group).len();
+    let wanted = topology.wanted_replicas();
+    let is_short = |group: &&GroupOverview| {
+        group.caught_up() < topology.replicas(group.group).len().max(wanted)
+    };
+    let is_damaged = |group: &&GroupOverview| group.members.iter().any(|member| member.is_damaged);
     let counts = [
         (leaderless.len(), "groups without a leader"),
         (led.into_iter().filter(is_short).count(), "groups short of a caught-up replica"),
+        (overview.groups.iter().filter(is_damaged).count(), "groups with a damaged replica"),
         (record.lagging_regions as usize, "lagging regions"),
         (record.failed_views(), "views in error"),
     ];
     let counts = counts.into_iter().filter(|(count, _)| *count > 0);
     nodes.chain(counts.map(|(count, what)| format!("{what}: {count}"))).collect()
+}
+
+fn catalog_problems(catalog: &Catalog) -> impl Iterator<Item = String> {
+    let suspended = catalog.live().filter(|it| catalog.suspended.contains_key(&it.id)).count();
+    let restore = "a restore has not finished, so no table can be used";
+    let restore = catalog.is_restoring().then(|| restore.into());
+    restore.into_iter().chain((suspended > 0).then(|| format!("suspended views: {suspended}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::{Change, Column, ColumnType, Kind, Origin, Relation};
+    use tidemark_meta::NodeRecord;
+    use tidemark_replication::Member;
+
+    use super::*;
+
+    #[test]
+    fn status_counts_sound_copies_and_not_placed_ones() {
+        let record = |n| NodeRecord::new(format!("host:{n}"), "");
+        let mut topology = Topology::found(vec![record(1)], 1, 1);
+        let problems_with = |topology: &Topology, damaged: &[bool]| {
+            let member = |(node, &is_damaged)| Member {
+                node: NodeId(node),
+                voter: true,
+                caught_up: true,
+                is_damaged,
+            };
+            let members = (1..).zip(damaged).map(member).collect();
+            let groups =
+                vec![GroupOverview { group: GroupId::Meta, leader: Some(NodeId(1)), members }];
+            let overview = Overview { coordinator: None, nodes: Vec::new(), groups, trouble: None };
+            problems(&overview, topology, &EpochRecord::default())
+        };
+        let (short, damaged) =
+            ("groups short of a caught-up replica: 1", "groups with a damaged replica: 1");
+        assert_eq!(problems_with(&topology, &[false]), [""; 0]);
+        assert_eq!(problems_with(&topology, &[true]), [short, damaged]);
+        topology.nodes.insert(NodeId(2), record(2));
+        assert_eq!(problems_with(&topology, &[false]), [short]);
+        assert_eq!(problems_with(&topology, &[false, true]), [short, damaged]);
+        assert_eq!(problems_with(&topology, &[false, false]), [""; 0]);
+    }
+
+    #[test]
+    fn status_names_suspended_views_and_an_unfinished_restore() {
+        let table = Relation::new(
+            "t",
+            vec![Column::new("n", ColumnType::Int, true)],
+            Kind::Stream { shard_by: None },
+        );
+        let mut catalog = Catalog::default().with(Change::Create(table), |_| true).unwrap();
+        assert_eq!(catalog_problems(&catalog).count(), 0);
+        let id = catalog.find("t").unwrap().id;
+        catalog.suspended.insert(id, tidemark_base::Error::internal("it cost too much"));
+        catalog.origin = Some(Arc::new(Origin {
+            backup: <_>::default(),
+            pinned_at: Timestamp(0),
+            incomplete: <_>::default(),
+            carried: <_>::default(),
+            is_finished: false,
+        }));
+        let expected =
+            ["a restore has not finished, so no table can be used", "suspended views: 1"];
+        assert_eq!(Vec::from_iter(catalog_problems(&catalog)), expected);
+    }
 }

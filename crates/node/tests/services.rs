@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use tidemark_base::{Code, Result, WriteAt};
+use tidemark_base::{Code, GroupId, PartitionId, RegionId, Result, WriteAt};
 use tidemark_catalog::{Column, ColumnType, Kind, Op, Relation};
 use tidemark_node::{Config, Founding, Node, Snapshot, ViewOptions, found};
 use tidemark_storage::WriteBuilder;
@@ -19,21 +19,25 @@ async fn create_view(node: &Node, name: &str, query: &str) {
     node.await_view(view).await.unwrap();
 }
 
+async fn start_node(dir: std::path::PathBuf, others: &[Arc<Node>]) -> Arc<Node> {
+    let config = Config {
+        dir,
+        listen: "127.0.0.1:0".into(),
+        advertise: None,
+        join: others.iter().map(|node| node.net().address().into()).collect(),
+        zone: "test".into(),
+        memory_bytes: 1 << 30,
+        secret: SECRET.into(),
+    };
+    Node::start(config, tokio::runtime::Handle::current()).await.unwrap()
+}
+
 /// Starts the nodes, with a stream `events`, a keyed table `accounts` and a view `total`.
 async fn start() -> (tempfile::TempDir, Vec<Arc<Node>>) {
     let dir = tempfile::tempdir().unwrap();
     let mut nodes: Vec<Arc<Node>> = Vec::new();
     for n in 0..3 {
-        let config = Config {
-            dir: dir.path().join(n.to_string()),
-            listen: "127.0.0.1:0".into(),
-            advertise: None,
-            join: nodes.iter().map(|node| node.net().address().into()).collect(),
-            zone: "test".into(),
-            memory_bytes: 1 << 30,
-            secret: SECRET.into(),
-        };
-        nodes.push(Node::start(config, tokio::runtime::Handle::current()).await.unwrap());
+        nodes.push(start_node(dir.path().join(n.to_string()), &nodes).await);
     }
     let founder = nodes[2].net().address();
     found(founder, SECRET, Founding::default()).await.unwrap();
@@ -129,4 +133,24 @@ async fn a_write_bound_to_a_dropped_table_is_refused() {
     write.push(&events, Op::Insert, &batch).unwrap();
     nodes[1].drop_relations(vec![events.id], true).await.unwrap();
     assert_eq!(nodes[0].save(write.finish(), None, "c").await.unwrap_err().code, Code::RETRY);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_grows_a_cluster_to_three_is_ready_only_with_a_copy_of_everything() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = vec![start_node(dir.path().join("0"), &[]).await];
+    let founding = Founding { regions: Some(4), partitions: Some(2), nodes: None };
+    found(nodes[0].net().address(), SECRET, founding).await.unwrap();
+    for n in 1..3 {
+        let node = start_node(dir.path().join(n.to_string()), &nodes).await;
+        while !node.is_ready() {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+        let regions = (0..4).map(|id| GroupId::Region(RegionId(id)));
+        let partitions = (0..2).map(|id| GroupId::State(PartitionId(id)));
+        for group in regions.chain(partitions).chain([GroupId::Meta]) {
+            assert!(node.is_fit_to_read(group), "node {n} is ready without {group}");
+        }
+        nodes.push(node);
+    }
 }

@@ -27,7 +27,7 @@ use crate::store::{Base, Record};
 use crate::transfer::Offer;
 use crate::wire::{Body, Envelope, Header};
 use crate::writer::Synced;
-use crate::{Applied, Refusal, Status};
+use crate::{Applied, Health, Refusal, Status};
 
 /// How often replays are saved, logs are truncated and unneeded pulses are stopped.
 const UPKEEP_TICKS: u64 = 10;
@@ -56,6 +56,8 @@ pub(crate) struct Core {
     replays: BTreeMap<GroupId, u64>,
     /// They are saved one at a time, since the node is busy catching up.
     is_saving_replay: bool,
+    /// The groups whose last checkpoint failed its check, perhaps for a file that came from here.
+    distrusted: BTreeSet<GroupId>,
     /// The groups that have had an event in this turn.
     touched: BTreeSet<GroupId>,
     /// Answered after the statuses are published.
@@ -65,9 +67,20 @@ pub(crate) struct Core {
 
 impl Core {
     pub fn new(node: NodeId, limits: Limits) -> Self {
-        let (slots, targets, replays, is_saving_replay, touched, done, ticks) = <_>::default();
+        let (slots, targets, replays, is_saving_replay, distrusted, touched, done, ticks) =
+            <_>::default();
         let context = Context::new(node, limits);
-        Self { context, slots, targets, replays, is_saving_replay, touched, done, ticks }
+        Self {
+            context,
+            slots,
+            targets,
+            replays,
+            is_saving_replay,
+            distrusted,
+            touched,
+            done,
+            ticks,
+        }
     }
 
     /// Finds a running replica, and has it advanced at the end of the turn.
@@ -96,6 +109,7 @@ impl Core {
 
     fn save_a_replay(&mut self) {
         self.replays.retain(|&group, &mut last| match self.slots.get(&group) {
+            Some(Slot::Running(replica)) if !replica.health().applies() => false,
             Some(Slot::Running(replica)) if replica.machine.durable_position().0 < last => {
                 if self.is_saving_replay || !replica.has_replayed(last) {
                     return true;
@@ -111,7 +125,7 @@ impl Core {
     /// After a failure it is left to the machine's own schedule.
     pub fn on_saved(&mut self, group: GroupId, saved: Result<()>) {
         if let Err(error) = saved {
-            tracing::warn!(%group, %error, "cannot save a checkpoint of the replayed log");
+            tracing::warn!(%group, %error, "cannot save a checkpoint that would let the log go");
         }
         self.is_saving_replay = false;
         self.save_a_replay();
@@ -132,8 +146,14 @@ impl Core {
 
     pub fn on_changed(&mut self, group: GroupId, outcome: Result<Outcome>) {
         let result = match &outcome {
-            Ok(Outcome::Rejected(_, error)) | Err(error) => Err(error.clone()),
+            Ok(Outcome::Rejected(_, error) | Outcome::Failed(error)) | Err(error) => {
+                Err(error.clone())
+            }
             Ok(_) => Ok(()),
+        };
+        match &result {
+            Err(error) if error.code == Code::CORRUPTED => self.distrusted.insert(group),
+            _ => self.distrusted.remove(&group),
         };
         let slot = match outcome {
             Ok(Outcome::Opened(closed) | Outcome::Rejected(closed, _)) => {
@@ -145,6 +165,7 @@ impl Core {
             }
             Ok(Outcome::Removed(id)) => Some(Slot::Removed(id)),
             Ok(Outcome::Broken(reason)) => Some(Slot::Broken(reason)),
+            Ok(Outcome::Failed(error)) => Some(Slot::Broken(error.message)),
             // The record on disk has no entries, so the next message may start over.
             Err(error) => {
                 tracing::error!(%group, %error, "a replica could not be opened");
@@ -236,7 +257,8 @@ impl Core {
             if is_upkeep {
                 replica.acquaintances().for_each(|node| context.links.want(node));
             }
-            replica.tick(context) | (is_upkeep && replica.consider_truncating()) | has_died
+            let has_upkeep = is_upkeep && (replica.consider_truncating() | replica.retry_reads());
+            replica.tick(context) | has_upkeep | has_died
         });
     }
 
@@ -251,21 +273,23 @@ impl Core {
     }
 
     pub fn on_read(&mut self, group: GroupId, life: u64, at: Range<u64>, read: Result<Vec<Entry>>) {
-        let Some((replica, _)) = self.touch(group).filter(|it| it.0.life.number == life) else {
+        let Some((replica, context)) = self.touch(group).filter(|it| it.0.life.number == life)
+        else {
             return;
         };
-        match read {
-            Err(error) if replica.must_have(at.start) => {
-                if replica.membership.is_alone(replica.id) {
-                    self.close(group);
-                    let reason = format!("its only replica is damaged: {error}");
-                    tracing::error!(%group, reason);
-                    self.slots.insert(group, Slot::Broken(reason));
-                } else {
-                    self.discard(group, &error.message);
-                }
-            }
-            read => replica.on_read(read.unwrap_or_default()),
+        let error = match read {
+            Err(error) if replica.must_have(at.start) => error,
+            read => return replica.on_read(read.unwrap_or_default()),
+        };
+        if let Some(last) = replica.on_unreadable(at, &error, context) {
+            tracing::error!(%group, last, "the log's unreadable end is given up, as no replica can lead past it");
+            let closed = self.close(group);
+            self.begin(group, Change::Cut { closed, last }, None);
+        } else if replica.membership.is_alone(replica.id) && !replica.health().applies() {
+            self.close(group);
+            let reason = format!("its only replica is damaged: {error}");
+            tracing::error!(%group, reason);
+            self.slots.insert(group, Slot::Broken(reason));
         }
     }
 
@@ -309,24 +333,22 @@ impl Core {
         self.targets.insert(group, nodes);
     }
 
-    pub fn mark_damaged(&mut self, group: GroupId) {
+    pub fn set_damaged(&mut self, group: GroupId, is_damaged: bool) {
         if let Some((replica, context)) = self.touch(group) {
-            replica.mark_damaged(context);
+            replica.set_damaged(is_damaged, context);
         }
     }
 
-    pub fn discard(&mut self, group: GroupId, reason: &str) {
-        let Some((replica, _)) = self.touch(group) else { return };
-        if replica.membership.is_alone(replica.id) {
-            return tracing::error!(%group, reason, "the only replica is damaged, and is kept");
+    pub fn discard(&mut self, group: GroupId) {
+        if self.touch(group).is_none_or(|(replica, _)| replica.membership.is_alone(replica.id)) {
+            return;
         }
-        tracing::warn!(%group, reason, "a replica is damaged, and is fetched again");
         let record = self.close(group).record.emptied();
         self.begin(group, Change::Empty(record), None);
     }
 
     pub fn accept_risk(&mut self, group: GroupId, floor: Position, done: Done) {
-        let refusal = match self.touch(group).map(|(replica, _)| replica.known_leader()) {
+        let refusal = match self.touch(group).map(|(replica, _)| replica.working_leader()) {
             None => format!("this node has no open replica of {group}"),
             Some(Some(leader)) => format!("{group} has a leader, on node {}", leader.node),
             Some(None) => {
@@ -338,16 +360,23 @@ impl Core {
         self.done.push((done, Err(Code::WRONG_STATE.error(refusal))));
     }
 
-    pub fn machine_of(&self, group: GroupId) -> Option<Arc<dyn StateMachine>> {
+    /// A group's machine, and whether its own files may spare a transfer some.
+    pub fn machine_of(&self, group: GroupId) -> Option<(Arc<dyn StateMachine>, bool)> {
         let Slot::Running(replica) = self.slots.get(&group)? else { return None };
-        Some(replica.machine.clone())
+        let is_trusted = !replica.health().is_damaged() && !self.distrusted.contains(&group);
+        Some((replica.machine.clone(), is_trusted))
     }
 
     pub fn install(&mut self, offer: Offer, checkpoint: Checkpoint, done: Done) {
         let Offer { group, to, term, base, .. } = offer;
         let result = match self.touch(group).filter(|it| it.0.id == to && it.0.term() == term) {
             None => Err(Code::RETRY.error(format!("{group} has moved on since the offer"))),
-            Some((replica, _)) if replica.holds(base.mark) => Ok(()),
+            Some((replica, _)) if replica.holds(base.mark) && !replica.health().is_damaged() => {
+                Ok(())
+            }
+            Some((replica, _)) if replica.is_past(base.mark) => {
+                Err(Code::RETRY.error(format!("the log of {group} has moved past the checkpoint")))
+            }
             Some(_) => {
                 let closed = self.close(group);
                 return self.begin(group, Change::Install { closed, base, checkpoint }, Some(done));
@@ -383,7 +412,7 @@ impl Core {
         // Chunks have checksums of their own, so this damage was there before they were sent.
         let is_damaged = installed.as_ref().is_err_and(|error| error.code == Code::CORRUPTED);
         if is_damaged && self.sender_of(errand).is_some() {
-            self.mark_damaged(group);
+            self.set_damaged(group, true);
         }
         if let Some(replica) = self.sender_of(errand) {
             replica.end_transfer(to, installed.ok());
@@ -405,7 +434,9 @@ impl Core {
                     }
                 }
                 Some(Slot::Changing(_)) => Some(closed_status("the replica is being rebuilt")),
-                Some(Slot::Broken(reason)) => Some(closed_status(reason)),
+                Some(Slot::Broken(reason)) => {
+                    Some(Status { health: Health::Unopened, ..closed_status(reason) })
+                }
                 Some(Slot::Removed(_)) | None => None,
             };
             publish(group, status);

@@ -261,15 +261,19 @@ impl Host {
     }
 
     /// Has a replica whose machine is damaged hand its leadership over, and take it again only if
-    /// nobody else does. It goes on voting. This lasts until it is discarded or the node restarts.
+    /// nobody else does. It goes on voting, and a sound leader sends it a checkpoint.
     pub fn mark_damaged(&self, group: GroupId) {
-        self.0.inbox.post(move |driver| driver.core.mark_damaged(group));
+        self.0.inbox.post(move |driver| driver.core.set_damaged(group, true));
     }
 
-    /// Destroys a damaged replica's log and machine, and fetches them again from its group. A
-    /// group's only replica is kept.
+    /// Takes that back, because the machine has read all its files since.
+    pub fn mark_sound(&self, group: GroupId) {
+        self.0.inbox.post(move |driver| driver.core.set_damaged(group, false));
+    }
+
+    /// A fault for tests: a replica that has fellows loses its log and machine while its node runs.
     pub fn discard(&self, group: GroupId) {
-        self.0.inbox.post(move |driver| driver.core.discard(group, "damage was reported"));
+        self.0.inbox.post(move |driver| driver.core.discard(group));
     }
 
     /// Makes this replica the only member of a group that has no leader, on an operator's word

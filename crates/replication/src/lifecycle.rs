@@ -12,13 +12,13 @@ use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result, env};
 use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
-use crate::Machines;
 use crate::log::Write;
 use crate::membership::{Membership, ReplicaId};
 use crate::replica::Life;
 use crate::store::{Base, Record};
 use crate::wire::{Mark, new_entry};
 use crate::writer::Writer;
+use crate::{Health, Machines};
 
 /// How far a forced membership jumps ahead, past any term or generation that only the lost
 /// replicas knew of.
@@ -38,12 +38,17 @@ pub(crate) enum Change {
         nodes: Vec<NodeId>,
         id: ReplicaId,
     },
-    /// Drops whatever there is, and starts from a record without entries.
+    /// Sets the machine aside, drops the log, and starts from a record without entries.
     Empty(Record),
     Install {
         closed: Closed,
         base: Base,
         checkpoint: Checkpoint,
+    },
+    /// Gives up the entries after `last`, and starts a new life.
+    Cut {
+        closed: Closed,
+        last: u64,
     },
     /// Makes this replica the only member, with a log that reaches at least to `floor`.
     Force {
@@ -59,17 +64,41 @@ pub(crate) struct Closed {
     pub machine: Arc<dyn StateMachine>,
     /// How far the machine has come.
     pub applied: u64,
+    pub health: Health,
     /// `None` starts a new life, on probation.
     pub life: Option<Life>,
 }
 
 pub(crate) enum Outcome {
     Opened(Box<Closed>),
-    /// A checkpoint could not be installed, and the replica is empty.
+    /// A checkpoint could not be installed, and the replica is as it was.
     Rejected(Box<Closed>, Error),
     Removed(ReplicaId),
     /// The only copy of a group is damaged. It is left as it is.
     Broken(String),
+    /// It could not be opened for another reason than damage, and is left as it is.
+    Failed(Error),
+}
+
+/// Stands in for a machine that could not be opened. It holds the log from its position on.
+struct Unopened(Position);
+
+impl StateMachine for Unopened {
+    fn apply(&self, _: Position, _: Bytes) -> Bytes {
+        unreachable!("it is given no entries")
+    }
+
+    fn durable_position(&self) -> Position {
+        self.0
+    }
+
+    fn checkpoint(&self) -> Result<Checkpoint> {
+        Err(Code::CORRUPTED.error("this replica is damaged"))
+    }
+
+    fn restore(&self, _: Checkpoint) -> Result<()> {
+        self.checkpoint().map(drop)
+    }
 }
 
 /// Opening a replica takes a thread, and a node that starts opens all that it has.
@@ -100,11 +129,19 @@ impl Lifecycle {
                 self.writer.save(Write { entries, wipes: true, ..record.to_write(group) }).await;
                 Ok(opened(record, self.open_machine(group).await?))
             }
-            Change::Empty(record) => self.empty(group, record).await,
+            Change::Empty(record) => Ok(Outcome::Opened(self.empty(group, record).await?.into())),
             Change::Install { closed, base, checkpoint } => {
                 self.install(group, closed, base, checkpoint).await
             }
-            Change::Force { closed, floor } => Ok(self.force(group, closed, floor).await),
+            Change::Cut { mut closed, last } => {
+                closed.record.shape.cut_after(last);
+                self.writer.save(closed.record.to_write(group)).await;
+                Ok(Outcome::Opened(Box::new(Closed { life: None, ..closed })))
+            }
+            Change::Force { closed, floor } => {
+                let closed = self.salvage(group, closed).await?;
+                Ok(self.force(group, closed, floor).await)
+            }
             Change::Remove(id) => {
                 self.wipe(group, &Record::removed(id)).await;
                 self.destroy(group).await;
@@ -114,42 +151,56 @@ impl Lifecycle {
     }
 
     async fn open(&self, group: GroupId, record: Record, positions: Range<u64>) -> Result<Outcome> {
-        let damage = match self.open_machine(group).await {
+        let (start, expected) = (record.shape.start.position, record.shape.positions());
+        let opening =
+            match start > 0 && self.with_machines(move |it| it.lacks_checkpoint(group)).await {
+                true => Err(Code::CORRUPTED.error("its checkpoint is missing")),
+                false => self.open_machine(group).await,
+            };
+        // Entries that are missing fail when they are read, like damaged ones. But the log must be
+        // able to take any that could follow or replace them.
+        let first_held = if positions.is_empty() { expected.end } else { positions.start };
+        let can_append = expected.is_empty()
+            || first_held <= expected.start.max(record.commit + 1)
+                && (positions.is_empty() || expected.end <= positions.end);
+        // What is left over need not meet the next entry.
+        if expected.is_empty() && !positions.is_empty() {
+            self.wipe(group, &record).await;
+        }
+        let damage = match opening {
             Err(error) if error.code == Code::CORRUPTED => error.message,
-            Err(error) => return Err(error),
+            Err(error) => return Ok(Outcome::Failed(error)),
+            Ok(_) if !can_append => {
+                format!("the log has entries {positions:?} instead of {expected:?}")
+            }
             Ok(machine) => {
-                let (at, expected) = (machine.durable_position().0, record.shape.positions());
+                let at = machine.durable_position().0;
                 if let Some(base) = record.installing.clone().filter(|it| it.mark.position == at) {
-                    let record = record.rebased(base);
-                    self.wipe(group, &record).await;
+                    return Ok(opened(self.rebase(group, record, base).await, machine));
+                }
+                if (start..=record.shape.last).contains(&at) {
                     return Ok(opened(record, machine));
                 }
-                let is_logged = positions.start <= expected.start && expected.end <= positions.end;
-                if !is_logged && !expected.is_empty() {
-                    format!("the log has entries {positions:?} instead of {expected:?}")
-                } else if !(record.shape.start.position..=record.shape.last).contains(&at) {
-                    format!("the checkpoint at {at} does not meet the log's entries {expected:?}")
-                } else {
-                    // What is left over need not meet the next entry.
-                    if expected.is_empty() && !positions.is_empty() {
-                        self.wipe(group, &record).await;
-                    }
-                    return Ok(opened(record, machine));
-                }
+                format!("the checkpoint at {at} does not meet the log's entries {expected:?}")
             }
         };
+        self.with_machines(move |it| it.close(group)).await;
         if record.membership.is_alone(record.id) {
             tracing::error!(%group, damage, "the only replica is damaged");
             return Ok(Outcome::Broken(format!("its only replica is damaged: {damage}")));
         }
-        tracing::warn!(%group, damage, "a replica has lost data, and is fetched again");
-        self.empty(group, record.emptied()).await
+        if !can_append {
+            tracing::warn!(%group, damage, "a replica has lost its log, and is fetched again");
+            return Ok(Outcome::Opened(self.empty(group, record.emptied()).await?.into()));
+        }
+        tracing::error!(%group, damage, "a replica is damaged, and is kept until it is replaced");
+        let (machine, health) = (Arc::new(Unopened(Position(start))), Health::Unopened);
+        Ok(Outcome::Opened(Box::new(Closed { health, ..Closed::new(record, machine) })))
     }
 
-    async fn empty(&self, group: GroupId, record: Record) -> Result<Outcome> {
+    async fn empty(&self, group: GroupId, record: Record) -> Result<Closed> {
         self.wipe(group, &record).await;
-        self.destroy(group).await;
-        Ok(opened(record, self.open_machine(group).await?))
+        Ok(Closed::new(record, self.open_afresh(group).await?))
     }
 
     async fn install(
@@ -159,21 +210,61 @@ impl Lifecycle {
         base: Base,
         checkpoint: Checkpoint,
     ) -> Result<Outcome> {
+        if closed.health.is_damaged() {
+            tracing::warn!(%group, "a replica is damaged, and is fetched again");
+        }
         // Without this, a crash between the next two steps would look like lost data.
         let intent = Record { installing: Some(base.clone()), ..closed.record.clone() };
         self.writer.save(intent.to_write(group)).await;
-        let machine = closed.machine.clone();
-        if let Err(error) = env::blocking(move || machine.restore(checkpoint)).await {
-            tracing::warn!(%group, %error, "a checkpoint could not be installed");
-            drop(closed.machine);
-            return Ok(match self.empty(group, closed.record.emptied()).await? {
-                Outcome::Opened(empty) => Outcome::Rejected(empty, error),
-                other => other,
-            });
+        let is_unopened = closed.health == Health::Unopened;
+        let restored = async {
+            let machine =
+                if is_unopened { self.open_afresh(group).await? } else { closed.machine.clone() };
+            env::blocking(move || machine.restore(checkpoint).map(|()| machine)).await
+        };
+        let machine = match restored.await {
+            Ok(machine) => machine,
+            Err(error) => {
+                tracing::warn!(%group, %error, "a checkpoint could not be installed");
+                if is_unopened {
+                    self.with_machines(move |it| it.close(group)).await;
+                }
+                return Ok(Outcome::Rejected(Box::new(closed), error));
+            }
+        };
+        self.with_machines(move |it| it.note_restored(group)).await;
+        let (applied, record) = (base.mark.position, self.rebase(group, closed.record, base).await);
+        let (health, life) = (Health::Sound, closed.life);
+        Ok(Outcome::Opened(Box::new(Closed { record, machine, applied, health, life })))
+    }
+
+    async fn rebase(&self, group: GroupId, record: Record, base: Base) -> Record {
+        let record = record.rebased(base);
+        let wipes = record.shape.positions().is_empty();
+        let truncates_through = (!wipes).then_some(record.shape.start.position);
+        self.writer.save(Write { wipes, truncates_through, ..record.to_write(group) }).await;
+        record
+    }
+
+    /// Leaves a replica that takes no entries with what its machine has, so that it can go on alone.
+    async fn salvage(&self, group: GroupId, mut closed: Closed) -> Result<Closed> {
+        match closed.health {
+            Health::Sound | Health::Damaged => Ok(closed),
+            Health::Unopened => self.empty(group, closed.record.emptied()).await,
+            Health::Stalled => {
+                let (machine, position) = (closed.machine.clone(), closed.applied);
+                if let Err(error) = env::blocking(move || machine.checkpoint()).await {
+                    env::halt(format_args!("cannot save what is left of {group}: {error}"));
+                }
+                let record = &mut closed.record;
+                let term = record.shape.term(position).expect("the machine meets the log");
+                record.shape.cut_after(position);
+                record.commit = position;
+                let base =
+                    Base { mark: Mark { position, term }, membership: record.membership.clone() };
+                Ok(Closed::new(self.rebase(group, closed.record, base).await, closed.machine))
+            }
         }
-        let (applied, record) = (base.mark.position, closed.record.rebased(base));
-        self.wipe(group, &record).await;
-        Ok(Outcome::Opened(Box::new(Closed { record, applied, ..closed })))
     }
 
     async fn force(&self, group: GroupId, mut closed: Closed, floor: Position) -> Outcome {
@@ -207,13 +298,31 @@ impl Lifecycle {
         env::blocking(move || machines.open(group)).await
     }
 
+    async fn open_afresh(&self, group: GroupId) -> Result<Arc<dyn StateMachine>> {
+        self.with_machines(move |it| it.set_aside(group)).await;
+        self.open_machine(group).await
+    }
+
     async fn destroy(&self, group: GroupId) {
+        self.with_machines(move |it| it.destroy(group)).await;
+    }
+
+    async fn with_machines<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Machines) -> T + Send + 'static,
+    ) -> T {
         let machines = self.machines.clone();
-        env::blocking(move || machines.destroy(group)).await;
+        env::blocking(move || work(&*machines)).await
+    }
+}
+
+impl Closed {
+    fn new(record: Record, machine: Arc<dyn StateMachine>) -> Self {
+        let applied = machine.durable_position().0;
+        Self { record, applied, machine, health: Health::Sound, life: None }
     }
 }
 
 fn opened(record: Record, machine: Arc<dyn StateMachine>) -> Outcome {
-    let applied = machine.durable_position().0;
-    Outcome::Opened(Box::new(Closed { record, applied, machine, life: None }))
+    Outcome::Opened(Box::new(Closed::new(record, machine)))
 }

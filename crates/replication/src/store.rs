@@ -78,8 +78,17 @@ impl Record {
         Self { term: self.term, vote: self.vote, ..Self::blank(self.id, contacts) }
     }
 
-    /// This replica, with a checkpoint in place of its entries.
-    pub fn rebased(self, Base { mark, membership }: Base) -> Self {
+    /// This replica, with a checkpoint in place of its entries. It keeps those that follow it.
+    pub fn rebased(mut self, Base { mark, membership }: Base) -> Self {
+        if self.shape.term(mark.position) == Some(mark.term) {
+            self.shape.truncate_through(mark.position);
+            self.shape.changes.retain(|&position| position > mark.position);
+            self.commit = self.commit.max(mark.position);
+            if membership.position >= self.membership.position {
+                self.membership = membership;
+            }
+            return Self { installing: None, ..self };
+        }
         let shape = Shape { start: mark, last: mark.position, ..Shape::default() };
         Self { commit: mark.position, shape, membership, installing: None, ..self }
     }
@@ -125,8 +134,7 @@ impl Shape {
     /// Adds an entry, in place of the one at its position and all after it.
     pub fn push(&mut self, entry: &Entry) {
         if entry.index <= self.last {
-            self.terms.retain(|run| run.position < entry.index);
-            self.changes.retain(|&position| position < entry.index);
+            self.cut_after(entry.index - 1);
         }
         if self.terms.last().unwrap_or(&self.start).term != entry.term {
             self.terms.push(Mark { position: entry.index, term: entry.term });
@@ -135,6 +143,12 @@ impl Shape {
             self.changes.push(entry.index);
         }
         self.last = entry.index;
+    }
+
+    pub fn cut_after(&mut self, last: u64) {
+        self.terms.retain(|run| run.position <= last);
+        self.changes.retain(|&position| position <= last);
+        self.last = last;
     }
 
     fn truncate_through(&mut self, position: u64) {
@@ -171,6 +185,10 @@ pub(crate) struct Store {
     lent: Vec<Entry>,
     /// The first position that was asked for and not found since the last read.
     missed: Cell<Option<u64>>,
+    /// Where reads have lately failed. They are not tried again for a while, so that others are.
+    pub unreadable: Vec<u64>,
+    /// A read is of one entry, so that a bad one takes no others with it.
+    pub reads_singly: bool,
     appended_bytes: u64,
     /// The log's last position and `appended_bytes` at earlier moments.
     sizes: VecDeque<(u64, u64)>,
@@ -186,6 +204,8 @@ impl Store {
             cached_bytes: 0,
             lent: Vec::new(),
             missed: Cell::new(None),
+            unreadable: Vec::new(),
+            reads_singly: false,
             appended_bytes: 0,
             sizes: [(record.shape.last, 0)].into(),
         }
@@ -231,7 +251,7 @@ impl Store {
     /// An entry of the log, if it is in memory. If not, the next read fetches it.
     pub fn get(&self, position: u64) -> Option<&Entry> {
         let found = self.peek(position);
-        if found.is_none() && self.missed.get().is_none() {
+        if found.is_none() && self.missed.get().is_none() && !self.unreadable.contains(&position) {
             self.missed.set(Some(position));
         }
         found
@@ -254,7 +274,8 @@ impl Store {
     pub fn end_turn(&mut self) -> Option<Range<u64>> {
         self.lent = Vec::new();
         let first = self.missed.take().filter(|&first| first > self.shape.start.position)?;
-        Some(first..self.first_cached().min(first + READ_ENTRIES)).filter(|it| !it.is_empty())
+        let most = if self.reads_singly { 1 } else { READ_ENTRIES };
+        Some(first..self.first_cached().min(first + most)).filter(|it| !it.is_empty())
     }
 }
 

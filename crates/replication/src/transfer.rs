@@ -64,14 +64,18 @@ impl Transfers {
     pub async fn receive<F: Future<Output = Result<()>>>(
         &self,
         (from, offer): (NodeId, Offer),
-        machine: impl Future<Output = Option<Arc<dyn StateMachine>>>,
+        machine: impl Future<Output = Option<(Arc<dyn StateMachine>, bool)>>,
         install: impl FnOnce(Offer, Checkpoint) -> F,
     ) -> Result<()> {
         offer.base.membership.check()?;
         let turn = self.receiving.acquire().await.expect("it is never closed");
         let (group, manifest) = (offer.group, offer.loan.manifest().clone());
         let known = match machine.await.filter(|_| offer.loan.bytes() > 0) {
-            Some(machine) => env::blocking(move || machine.recognize(&manifest)).await?,
+            Some((machine, is_trusted)) => {
+                let mut known = env::blocking(move || machine.recognize(&manifest)).await?;
+                known.iter_mut().filter(|_| !is_trusted).for_each(|file| file.own = None);
+                known
+            }
             None => Vec::new(),
         };
         let stock = self.stocks.of(group, known).map(Arc::new);
@@ -95,7 +99,7 @@ impl Transfers {
         env::blocking(|| drop(hold)).await;
         clear(!installed.as_ref().is_err_and(|error| error.code == Code::RETRY)).await;
         match installed {
-            // The damage may be in a file from here. The replica is empty now, so the next try tells.
+            // The damage may be in a file from here. The next try uses none, and so tells.
             Err(error) if error.code == Code::CORRUPTED && spared_bytes > 0 => {
                 Err(Code::RETRY.error(error.message))
             }

@@ -13,14 +13,55 @@ pub const MAX_ENTRY_BYTES: usize = 8 << 20;
 /// The most that the entries of one proposal may hold together.
 pub const MAX_PROPOSAL_BYTES: usize = 1 << 30;
 
-/// Makes the state machines of this node's replicas. Both calls may block.
+/// Makes the state machines of this node's replicas. Every call may block.
 pub trait Machines: Send + Sync + 'static {
     /// Opens a group's machine at its last checkpoint, or an empty one if there is none.
-    /// `CORRUPTED` makes the host destroy it and fetch the state from another replica.
+    /// `CORRUPTED` makes the host do without it until another replica has sent a checkpoint.
     fn open(&self, group: GroupId) -> Result<Arc<dyn StateMachine>>;
+
+    /// Whether there is certainly no checkpoint, so that opening would clear away what files there are.
+    fn lacks_checkpoint(&self, _group: GroupId) -> bool {
+        false
+    }
+
+    /// Stops using a group's machine, and leaves its files as they are.
+    fn close(&self, _group: GroupId) {}
+
+    /// Durably makes way for an empty machine. No other copy is known to be sound, so what can be
+    /// salvaged should be kept until the replica has caught up.
+    fn set_aside(&self, group: GroupId) {
+        self.destroy(group);
+    }
+
+    /// The open machine has taken another replica's checkpoint, so its earlier damage is gone.
+    fn note_restored(&self, _group: GroupId) {}
 
     /// Durably deletes a group's state, if there is any.
     fn destroy(&self, group: GroupId);
+}
+
+/// What is known to be wrong with a replica, the least first. Any of them votes and acknowledges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    #[default]
+    Sound,
+    /// Its machine runs, but cannot read all its files.
+    Damaged,
+    /// Its machine has stopped at an entry that cannot be read.
+    Stalled,
+    /// Its machine could not be opened, or does not meet its log.
+    Unopened,
+}
+
+impl Health {
+    pub fn is_damaged(self) -> bool {
+        self != Self::Sound
+    }
+
+    /// Whether its machine takes the entries that are committed.
+    pub fn applies(self) -> bool {
+        self < Self::Stalled
+    }
 }
 
 /// A proposal that is committed, and applied on this node.
@@ -65,9 +106,7 @@ pub struct Status {
     pub term: u64,
     pub applied: Position,
     pub on_probation: bool,
-    /// It was marked as damaged, or its checkpoint was found to be. It should be discarded once the
-    /// other replicas are sound.
-    pub is_damaged: bool,
+    pub health: Health,
     pub members: Vec<Member>,
     /// Why the group cannot elect a leader, if this replica can tell.
     pub waiting: Option<String>,
@@ -80,4 +119,6 @@ pub struct Member {
     pub voter: bool,
     /// Alive, off probation and close behind the leader. Only the leader knows this.
     pub caught_up: bool,
+    /// Only the leader knows this of others.
+    pub is_damaged: bool,
 }

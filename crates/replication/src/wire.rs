@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, GroupId, NodeId, Result, codec};
 use tidemark_net::{Pace, Service};
 
+use crate::Health;
 use crate::delays::Stamps;
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
@@ -59,7 +60,7 @@ pub(crate) struct Envelope {
     /// Names the sender's stretch of unbroken memory. It rises within one boot of its node.
     pub life: u64,
     pub on_probation: bool,
-    pub is_damaged: bool,
+    pub health: Health,
     pub body: Body,
 }
 
@@ -234,8 +235,8 @@ mod tests {
             pace: Pace::Prompt,
         };
         let group = GroupId::Meta;
-        let (on_probation, is_damaged) = (false, false);
-        Envelope { group, from: id(1), to: id(2), term: 2, life: 7, on_probation, is_damaged, body }
+        let (on_probation, health) = (false, Health::Sound);
+        Envelope { group, from: id(1), to: id(2), term: 2, life: 7, on_probation, health, body }
     }
 
     #[test]

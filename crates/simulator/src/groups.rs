@@ -240,12 +240,13 @@ impl Scenario for Groups {
             let is_in_place = |node: usize| match (status(node, group), NodeId(node as u32 + 1)) {
                 (None, _) => false,
                 (Some(None), id) => !target.contains(&id),
-                (Some(Some(Status { leader, on_probation, members, leads, .. })), id) => {
+                (Some(Some(Status { leader, on_probation, members, leads, health, .. })), id) => {
                     let is_right = |it: &Member| {
                         it.voter && target.contains(&it.node) && (it.caught_up || !leads)
                     };
                     target.contains(&id)
                         && (leader, on_probation) == (Some(lead), false)
+                        && !health.is_damaged()
                         && members.len() == target.len()
                         && members.iter().all(is_right)
                 }

@@ -144,6 +144,10 @@ impl Store {
         })
     }
 
+    pub fn has_checkpoint(dir: &Path) -> std::io::Result<bool> {
+        dir.join(MANIFEST).try_exists()
+    }
+
     /// Has it sync the files that it writes whenever this budget of unwritten bytes is spent.
     pub fn with_unsynced_budget(mut self, budget: Budget) -> Self {
         self.upkeep.get_mut().files.unsynced = budget;
@@ -303,6 +307,12 @@ impl StateMachine for Store {
 
     fn restore(&self, checkpoint: Checkpoint) -> Result<()> {
         let upkeep = &mut *self.upkeep.lock();
+        // Damage must not spread by repair, and a file may replace one of the same name here.
+        if let Some(dir) = checkpoint.files.first().and_then(|path| path.parent()) {
+            let (_, offered) =
+                checkpoint::load(checkpoint.manifest.clone(), &mut Files::new(dir), &self.budget)?;
+            Scrub::new(offered.runs()?).run(&|_| ())?;
+        }
         for name in checkpoint::file_names(&checkpoint.manifest)? {
             let target = name.in_dir(&upkeep.files.dir);
             let source =
@@ -311,8 +321,6 @@ impl StateMachine for Store {
         }
         let (image, saved) =
             checkpoint::load(checkpoint.manifest, &mut upkeep.files, &self.budget)?;
-        // Damage must not spread by repair.
-        Scrub::new(saved.runs()?).run(&|_| ())?;
         let ledger = Ledger::new(image, &self.budget);
         self.commit(upkeep, &saved, Mark::of(&ledger))?;
         (upkeep.compaction, upkeep.spill, upkeep.logged_bytes) = Default::default();

@@ -22,7 +22,7 @@ use crate::segment::{self, Info, Segment};
 use crate::survey::LazySurvey;
 use crate::tail::Tail;
 
-const MANIFEST: &str = "manifest";
+pub(crate) const MANIFEST: &str = "manifest";
 const TAIL_EXTENSION: &str = "tail";
 
 /// The segments of a region. Cloned on each change, so that readers need no lock.

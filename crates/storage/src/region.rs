@@ -17,7 +17,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::Relation;
 
-use crate::checkpoint::{Saved, Segments};
+use crate::checkpoint::{MANIFEST, Saved, Segments};
 use crate::dedup::NamesThrough;
 use crate::file::Caching;
 use crate::filter::Filter;
@@ -105,6 +105,10 @@ impl Region {
             durable,
             scanned_at: Mutex::default(),
         })
+    }
+
+    pub fn has_checkpoint(dir: &Path) -> std::io::Result<bool> {
+        dir.join(MANIFEST).try_exists()
     }
 
     /// The writes after `start`, up to the applied position or to about `max_bytes` of encoded rows.

@@ -45,7 +45,10 @@ impl Replica {
         context: &mut Context,
     ) {
         let payload_bytes = payloads.iter().map(Bytes::len).sum();
-        if self.leader.is_none() || self.raft().lead_transferee.is_some() {
+        if self.leader.is_none()
+            || !self.health().applies()
+            || self.raft().lead_transferee.is_some()
+        {
             let full_disks = self.full_disks(payload_bytes, context);
             _ = answer.send(Err(full_disks.map_or_else(|| self.not_leader(), Refusal::Busy)));
             return;
@@ -143,14 +146,20 @@ impl Replica {
 
     pub(super) fn apply(&mut self, context: &mut Context) {
         while self.applied() < self.committed().min(self.raft().raft_log.persisted) {
-            let Some(entry) = self.node.store().get(self.applied() + 1).cloned() else { return };
+            let next = self.applied() + 1;
+            let is_for_machine = next > self.machine_opened_at && self.health().applies();
+            if !is_for_machine && !self.node.store().shape.changes.contains(&next) {
+                self.node.advance_apply_to(next);
+                continue;
+            }
+            let Some(entry) = self.node.store().get(next).cloned() else { return };
             let at = Mark { position: entry.index, term: entry.term };
             self.node.advance_apply_to(at.position);
             let mut payload = entry.data.clone();
             if is_membership(&entry) {
                 self.apply_membership(at.position, &std::mem::take(&mut payload), context);
             }
-            if at.position <= self.machine_opened_at {
+            if !is_for_machine {
                 continue;
             }
             let position = Position(at.position);
@@ -218,6 +227,8 @@ impl Replica {
         let for_dead = store.position_before_last(retained_bytes);
         let for_live = store.position_before_last(retained_bytes * LIVE_RETENTION_FACTOR);
         let unneeded = match &self.leader {
+            // The checkpoint that is to mend this replica must still meet its log.
+            None if self.damage.leader_health < self.damage.health => for_live,
             None => self.floor.max(for_dead),
             Some(leader) => {
                 let needs = leader.followers.iter().map(|follower| {
@@ -230,6 +241,7 @@ impl Replica {
                 needs.min().unwrap_or(u64::MAX)
             }
         };
+        let unneeded = unneeded.max(self.damage.sheds_through);
         let through = unneeded.min(self.machine.durable_position().0).min(self.applied());
         let store = self.node.mut_store();
         (through > store.shape.start.position).then(|| {

@@ -19,7 +19,8 @@ use crate::wire::{Body, Envelope, Mark};
 
 /// The delay between one rank and the next.
 const RANK_TICKS: u32 = 2;
-/// A replica that is draining, damaged or short of space campaigns only after this time.
+/// A replica that is draining, damaged or short of space campaigns only after this time. One whose
+/// machine takes no entries waits twice as long.
 const RELUCTANT_TICKS: u32 = 20;
 /// The least wait after a failed trial. It grows with each failure, up to the next limit.
 const RETRY_TICKS: u32 = 2;
@@ -75,7 +76,8 @@ impl Replica {
         };
         let rank = self.membership.all_voters().filter(is_ahead).count() as u32;
         let is_reluctant = self.shuns_lead(context) || context.links.own.space != Space::Plenty;
-        let reluctance = if is_reluctant { RELUCTANT_TICKS } else { 0 };
+        let reluctance =
+            RELUCTANT_TICKS * (u32::from(is_reluctant) + u32::from(!self.health().applies()));
         self.election.countdown = Some(rank * RANK_TICKS + reluctance);
         (self.election.failures, self.election.has_lost_majority) = (0, false);
         self.hail(context);
@@ -187,7 +189,9 @@ impl Replica {
             // Of two candidates, the one that the other would vote for tries again first.
             self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
         }
-        let is_holding_back = self.election.failures == 0 && self.shuns_lead(context);
+        // One that takes no entries would only hand back, perhaps to this same candidate.
+        let is_holding_back =
+            self.election.failures == 0 && self.shuns_lead(context) && self.health().applies();
         if is_trial && is_holding_back && (own.0, own.1) > (last.term, last.position) {
             // The candidate may not win without this replica, which must then run, reluctant or not.
             self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
@@ -269,8 +273,11 @@ impl Replica {
     }
 
     pub(super) fn why_waiting(&self, context: &Context) -> Option<String> {
-        if self.known_leader().is_some() {
-            return None;
+        if let Some(leader) = self.known_leader() {
+            let why = || {
+                format!("node {}'s replica is damaged, and no other has all its log", leader.node)
+            };
+            return self.working_leader().is_none().then(why);
         }
         if !self.membership.is_voter(self.id) {
             let state = if self.last_position() == 0 { "is empty" } else { "has no vote" };

@@ -25,10 +25,10 @@ use super::Replica;
 use super::election::AUDIT_TICKS;
 use super::reads::Read;
 use super::transfers::Transfer;
-use crate::Refusal;
 use crate::context::Context;
 use crate::membership::{ReplicaId, Standing};
 use crate::wire::{Body, Envelope};
+use crate::{Health, Refusal};
 
 /// A follower that is behind and has made no progress for this long is probed.
 const STALL_TICKS: u32 = 3;
@@ -56,7 +56,7 @@ pub(super) struct Follower {
     /// Unknown until it speaks.
     life: Option<u64>,
     probation: Option<Probation>,
-    pub is_damaged: bool,
+    pub health: Health,
     /// How far its log is known to match, be synced, and be known there as committed.
     pub acknowledged: u64,
     commit: u64,
@@ -85,7 +85,7 @@ impl Follower {
             id,
             life: None,
             probation: None,
-            is_damaged: false,
+            health: Health::Sound,
             acknowledged: 0,
             commit: 0,
             round: 0,
@@ -218,7 +218,7 @@ impl Replica {
             Some(life) if envelope.life > life => follower.forget(progress, position),
             _ => {}
         }
-        (follower.unanswered_ticks, follower.is_damaged) = (0, envelope.is_damaged);
+        (follower.unanswered_ticks, follower.health) = (0, envelope.health);
         let is_new = follower.life.replace(envelope.life).is_none();
         if !envelope.on_probation {
             follower.probation = None;
@@ -312,6 +312,9 @@ impl Replica {
             progress.pause();
             return follower.nudge();
         }
+        // What the library has not been shown need not be sent again, and may not be readable.
+        let (follower, tracked) = self.follower_mut(id).expect("it was just found");
+        tracked.next_idx = tracked.next_idx.max(follower.acknowledged + 1);
         let mut tried = 0;
         while let (_, next, false) = progress(self)
             && (tried + 1..=self.last_position()).contains(&next)
@@ -415,7 +418,7 @@ impl Replica {
             return true;
         }
         self.begin_transfers(context);
-        self.steer(context) || is_active
+        self.health().applies() && self.steer(context) || is_active
     }
 
     pub(super) fn is_member_caught_up(&self, id: ReplicaId, context: &Context) -> bool {

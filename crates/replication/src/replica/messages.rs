@@ -54,7 +54,7 @@ impl Replica {
         }
         let has_no_room = context.unsynced_bytes > context.limits.unsynced_bytes
             || context.links.own.space == Space::Exhausted
-            || self.machine.is_full();
+            || self.health().applies() && self.machine.is_full();
         if has_no_room && payload_bytes > ESSENTIAL_APPEND_BYTES && self.known_leader().is_some() {
             return;
         }
@@ -75,11 +75,12 @@ impl Replica {
             }
             _ => return,
         };
+        let leader_health = envelope.health;
         self.step(envelope);
         if term < self.term() {
             return;
         }
-        self.floor = floor;
+        (self.floor, self.damage.leader_health) = (floor, leader_health);
         self.election.quiet_ticks = 0;
         if let Some((round, releases)) = heartbeat {
             self.life.on_probation &= releases != Some(self.life.number);
@@ -95,8 +96,8 @@ impl Replica {
 
     fn envelope(&self, to: ReplicaId, term: u64, body: Body) -> Envelope {
         let (life, on_probation) = (self.life.number, self.life.on_probation);
-        let (group, from, is_damaged) = (self.group, self.id, self.is_damaged);
-        Envelope { group, from, to, term, life, on_probation, is_damaged, body }
+        let (group, from, health) = (self.group, self.id, self.health());
+        Envelope { group, from, to, term, life, on_probation, health, body }
     }
 
     pub(super) fn step(&mut self, envelope: Envelope) {

@@ -15,6 +15,7 @@
 //! does its answer. A write then costs each follower one frame each way.
 
 mod apply;
+mod damage;
 mod election;
 mod leader;
 mod messages;
@@ -33,6 +34,7 @@ use tidemark_base::{GroupId, NodeId, Position};
 use tidemark_net::Pace;
 
 use self::apply::Proposal;
+use self::damage::Damage;
 use self::election::Election;
 use self::leader::Leader;
 use crate::context::{Context, Job};
@@ -78,8 +80,7 @@ pub(crate) struct Replica {
     is_reading: bool,
     /// What this replica has added to the node's total.
     counted_cache_bytes: usize,
-    /// Its machine is damaged. Its log is not, so it still votes and acknowledges.
-    is_damaged: bool,
+    damage: Damage,
     /// Set when the replica learns that it has left the group.
     pub is_removed: bool,
 }
@@ -102,7 +103,7 @@ struct Unsynced {
 impl Replica {
     pub fn new(
         group: GroupId,
-        Closed { record, machine, applied: machine_opened_at, .. }: Closed,
+        Closed { record, machine, applied: machine_opened_at, health, .. }: Closed,
         life: Life,
         target: Vec<NodeId>,
         context: &mut Context,
@@ -141,7 +142,7 @@ impl Replica {
             is_truncation_due: false,
             is_reading: false,
             counted_cache_bytes: 0,
-            is_damaged: false,
+            damage: Damage::new(health, machine_opened_at),
             is_removed: false,
         };
         replica.set_membership(record.membership, context);
@@ -165,6 +166,14 @@ impl Replica {
         self.raft().raft_log.applied
     }
 
+    /// How far the machine has come.
+    fn machine_position(&self) -> u64 {
+        match self.health().applies() {
+            true => self.applied().max(self.machine_opened_at),
+            false => self.damage.stopped_at,
+        }
+    }
+
     fn last_position(&self) -> u64 {
         self.raft().raft_log.last_index()
     }
@@ -186,6 +195,11 @@ impl Replica {
             || self.raft().raft_log.match_term(mark.position, mark.term)
     }
 
+    /// Whether the log has dropped entries that follow a checkpoint at `mark`.
+    pub fn is_past(&self, mark: Mark) -> bool {
+        mark.position < self.node.store().shape.start.position
+    }
+
     /// Whether it has applied a log that ended at `last`, or what a leader has left of that.
     pub fn has_replayed(&self, last: u64) -> bool {
         self.applied() >= last.min(self.last_position())
@@ -193,6 +207,7 @@ impl Replica {
 
     pub fn is_caught_up(&self) -> bool {
         !self.life.on_probation
+            && self.health().applies()
             && self.known_leader().is_some()
             && self.committed() - self.applied() <= CAUGHT_UP_ENTRIES
             && (self.membership.has_full_vote(self.id) || !self.target.contains(&self.id.node))
@@ -204,24 +219,22 @@ impl Replica {
             // A vote is neither gained nor given up until the joint membership is left.
             voter: self.membership.has_full_vote(id) || self.membership.outgoing.contains(&id),
             caught_up: self.is_member_caught_up(id, context),
+            is_damaged: match self.leader.as_ref().and_then(|leader| leader.follower(id)) {
+                Some(follower) => follower.health.is_damaged(),
+                None => id == self.id && self.health().is_damaged(),
+            },
         };
         Status {
             leader: self.known_leader().map(|id| id.node),
-            leads: self.leader.is_some() && self.raft().apply_to_current_term(),
+            leads: self.leader.is_some()
+                && self.health().applies()
+                && self.raft().apply_to_current_term(),
             term: self.term(),
-            applied: Position(self.applied()),
+            applied: Position(self.applied().min(self.machine_position())),
             on_probation: self.life.on_probation,
-            is_damaged: self.is_damaged,
+            health: self.health(),
             members: self.membership.members().map(member).collect(),
             waiting: self.why_waiting(context),
-        }
-    }
-
-    pub fn mark_damaged(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.is_damaged, true) {
-            tracing::warn!(group = %self.group, "this replica is damaged, and gives up the lead");
-            // Any message tells the leader not to hand over to it.
-            self.hail_leader(context);
         }
     }
 
@@ -246,7 +259,7 @@ impl Replica {
 
     /// Whether this replica leads only if no other will.
     fn shuns_lead(&self, context: &Context) -> bool {
-        self.is_damaged || context.links.own.is_draining
+        self.health().is_damaged() || context.links.own.is_draining
     }
 
     /// Returns whether the replica should be advanced.
@@ -254,6 +267,9 @@ impl Replica {
         self.expire_proposals(context);
         if self.applied() < self.committed().min(self.raft().raft_log.persisted) {
             context.caught_up_ticks = 0;
+        }
+        if !self.health().applies() {
+            self.tick_stopped(context);
         }
         if self.leader.is_some() { self.tick_leader(context) } else { self.tick_follower(context) }
     }
@@ -360,8 +376,14 @@ impl Replica {
             self.resolve_first_proposal(None, context);
         }
         context.cached_bytes -= self.counted_cache_bytes;
-        let applied = self.applied().max(self.machine_opened_at);
-        Closed { record: self.record(), applied, life: Some(self.life), machine: self.machine }
+        let (applied, health) = (self.machine_position(), self.health());
+        Closed {
+            record: self.record(),
+            applied,
+            health,
+            life: Some(self.life),
+            machine: self.machine,
+        }
     }
 
     /// Gives the library a whole membership, keeping what it knows of the members that stay.

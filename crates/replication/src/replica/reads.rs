@@ -22,7 +22,8 @@ pub(super) struct Read {
 impl Replica {
     pub fn read_index(&mut self, answer: Answer<Position>) {
         let (refusal, round) = (self.not_leader(), self.want_round());
-        match &mut self.leader {
+        let applies = self.health().applies();
+        match self.leader.as_mut().filter(|_| applies) {
             None => _ = answer.send(Err(refusal)),
             Some(leader) if leader.reads.len() >= MAX_WAITING_READS => {
                 let error = Code::RETRY.error(format!("too many reads wait for {}", self.group));

@@ -132,7 +132,7 @@ impl Replica {
                 condition.is_catching_up && context.links.alive_ticks(id.node) < RETURNING_TICKS;
             is_better
                 && (must_leave || !is_returning && !condition.is_limping)
-                && leader.follower(*id).is_some_and(|follower| !follower.is_damaged)
+                && leader.follower(*id).is_some_and(|follower| !follower.health.is_damaged())
                 && self.is_member_caught_up(*id, context)
                 && context.links.alive_ticks(id.node) >= settling_ticks
                 && !condition.is_draining
@@ -152,7 +152,11 @@ impl Replica {
         let (mut voters, mut spares): (Vec<_>, Vec<_>) = (now.voters.iter().copied())
             .filter(keeps_vote)
             .partition(|&id| id == self.id || self.is_wanted(id.node));
-        voters.extend(now.learners.iter().filter(|id| self.is_wanted(id.node) && is_caught_up(id)));
+        let is_sound =
+            |id: ReplicaId| leader.follower(id).is_some_and(|it| !it.health.is_damaged());
+        let is_ready =
+            |id: &&ReplicaId| self.is_wanted(id.node) && is_caught_up(id) && is_sound(**id);
+        voters.extend(now.learners.iter().filter(is_ready));
         let missing = self.target.len().max(2).saturating_sub(voters.len());
         spares.sort_by_key(|id| !is_caught_up(id));
         voters.extend(spares.into_iter().take(missing));

@@ -1,6 +1,8 @@
-//! When a leader sends a checkpoint: to a live follower that needs entries which the log has dropped.
+//! When a leader sends a checkpoint: to a live follower that needs entries which the log has dropped,
+//! or that is more damaged than the leader.
 
 use super::Replica;
+use crate::Health;
 use crate::context::{Context, Errand, Job};
 use crate::membership::ReplicaId;
 use crate::store::Base;
@@ -29,8 +31,8 @@ impl Replica {
                 progress.is_some_and(|progress| progress.next_idx <= start)
             };
             if matches!(follower.transfer, Transfer::NotBefore(age) if age <= leader.age_ticks)
-                && follower.acknowledged < start
-                && is_beyond_log()
+                && (follower.acknowledged < start && is_beyond_log()
+                    || follower.health > self.damage.health)
                 && follower.is_alive(context)
                 && context.transfers < MAX_TRANSFERS
             {
@@ -53,14 +55,18 @@ impl Replica {
 
     /// A transfer has ended, and if it went well, the follower's log goes on after `installed`.
     pub fn end_transfer(&mut self, to: ReplicaId, installed: Option<u64>) {
-        let pause_ticks = if self.is_damaged { DAMAGED_RETRY_TICKS } else { TRANSFER_RETRY_TICKS };
+        let pause_ticks =
+            if self.health().is_damaged() { DAMAGED_RETRY_TICKS } else { TRANSFER_RETRY_TICKS };
         let age_ticks = self.leader.as_ref().map_or(0, |leader| leader.age_ticks);
         let Some((follower, progress)) = self.follower_mut(to) else { return };
         follower.transfer = Transfer::NotBefore(age_ticks.saturating_add(pause_ticks));
+        if installed.is_some() {
+            follower.health = Health::Sound;
+            follower.nudge();
+        }
         if let Some(position) = installed.filter(|&position| position >= progress.next_idx) {
             progress.become_probe();
             progress.next_idx = position + 1;
-            follower.nudge();
         }
     }
 }

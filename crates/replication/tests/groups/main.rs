@@ -1,5 +1,6 @@
 //! One group's behaviour, a case at a time. Times are simulated, so they are exact.
 
+mod damage;
 mod rejoining;
 mod rig;
 
@@ -175,28 +176,6 @@ async fn a_leader_with_a_full_disk_hands_over_until_it_has_room() {
         rig.write(3).await;
         assert_eq!(rig.leaders(), [2]);
         rig.disks[&1].log.set_space(Space::Plenty);
-        rig.until("handed back", |rig| rig.leaders() == [1]).await;
-        rig.settle().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_damaged_replica_does_not_lead_until_it_is_rebuilt() {
-    for is_reported in [true, false] {
-        let mut rig = Rig::found(3).await;
-        rig.checkpoint().await;
-        rig.disks[&1].machines.0.lock()[&GROUP].as_ref().unwrap().rot();
-        if is_reported {
-            rig.hosts[&1].mark_damaged(GROUP);
-        }
-        rig.kill(2).await;
-        rig.start_with(2, Disk::empty()).await;
-        rig.until("handed over", |rig| rig.leaders() == [3]).await;
-        rig.settle().await;
-        let term = rig.status(3).term;
-        pass(10.0).await;
-        assert!(rig.status(1).is_damaged && rig.status(1).term == term);
-        rig.hosts[&1].discard(GROUP);
         rig.until("handed back", |rig| rig.leaders() == [1]).await;
         rig.settle().await;
     }

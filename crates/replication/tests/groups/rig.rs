@@ -28,6 +28,14 @@ impl Lister {
     pub fn rot(&self) {
         *self.is_rotten.lock() = true;
     }
+
+    pub fn is_rotten(&self) -> bool {
+        *self.is_rotten.lock()
+    }
+
+    pub fn entries(&self) -> Vec<Bytes> {
+        self.live.lock().1.clone()
+    }
 }
 
 impl StateMachine for Lister {
@@ -53,6 +61,7 @@ impl StateMachine for Lister {
     fn restore(&self, checkpoint: Checkpoint) -> Result<()> {
         let list = (checkpoint.position, codec::decode(&checkpoint.manifest)?);
         (*self.live.lock(), *self.saved.lock()) = (list.clone(), list);
+        *self.is_rotten.lock() = false;
         Ok(())
     }
 }
@@ -168,6 +177,10 @@ impl Rig {
         self.hosts[&node].status(GROUP).unwrap_or_default()
     }
 
+    pub fn lister(&self, node: u32) -> Option<Arc<Lister>> {
+        self.disks[&node].machines.0.lock().get(&GROUP).cloned().flatten()
+    }
+
     pub fn set_target(&self, target: &[u32]) {
         self.hosts.values().for_each(|host| host.set_target(GROUP, nodes(target)));
     }
@@ -230,8 +243,7 @@ impl Rig {
     /// Waits until every running member votes, is off probation, and has exactly what was saved.
     pub async fn settle(&self) {
         let is_whole = |node: u32| {
-            let lister = self.disks[&node].machines.0.lock().get(&GROUP).cloned().flatten();
-            lister.is_some_and(|it| it.live.lock().1 == self.saved)
+            self.lister(node).is_some_and(|it| it.entries() == self.saved)
                 && !self.status(node).on_probation
         };
         let is_settled = |rig: &Self| {
