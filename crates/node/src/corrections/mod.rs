@@ -25,6 +25,7 @@ use tidemark_base::{
     Timestamp, WriteAt, codec, env, stable_hash,
 };
 use tidemark_catalog::{Catalog, Change, Relation};
+use tidemark_dataflow::Expiry;
 use tidemark_dataflow::correct::{LONGEST_CORRECTION, Note};
 use tidemark_epoch::compute_off_thread;
 use tidemark_sql::batch::size_bytes;
@@ -84,13 +85,18 @@ fn fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
     stable_hash(&codec::to_vec(&stream)) << 32 | u64::from(newest_cohort)
 }
 
+/// The same for a write that takes no expired row, to which a hold's start or end makes no difference.
+fn unheld_fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
+    fingerprint(catalog, &Relation { hold: None, held_until: Default::default(), ..stream.clone() })
+}
+
 /// Whether the rows that were read under this fingerprint are still in the stream's views as they
 /// were read. A cohort that came later has left out those that had expired by then.
 fn is_as_read(catalog: &Catalog, stream: &Relation, read: u64) -> bool {
     let later = catalog.cohorts.iter().filter(|(id, _)| id.0 > read as u32);
     let mut views = later.flat_map(|(_, cohort)| &cohort.views);
     let reads_it = |view| catalog.relations[view].sources().contains(&stream.id);
-    fingerprint(catalog, stream) >> 32 == read >> 32
+    [fingerprint, unheld_fingerprint].iter().any(|of| of(catalog, stream) >> 32 == read >> 32)
         && !(stream.retention.is_some() && views.any(reads_it))
 }
 
@@ -111,7 +117,15 @@ impl Deletions {
         if self.read.as_ref().is_none_or(|read| snapshot.epoch < read.epoch) {
             self.read = Some(snapshot.clone());
         }
-        self.definitions.entry(stream.id).or_insert_with(|| fingerprint(&snapshot.catalog, stream));
+        let unheld = unheld_fingerprint(&snapshot.catalog, stream);
+        let read = self.definitions.entry(stream.id).or_insert(unheld);
+        // Only the hold keeps an expired row on disk.
+        if let Some(expiry) = Expiry::of(stream, snapshot.pinned_at)
+            && *read >> 32 == unheld >> 32
+            && expiry.expired(&columns[expiry.column])?.count_set_bits() > 0
+        {
+            *read = fingerprint(&snapshot.catalog, stream) >> 32 << 32 | u64::from(*read as u32);
+        }
         let regions = snapshot.record().ends.len() as u32;
         let homes = stream.shard_by().map(|key| homes(&columns[key], regions)).transpose()?;
         for (row, (at, ordinal)) in identities(&columns[stream.columns.len()..]).enumerate() {

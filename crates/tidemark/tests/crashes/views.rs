@@ -352,3 +352,20 @@ async fn status_says_whose_rows_do_not_expire_and_why() {
     client.batch_execute("ALTER MATERIALIZED VIEW copy RESUME").await.unwrap();
     assert_eq!(holds(&cluster).await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_hold_that_ends_fails_only_a_correction_that_takes_an_expired_row() {
+    for (n, refusal, left) in [(1, None, "0"), (2, Some("40001"), "1")] {
+        let (cluster, client) = with_suspended_view().await;
+        client.batch_execute("INSERT INTO s VALUES ('1970-01-01', 2)").await.unwrap();
+        eventually("the stream is held", async || holds(&cluster).await.pop()).await;
+        let other = cluster.connect(0).await;
+        other.batch_execute("BEGIN").await.unwrap();
+        assert_eq!(other.execute(&format!("DELETE FROM s WHERE n = {n}"), &[]).await.unwrap(), 1);
+        client.batch_execute("ALTER MATERIALIZED VIEW copy RESUME").await.unwrap();
+        let error = other.batch_execute("COMMIT").await.err();
+        assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), refusal);
+        client.batch_execute("FLUSH").await.unwrap();
+        assert_eq!(rows(&client, "SELECT count(*) FROM s").await.unwrap(), [left]);
+    }
+}
