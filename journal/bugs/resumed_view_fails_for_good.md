@@ -1,0 +1,26 @@
+# A resumed view failed for good
+
+**Found by.** An independent test of the lives of views, run by a model.
+
+**How it showed.** A row with a zero arrived expired while a view over a join was suspended. After `RESUME` the view divided
+by it. The table hid the row, so `DELETE` found nothing, and only giving up the view's history mended it.
+
+**Cause.** A stream's retention was held only once a view had failed. A view that had not taken its rows counted as sound.
+
+**Fix.** No row of a stream expires until all its views have taken it without error. A hold starts in the epoch in which a view
+gets a backlog, and with the first attempt of a fill.
+
+**Rejected.** Keeping such rows on disk but hidden until a view fails. A view that was created in between would lack them, and
+then take their deletion.
+
+**What the fix broke at first.** `RESUME` returned one epoch before the hold ended, so the next query still saw an expired row. It now waits
+for that epoch. A correction also conflicted with each start or end of a hold. Now only one that takes an expired row does.
+
+**Cost.** While a view is behind, suspended with a backlog, or being filled, its streams show rows that would have expired. They free
+no disk until `epoch_history` after that, and move no strays meanwhile. `tidemark status` says so.
+
+**Still open.** A view that *reads* one with a retention gets no such hold on that one while it is behind, since it would then count
+late changes in silence. If it fails on a row that expired in its backlog, only `forget_expired` mends it.
+
+**Tests.** `a_stream_is_held_from_the_epoch_in_which_a_view_leaves_rows_untaken`, `view_holds.slt`,
+`a_hold_that_ends_fails_only_a_correction_that_takes_an_expired_row` and `status_says_whose_rows_do_not_expire_and_why`.
