@@ -4,6 +4,9 @@
 //! A filter or repartition passes its pieces on at once, and they are joined afterwards. A join cannot
 //! do that, and repeats values besides. Its batches get as many rows as suit the widest row of its
 //! build side and of its first probe batch. If later probe batches are wider, it reserves for them.
+//!
+//! A nested-loop join is given no disk. When it spills, each thread decides alone which rows had no
+//! match, and it runs its build side twice.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,7 +16,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result as DataFusionResult;
 use datafusion::execution::TaskContext;
+use datafusion::execution::config::SessionConfig;
+use datafusion::execution::disk_manager::{DiskManager, DiskManagerMode};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::filter::FilterExec;
@@ -40,10 +46,10 @@ type Plan = Arc<dyn ExecutionPlan>;
 
 /// The same operator, with batches that are bounded by bytes if they need to be.
 pub(crate) fn bound(node: Plan, task: &Arc<TaskContext>) -> DataFusionResult<Transformed<Plan>> {
-    let is_join =
-        node.is::<HashJoinExec>() || node.is::<NestedLoopJoinExec>() || node.is::<CrossJoinExec>();
+    let is_join = node.is::<HashJoinExec>() || node.is::<CrossJoinExec>();
     Ok(Transformed::yes(
         match (node.downcast_ref::<FilterExec>(), node.downcast_ref::<RepartitionExec>()) {
+            _ if node.is::<NestedLoopJoinExec>() => join(node, task)?,
             _ if is_join && node.children().into_iter().any(has_text) => join(node, task)?,
             _ if !has_text(&node) => return Ok(Transformed::no(node)),
             (Some(filter), _) => rejoined(Arc::new(filter.with_batch_size(1)?), task.clone()),
@@ -87,24 +93,27 @@ fn rows_of(plan: &Plan, partition: usize, task: &Arc<TaskContext>) -> Rows {
     stream::iter([plan.execute(partition, task.clone())]).try_flatten().map_err(error).boxed()
 }
 
-/// Operators have their functions already, so it lists none.
 fn with_batch_rows(task: &Arc<TaskContext>, rows: usize) -> Arc<TaskContext> {
     if rows == task.session_config().batch_size() {
         return task.clone();
     }
-    let (config, session) =
-        (task.session_config().clone().with_batch_size(rows), task.session_id());
-    let (scalar, higher, aggregate, window) = Default::default();
-    Arc::new(TaskContext::new(
-        None,
-        session,
-        config,
-        scalar,
-        higher,
-        aggregate,
-        window,
-        task.runtime_env(),
-    ))
+    context(task, task.session_config().clone().with_batch_size(rows), task.runtime_env())
+}
+
+fn without_disk(task: &TaskContext) -> DataFusionResult<Arc<TaskContext>> {
+    let disk_manager = DiskManager::builder().with_mode(DiskManagerMode::Disabled).build()?.into();
+    let environment = RuntimeEnv { disk_manager, ..RuntimeEnv::clone(&task.runtime_env()) };
+    Ok(context(task, task.session_config().clone(), environment.into()))
+}
+
+/// Operators have their functions already, so it lists none.
+fn context(
+    like: &TaskContext,
+    config: SessionConfig,
+    runtime: Arc<RuntimeEnv>,
+) -> Arc<TaskContext> {
+    let (session, (scalar, higher, aggregate, window)) = (like.session_id(), Default::default());
+    Arc::new(TaskContext::new(None, session, config, scalar, higher, aggregate, window, runtime))
 }
 
 /// The same rows, with small batches joined.
@@ -231,7 +240,11 @@ impl Join {
             Ok::<_, tidemark_base::Error>(stream::iter((0..rows).step_by(batch_rows).map(piece)))
         });
         *begun[partition].lock() = Some(pieces.try_flatten().boxed());
-        let rows = rows_of(&self.plan, partition, &with_batch_rows(task, batch_rows));
+        let mut task = with_batch_rows(task, batch_rows);
+        if self.plan.is::<NestedLoopJoinExec>() {
+            task = without_disk(&task).map_err(error)?;
+        }
+        let rows = rows_of(&self.plan, partition, &task);
         Ok(rows.inspect(move |_| given.store(0, Relaxed)).boxed())
     }
 }

@@ -241,10 +241,6 @@ impl Lane {
         options.optimizer.enable_join_dynamic_filter_pushdown = false;
         options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
         options.optimizer.enable_topk_dynamic_filter_pushdown = false;
-        // It keeps groups by comparing floats in its own way, in which NaN has no place.
-        options.optimizer.enable_topk_aggregation = false;
-        // Its limit fails a DISTINCT that later turns out to have an order.
-        options.optimizer.enable_distinct_aggregation_soft_limit = false;
         let mut aggregates = SessionStateDefaults::default_aggregate_functions();
         aggregates.extend(["min", "max"].into_iter().filter_map(tidemark_sql::extreme));
         aggregates.extend(tidemark_sql::exact_aggregates());
@@ -349,10 +345,11 @@ impl Context {
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
         let task = &self.lane().task;
         let streams = async {
-            let plan = hiding::hide_window_keys(packing::pack_group_keys(
-                hiding::hide_list_items(plan.clone())?,
-            )?)?;
-            let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
+            let plan = hiding::hide_sort_keys(packing::pack_group_keys(hiding::hide_list_items(
+                plan.clone(),
+            )?)?)?;
+            let plan = hiding::short_circuits(hiding::measure_ranges(plan)?)?;
+            let plan = stopping::guard_conditions(plan)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_operators(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())

@@ -27,12 +27,12 @@ pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
     Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
-    interpolate, is_recomputed, numerics_as_text, opaque, ordered_set, percentile_cont, ranking,
-    recomputed, running_text,
+    interpolate, is_measured, is_recomputed, may_be_cut, measured, numerics_as_text, opaque,
+    ordered_set, percentile_cont, ranking, recomputed, running_text,
 };
 pub use lower::{
-    Arguments, compile, converted, evaluate_constant, failing, fenced, has_varying_list, only_row,
-    physical_expr, weight, with_varying_lists,
+    Arguments, compile, converted, evaluate_constant, failing, fenced, folded, has_varying_list,
+    only_row, physical_expr, weight, with_late_constants, with_varying_lists,
 };
 pub use memory::{drawing_on, limit_expressions};
 pub use number::NumericSum;

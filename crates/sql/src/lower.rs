@@ -3,6 +3,7 @@
 //! A view's plan keeps plain operators, which its planner can reason about, and they become checked
 //! functions here. Parameters and the facts of the epoch become constants.
 
+use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
@@ -112,6 +113,11 @@ pub(crate) fn is_foldable(expr: &Expr) -> bool {
         Ok(TreeNodeRecursion::Continue)
     });
     foldable && has_operands
+}
+
+/// The value of a lowered operation on constants. One that fails has none, as no row may reach it.
+pub fn folded(expr: &Expr) -> Option<Expr> {
+    is_foldable(expr).then(|| evaluate_constant(expr).ok())?.filter(fits_in_plan).map(lit)
 }
 
 /// The checked function for an operator of text, or one whose result has its first operand's type.
@@ -231,7 +237,7 @@ impl Arguments<'_> {
     pub fn apply(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let applied = plan
             .transform_up_with_subqueries(|node| node.map_expressions(|expr| self.transform(expr)));
-        Ok(applied.map_err(error)?.data)
+        with_times_apart(applied.map_err(error)?.data)
     }
 
     /// The same for one expression without subqueries.
@@ -262,12 +268,54 @@ impl Arguments<'_> {
                     None => lit(value.clone()),
                 }
             }
-            _ if is_foldable(&expr) => {
-                evaluate_constant(&expr).ok().filter(fits_in_plan).map_or(expr, lit)
-            }
-            _ => return Ok(Transformed::no(expr)),
+            _ => return Ok(fold(expr)),
         }))
     }
+}
+
+fn fold(expr: Expr) -> Transformed<Expr> {
+    folded(&expr).map_or(Transformed::no(expr), Transformed::yes)
+}
+
+/// A plan that has been given the values of subqueries, with those treated as parameters are.
+pub fn with_late_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = map_parts(plan, |part| Ok(fold(part)))?;
+    with_times_apart(map_parts(plan, with_constants)?)
+}
+
+/// Marks each `timestamptz` constant that DataFusion would take for a `timestamp` of the same plan.
+fn with_times_apart(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut times = [HashSet::new(), HashSet::new()];
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            expr.apply(|part| {
+                if let Some(ScalarValue::TimestampMicrosecond(time, zone)) = part.as_literal() {
+                    times[usize::from(zone.is_some())].insert(*time);
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    });
+    let twins = &times[0] & &times[1];
+    if twins.is_empty() {
+        return Ok(plan);
+    }
+    map_parts(plan, |part| match part {
+        Expr::Literal(value @ ScalarValue::TimestampMicrosecond(time, Some(_)), _)
+            if twins.contains(&time) =>
+        {
+            Ok(Transformed::yes(crate::marked(value)))
+        }
+        other => Ok(Transformed::no(other)),
+    })
+}
+
+fn map_parts(
+    plan: LogicalPlan,
+    change: impl Fn(Expr) -> datafusion::error::Result<Transformed<Expr>>,
+) -> Result<LogicalPlan> {
+    let each = |node: LogicalPlan| node.map_expressions(|expr| expr.transform_up(&change));
+    Ok(plan.transform_up_with_subqueries(each).map_err(error)?.data)
 }
 
 /// The index of `$n`.

@@ -15,8 +15,8 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    BinaryExpr, ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use datafusion::physical_expr::PhysicalExpr;
 
@@ -25,7 +25,7 @@ use crate::functions::{Arithmetic, Function, Kernel};
 use crate::lower::compile_plainly;
 use crate::{error, external};
 
-/// Replaces each AND and OR that computes with numbers or times. In a filter's own AND, which
+/// Replaces each AND and OR that computes anything. In a filter's own AND, which
 /// `is_filter` says that this is, NULL decides a row as false does.
 pub fn short_circuit(expr: Expr, schema: &DFSchema, is_filter: bool) -> Result<Transformed<Expr>> {
     let mut is_root = true;
@@ -33,7 +33,7 @@ pub fn short_circuit(expr: Expr, schema: &DFSchema, is_filter: bool) -> Result<T
         let is_filter = std::mem::take(&mut is_root) && is_filter;
         match &part {
             &Expr::BinaryExpr(BinaryExpr { op: op @ (Operator::And | Operator::Or), .. }) => {
-                let is_risky = part.exists(|node| Ok(can_overflow(node, schema)))?;
+                let is_risky = part.exists(|node| Ok(can_fail(node)))?;
                 let part = if is_risky { Chain::call(part, op, schema, is_filter)? } else { part };
                 Ok(Transformed::new(part, is_risky, TreeNodeRecursion::Jump))
             }
@@ -42,16 +42,15 @@ pub fn short_circuit(expr: Expr, schema: &DFSchema, is_filter: bool) -> Result<T
     })
 }
 
-fn can_overflow(node: &Expr, schema: &DFSchema) -> bool {
-    let computes = match node {
+/// Any call can fail, but for those that only pass a value on.
+fn can_fail(node: &Expr) -> bool {
+    match node {
         Expr::BinaryExpr(binary) => Arithmetic::of(binary.op).is_some(),
-        Expr::ScalarFunction(_) => Function::of(node).is_some_and(|function| {
+        Expr::ScalarFunction(_) => Function::of(node).is_none_or(|function| {
             !matches!(function.kernel, Kernel::Canonical | Kernel::Opaque | Kernel::Justify)
         }),
         _ => false,
-    };
-    let is_text_or_test = |it: DataType| it.is_string() || it == DataType::Boolean;
-    computes && !node.get_type(schema).is_ok_and(is_text_or_test)
+    }
 }
 
 /// Operands that one operator joins, as a function of their columns.

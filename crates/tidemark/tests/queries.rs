@@ -3,6 +3,8 @@
 //!
 //! The generated queries use integers and text, where DataFusion's SQL and PostgreSQL's agree.
 
+#[path = "queries/answers.rs"]
+mod answers;
 #[path = "queries/funnels.rs"]
 mod funnels;
 mod harness;

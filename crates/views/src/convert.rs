@@ -60,6 +60,10 @@ impl Scope {
     fn find(&self, column: &Column) -> Option<Expr> {
         Some(self.outputs[self.schema.maybe_index_of_column(column)?].clone())
     }
+
+    pub fn value_mut(&mut self, column: &Column) -> Option<&mut Expr> {
+        self.outputs.get_mut(self.schema.maybe_index_of_column(column)?)
+    }
 }
 
 impl Converter {
@@ -151,10 +155,10 @@ impl Converter {
 
     /// Translates an expression. Each subquery in it is joined to `tree`.
     pub fn expr(&mut self, tree: &mut Tree, scope: &Scope, expr: &Expr) -> Result<Expr> {
-        rewrite(expr, |part| self.part(tree, scope, part))
+        self.guarded((tree, scope), expr, None)
     }
 
-    fn part(&mut self, tree: &mut Tree, scope: &Scope, part: &Expr) -> Result<Option<Expr>> {
+    pub fn part(&mut self, tree: &mut Tree, scope: &Scope, part: &Expr) -> Result<Option<Expr>> {
         match part {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                 let own = matches!(part, Expr::Column(_)).then_some(scope);
@@ -443,7 +447,7 @@ pub fn check_depth(depth: usize) -> Result<()> {
 }
 
 /// Replaces the largest parts for which `replacement` has something.
-fn rewrite(
+pub fn rewrite(
     expr: &Expr,
     mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>,
 ) -> Result<Expr> {

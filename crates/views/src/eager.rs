@@ -14,8 +14,9 @@ use crate::Rules;
 use crate::calls::{call, count, ignores_repeats};
 use crate::deferred::{failure_of, raise};
 use crate::expr::{
-    can_fail, case, col, comparison, is_blurred_as_key, is_strict, is_time_bucket, join_key,
-    may_fail, never_fails, or_else, replace, uses_any, uses_now, uses_only,
+    can_fail, case, col, comparison, is_blurred_as_key, is_float, is_strict, is_time_bucket,
+    join_key, may_fail, never_fails, or_else, replace, tells_zeros_apart, uses_any, uses_now,
+    uses_only,
 };
 use crate::now::Comparisons;
 use crate::pushdown::take;
@@ -240,8 +241,13 @@ impl<'a> Lower<'a> {
         Some(if is_count { or_else(col(id), lit(0i64)) } else { col(id) })
     }
 
-    fn has_blurred_keys(&self) -> bool {
-        self.keys.iter().any(|(_, key)| is_blurred_as_key(key, self.types))
+    /// Whether a group could have rows that the operators above it tell apart.
+    fn has_blurred_keys(&self, above: &[&Op]) -> bool {
+        let mut exprs = above.iter().flat_map(|op| op.exprs());
+        let shows_sign = self.defers && exprs.any(|expr| tells_zeros_apart(expr, self.types));
+        let is_blurred =
+            |key| is_blurred_as_key(key, self.types) || shows_sign && is_float(key, self.types);
+        self.keys.iter().any(|(_, key)| is_blurred(key))
     }
 
     fn finish(mut self, input: Tree) -> Tree {
@@ -268,8 +274,10 @@ fn split_with(
     let Op::Aggregate { mut keys, calls } = tree.op else { return Ok(None) };
     let is_unrounded = is_unrounded && calls.iter().any(|(_, call)| adds_floats(call));
     let mut input = tree.inputs.remove(0);
-    let (mut leaf, mut is_padded, mut is_inner) = (&input, false, true);
+    let (mut leaf, mut is_padded, mut is_inner) = (&whole.inputs[0], false, true);
+    let mut above = vec![&whole.op];
     for &side in path {
+        above.push(&leaf.op);
         if let Op::Join { kind, .. } = leaf.op {
             is_padded |= kind == JoinKind::Full || kind == JoinKind::Left && side == 1;
             is_inner &= kind == JoinKind::Inner;
@@ -299,7 +307,7 @@ fn split_with(
         let Some(result) = lower.split(call, is_unrounded, &mut upper) else { return Ok(None) };
         results.push((id, result));
     }
-    if lower.has_blurred_keys() {
+    if lower.has_blurred_keys(&above) {
         return Ok(None);
     }
     *place = lower.finish(std::mem::replace(place, Tree::unit()));
@@ -374,7 +382,9 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
         }
     }
     filter.iter_mut().for_each(|term| lower.rekey(term));
-    if lower.has_blurred_keys() || !keys.iter().all(|(_, key)| never_fails(key, lower.types)) {
+    if lower.has_blurred_keys(&[&tree.op, &join.op])
+        || !keys.iter().all(|(_, key)| never_fails(key, lower.types))
+    {
         return Ok(None);
     }
     let dimension = lift_filters(dimension.clone(), &mut filter, lower.types);

@@ -280,6 +280,19 @@ pub fn is_blurred_as_key(expr: &Expr, types: &Types) -> bool {
     }
 }
 
+/// Whether the expression may differ between a float's 0 and -0, which are one key.
+pub fn tells_zeros_apart(expr: &Expr, types: &Types) -> bool {
+    any(expr, |part| {
+        let Expr::ScalarFunction(call) = part else { return false };
+        call.args.iter().any(|argument| is_float(argument, types))
+            && (call.name() == "atan2" || types.of(part).is_ok_and(|it| it == DataType::Utf8))
+    })
+}
+
+pub fn is_float(expr: &Expr, types: &Types) -> bool {
+    types.of(expr).is_ok_and(|it| it.is_floating())
+}
+
 /// Whether the expression is NULL whenever all of `ids` are.
 pub fn is_strict(expr: &Expr, ids: &Ids) -> bool {
     match expr {

@@ -18,6 +18,7 @@ mod draft;
 mod eager;
 mod explain;
 mod expr;
+mod guards;
 mod normal;
 mod now;
 mod only_row;

@@ -81,24 +81,36 @@ impl Converter {
 
     /// Joins a subquery to `tree`, and returns the expression that gives its value.
     pub fn subquery_value(&mut self, tree: &mut Tree, scope: &Scope, expr: &Expr) -> Result<Expr> {
-        let (value, negated) = match expr {
+        match expr {
             Expr::Exists(Exists { subquery, negated }) => {
                 let rows = self.rows_of(tree, scope, subquery)?;
-                (self.mark(tree, rows), *negated)
+                let exists = self.mark(tree, rows);
+                Ok(if *negated { !exists } else { exists })
             }
-            Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
-                let value = self.expr(tree, scope, expr)?;
-                let rows = self.rows_of(tree, scope, subquery)?;
-                self.spend(2 * rows.tree.size())?;
-                let [equal, null_item, null_value] =
-                    rows.membership(value).map(|test| self.mark(tree, test));
-                let unknown = (null_item.or(null_value), self.types.null(&equal)?);
-                (case(vec![(equal, lit(true)), unknown], lit(false)), *negated)
+            Expr::InSubquery(test) => {
+                let value = self.expr(tree, scope, &test.expr)?;
+                self.membership_value(tree, scope, value, test)
             }
-            Expr::ScalarSubquery(subquery) => (self.scalar(tree, scope, subquery)?, false),
-            other => return Err(Error::internal(format!("{other} is not a subquery"))),
-        };
-        Ok(if negated { !value } else { value })
+            Expr::ScalarSubquery(subquery) => self.scalar(tree, scope, subquery),
+            other => Err(Error::internal(format!("{other} is not a subquery"))),
+        }
+    }
+
+    /// The same for an IN whose tested `value` is translated already.
+    pub fn membership_value(
+        &mut self,
+        tree: &mut Tree,
+        scope: &Scope,
+        value: Expr,
+        test: &InSubquery,
+    ) -> Result<Expr> {
+        let rows = self.rows_of(tree, scope, &test.subquery)?;
+        self.spend(2 * rows.tree.size())?;
+        let [equal, null_item, null_value] =
+            rows.membership(value).map(|test| self.mark(tree, test));
+        let unknown = (null_item.or(null_value), self.types.null(&equal)?);
+        let is_member = case(vec![(equal, lit(true)), unknown], lit(false));
+        Ok(if test.negated { !is_member } else { is_member })
     }
 
     fn mark(&mut self, tree: &mut Tree, rows: Paired) -> Expr {

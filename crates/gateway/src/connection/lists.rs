@@ -2,6 +2,8 @@
 //!
 //! The engine has no arrays, so the statement is bound for each length with the list written out:
 //! `ANY(ARRAY[$1, $3, $4])`. A list's first value keeps its place, and the others go last.
+//!
+//! ANY and ALL give the same for a NULL list as for a list of one NULL, so that stands for it.
 
 use std::ops::ControlFlow;
 
@@ -30,28 +32,31 @@ pub fn list(values: Vec<ScalarValue>, of: ColumnType) -> Result<ScalarValue> {
     Ok(ScalarValue::List(ScalarValue::new_list(&values, &of.arrow(), true)))
 }
 
-/// The parameter that is the whole set of an ANY or ALL, and the type that it is cast to.
-fn parameter_of(expr: &Expr) -> Option<(usize, Option<DataType>)> {
-    let (Expr::AnyOp { right, .. } | Expr::AllOp { right, .. }) = expr else { return None };
-    let (set, element) = match &**right {
-        Expr::Cast {
-            expr,
-            data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(of, _)),
-            ..
-        } => (&**expr, Some(DataType::clone(of))),
-        set => (set, None),
-    };
-    let Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) = set else {
+fn index_of(expr: &Expr) -> Option<usize> {
+    let Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) = expr else {
         return None;
     };
-    Some((usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)?, element))
+    usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+}
+
+/// The parameter that is the whole set of an ANY or ALL.
+fn parameter_of(expr: &Expr) -> Option<usize> {
+    let (Expr::AnyOp { right, .. } | Expr::AllOp { right, .. }) = expr else { return None };
+    match &**right {
+        Expr::Cast {
+            expr,
+            data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(..)),
+            ..
+        } => index_of(expr),
+        set => index_of(set),
+    }
 }
 
 /// The indexes of a statement's parameters that are lists, in order.
 pub fn find(statement: &Statement) -> Vec<usize> {
     let mut indexes = std::collections::BTreeSet::new();
     let _ = visit_expressions(statement, |expr| {
-        indexes.extend(parameter_of(expr).map(|(index, _)| index));
+        indexes.extend(parameter_of(expr));
         ControlFlow::<()>::Continue(())
     });
     indexes.into_iter().collect()
@@ -84,31 +89,69 @@ pub fn spread_types(types: &[ColumnType], lists: &[(usize, usize)]) -> Vec<Colum
     types.iter().copied().chain(later).collect()
 }
 
-/// Writes out the lists of a statement that has `count` parameters once they are spread.
+/// Writes out the lists of a statement that has `count` parameters once they are spread. That is done
+/// wherever one stands, so the binder refuses the uses that it has no meaning for.
 pub fn write_out(statement: &mut Statement, lists: &[(usize, usize)], count: usize) {
     if lists.is_empty() {
         return;
     }
-    let _ = visit_expressions_mut(statement, |expr| {
-        let Some((index, cast)) = parameter_of(expr) else {
-            return ControlFlow::<()>::Continue(());
-        };
-        let Some(at) = lists.iter().position(|list| list.0 == index) else {
-            return ControlFlow::Continue(());
-        };
+    let values = |index: usize| {
+        let at = lists.iter().position(|list| list.0 == index)?;
         let from_here = lists[at..].iter().map(|(_, length)| length.saturating_sub(1));
         let later = count - from_here.sum::<usize>()..;
-        let elem = [index].into_iter().chain(later).take(lists[at].1);
-        let elem: Vec<_> = elem.map(|index| placeholder(index, cast.clone())).collect();
-        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr {
-            **right = Expr::Array(Array { elem, named: true });
+        let indexes = [index].into_iter().chain(later).take(lists[at].1);
+        Some(
+            indexes
+                .map(|index| Expr::value(Value::Placeholder(format!("${}", index + 1))))
+                .collect(),
+        )
+    };
+    // Operands come before their operator.
+    let _ = visit_expressions_mut(statement, |expr| {
+        let list = index_of(expr).and_then(values).map(written);
+        if let Some(new) = list.or_else(|| of_written(expr)) {
+            *expr = new;
         }
-        ControlFlow::Continue(())
+        ControlFlow::<()>::Continue(())
     });
 }
 
-fn placeholder(index: usize, cast: Option<DataType>) -> Expr {
-    let expr = Expr::value(Value::Placeholder(format!("${}", index + 1)));
-    let Some(data_type) = cast else { return expr };
-    Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
+/// An array without the word ARRAY, which SQL can spell only within another.
+fn written(elem: Vec<Expr>) -> Expr {
+    Expr::Array(Array { elem, named: false })
+}
+
+fn take_written(expr: &mut Expr) -> Option<Vec<Expr>> {
+    let Expr::Array(Array { elem, named: false }) = expr else { return None };
+    Some(std::mem::take(elem))
+}
+
+/// What an operation on a list that has been written out comes to.
+fn of_written(expr: &mut Expr) -> Option<Expr> {
+    let test = |values: Vec<Expr>, of_lone: fn(Box<Expr>) -> Expr, otherwise: bool| {
+        match <[Expr; 1]>::try_from(values) {
+            Ok([lone]) => of_lone(Box::new(lone)),
+            Err(_) => Expr::value(Value::Boolean(otherwise)),
+        }
+    };
+    Some(match expr {
+        Expr::Nested(list) => written(take_written(list)?),
+        Expr::IsNull(list) => test(take_written(list)?, Expr::IsNull, false),
+        Expr::IsNotNull(list) => test(take_written(list)?, Expr::IsNotNull, true),
+        Expr::Cast {
+            expr,
+            data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(of, _)),
+            ..
+        } => {
+            let cast = |value| Expr::Cast {
+                kind: CastKind::Cast,
+                expr: Box::new(value),
+                data_type: DataType::clone(of),
+                array: false,
+                format: None,
+            };
+            written(take_written(expr)?.into_iter().map(cast).collect())
+        }
+        _ => return None,
+    })
 }

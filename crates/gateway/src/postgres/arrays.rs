@@ -43,20 +43,23 @@ pub fn element_of(array: u32) -> Result<u32> {
     }
 }
 
-/// ANY and ALL give the same for a NULL array as for an array of one NULL.
+/// One NULL stands for a NULL array, so an array of one NULL is given two. ANY and ALL cannot tell.
 pub fn read_list(
     bytes: Option<&[u8]>,
     format: Format,
     (oid, of): (u32, ColumnType),
     zone: Zone,
 ) -> Result<ScalarValue> {
-    let elements = match (bytes, format) {
+    let mut elements = match (bytes, format) {
         (None, _) => vec![None],
         (Some(bytes), Format::Text) => split_array(utf8(bytes)?)?,
         (Some(bytes), Format::Binary) => split_binary(bytes).ok_or_else(|| {
             Code::INVALID_BINARY.error("a binary array is malformed, or has several dimensions")
         })?,
     };
+    if bytes.is_some() && elements == [None] {
+        elements.push(None);
+    }
     check_array_length(elements.len())?;
     let oid = element_of(oid)?;
     let read = |of| {

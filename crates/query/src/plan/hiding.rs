@@ -4,16 +4,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Sort, Window,
+    Aggregate, Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Sort, Window,
 };
 use tidemark_catalog::ColumnType;
-use tidemark_sql::{has_varying_list, opaque, short_circuit, with_varying_lists};
+use tidemark_sql::{
+    has_varying_list, is_measured, may_be_cut, measured, opaque, short_circuit, with_varying_lists,
+};
 
 /// More rows than any query has, with room to add an offset.
 const ALL_ROWS: usize = 1 << 60;
@@ -116,15 +118,24 @@ pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<L
     hide(plan, hidden)
 }
 
-/// Has each partitioned window sort by columns of its own. Where its keys are constant or equal,
-/// DataFusion drops some from the sort, and then misses them.
-pub(crate) fn hide_window_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Has windows and ordered aggregates sort by columns of their own. Where keys are constant or equal,
+/// DataFusion drops some from the sort, and then misses them. It also misses some that are computed.
+pub(crate) fn hide_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     let hidden = plan.transform_up(|node| {
-        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
-        if super::window_keys(window).is_empty() {
-            return Ok(Transformed::no(node));
-        }
-        let (schema, mut keys) = (window.input.schema(), Vec::new());
+        let (input, calls) = match &node {
+            LogicalPlan::Window(it)
+                if !super::window_keys(it).is_empty()
+                    || it.window_expr.iter().any(has_computed_key) =>
+            {
+                (&it.input, &it.window_expr)
+            }
+            LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(has_computed_key) => {
+                (&it.input, &it.aggr_expr)
+            }
+            _ => return Ok(Transformed::no(node)),
+        };
+        let (schema, mut keys) = (input.schema(), Vec::new());
+        let name = |at: usize| unused_name(format!("sort_key.{at}"), schema);
         let mut hide = |key: &mut Expr| {
             let data_type = key.get_type(schema)?;
             if let Some(own) = ColumnType::holding(&data_type).filter(|it| it.arrow() == data_type)
@@ -132,34 +143,81 @@ pub(crate) fn hide_window_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
                 let value = (key.clone(), own);
                 let at = keys.iter().position(|known| *known == value).unwrap_or(keys.len());
                 keys.extend((at == keys.len()).then_some(value));
-                *key = Column::from_name(format!("window_key.{at}")).into();
+                *key = Column::from_name(name(at)).into();
             }
             Ok::<_, DataFusionError>(())
         };
-        let calls = window.window_expr.iter().zip(node.schema().iter().skip(schema.fields().len()));
-        let calls = calls.map(|(call, (table, field))| {
+        let results = node.schema().iter().skip(node.schema().fields().len() - calls.len());
+        let calls = calls.iter().zip(results).map(|(call, (table, field))| {
             let mut call = call.clone().unalias_nested().data;
-            if let Expr::WindowFunction(call) = &mut call {
-                let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
-                call.params.partition_by.iter_mut().chain(order).try_for_each(&mut hide)?;
-            }
+            sort_keys(&mut call).into_iter().try_for_each(&mut hide)?;
             Ok(call.alias_qualified(table.cloned(), field.name()))
         });
         let calls = calls.collect::<Result<_>>()?;
         // It takes like calls on equal columns for equal, so each key gets one call more than the last.
-        let keys = keys.into_iter().enumerate().map(|(at, (key, own))| {
-            (0..=at).fold(key, |key, _| opaque(key, own)).alias(format!("window_key.{at}"))
-        });
+        let keys = keys
+            .into_iter()
+            .enumerate()
+            .map(|(at, (key, own))| (0..=at).fold(key, |key, _| opaque(key, own)).alias(name(at)));
         let columns = schema.iter().map(Expr::from).chain(keys).collect();
-        let input = LogicalPlan::Projection(Projection::try_new(columns, window.input.clone())?);
-        let hidden = LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?);
+        let input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, input.clone())?));
+        if let LogicalPlan::Aggregate(it) = node {
+            let hidden = Aggregate::try_new(input, it.group_expr, calls)?;
+            return Ok(Transformed::yes(LogicalPlan::Aggregate(hidden)));
+        }
+        let hidden = Arc::new(LogicalPlan::Window(Window::try_new(calls, input)?));
         let columns = node.schema().iter().map(Expr::from).collect();
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(
-            columns,
-            Arc::new(hidden),
-        )?)))
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, hidden)?)))
     });
     Ok(hidden?.data)
+}
+
+/// What a call's rows are sorted by. With DISTINCT that must stay the call's own argument.
+fn sort_keys(call: &mut Expr) -> Vec<&mut Expr> {
+    match call {
+        Expr::WindowFunction(call) => {
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            call.params.partition_by.iter_mut().chain(order).collect()
+        }
+        Expr::AggregateFunction(call) if !call.params.distinct => {
+            call.params.order_by.iter_mut().map(|key| &mut key.expr).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn has_computed_key(call: &Expr) -> bool {
+    let mut call = call.clone().unalias_nested().data;
+    sort_keys(&mut call).iter().any(|key| key.try_as_col().is_none())
+}
+
+/// A name like this one that no column has. A table's columns may have any.
+fn unused_name(mut name: String, columns: &DFSchema) -> String {
+    while columns.has_column_with_unqualified_name(&name) {
+        name.push('\'');
+    }
+    name
+}
+
+/// Takes the RANGE frames that DataFusion would get wrong out of its hands.
+pub(crate) fn measure_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let measured = plan.transform_up(|node| {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        let (names, schema) = (NamePreserver::new(&node), window.input.schema().clone());
+        let measure = |part| match part {
+            Expr::WindowFunction(call)
+                if is_measured(&call.params.window_frame) || may_be_cut(&call, &schema) =>
+            {
+                Ok(Transformed::yes(measured(&call, &schema)?.into()))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(measure)?.update_data(|expr| name.restore(expr)))
+        })
+    });
+    Ok(measured?.data)
 }
 
 fn is_ordered(call: &Expr) -> bool {

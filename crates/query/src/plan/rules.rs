@@ -1,24 +1,35 @@
-//! DataFusion's optimizer rules, less those that we do not want, and with guards around some.
+//! The optimizer rules that run. One of DataFusion's is listed only if it is known to keep
+//! PostgreSQL's meaning, or has a guard that makes it so.
 
 use std::sync::Arc;
 
-use datafusion::common::NullEquality;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, binary_expr};
-use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
-use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
+use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::optimizer::eliminate_filter::EliminateFilter;
+use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::optimizer::optimize_unions::OptimizeUnions;
+use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
-use datafusion::optimizer::{
-    ApplyOrder, Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule,
-};
+use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggregate;
+use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerContext, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
+use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
+use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
+use datafusion::physical_optimizer::output_requirements::OutputRequirements;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -26,46 +37,43 @@ use datafusion::physical_plan::joins::NestedLoopJoinExec;
 use datafusion::physical_plan::projection::{
     ProjectionExec, remove_unnecessary_projections, try_embed_projection,
 };
+use tidemark_sql::{canonical, folded};
 
-use super::simplify::Fenced;
+use super::simplify::Simplify;
 
-/// DataFusion's rules that turn subqueries into joins. They are wrong for some, and none is left.
-const UNUSED: [&str; 4] = [
-    "rewrite_set_comparison",
-    "decorrelate_predicate_subquery",
-    "scalar_subquery_to_join",
-    "decorrelate_lateral_join",
-];
-
-/// DataFusion's rules, with ours in place of some.
+/// The rules for logical plans, in DataFusion's order.
 pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let mut rules = Optimizer::new().rules;
-    rules.retain(|rule| !UNUSED.contains(&rule.name()));
-    let ours: [Arc<dyn OptimizerRule + Send + Sync>; 6] = [
-        Arc::new(Guarded(PushDownFilter::new(), with_constants_last)),
-        Arc::new(Guarded(EliminateDuplicatedExpr::new(), unless_sort)),
-        Arc::new(Guarded(CommonSubexprEliminate::new(), unless_windows_stack)),
-        Arc::new(Fenced::default()),
+    vec![
+        Arc::new(OptimizeUnions::new()),
+        Arc::new(Simplify),
+        Arc::new(ReplaceDistinctWithAggregate::new()),
         Arc::new(Guarded(ExtractEquijoinPredicate::new(), with_plain_keys)),
+        Arc::new(EliminateFilter::new()),
+        Arc::new(EliminateCrossJoin::new()),
+        Arc::new(EliminateLimit::new()),
+        Arc::new(PropagateEmptyRelation::new()),
         Arc::new(Guarded(EliminateOuterJoin::new(), unless_fenced)),
-    ];
-    for ours in ours {
-        rules.iter_mut().filter(|it| it.name() == ours.name()).for_each(|it| *it = ours.clone());
-    }
-    rules
+        Arc::new(PushDownLimit::new()),
+        Arc::new(Guarded(PushDownFilter::new(), with_one_spelling)),
+        Arc::new(SingleDistinctToGroupBy::new()),
+        Arc::new(OptimizeProjections::new()),
+    ]
 }
 
-/// DataFusion's rules for physical plans, but for moving filters down once more. No scan of ours
-/// would take them, and it looks through the fences of `inlining`.
+/// The rules for physical plans, in DataFusion's order.
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    // Only constants have exact statistics here, and it counts a constant NULL as a distinct value.
-    rules.retain(|rule| rule.name() != AggregateStatistics::new().name());
-    for rule in rules.iter_mut().filter(|rule| rule.name() == FilterFirst.name()) {
-        *rule = Arc::new(FilterFirst);
-    }
-    rules
+    vec![
+        Arc::new(OutputRequirements::new_add_mode()),
+        Arc::new(JoinSelection::new()),
+        Arc::new(EnsureRequirements::new()),
+        Arc::new(CombinePartialFinalAggregate::new()),
+        Arc::new(FilterFirst),
+        Arc::new(OutputRequirements::new_remove_mode()),
+        Arc::new(LimitPushdown::new()),
+        Arc::new(FilterFirst),
+        Arc::new(EnsureCooperative::new()),
+        Arc::new(SanityCheckPlan::new()),
+    ]
 }
 
 type Rewritten = Result<Transformed<LogicalPlan>>;
@@ -88,38 +96,41 @@ impl<R: OptimizerRule> OptimizerRule for Guarded<R> {
     }
 }
 
-/// The rule takes `1 = x AND x = 1` for a contradiction, so it gets each comparison in one spelling.
-fn with_constants_last(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+/// The rule takes `1 = x AND x = 1` for a contradiction, and likewise `x = 0 AND x = -0`. So it gets
+/// each comparison with its constant last, and with one zero and one NaN.
+fn with_one_spelling(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
     fn respell(plan: LogicalPlan) -> Rewritten {
         let LogicalPlan::Filter(_) = plan else { return Ok(Transformed::no(plan)) };
-        let turn = |part| match part {
+        let turn = |part| -> Result<_> {
+            match part {
+                Expr::BinaryExpr(BinaryExpr { left, op, right })
+                    if left.as_literal().is_some()
+                        && right.try_as_col().is_some()
+                        && op.supports_propagation()
+                        && let Some(turned) = op.swap() =>
+                {
+                    Ok(Transformed::yes(binary_expr(*right, turned, *left)))
+                }
+                part => Ok(Transformed::no(part)),
+            }
+        };
+        let unsign = |part| match part {
             Expr::BinaryExpr(BinaryExpr { left, op, right })
-                if left.as_literal().is_some()
-                    && right.try_as_col().is_some()
-                    && op.supports_propagation()
-                    && let Some(turned) = op.swap() =>
+                if op.supports_propagation()
+                    && let Some(float) = right.as_literal().map(ScalarValue::data_type)
+                    && float.is_floating()
+                    && let Some(plain) = folded(&canonical(*right.clone(), &float))
+                    && plain != *right =>
             {
-                Ok(Transformed::yes(binary_expr(*right, turned, *left)))
+                Ok(Transformed::yes(binary_expr(*left, op, plain)))
             }
             part => Ok(Transformed::no(part)),
         };
-        let turned = plan.map_expressions(|expr| expr.transform_up(turn))?;
+        let turned =
+            plan.map_expressions(|expr| expr.transform_up(|it| turn(it)?.transform_data(unsign)))?;
         turned.transform_data(|plan| plan.map_children(respell))
     }
     respell(plan)?.transform_data(rule)
-}
-
-/// The rule drops the keys that follow a unique one, even where an outer join has repeated its NULL.
-fn unless_sort(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
-    if matches!(plan, LogicalPlan::Sort(_)) { Ok(Transformed::no(plan)) } else { rule(plan) }
-}
-
-/// The rule computes what windows share below all of them, even if it needs the result of one.
-fn unless_windows_stack(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
-    let stacks = |node: &LogicalPlan| {
-        Ok(matches!(node, LogicalPlan::Window(it) if matches!(*it.input, LogicalPlan::Window(_))))
-    };
-    if plan.exists(stacks)? { Ok(Transformed::no(plan)) } else { rule(plan) }
 }
 
 /// The rule puts each projection below a filter into its condition, even a fence of `inlining`.

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuil
 use futures::TryStreamExt;
 use tidemark_base::{Code, Result};
 use tidemark_catalog::ColumnType;
-use tidemark_sql::{error, failing, too_many_rows};
+use tidemark_sql::{error, failing, too_many_rows, with_late_constants};
 
 use super::shared::hold_repeated;
 use crate::run::Context;
@@ -35,7 +35,7 @@ pub(crate) async fn remove(context: &Arc<Context>, plan: LogicalPlan) -> Result<
 }
 
 async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut failed = Vec::new();
+    let (mut failed, mut has_new_constants) = (Vec::new(), false);
     while let Some(subquery) = first_independent(&plan, &failed) {
         let value = match value_of(context, &subquery).await {
             // No row may need the value. As a join, it fails only if one does.
@@ -64,9 +64,9 @@ async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<Logic
         let replaced = plan.transform_down_with_subqueries(|node| {
             node.map_expressions(|expr| expr.transform_down(replace))
         });
-        plan = replaced.map_err(error)?.data;
+        (plan, has_new_constants) = (replaced.map_err(error)?.data, true);
     }
-    Ok(plan)
+    if has_new_constants { with_late_constants(plan) } else { Ok(plan) }
 }
 
 fn type_of(subquery: &Expr) -> Option<ColumnType> {
@@ -106,7 +106,7 @@ async fn value_of(context: &Arc<Context>, subquery: &Expr) -> Result<ScalarValue
     let enough = if matches!(subquery, Expr::Exists(_)) { 1 } else { 2 };
     let query =
         LogicalPlanBuilder::new(query).limit(0, Some(enough)).and_then(LogicalPlanBuilder::build);
-    let plan = super::plan(context, query.map_err(error)?).await?;
+    let plan = super::plan(context, with_late_constants(query.map_err(error)?)?).await?;
     let rows = super::execute(context, &plan, "for a subquery").await?;
     let mut batches: Vec<_> = rows.try_collect().await?;
     batches.retain(|batch| batch.num_rows() > 0);

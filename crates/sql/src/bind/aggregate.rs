@@ -302,11 +302,35 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        let signed = |value| {
-            if ascending { value } else { Typed::call(Kernel::Negate, vec![value], Double).expr }
-        };
-        let args = vec![signed(args[0].clone()), args[1].clone()];
-        Ok(Some(Typed::new(signed(clauses.apply(percentile_cont(), args)), Double)))
+        let negated = |value| Typed::call(Kernel::Negate, vec![value], Double).expr;
+        let of = |value| clauses.apply(percentile_cont(), vec![value, args[1].clone()]);
+        if ascending {
+            return Ok(Some(Typed::new(of(args[0].clone()), Double)));
+        }
+        if self.format_1 || !value.data_type.is_some_and(is_float) {
+            return Ok(Some(Typed::new(negated(of(negated(args[0].clone()))), Double)));
+        }
+        // A negated NaN would stay last. It takes the first place as an infinity, and the result is
+        // NaN if its own place is among those.
+        let is_nan = distinct_key(Typed::new(args[0].clone(), Double)).eq(lit(f64::NAN));
+        let stand_ins = vec![lit(f64::NEG_INFINITY), negated(args[0].clone())];
+        let found = of(choose(vec![is_nan.clone()], stand_ins, Double).expr);
+        let found = self.arithmetic(
+            Typed::new(lit(0.0), Double),
+            Operator::Minus,
+            Typed::new(found, Double),
+        )?;
+        let last = self.arithmetic(
+            clauses.count(args[0].clone()),
+            Operator::Minus,
+            Typed::new(lit(1), Int),
+        )?;
+        let place =
+            self.arithmetic(Typed::new(args[1].clone(), Double), Operator::Multiply, last)?;
+        let nans = clauses.only_where(is_nan).count(lit(1i64));
+        let is_among = self.compare(place, Operator::Lt, nans.clone())?.expr;
+        let is_among = nans.expr.gt(lit(0i64)).and(is_among);
+        Ok(Some(choose(vec![is_among], vec![lit(f64::NAN), found.expr], Double)))
     }
 
     /// As a view of format 1 has it: it interpolates their lengths.

@@ -10,7 +10,9 @@ use super::{Binder, Typed};
 use crate::Zone;
 use crate::functions::{Arithmetic, Kernel, cast_scalar};
 use crate::lower::checked;
-use crate::types::{digits, is_float, is_integer, is_number, is_text, is_time, operand_type};
+use crate::types::{
+    common_type, digits, is_exact, is_float, is_integer, is_number, is_text, is_time, operand_type,
+};
 
 impl Binder<'_> {
     pub(super) fn unary(&mut self, op: &UnaryOperator, operand: Typed) -> Result<Typed> {
@@ -194,6 +196,55 @@ impl Binder<'_> {
 
     fn comparand(&mut self, value: Typed, common: ColumnType) -> Result<Expr> {
         Ok(Typed::new(self.convert(value, common)?, common).comparable())
+    }
+
+    /// `value IN (...)`. Two or more items that read no column first take the type that they have in
+    /// common with the value, as in a UNION.
+    pub(super) fn in_values(
+        &mut self,
+        mut value: Typed,
+        mut list: Vec<Typed>,
+        negated: bool,
+    ) -> Result<Typed> {
+        let mut constants: Vec<_> =
+            list.iter_mut().filter(|item| !item.expr.any_column_refs()).collect();
+        if constants.len() > 1
+            && let Some(common) = self.give_one_type(&mut constants, value.data_type)?
+        {
+            value = self.adopt(value, common)?;
+        }
+        // Each other item is compared on its own, so a float among them rounds no exact one.
+        let is_rounded = |item: &Typed| item.data_type.is_some_and(is_float);
+        let is_mixed = list.iter().any(is_rounded) && !list.iter().all(is_rounded);
+        let is_exact = value.data_type.is_some_and(is_exact) && !value.expr.is_volatile();
+        if !is_mixed || !is_exact || self.format_1 {
+            return self.in_list(value, list, negated);
+        }
+        let (floats, others) = list.into_iter().partition(is_rounded);
+        let again = self.copy(&value)?;
+        let (first, second) =
+            (self.in_list(value, floats, negated)?, self.in_list(again, others, negated)?);
+        let op = if negated { Operator::And } else { Operator::Or };
+        Ok(Typed::folded(binary_expr(first.expr, op, second.expr), Boolean))
+    }
+
+    /// Gives items the type that they have in common, with another if there is one. Exact numbers
+    /// keep their own, since they compare the same in any.
+    pub(super) fn give_one_type(
+        &mut self,
+        items: &mut [&mut Typed],
+        other: Option<ColumnType>,
+    ) -> Result<Option<ColumnType>> {
+        let mut types = other.into_iter().chain(items.iter().filter_map(|item| item.data_type));
+        let common = types.next().and_then(|first| types.try_fold(first, common_type));
+        let Some(common) = common.filter(|_| !self.format_1) else { return Ok(None) };
+        for item in items {
+            **item = self.adopt(item.clone(), common)?;
+            if is_float(common) || is_time(common) {
+                **item = Typed::new(self.convert(item.clone(), common)?, common);
+            }
+        }
+        Ok(Some(common))
     }
 
     pub(super) fn in_list(

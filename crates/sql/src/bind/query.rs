@@ -17,13 +17,14 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::coerce::wrong_argument;
+use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
 use super::scope::Scope;
 use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
 use crate::types::{Context, is_number};
-use crate::{error, identifier, ranking};
+use crate::{error, failing, identifier, ranking};
 
 /// A query of a WITH clause. It is bound anew wherever it is used.
 pub(super) struct NamedQuery {
@@ -214,7 +215,8 @@ impl Binder<'_> {
             let row_number =
                 ranking("row_number").ok_or_else(|| Error::internal("no row_number"))?;
             let mut copy = WindowFunction::new(row_number, vec![]);
-            copy.params.partition_by = columns(side);
+            copy.params.partition_by =
+                columns_of(side).into_iter().map(|column| self.ordered(column)).collect();
             let copy = vec![Expr::from(copy).alias(self.fresh_name("copy"))];
             *side = LogicalPlan::Window(
                 Window::try_new(copy, Arc::new(std::mem::take(side))).map_err(error)?,
@@ -328,10 +330,21 @@ impl Binder<'_> {
             WindowFunction::new(ranking("rank").ok_or_else(|| Error::internal("no rank"))?, vec![]);
         (rank.params.order_by, rank.params.window_frame) =
             (sort.expr.clone(), WindowFrame::new(Some(false)));
-        let mut is_wanted = [Expr::from(rank).lt_eq(count)];
+        let mut is_wanted = [Expr::from(rank).lt_eq(self.rows_with_ties(count))];
         let ranked = self.plan_windows(Arc::unwrap_or_clone(sort.input), &mut is_wanted)?;
         let [is_wanted] = is_wanted;
         Ok(LogicalPlan::Sort(Sort { input: Arc::new(filter(ranked, is_wanted)?), ..sort }))
+    }
+
+    /// A count that is known only when the statement runs is checked then, and NULL means all rows.
+    fn rows_with_ties(&self, count: Expr) -> Expr {
+        if self.for_view || count.as_literal().is_some_and(|count| !count.is_null()) {
+            return count;
+        }
+        let negative = Code(*b"2201W").error("LIMIT must not be negative");
+        let tests = vec![count.clone().is_null(), count.clone().lt(lit(0i64))];
+        let counts = vec![lit(i64::MAX), failing(&negative, ColumnType::BigInt), count];
+        choose(tests, counts, ColumnType::BigInt).expr
     }
 
     fn row_count(

@@ -217,7 +217,13 @@ impl Binder<'_> {
             return Ok(None);
         };
         let parameters = &parameters[..args.len().clamp(required, parameters.len())];
-        let Some(args) = self.arguments(args, parameters)? else { return Ok(None) };
+        let Some(mut args) = self.arguments(args, parameters)? else { return Ok(None) };
+        if name == "right" && !self.format_1 && !args[1].is_volatile() {
+            // PostgreSQL drops nothing for the one count that has no opposite.
+            let count = self.copy(&Typed::new(args[1].clone(), Int))?;
+            let is_least = self.compare(count, Operator::Eq, Typed::new(lit(i32::MIN), Int))?;
+            args[1] = choose(vec![is_least.expr], vec![lit(i32::MAX), args[1].clone()], Int).expr;
+        }
         let widened = args.into_iter().zip(parameters).map(|(arg, &parameter)| {
             let wide = if parameter == Int { BigInt } else { parameter };
             Ok((self.convert(Typed::new(arg, parameter), wide)?, wide))

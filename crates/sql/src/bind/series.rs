@@ -211,9 +211,15 @@ impl Binder<'_> {
             measures.push(self.numeric_of(number, crate::types::Context::Implicit)?);
         }
         let span = self.arithmetic(measures[1].clone(), Operator::Minus, measures[0].clone())?;
-        let steps = self.arithmetic(span, Operator::Divide, measures[2].clone())?;
-        let steps = self.scalar("floor", vec![steps])?;
-        let length = self.arithmetic(steps, Operator::Plus, Typed::new(lit(1), Int))?;
+        let length = if self.format_1 {
+            let steps = self.arithmetic(span, Operator::Divide, measures[2].clone())?;
+            let steps = self.scalar("floor", vec![steps])?;
+            self.arithmetic(steps, Operator::Plus, Typed::new(lit(1), Int))?
+        } else {
+            // A plain quotient is rounded, and may reach the next whole number.
+            let span = self.arithmetic(span, Operator::Plus, measures[2].clone())?;
+            self.scalar("div", vec![span, measures[2].clone()])?
+        };
         let length = self.scalar("greatest", vec![length, Typed::new(lit(0), Int)])?;
         let cast = Kernel::Cast { zone: Zone::UTC, explicit: false };
         Ok(Typed::call(cast, vec![length.expr], BigInt))

@@ -151,7 +151,8 @@ impl Binder<'_> {
             (Operator::Eq, Sql::Subquery(query)) => self.in_subquery(value, query, all, at),
             (any, Sql::Subquery(query)) => Ok(negated_if(all, self.any_of(value, any, query, at)?)),
             (any, set) => {
-                let (value, list) = (self.expr(value, at)?, self.exprs(&elements(set)?, at)?);
+                let (value, mut list) = (self.expr(value, at)?, self.exprs(&elements(set)?, at)?);
+                self.give_one_type(&mut list.iter_mut().collect::<Vec<_>>(), None)?;
                 if list.is_empty() {
                     // The value stays, as it may be what makes the query an aggregate.
                     return Ok(negated_if(all, value.expr.is_null().and(lit(false))));

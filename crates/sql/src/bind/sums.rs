@@ -115,11 +115,29 @@ impl Binder<'_> {
             Some(BigInt | Numeric { .. } | AnyNumeric) => self.numeric_sum(value, clauses)?,
             Some(Interval) => {
                 refuse(&[(clauses.distinct, "DISTINCT in a sum of intervals")])?;
-                let parts = interval_parts(&value.expr).map(sum);
-                Typed::call(Kernel::MakeInterval, parts.into(), Interval)
+                let [months, days, micros] = interval_parts(&value.expr);
+                let micros = match self.checks_sums(clauses) {
+                    true => sum(micros),
+                    false => self.saturating_sum(micros, clauses)?,
+                };
+                Typed::call(Kernel::MakeInterval, vec![sum(months), sum(days), micros], Interval)
             }
             _ => return Ok(None),
         }))
+    }
+
+    /// A view's groups check their sums, but DataFusion's wrap around.
+    fn checks_sums(&self, clauses: &Clauses) -> bool {
+        self.format_1 || self.for_view && clauses.over.is_none()
+    }
+
+    /// A sum of `bigint`s that stops at the ends of that type. It is not NULL for no values.
+    fn saturating_sum(&mut self, value: Expr, clauses: &Clauses) -> Result<Expr> {
+        let mut total = self.numeric_sum(&Typed::new(value, BigInt), clauses)?;
+        for (name, end) in [("least", i64::MAX), ("greatest", i64::MIN)] {
+            total = self.scalar(name, vec![total, Typed::new(lit(end), BigInt)])?;
+        }
+        self.cast(total, BigInt, Context::Explicit)
     }
 
     fn numeric_sum(&mut self, value: &Typed, clauses: &Clauses) -> Result<Typed> {
@@ -129,9 +147,7 @@ impl Binder<'_> {
         };
         let sum = |value| clauses.apply_exact(sum::sum_udaf(), vec![value]);
         let returns = numeric(whole + ROW_DIGITS, scale);
-        // A view's groups check their sums, but DataFusion's wrap around.
-        let is_checked = self.format_1 || self.for_view && clauses.over.is_none();
-        if is_checked || whole + ROW_DIGITS + scale <= MAX_DIGITS {
+        if self.checks_sums(clauses) || whole + ROW_DIGITS + scale <= MAX_DIGITS {
             return Ok(Typed::new(sum(value.expr), returns));
         }
         if self.for_view || clauses.distinct {

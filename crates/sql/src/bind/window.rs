@@ -20,10 +20,11 @@ use super::expr::choose;
 use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
 use super::{Binder, Typed, refuse};
+use crate::functions::in_zone;
 use crate::types::is_text;
 use crate::types::{Context, is_float, is_integer, is_number};
 use crate::wide::may_be_wide;
-use crate::{error, identifier, ranking};
+use crate::{Zone, error, failing, identifier, ranking};
 
 const WINDOWING_ERROR: Code = Code(*b"42P20");
 
@@ -86,10 +87,49 @@ impl Binder<'_> {
             call.args.iter().copied(),
             Place { clause: "a window function's arguments", windows: None, ..at },
         )?;
+        let at = usize::from(name != "ntile");
+        match args.get(at) {
+            Some(count) if count.constant().is_none() && !self.for_view => {
+                self.with_late_count(name, args, at, &over)
+            }
+            _ => self.window_function(name, &args, &over),
+        }
+    }
+
+    /// A call whose offset or number of buckets, `args[at]`, is known only when the statement runs.
+    /// DataFusion gets a valid one, whatever that is.
+    fn with_late_count(
+        &mut self,
+        name: &str,
+        mut args: Vec<Typed>,
+        at: usize,
+        over: &Over,
+    ) -> Result<Typed> {
+        let count = self.cast(args[at].clone(), Int, Context::Implicit)?;
+        let code = match name {
+            "ntile" => Some(Code(*b"22014")),
+            "nth_value" => Some(Code(*b"22016")),
+            _ => None,
+        };
+        let is_valid =
+            if code.is_some() { count.clone().gt(lit(0)) } else { count.clone().is_not_null() };
+        args[at] = choose(vec![is_valid.clone()], vec![count.clone(), lit(1)], Int);
+        let value = self.window_function(name, &args, over)?;
+        let returns = value.type_or_text();
+        let (mut tests, mut results) = (vec![is_valid], vec![value.expr]);
+        if let Some(code) = code {
+            let error = code.error(format!("argument of {name} must be greater than zero"));
+            tests.push(count.is_not_null());
+            results.push(failing(&error, returns));
+        }
+        Ok(choose(tests, results, returns))
+    }
+
+    fn window_function(&mut self, name: &str, args: &[Typed], over: &Over) -> Result<Typed> {
         let call = |function, args, returns| {
             Typed::new(over.apply(WindowFunction::new(function, args)), returns)
         };
-        Ok(match (name, args.as_slice(), ranking(name)) {
+        Ok(match (name, args, ranking(name)) {
             ("ntile", [buckets], Some(function)) => {
                 let tile = call(function, vec![self.window_count(buckets)?], BigInt);
                 Typed::new(self.convert(tile, Int)?, Int)
@@ -137,7 +177,7 @@ impl Binder<'_> {
                 }
                 call(function, args, returns)
             }
-            _ => return Err(no_function(name, &args)),
+            _ => return Err(no_function(name, args)),
         })
     }
 
@@ -161,12 +201,22 @@ impl Binder<'_> {
         let at = Place { clause: "window definitions", windows: None, ..at };
         let partition_by =
             self.exprs(&spec.partition_by, at)?.into_iter().map(distinct_key).collect();
-        let keys = self.exprs(spec.order_by.iter().map(|key| &key.expr), at)?;
+        let (mut keys, frame) = (
+            self.exprs(spec.order_by.iter().map(|key| &key.expr), at)?,
+            spec.window_frame.unwrap_or_default(),
+        );
+        if let ([key], ast::WindowFrameUnits::Range) = (&mut keys[..], frame.units)
+            && has_offset(&frame)
+            && !self.format_1
+        {
+            let wide = measured_as(key.type_or_text());
+            *key = Typed::new(self.convert(key.clone(), wide)?, wide);
+        }
         let key_types: Vec<_> = keys.iter().map(Typed::type_or_text).collect();
         let order_by = keys.into_iter().zip(&spec.order_by);
         let order_by =
             order_by.map(|(key, sql)| sort_key(self.ordered(key), &sql.options)).collect();
-        let frame = self.frame(&spec.window_frame.unwrap_or_default(), &key_types)?;
+        let frame = self.frame(&frame, &key_types)?;
         Ok(Over { partition_by, order_by, frame })
     }
 
@@ -182,8 +232,7 @@ impl Binder<'_> {
             return Err(WINDOWING_ERROR.error("the frame ends before it starts"));
         }
         let units = WindowFrameUnits::from(frame.units);
-        let has_offset =
-            [start, end].iter().any(|it| matches!(it, Preceding(Some(_)) | Following(Some(_))));
+        let has_offset = has_offset(frame);
         // DataFusion has no ranges of such keys, and without an offset they are groups of peers.
         let by_peers =
             units == WindowFrameUnits::Range && !has_offset && keys.contains(&AnyNumeric);
@@ -216,8 +265,13 @@ impl Binder<'_> {
         };
         let mut bound = |bound: &ast::WindowFrameBound| {
             let mut offset = |sql: &Option<Box<ast::Expr>>| {
-                sql.as_ref()
-                    .map_or(Ok(unbounded.clone()), |sql| self.frame_offset(sql, offset_type))
+                let Some(sql) = sql else { return Ok(unbounded.clone()) };
+                let offset = self.frame_offset(sql, offset_type)?;
+                let zone = if keys == [TimestampTz] { self.zone } else { Zone::UTC };
+                match self.format_1 || suits_datafusion(&offset, zone) {
+                    true => Ok(offset),
+                    false => in_zone(&offset, zone).map_err(error),
+                }
             };
             Ok::<_, Error>(match bound {
                 CurrentRow => WindowFrameBound::CurrentRow,
@@ -249,6 +303,10 @@ impl Binder<'_> {
         let Expr::Literal(offset, _) = self.cast(value, to, Context::Assignment)? else {
             return Err(Error::unsupported("a frame offset that is not a constant"));
         };
+        let is_nan = matches!(offset, ScalarValue::Float64(Some(it)) if it.is_nan());
+        if is_nan && !self.for_view {
+            return Err(Code(*b"22013").error("frame offset must be a number"));
+        }
         if offset.is_null() || offset < ScalarValue::new_zero(&to.arrow()).map_err(error)? {
             return Err(Code(*b"22013").error("frame offset must not be null or negative"));
         }
@@ -284,6 +342,37 @@ impl Binder<'_> {
         }
         substitute(exprs, &columns, PartialEq::eq, |_| Ok(()))?;
         Ok(plan)
+    }
+}
+
+fn has_offset(frame: &ast::WindowFrame) -> bool {
+    use ast::WindowFrameBound::{Following, Preceding};
+    let mut bounds = frame.end_bound.iter().chain([&frame.start_bound]);
+    bounds.any(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))))
+}
+
+/// The type in which a key and an offset are added, so that the sum neither rounds nor overflows.
+fn measured_as(key: ColumnType) -> ColumnType {
+    match key {
+        Real => Double,
+        _ if is_integer(key) => Numeric { precision: 20, scale: 0 },
+        _ => key,
+    }
+}
+
+/// Whether DataFusion adds an offset rightly to every key. It knows no zones, and no overflow.
+fn suits_datafusion(offset: &ScalarValue, zone: Zone) -> bool {
+    const MAX_YEARS: u32 = 1000;
+    match offset {
+        ScalarValue::IntervalMonthDayNano(Some(by)) => {
+            (by.months == 0 || zone == Zone::UTC)
+                && (by.days == 0 || !matches!(zone, Zone::Named(_)))
+                && by.months.unsigned_abs() <= 12 * MAX_YEARS
+                && by.days.unsigned_abs() <= 365 * MAX_YEARS
+        }
+        ScalarValue::Float64(Some(by)) => !by.is_infinite(),
+        ScalarValue::Decimal128(Some(by), ..) => by.checked_add(10i128.pow(38)).is_some(),
+        _ => true,
     }
 }
 

@@ -317,27 +317,35 @@ fn interval_field(interval: IntervalMonthDayNano, unit: Unit) -> Result<i128> {
 
 /// Months and days move the zone's clock; the rest moves the instant.
 pub(super) fn shift(args: &Args, zone: Zone, back: bool, returns: ColumnType) -> Result<ArrayRef> {
+    let times = args.zip::<_, _, Micros>(|time, by| shifted(time, by, zone, back));
+    Ok(finish_as(times?, returns))
+}
+
+/// A time plus or minus an interval, whose months and days are those of the zone.
+pub(super) fn shifted(
+    mut time: i64,
+    by: IntervalMonthDayNano,
+    zone: Zone,
+    back: bool,
+) -> Result<i64> {
     let sign = if back { -1 } else { 1 };
-    let shifted = args.zip::<_, _, Micros>(|mut time: i64, by: IntervalMonthDayNano| {
-        if by.months != 0 {
-            let (local, months) =
-                (calendar(zone.to_local(time)?)?, Months::new(by.months.unsigned_abs()));
-            let moved = match (by.months < 0) == back {
-                true => local.checked_add_months(months),
-                false => local.checked_sub_months(months),
-            };
-            time = zone.to_instant(micros(moved.ok_or_else(timestamp_out_of_range)?))?;
-        }
-        if by.days != 0 {
-            let (local, days_us) =
-                (zone.to_local(time)?, i64::from(by.days).checked_mul(sign * MICROS_PER_DAY));
-            let moved = days_us.and_then(|days_us| local.checked_add(days_us));
-            time = zone.to_instant(moved.ok_or_else(timestamp_out_of_range)?)?;
-        }
-        let time = time.checked_add(by.nanoseconds / 1000 * sign);
-        time.filter(|time| MICROS.contains(time)).ok_or_else(timestamp_out_of_range)
-    });
-    Ok(finish_as(shifted?, returns))
+    if by.months != 0 {
+        let (local, months) =
+            (calendar(zone.to_local(time)?)?, Months::new(by.months.unsigned_abs()));
+        let moved = match (by.months < 0) == back {
+            true => local.checked_add_months(months),
+            false => local.checked_sub_months(months),
+        };
+        time = zone.to_instant(micros(moved.ok_or_else(timestamp_out_of_range)?))?;
+    }
+    if by.days != 0 {
+        let (local, days_us) =
+            (zone.to_local(time)?, i64::from(by.days).checked_mul(sign * MICROS_PER_DAY));
+        let moved = days_us.and_then(|days_us| local.checked_add(days_us));
+        time = zone.to_instant(moved.ok_or_else(timestamp_out_of_range)?)?;
+    }
+    let time = time.checked_add(by.nanoseconds / 1000 * sign);
+    time.filter(|time| MICROS.contains(time)).ok_or_else(timestamp_out_of_range)
 }
 
 pub(super) fn difference(args: &Args, returns: ColumnType) -> Result<ArrayRef> {

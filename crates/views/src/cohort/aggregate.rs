@@ -6,12 +6,13 @@ use tidemark_base::{RelationId, Result};
 use tidemark_dataflow::{Aggregate, Call, Rollup, RollupCall, VertexId};
 
 use super::{Builder, Flow};
+use crate::Rules;
 use crate::bucket::Bucket;
 use crate::calls::count;
 use crate::draft::{Node, Spec};
 use crate::expr::{
     Bindings, as_column, canonical, col, columns_of, is_blurred_as_key, is_time_bucket,
-    never_fails, position, replace, substitute,
+    never_fails, position, replace, substitute, tells_zeros_apart,
 };
 use crate::tree::{Id, Ids, Op, Tree};
 
@@ -147,8 +148,10 @@ impl Builder<'_> {
             false => columns_of([key]).into_iter().map(col).collect(),
         });
         let operands = canonical(operands.collect());
-        let is_blurred = |key| is_blurred_as_key(key, &self.draft.facts(rows.vertex).types);
-        if operands == canonical(keys.to_vec()) || operands.iter().any(is_blurred) {
+        let types = &self.draft.facts(rows.vertex).types;
+        let is_blurred = operands.iter().any(|key| is_blurred_as_key(key, types))
+            || self.rules == Rules::Current && keys.iter().any(|key| tells_zeros_apart(key, types));
+        if operands == canonical(keys.to_vec()) || is_blurred {
             return None;
         }
         self.draft.ids().find_map(|vertex| match self.draft.node(vertex) {

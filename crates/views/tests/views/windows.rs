@@ -120,7 +120,7 @@ fn what_blocks_carry_is_stored_as_in_format_2() {
     let entries = all.filter(|(id, _)| id.0 % 8 == 1).flat_map(|(_, entries)| entries.values());
     let digest = entries.fold(0u64, |sum, value| sum.wrapping_add(stable_hash(value)));
     assert_eq!(
-        digest, 10_457_787_947_454_768_550,
+        digest, 11_287_391_487_265_402_203,
         "an aggregate's state has another form; docs/format.md says what to do"
     );
 }

@@ -247,6 +247,10 @@ impl Operands {
 
 impl Call {
     fn of(call: &WindowFunction, physical: &Arc<dyn WindowExpr>, limits: &Frames) -> Option<Self> {
+        // A day before a later time may be earlier, where the clocks change.
+        if tidemark_sql::is_measured(&call.params.window_frame) {
+            return None;
+        }
         let returns = physical.field().ok()?.data_type().clone();
         let kind = Kind::of(call, &**physical, &returns)?;
         let is_framed = matches!(kind, Kind::Pick(_) | Kind::Sliding(_) | Kind::Running(_));

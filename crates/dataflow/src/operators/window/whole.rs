@@ -92,6 +92,9 @@ impl Call {
                     key.expr =
                         tidemark_sql::canonical(key.expr.clone(), &key.expr.get_type(schema)?);
                 }
+                if tidemark_sql::is_measured(&function.params.window_frame) {
+                    *by_value = tidemark_sql::measured(&by_value, schema)?;
+                }
                 let call = &Expr::WindowFunction(by_value);
                 let each =
                     create_window_expr_with_name(call, "call", schema, &properties, &planning)?;

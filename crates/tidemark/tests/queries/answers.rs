@@ -1,0 +1,117 @@
+//! Answers that depend on memory or on parameters, which a `.slt` script cannot set.
+
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{ToSql, Type};
+
+use super::*;
+
+/// The answer, unless the node's memory does not suffice for it.
+async fn within_memory(client: &Client, sql: &str) -> Option<Vec<String>> {
+    match rows(client, sql).await {
+        Err(error) if error.code() == Some(&SqlState::OUT_OF_MEMORY) => None,
+        answer => Some(answer.unwrap()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_range_join_that_is_short_of_memory_is_right_or_refused() {
+    let cluster = Cluster::start(&["--memory", "1GiB"]).await;
+    let client = cluster.connect(0).await;
+    let mut setup = vec![
+        "CREATE TABLE outages (id int, starts int, ends int, note text)".to_owned(),
+        "CREATE TABLE readings (at int)".to_owned(),
+        "INSERT INTO readings SELECT i * 10 + 2 FROM generate_series(10, 199000) i".to_owned(),
+    ];
+    setup.extend((0..3000).step_by(300).map(|first| {
+        format!(
+            "INSERT INTO outages SELECT i, i * 10, i * 10 + 4, repeat(md5(i::text), 1000)
+             FROM generate_series({first}, {first} + 299) i"
+        )
+    }));
+    for sql in setup.iter().map(String::as_str).chain(["FLUSH"]) {
+        client.batch_execute(sql).await.unwrap();
+    }
+    let during = "r.at BETWEEN o.starts AND o.ends";
+    let padded = |column: &str| {
+        format!("SELECT count(o.{column}) FROM outages o LEFT JOIN readings r ON {during}")
+    };
+    assert_eq!(rows(&client, &padded("id")).await.unwrap(), ["3000"]);
+    // The notes are more than the node's memory for queries.
+    if let Some(answer) = within_memory(&client, &padded("note")).await {
+        assert_eq!(answer, ["3000"]);
+    }
+    let delete =
+        format!("DELETE FROM outages o WHERE NOT EXISTS (SELECT 1 FROM readings r WHERE {during})");
+    let left = within_memory(&client, &delete).await.map_or("3000", |_| "2990");
+    assert_eq!(rows(&client, "SELECT count(*) FROM outages").await.unwrap(), [left]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_boolean_case_is_planned_as_it_is_written() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "512MiB"]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (x int)").await.unwrap();
+    client.batch_execute("INSERT INTO t VALUES (1), (-1)").await.unwrap();
+    let query = |arms: usize| {
+        let arms: String = (0..arms).map(|arm| format!("WHEN x = {arm} THEN false ")).collect();
+        format!("SELECT x FROM t WHERE CASE {arms} ELSE true END")
+    };
+    // As AND and OR, it would repeat each condition for every later arm.
+    let plan = rows(&client, &format!("EXPLAIN {}", query(3))).await.unwrap().concat();
+    assert!(plan.contains("CASE WHEN"), "{plan}");
+    assert_eq!(rows(&client, &query(12_000)).await.unwrap(), ["-1"]);
+}
+
+async fn texts(client: &Client, sql: &str, values: &[&(dyn ToSql + Sync)]) -> String {
+    let found = client.query(sql, values).await.unwrap();
+    let text = |row: &tokio_postgres::Row| row.get::<_, Option<String>>(0).unwrap_or("NULL".into());
+    found.iter().map(text).collect::<Vec<_>>().join(" ")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn parameters_mean_what_constants_do() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    for sql in [
+        "SET TIME ZONE 'Europe/Berlin'",
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "INSERT INTO t VALUES (1), (2), (3)",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    let many: Vec<_> = (3..60_003).map(Some).collect();
+    for (list, expected) in [
+        (Some(vec![]), ""),
+        (None, "1 2 3"),
+        (Some(vec![None]), ""),
+        (Some(vec![Some(2)]), "2"),
+        (Some(vec![None, Some(2)]), "2"),
+        (Some(many), "3"),
+    ] {
+        for test in ["id = ANY($1) OR $1 IS NULL", "NOT ($1::int[] IS NOT NULL) OR id = ANY($1)"] {
+            let sql = format!("SELECT id::text FROM t WHERE {test} ORDER BY id");
+            assert_eq!(texts(&client, &sql, &[&list]).await, expected, "{test}");
+        }
+    }
+    let delete = "DELETE FROM t WHERE id = ANY($1) OR $1 IS NULL";
+    assert_eq!(client.execute(delete, &[&Vec::<i32>::new()]).await.unwrap(), 0);
+    let shown = client.prepare("SELECT $1::text FROM t WHERE id = ANY($1)").await;
+    assert_eq!(shown.unwrap_err().code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+
+    let lag = "SELECT (lag(id, $1) OVER (ORDER BY id))::text FROM t ORDER BY id";
+    assert_eq!(texts(&client, lag, &[&None::<i32>]).await, "NULL NULL NULL");
+    assert_eq!(texts(&client, lag, &[&2]).await, "NULL NULL 1");
+    let ties = "SELECT id::text FROM t ORDER BY t.id FETCH FIRST ($1) ROWS WITH TIES";
+    assert_eq!(texts(&client, ties, &[&None::<i64>]).await, "1 2 3");
+    assert_eq!(texts(&client, ties, &[&2i64]).await, "1 2");
+
+    let times =
+        "SELECT max(CASE WHEN id = 1 THEN $1 END) || ', ' || max(CASE WHEN id = 1 THEN $2 END)
+                     || ', ' || min((CASE WHEN id = 1 THEN $1 END)::text)
+                     || ', ' || min((CASE WHEN id = 1 THEN $2 END)::text) FROM t";
+    let noon = std::time::UNIX_EPOCH + Duration::from_secs(12 * 3600);
+    let typed = [(&noon as _, Type::TIMESTAMP), (&noon as _, Type::TIMESTAMPTZ)];
+    let both = "1970-01-01 12:00:00, 1970-01-01 13:00:00+01";
+    let found = client.query_typed(times, &typed).await.unwrap();
+    assert_eq!(found[0].get::<_, &str>(0), format!("{both}, {both}"));
+}
