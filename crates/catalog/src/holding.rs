@@ -2,7 +2,7 @@
 //! stay within reach of `UPDATE` and `DELETE`.
 //!
 //! So no row of a stream expires unless all its views are known to have taken it without error: not
-//! while one of them fails, has a backlog or is being filled. While one fails, the views with a
+//! while one of them fails, is behind, suspended or being filled. While one fails, the views with a
 //! retention that it reads also pass on every change.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,10 +36,16 @@ impl Catalog {
         cohorts.flat_map(|id| self.members(id))
     }
 
+    /// The views with errors, and the suspended ones that have a state to go on from.
+    fn stopped<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
+        let paused = self.suspended.keys().filter(|id| self.home(**id).is_some());
+        errors.keys().chain(paused).copied()
+    }
+
     /// The relations that need a hold and have none, given an epoch's errors.
     pub fn missing_holds(&self, errors: &Errors) -> BTreeSet<RelationId> {
         let mut streams =
-            self.unheld_under(errors.keys().copied().filter(|id| self.get(*id).is_ok()));
+            self.unheld_under(self.stopped(errors).filter(|id| self.get(*id).is_ok()));
         streams.retain(|id| self.relations[id].is_stream());
         &streams | &self.missing_holds_for_failures(errors)
     }
@@ -60,7 +66,10 @@ impl Catalog {
 
     /// The views that may yet turn out to fail, or do, given the errors of an epoch.
     fn unproven(&self, errors: &Errors) -> BTreeSet<RelationId> {
-        errors.keys().chain(self.unfilled.keys()).copied().chain(self.views_in_fills()).collect()
+        self.stopped(errors)
+            .chain(self.unfilled.keys().copied())
+            .chain(self.views_in_fills())
+            .collect()
     }
 
     /// The relations with holds, but for those under these views.
@@ -84,8 +93,9 @@ impl Catalog {
     pub fn describe_holds(&self, errors: &Errors, now: Timestamp) -> Vec<String> {
         let unproven = self.unproven(errors);
         let why = |id: &RelationId| match errors.get(id).map(|error| error.code) {
+            _ if self.unfilled.contains_key(id) => "is being filled",
+            _ if self.suspended.contains_key(id) => "is suspended",
             None => "is being filled",
-            Some(_) if self.suspended.contains_key(id) => "is suspended",
             Some(Code::RETRY) => "is catching up",
             Some(_) => "fails",
         };

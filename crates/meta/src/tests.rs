@@ -331,6 +331,17 @@ fn a_stream_is_held_from_the_epoch_in_which_a_view_leaves_rows_untaken() {
 }
 
 #[test]
+fn a_stream_is_held_while_a_view_is_suspended() {
+    let mut script = Script::new(10);
+    let view = script.state.catalog().find("old").unwrap().id;
+    for (change, is_held) in [(Change::Pause(view), true), (Change::Resume(view), false)] {
+        script.alter(change);
+        script.epoch();
+        assert_eq!(script.is_held(), is_held);
+    }
+}
+
+#[test]
 fn a_stream_is_held_from_the_start_of_a_fill_until_its_view_is_served_without_error() {
     let mut script = Script::new(1_000_000);
     let (view, began) = (script.create("new"), script.now);

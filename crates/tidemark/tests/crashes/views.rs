@@ -343,8 +343,6 @@ async fn holds(cluster: &Cluster) -> Vec<String> {
 #[tokio::test]
 async fn status_says_whose_rows_do_not_expire_and_why() {
     let (cluster, client) = with_suspended_view().await;
-    assert_eq!(holds(&cluster).await, [""; 0]);
-    client.batch_execute("INSERT INTO s VALUES (now(), 2)").await.unwrap();
     let hold = eventually("the stream is held", async || holds(&cluster).await.pop()).await;
     assert!(hold.starts_with("no row of s has") && hold.ends_with("copy is suspended"), "{hold}");
     let printed = String::from_utf8(cluster.command(&["status"]).stdout).unwrap();
@@ -358,7 +356,7 @@ async fn a_hold_that_ends_fails_only_a_correction_that_takes_an_expired_row() {
     for (n, refusal, left) in [(1, None, "0"), (2, Some("40001"), "1")] {
         let (cluster, client) = with_suspended_view().await;
         client.batch_execute("INSERT INTO s VALUES ('1970-01-01', 2)").await.unwrap();
-        eventually("the stream is held", async || holds(&cluster).await.pop()).await;
+        client.batch_execute("FLUSH").await.unwrap();
         let other = cluster.connect(0).await;
         other.batch_execute("BEGIN").await.unwrap();
         assert_eq!(other.execute(&format!("DELETE FROM s WHERE n = {n}"), &[]).await.unwrap(), 1);
