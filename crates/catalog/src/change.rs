@@ -32,7 +32,7 @@ pub enum Change {
     AddColumn(RelationId, Column),
     /// What format 1 logged for a suspension, which freed the view's state.
     Suspend(RelationId),
-    /// Lets a suspended view go on, with the suspended views that it reads or that read it.
+    /// Lets a suspended view go on, with the readers that were suspended only for its sake.
     Resume(RelationId),
     /// Gives up the fills that no one waits for, because they hold up a correction.
     StopMerges,
@@ -94,7 +94,7 @@ impl Catalog {
             Change::Redefine { view, same_as: Some(old), forgets_expired: false }
                 if self.can_keep(self.get(old)?, &view, expired) =>
             {
-                next.keep(old, &view)?
+                next.keep(old, &view, expired)?
             }
             Change::Redefine { view, forgets_expired, .. } => {
                 next.replace(view, forgets_expired, expired)?
@@ -130,7 +130,7 @@ impl Catalog {
             Change::Pause(view) => {
                 next.pause(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
-            Change::Resume(view) => next.resume(self.get(view)?.id),
+            Change::Resume(view) => next.resume(self.get(view)?.id, expired)?,
         }
         next.forget_unused();
         Ok(next)
@@ -297,25 +297,6 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn resume(&mut self, view: RelationId) {
-        if !self.suspended.contains_key(&view) {
-            return;
-        }
-        let resumed = self.with_sources(self.with_dependents([view].into()));
-        if !resumed.is_disjoint(&self.quarantined()) {
-            self.lift_quarantine();
-        }
-        resumed.into_iter().for_each(|id| self.let_go_on(id));
-    }
-
-    pub(crate) fn let_go_on(&mut self, view: RelationId) {
-        match self.home(view) {
-            _ if !self.suspended.contains_key(&view) => {}
-            Some(_) => drop(self.suspended.remove(&view)),
-            None => drop(self.unfilled.insert(view, Purpose::Resume)),
-        }
-    }
-
     /// Removes the cohorts that compute no view, and the dropped relations that no plan needs.
     pub(crate) fn forget_unused(&mut self) {
         self.forget_culprits();
@@ -330,6 +311,7 @@ impl Catalog {
         self.relations.retain(|id, relation| !relation.dropped || needed.contains(id));
         let (unfilled, truncating) = (&self.unfilled, &self.truncating);
         self.keeps_history.retain(|id| unfilled.contains_key(id) || truncating.contains(id));
+        self.stopped.retain(|id, _| self.suspended.contains_key(id) && !unfilled.contains_key(id));
         self.forget_grants_of_dropped();
     }
 }

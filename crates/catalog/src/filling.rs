@@ -209,17 +209,24 @@ impl Catalog {
     /// Lets a cohort that has all its history serve its views. `now` is the last epoch's.
     pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
         self.rewire(cohort);
+        let mut stopped = Vec::new();
         for view in self.members(cohort).collect::<Vec<_>>() {
             self.depart(view, |other| other != cohort);
             match self.unfilled.remove(&view) {
                 Some(Purpose::Resume) => _ = self.suspended.remove(&view),
-                Some(Purpose::Create { replaces: Some(old), .. }) => self.remove(old),
+                Some(Purpose::Create { replaces: Some(old), statement }) => {
+                    // Only the view that the statement names is resumed by it.
+                    let why = self.stopped.remove(&old).filter(|_| view != statement);
+                    stopped.extend(why.map(|why| (view, why)));
+                    self.remove(old);
+                }
                 _ => {}
             }
         }
         if let Some(filling) = self.cohorts.get_mut(&cohort).and_then(|it| it.filling.take()) {
             self.remove_truncated_rows(filling, now);
         }
+        stopped.into_iter().for_each(|(view, why)| self.stop_again(view, why));
         self.forget_unused();
     }
 

@@ -75,6 +75,9 @@ pub struct Catalog {
     pub transactions: Transactions,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     quarantine: quarantine::Quarantine,
+    /// Those of the `suspended` views that are so for their own sake, and not only for a source's.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub stopped: BTreeMap<RelationId, Error>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ impl Catalog {
     }
 
     /// Gives a view new options, and resumes it if it is suspended.
-    pub(crate) fn keep(&mut self, id: RelationId, new: &Relation) -> Result<()> {
+    pub(crate) fn keep(&mut self, id: RelationId, new: &Relation, expired: &Expired) -> Result<()> {
         let old = self.get(id)?.clone();
         self.rights(new.creator)?.check_owner(&old)?;
         self.admit(new)?;
@@ -33,8 +33,7 @@ impl Catalog {
         let Relation { time_column, retention, state_limit_bytes, .. } = *new;
         let kept = Relation { time_column, retention, state_limit_bytes, ..Relation::clone(&old) };
         self.relations.insert(id, Arc::new(kept));
-        self.resume(id);
-        Ok(())
+        self.resume(id, expired)
     }
 
     /// The view that is being created to take this one's place.

@@ -6,9 +6,10 @@
 //! Invariant: whatever reads a suspended view is suspended.
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, RelationId, Timestamp};
+use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
-use crate::{Catalog, SUSPENDED};
+use crate::change::wrong_state;
+use crate::{Catalog, Expired, Purpose, SUSPENDED};
 
 /// The changes that a view has yet to take.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +50,59 @@ impl Catalog {
             } else {
                 self.suspend(id, why.clone());
             }
+        }
+        if self.suspended.contains_key(&view) {
+            self.stopped.entry(view).or_insert(error);
+        }
+    }
+
+    /// Suspends the copy that has taken a stopped view's place, and the copies of its readers.
+    pub(crate) fn stop_again(&mut self, view: RelationId, error: Error) {
+        for id in self.with_dependents([view].into()) {
+            if self.home(id).is_some() {
+                self.suspended.entry(id).or_insert_with(|| error.clone());
+            }
+        }
+        self.stopped.insert(view, error);
+    }
+
+    /// Lets a view go on, and its readers unless something else keeps them suspended. What it reads
+    /// may be another's, and is left alone.
+    pub(crate) fn resume(&mut self, view: RelationId, expired: &Expired) -> Result<()> {
+        if !self.suspended.contains_key(&view) {
+            return Ok(());
+        }
+        let readers = self.with_dependents([view].into());
+        let related = self.with_sources(readers.clone());
+        if !related.is_disjoint(&self.quarantined()) {
+            self.lift_quarantine();
+        }
+        if expired.is_before_format_3 {
+            related.into_iter().for_each(|id| self.let_go_on(id));
+            return Ok(());
+        }
+        self.stopped.remove(&view);
+        let mut obstacles = self.suspended.clone();
+        obstacles.retain(|id, _| !readers.contains(id) && !self.unfilled.contains_key(id));
+        obstacles.extend(self.stopped.clone());
+        for reader in readers {
+            match self.with_sources([reader]).iter().find_map(|id| obstacles.get(id)) {
+                Some(why) if reader == view => {
+                    let name = &self.relations[&view].name;
+                    return Err(wrong_state(format!("{name} cannot be resumed while {why}")));
+                }
+                Some(why) => _ = self.suspended.entry(reader).and_modify(|it| *it = why.clone()),
+                None => self.let_go_on(reader),
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn let_go_on(&mut self, view: RelationId) {
+        match self.home(view) {
+            _ if !self.suspended.contains_key(&view) => {}
+            Some(_) => drop(self.suspended.remove(&view)),
+            None => drop(self.unfilled.insert(view, Purpose::Resume)),
         }
     }
 }

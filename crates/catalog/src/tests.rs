@@ -160,7 +160,8 @@ fn a_suspended_view_leaves_its_cohort_with_its_readers_and_resumes_in_another() 
     script.alter(Change::Suspend(script.id("a"))).unwrap();
     assert_eq!((script.cohorts(), script.0.suspended.len()), ("c".into(), 2));
     assert_eq!(script.alter(Change::Create(script.view("d", &["b"]))), Err(Code::WRONG_STATE));
-    script.alter(Change::Resume(script.id("b"))).unwrap();
+    assert_eq!(script.alter(Change::Resume(script.id("b"))), Err(Code::WRONG_STATE));
+    script.alter(Change::Resume(script.id("a"))).unwrap();
     script.fill(Refill::Dear);
     assert_eq!((script.cohorts(), script.0.suspended.len()), ("c ab".into(), 0));
 }
@@ -338,4 +339,56 @@ fn a_dropped_reader_does_not_keep_a_view_from_taking_a_retention() {
     let after =
         script.0.altered_given(replace, &Expired { sources, ..Expired::default() }).unwrap();
     assert_eq!((after.get(id).unwrap().retention, after.cohorts), (retention, script.0.cohorts));
+}
+
+impl Script {
+    /// Each suspended view, with the one that its error names.
+    fn suspensions(&self) -> String {
+        let describe = |(id, error): (&RelationId, &Error)| {
+            let named = error.message.split(' ').nth(2).unwrap();
+            format!("{}:{named}", self.0.relations[id].name)
+        };
+        self.0.suspended.iter().map(describe).collect::<Vec<_>>().join(" ")
+    }
+}
+
+#[test]
+fn a_view_runs_exactly_while_neither_it_nor_a_source_has_been_suspended() {
+    let mut script = Script::new();
+    for (name, reads) in
+        [("a", &["t"][..]), ("b", &["t"]), ("c", &["a"]), ("d", &["a", "b"]), ("e", &["a"])]
+    {
+        script.create(name, reads, Refill::Cheap);
+    }
+    for name in ["a", "b", "e"] {
+        script.alter(Change::Pause(script.id(name))).unwrap();
+    }
+    let (view, same_as) = (script.view("c", &["a"]), Some(script.id("c")));
+    let replace = Change::Redefine { view, same_as, forgets_expired: false };
+    for change in [Change::Resume(script.id("c")), replace] {
+        assert_eq!(script.alter(change.clone()), Err(Code::WRONG_STATE));
+        let replayed = Expired { is_before_format_3: true, ..Expired::default() };
+        let old = script.0.altered_given(change, &replayed).unwrap();
+        assert!(old.suspended.keys().eq(&["b", "d", "e"].map(|name| script.id(name))));
+    }
+    for (name, left) in [("a", "b:b d:b e:e"), ("b", "e:e"), ("e", "")] {
+        script.alter(Change::Resume(script.id(name))).unwrap();
+        assert_eq!(script.suspensions(), left);
+    }
+}
+
+#[test]
+fn a_replacement_resumes_its_view_but_no_reader_that_was_suspended_itself() {
+    let mut script = Script::new();
+    for (name, source) in [("a", "t"), ("b", "a"), ("c", "b"), ("d", "a")] {
+        script.create(name, &[source], Refill::Cheap);
+    }
+    for name in ["a", "b"] {
+        script.alter(Change::Pause(script.id(name))).unwrap();
+    }
+    script.alter(Change::Replace(script.view("a", &["u"]))).unwrap();
+    script.fill(Refill::Dear);
+    assert_eq!(script.suspensions(), "b:b c:b");
+    script.alter(Change::Resume(script.id("b"))).unwrap();
+    assert_eq!(script.suspensions(), "");
 }

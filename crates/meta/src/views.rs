@@ -117,6 +117,9 @@ impl MetaState {
             let truncated = catalog.relations.values_mut().filter(|it| it.truncations > 0);
             truncated.for_each(|stream| Arc::make_mut(stream).truncations = 0);
         }
+        if self.replays_before(3) {
+            catalog.stopped.clear();
+        }
         self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
         self.catalogs.push(catalog);
     }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env};
 use tidemark_catalog::access::{AccessChange, RoleId};
-use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, Kind, Relation};
+use tidemark_catalog::{
+    Catalog, Change, Column, ColumnType, Emptying, Kind, Relation, Transaction,
+};
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, expired};
@@ -240,6 +242,13 @@ impl Node {
     pub(crate) async fn alter(&self, change: Change) -> Result<CatalogVersion> {
         self.check_room_for(&change)?;
         self.check_room_for_version(&change).await?;
+        let is_in_the_way = |_, other: &Transaction| {
+            other.truncates().next().is_some() && self.known_catalog().must_wait(&change)
+        };
+        self.despite_stalls(is_in_the_way, self.alter_in_turn(&change)).await
+    }
+
+    async fn alter_in_turn(&self, change: &Change) -> Result<CatalogVersion> {
         loop {
             let command = Command::Alter { request: env::random(), change: change.clone() };
             match self.cluster()?.command(&command).await? {

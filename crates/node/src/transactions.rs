@@ -1,14 +1,20 @@
 //! A gateway's side of committing definitions and a write as one step.
 //!
 //! The write decides: the definitions take effect in the epoch that accepts it, or never. So the
-//! gateway may stop anywhere. What it has prepared is then aborted, by itself or at a deadline.
+//! gateway may stop anywhere. What it has prepared is then aborted: by itself, by whoever has waited
+//! too long for it, or at a deadline.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::{Catalog, Change, Definitions, TransactionId, TransactionStep, aborted};
+use tidemark_base::{Code, Epoch, Error, RelationId, Result, env};
+use tidemark_catalog::{
+    Catalog, Change, Definitions, Transaction, TransactionId, TransactionStep, aborted,
+};
 use tidemark_cluster::Need;
+use tidemark_meta::Command;
+use tokio::time::{Instant, sleep};
 
 use crate::reads::EPOCH_PATIENCE;
 use crate::{NewView, Node};
@@ -16,6 +22,34 @@ use crate::{NewView, Node};
 /// A gateway has this long to send its write, and more for a large one at the rate below.
 const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_S: usize = 4 << 20;
+
+/// Of that time, this much passes only while it keeps no one waiting.
+const PATIENCE_IF_HARMLESS: Duration = Duration::from_secs(25);
+/// A commit takes about this many epochs, and one for each that is ahead of it, however slow they are.
+const EPOCHS_OF_A_COMMIT: u64 = 8;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// The transactions that someone waits for, each with when it was first seen ready to commit.
+#[derive(Default)]
+struct Awaited(BTreeMap<TransactionId, (Instant, Epoch)>);
+
+impl Awaited {
+    /// Those that have had their time, so that their gateways have probably gone.
+    fn stalled(
+        &mut self,
+        open: &BTreeMap<TransactionId, Transaction>,
+        is_in_the_way: impl Fn(TransactionId, &Transaction) -> bool,
+        (now, epoch): (Instant, Epoch),
+    ) -> Vec<TransactionId> {
+        let ready = open.iter().filter(|(id, it)| it.is_ready && is_in_the_way(**id, it));
+        let has_had_time = |(id, transaction): &(&TransactionId, &Transaction)| {
+            let (since, first) = *self.0.entry(**id).or_insert((now, epoch));
+            now - since >= transaction.patience.saturating_sub(PATIENCE_IF_HARMLESS)
+                && epoch.0 >= first.0 + EPOCHS_OF_A_COMMIT + open.len() as u64
+        };
+        ready.filter(has_had_time).map(|(id, _)| *id).collect()
+    }
+}
 
 /// A transaction that the meta group knows of. Dropping it aborts it, unless it has committed.
 pub struct OpenTransaction {
@@ -56,6 +90,34 @@ impl Node {
             changes: Vec::new(),
             is_committed: false,
         })
+    }
+
+    /// Runs what has to wait for others' transactions, and aborts those of them that stall. One that
+    /// was only slow gets `40001`.
+    pub(crate) async fn despite_stalls<T>(
+        &self,
+        is_in_the_way: impl Fn(TransactionId, &Transaction) -> bool,
+        waiting: impl Future<Output = T>,
+    ) -> T {
+        let abort_stalled = async {
+            let mut awaited = Awaited::default();
+            loop {
+                sleep(LOOK_EVERY).await;
+                let (Ok(cluster), Some((epoch, _))) = (self.cluster(), self.known_epoch()) else {
+                    continue;
+                };
+                let open = &self.known_catalog().transactions.open;
+                for id in awaited.stalled(open, &is_in_the_way, (Instant::now(), epoch)) {
+                    let change = Change::Transaction(TransactionStep::Abort(id));
+                    // If this fails, the next look tries again.
+                    _ = cluster.command(&Command::Alter { request: env::random(), change }).await;
+                }
+            }
+        };
+        tokio::select! {
+            outcome = waiting => outcome,
+            never = abort_stalled => never,
+        }
     }
 
     /// Waits for an epoch that has every definition which the meta group has taken so far. The one
@@ -144,5 +206,28 @@ impl Drop for OpenTransaction {
             let (node, abort) = (self.node.clone(), TransactionStep::Abort(self.id));
             tokio::spawn(async move { node.alter(Change::Transaction(abort)).await });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::CatalogVersion;
+
+    use super::*;
+
+    #[test]
+    fn a_ready_transaction_is_aborted_after_five_seconds_and_some_epochs_in_anothers_way() {
+        let id = TransactionId(CatalogVersion(1));
+        let (mut awaited, start) = (Awaited::default(), Instant::now());
+        let mut is_stalled = |is_ready, is_in_the_way, seconds, epoch| {
+            let (ids, definitions, replaces, rejected) = Default::default();
+            let open =
+                Transaction { ids, patience: PATIENCE, definitions, replaces, is_ready, rejected };
+            let now = (start + Duration::from_secs(seconds), Epoch(epoch));
+            awaited.stalled(&[(id, open)].into(), |_, _| is_in_the_way, now) == [id]
+        };
+        assert!(!is_stalled(false, true, 0, 0) && !is_stalled(true, true, 100, 100));
+        assert!(!is_stalled(true, true, 104, 200) && !is_stalled(true, true, 120, 108));
+        assert!(is_stalled(true, true, 105, 109) && !is_stalled(true, false, 105, 109));
     }
 }

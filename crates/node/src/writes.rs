@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidemark_base::{
     CatalogVersion, Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env,
 };
-use tidemark_catalog::{Catalog, TransactionId};
+use tidemark_catalog::{Catalog, Transaction, TransactionId};
 use tidemark_cluster::{Need, Subject, Trace, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
@@ -247,15 +247,18 @@ impl Node {
     /// Checks a write against the catalog that this node knows, and returns that one's version. It
     /// waits while another's transaction is about to give one of the tables' names to a new table.
     async fn check_terms(&self, terms: Terms<'_>) -> Result<CatalogVersion> {
+        let is_in_the_way = |id, other: &Transaction| {
+            Some(id) != terms.transaction
+                && other.replaces.iter().any(|table| terms.bindings.contains_key(table))
+        };
         let is_decided = |catalog: &Catalog| {
-            let others =
-                catalog.transactions.open.iter().filter(|it| Some(*it.0) != terms.transaction);
-            !others.flat_map(|it| &it.1.replaces).any(|table| terms.bindings.contains_key(table))
+            !catalog.transactions.open.iter().any(|(id, other)| is_in_the_way(*id, other))
         };
         let mut catalog = self.known_catalog();
         if !is_decided(&catalog) {
             let need = Need { catalog: catalog.version.next(), ..Need::default() };
-            let decided = Box::pin(self.await_catalog(need, is_decided)).await;
+            let decided = self.despite_stalls(is_in_the_way, self.await_catalog(need, is_decided));
+            let decided = Box::pin(decided).await;
             catalog =
                 decided.map_err(|_| Code::RETRY.error("a table of the write is being replaced"))?;
         }

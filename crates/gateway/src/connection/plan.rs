@@ -18,7 +18,7 @@ use super::plain::binds_quickly;
 use super::{Connection, Output, Settings, lists, offload, show};
 use crate::pg_catalog::{self, Description};
 use crate::statement::Statement;
-use crate::value::Zone;
+use crate::value::{Zone, utf8};
 
 /// A statement that can be run many times.
 pub struct Prepared {
@@ -230,6 +230,10 @@ impl Connection {
     ) -> Result<Running> {
         let mut bound = prepared.bound.lock().clone().ok_or_else(has_no_plan)?;
         let (mut planned, lists) = (bound.plan.parameters.clone(), lists::spread(&mut parameters)?);
+        // Values that came as Arrow have not been through the readers of text.
+        for text in parameters.iter().filter_map(|value| value.try_as_str().flatten()) {
+            utf8(text.as_bytes())?;
+        }
         if lists != bound.lists {
             planned = lists::spread_types(&prepared.parameters, &lists);
         }

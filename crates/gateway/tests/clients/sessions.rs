@@ -134,3 +134,36 @@ async fn a_flood_of_wrong_passwords_is_not_judged_and_locks_out_nobody_else() {
     server.connect_as("bo", "password=b").await.unwrap();
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_keeps_losing_holds_back_the_writers_of_all_its_tables() {
+    let (server, client) = Server::with(
+        "CREATE TABLE quiet (id int PRIMARY KEY, n int); CREATE TABLE busy (id int PRIMARY KEY, n int);
+         INSERT INTO quiet VALUES (1, 0); INSERT INTO busy VALUES (1, 0)",
+    )
+    .await;
+    let rival = server.connect("").await.unwrap();
+    for statements in [
+        "BEGIN; UPDATE quiet SET n = n + 1; UPDATE busy SET n = n + 1",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM busy; INSERT INTO busy VALUES (1, 1)",
+    ] {
+        // The rival's write is sent in the middle of every try, and wins unless it is held back.
+        let commits = async || {
+            client.batch_execute(statements).await.unwrap();
+            let mut write = std::pin::pin!(rival.batch_execute("INSERT INTO busy VALUES (1, 5)"));
+            let early = tokio::time::timeout(Duration::from_millis(500), &mut write).await;
+            let outcome = ask(&client, "COMMIT").await;
+            match early {
+                Ok(written) => written.unwrap(),
+                Err(_) => write.await.unwrap(),
+            }
+            outcome != "40001"
+        };
+        let mut tries = 1;
+        while !commits().await {
+            tries += 1;
+            assert!(tries < 30, "it starves: {statements}");
+        }
+    }
+    server.stop().await;
+}

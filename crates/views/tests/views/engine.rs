@@ -195,7 +195,7 @@ impl Engine {
         let views: Vec<_> = self.catalog.live().filter(|it| it.is_view()).map(|it| it.id).collect();
         for view in views {
             match (self.catalog.suspended.contains_key(&view), self.random.u8(..24)) {
-                (true, 0..8) => self.alter(Change::Resume(view)),
+                (true, 0..8) => self.resume(view),
                 (false, 0) => self.alter(Change::Pause(view)),
                 _ => {}
             }
@@ -213,6 +213,14 @@ impl Engine {
         }
     }
 
+    /// Resumes a view, after all that it reads.
+    fn resume(&mut self, view: RelationId) {
+        self.catalog.relations[&view].sources().into_iter().for_each(|source| self.resume(source));
+        if self.catalog.suspended.contains_key(&view) {
+            self.alter(Change::Resume(view));
+        }
+    }
+
     pub fn alter(&mut self, change: Change) {
         self.catalog = self.catalog.altered(change).unwrap();
     }
@@ -221,7 +229,7 @@ impl Engine {
     #[allow(dead_code, reason = "the profile does not use it")]
     pub fn catch_up(&mut self) -> usize {
         let (suspended, first) = (self.catalog.suspended.clone(), self.epoch);
-        suspended.into_keys().for_each(|view| self.alter(Change::Resume(view)));
+        suspended.into_keys().for_each(|view| self.resume(view));
         let is_strained = std::mem::take(&mut self.is_strained);
         while self.epoch == first || !self.backlogs.is_empty() {
             assert!(self.epoch.0 < first.0 + 5000, "these never catch up: {:?}", self.backlogs);

@@ -167,7 +167,7 @@ impl Life {
         let (stream, view) = (self.pick(&STREAMS), self.pick(&VIEWS));
         let (expiring, site) = (self.pick(&STREAMS[..2]), self.random.i64(0..SITES));
         let exists = self.model.views.contains_key(view);
-        let suspended = self.views().into_iter().filter(|it| self.model.views[it].is_suspended);
+        let suspended = self.views().into_iter().filter(|it| self.model.is_suspended(it));
         let suspended = self.random.choice(suspended.collect::<Vec<_>>());
         match self.random.u8(..35) {
             0..5 => {
@@ -204,7 +204,7 @@ impl Life {
     }
 
     fn has_suspended_views(&self) -> bool {
-        self.model.views.values().any(|view| view.is_suspended)
+        self.model.views.values().any(|view| view.is_stopped)
     }
 
     /// Sorted rows, or a SQLSTATE with its message.
@@ -237,9 +237,9 @@ impl Life {
             let found = self.ask(&format!("SELECT site, kw FROM {name} {own}")).await;
             assert_eq!(found, Ok(self.model.shown(name)), "table {name}");
         }
-        for (&name, view) in &self.model.views {
+        for &name in self.model.views.keys() {
             let found = self.ask(&format!("SELECT site, kw, top FROM {name} {own}")).await;
-            match view.is_suspended {
+            match self.model.is_suspended(name) {
                 true => assert!(
                     found.as_ref().is_err_and(|it| it.starts_with("53400")),
                     "view {name}: {found:?}"
@@ -274,16 +274,33 @@ impl Life {
 
     async fn insert_expired(&mut self, stream: Name) -> &'static str {
         let moment = self.insert(stream, "'1970-01-01'").await;
+        self.await_expiry(stream, moment, "1970-01-01").await;
         self.note_late(stream, moment);
         "insert expired rows"
+    }
+
+    /// A suspended view holds its streams' retention. So it is resumed, but only once the rows that
+    /// wait for it are past their time.
+    async fn await_expiry(&mut self, stream: Name, moment: u64, time: &str) {
+        let is_old = format!("SELECT 1 FROM k WHERE now() - interval '1 hour' > '{time}' LIMIT 1");
+        eventually("the rows are old", async || self.ask(&is_old).await.unwrap().pop()).await;
+        let readers = self.model.readers(stream);
+        for name in self.views() {
+            if self.model.views[name].is_stopped
+                && readers.iter().any(|it| self.model.reads(it, name))
+            {
+                self.resume(name).await;
+            }
+        }
+        let left = format!("SELECT id FROM {stream} WHERE id = {moment}");
+        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
+        eventually("the rows expire", is_gone).await;
     }
 
     async fn insert_and_expire(&mut self, stream: Name) -> &'static str {
         let time = self.ask("SELECT now() - interval '59 minutes 59.5 seconds'").await.unwrap();
         let moment = self.insert(stream, &format!("'{}'", time[0])).await;
-        let left = format!("SELECT id FROM {stream} WHERE id = {moment}");
-        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
-        eventually("the rows expire", is_gone).await;
+        self.await_expiry(stream, moment, &time[0]).await;
         let was_late = format!(
             "SELECT max(pinned_at) - interval '1 hour' > '{}' FROM system.epochs WHERE input_rows > 0",
             time[0]
@@ -404,14 +421,14 @@ impl Life {
             if is_refilled && forgets {
                 self.model.forget_expired(reader);
             }
-            self.model.views.entry(reader).and_modify(|view| view.is_suspended &= !is_refilled);
             is_rewired |= !is_refilled;
         }
         if old.is_some() && !forgets {
             assert!(!self.model.has_history(name), "{name} was filled again");
         }
         self.model.forget_expired(name);
-        self.model.views.entry(name).or_default().query = query;
+        let view = self.model.views.entry(name).or_default();
+        (view.query, view.is_stopped) = (query, false);
         match (old, forgets) {
             (None, _) => "create",
             _ if is_rewired => "replace under readers with history",
@@ -428,8 +445,7 @@ impl Life {
 
     async fn repeat_definition(&mut self, name: Name) -> &'static str {
         let sql = Self::definition(name, &self.model.views[name].query, false);
-        self.run(&sql.replace("SELECT", "select /* again */")).await;
-        self.note_resumed(name);
+        self.resume_by(name, &sql.replace("SELECT", "select /* again */")).await;
         "replace with the same query"
     }
 
@@ -441,28 +457,21 @@ impl Life {
 
     async fn suspend(&mut self, name: Name) -> &'static str {
         self.run(&format!("ALTER MATERIALIZED VIEW {name} SUSPEND")).await;
-        for name in self.model.readers(name) {
-            self.model.views.entry(name).and_modify(|view| view.is_suspended = true);
-        }
+        self.model.views.entry(name).and_modify(|view| view.is_stopped = true);
         "suspend"
     }
 
     async fn resume(&mut self, name: Name) -> &'static str {
-        self.run(&format!("ALTER MATERIALIZED VIEW {name} RESUME")).await;
-        self.note_resumed(name);
+        self.resume_by(name, &format!("ALTER MATERIALIZED VIEW {name} RESUME")).await;
         "resume"
     }
 
-    /// A view is resumed with its readers, and with all that those read.
-    fn note_resumed(&mut self, name: Name) {
-        let readers = self.model.readers(name);
-        if self.model.views[name].is_suspended {
-            for other in self.views() {
-                if readers.iter().any(|reader| self.model.reads(reader, other)) {
-                    self.model.views.entry(other).and_modify(|view| view.is_suspended = false);
-                }
-            }
-        }
+    /// The statement is refused exactly if the view reads one that is suspended.
+    async fn resume_by(&mut self, name: Name, sql: &str) {
+        let is_held_up =
+            self.model.views[name].query.sources().any(|it| self.model.is_suspended(it));
+        assert_eq!(self.attempt(sql, is_held_up).await, !is_held_up, "{sql}");
+        self.model.views.entry(name).and_modify(|view| view.is_stopped &= is_held_up);
     }
 
     async fn restore(&mut self) -> &'static str {

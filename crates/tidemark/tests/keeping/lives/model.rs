@@ -118,7 +118,8 @@ impl Query {
 #[derive(Clone, Debug, Default)]
 pub struct View {
     pub query: Query,
-    pub is_suspended: bool,
+    /// Whether a statement has suspended this very view.
+    pub is_stopped: bool,
     /// The rows that had expired when it was created, or was told to forget them.
     lacks: BTreeSet<u64>,
     /// The rows of views with a retention, as they were when they expired.
@@ -228,6 +229,10 @@ impl Model {
     pub fn reads(&self, name: Name, source: Name) -> bool {
         let reads = |view: &View| view.query.sources().any(|it| self.reads(it, source));
         name == source || self.views.get(name).is_some_and(reads)
+    }
+
+    pub fn is_suspended(&self, name: Name) -> bool {
+        self.views.iter().any(|(other, view)| view.is_stopped && self.reads(name, other))
     }
 
     /// The views that are, or read, this relation.
