@@ -462,10 +462,11 @@ impl Engine {
         tidemark_dataflow::Diff::new(&self.plan, self.id(view)).unwrap().is_deferred(&self.queues)
     }
 
-    /// How many entries all partitions store.
+    /// How many entries all partitions store, but for the bounded record of tables' deleted keys.
     pub fn stored_entries(&self) -> usize {
-        let arrangements =
-            self.partitions.iter().flat_map(|(_, state)| state.arrangements.values());
-        arrangements.map(BTreeMap::len).sum()
+        let tables = self.catalog.live().filter(|it| !it.is_view());
+        let graves: Vec<_> = tables.map(|it| 1 << 63 | (u64::from(it.id.0) * 8 + 1)).collect();
+        let arrangements = self.partitions.iter().flat_map(|(_, state)| &state.arrangements);
+        arrangements.filter(|(id, _)| !graves.contains(&id.0)).map(|(_, all)| all.len()).sum()
     }
 }
