@@ -111,6 +111,9 @@ impl MetaState {
         {
             cohort.tracks_oldest = !self.replays_before(2);
         }
+        if self.replays_before(3) {
+            catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = cohort.layout.min(2));
+        }
         if self.replays_before(2) {
             catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
             // Format 1 counted none, and a replica that replays one must agree with one that does not.
