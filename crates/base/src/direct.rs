@@ -3,6 +3,7 @@
 //! A write through the page cache needs fresh pages, which can cost ten times the write itself. That
 //! is wasted on bytes that nobody reads soon. Callers use an ordinary file where there is no direct I/O.
 
+use std::cell::RefCell;
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::{Deref, DerefMut};
@@ -53,6 +54,58 @@ pub fn read_at(direct: &File, offset: usize, bytes: usize) -> io::Result<Bytes> 
         }
     }
     Ok(Bytes::from(blocks).slice(wanted))
+}
+
+/// Whether a file that is open for direct I/O can be read so. A device with larger blocks refuses.
+pub fn takes_alignment(direct: &File) -> bool {
+    !read_at(direct, BLOCK_BYTES, 1).is_err_and(|error| error.kind() == ErrorKind::InvalidInput)
+}
+
+/// A file as the disk has it, and not the page cache, where that can be read. It is for checks that
+/// go through a file in order, and reads ahead.
+pub struct OnDisk {
+    file: File,
+    is_direct: bool,
+    bytes: usize,
+    /// The last stretch that was read, and its offset.
+    ahead: RefCell<(usize, Bytes)>,
+}
+
+impl OnDisk {
+    const AHEAD_BYTES: usize = 1 << 20;
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let direct = open(path, File::options().read(true)).filter(takes_alignment);
+        let is_direct = direct.is_some();
+        let file = direct.map_or_else(|| File::open(path), Ok)?;
+        Ok(Self {
+            bytes: file.metadata()?.len() as usize,
+            file,
+            is_direct,
+            ahead: RefCell::default(),
+        })
+    }
+
+    pub fn read_all(&self) -> io::Result<Bytes> {
+        self.read(0, self.bytes)
+    }
+
+    pub fn read(&self, offset: u64, bytes: usize) -> io::Result<Bytes> {
+        let (offset, (start, stretch)) = (offset as usize, &mut *self.ahead.borrow_mut());
+        if offset < *start || offset + bytes > *start + stretch.len() {
+            let wanted = bytes.max(Self::AHEAD_BYTES.min(self.bytes.saturating_sub(offset)));
+            *stretch = match self.is_direct {
+                true => read_at(&self.file, offset, wanted)?,
+                false => {
+                    let mut contents = vec![0; wanted];
+                    self.file.read_exact_at(&mut contents, offset as u64)?;
+                    contents.into()
+                }
+            };
+            *start = offset;
+        }
+        Ok(stretch.slice(offset - *start..offset - *start + bytes))
+    }
 }
 
 /// A growing run of bytes that starts at a block's boundary in memory.

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 
-use crate::{Budget, Reservation};
+use crate::{Budget, Code, Error, Reservation};
 
 /// A file that is still being written is not synced for less.
 const MIN_SYNCED_BYTES: usize = 1 << 20;
@@ -27,6 +27,26 @@ pub fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         read => read.and_then(|contents| sync_parent(path).map(|()| Some(contents))),
+    }
+}
+
+/// Whether a failed read of a stored file shows damage: the file is missing or short, or the device
+/// or the file system cannot give its bytes. Other failures, such as too many open files, may pass.
+pub fn is_damage(error: &io::Error) -> bool {
+    // File systems give the last two for a bad checksum or a broken structure of their own.
+    #[cfg(target_os = "linux")]
+    const UNREADABLE: [i32; 3] = [libc::EIO, libc::EBADMSG, libc::EUCLEAN];
+    #[cfg(not(target_os = "linux"))]
+    const UNREADABLE: [i32; 1] = [libc::EIO];
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || error.raw_os_error().is_some_and(|code| UNREADABLE.contains(&code))
+}
+
+/// The error for a failed read of a stored file, which is `XX001` if that [is damage](is_damage).
+pub fn read_error(path: &Path, error: io::Error) -> Error {
+    match is_damage(&error) {
+        true => Code::CORRUPTED.error(format!("{} is damaged: {error}", path.display())),
+        false => Code::IO_ERROR.error(format!("cannot read {}: {error}", path.display())),
     }
 }
 

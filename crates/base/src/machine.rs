@@ -19,6 +19,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// arrive empty. This must be quick: it may read a page of a file, and must write none.
     fn apply(&self, position: Position, entry: Bytes) -> Bytes;
 
+    /// As [`Self::apply`], for a machine that may have to read a file. After an error it has not
+    /// changed, and is given no more entries until it has taken another replica's checkpoint.
+    fn try_apply(&self, position: Position, entry: Bytes) -> Result<Bytes> {
+        Ok(self.apply(position, entry))
+    }
+
     /// Whether it holds so much that a follower should take no more entries for now. It must make
     /// room by itself, without them.
     fn is_full(&self) -> bool {

@@ -21,7 +21,9 @@ impl Shelf {
 
     pub fn get(&self) -> Result<Option<Bytes>> {
         match self {
-            Self::File(path) => Ok(fs::read_if_present(path)?.map(Bytes::from)),
+            Self::File(path) => Ok(fs::read_if_present(path)
+                .map_err(|error| fs::read_error(path, error))?
+                .map(Bytes::from)),
             Self::Memory(slot) => Ok(slot.lock().clone()),
         }
     }
@@ -33,6 +35,17 @@ impl Shelf {
             Self::Memory(slot) => *slot.lock() = Some(contents),
         }
         Ok(())
+    }
+
+    /// As [`Self::clear`], but a file stays beside its place with the extension `damaged`.
+    pub fn set_aside(&self) -> Result<()> {
+        match self {
+            Self::File(path) if path.exists() => {
+                std::fs::rename(path, path.with_added_extension("damaged"))?;
+                Ok(fs::sync_parent(path)?)
+            }
+            _ => self.clear(),
+        }
     }
 
     pub fn clear(&self) -> Result<()> {

@@ -76,7 +76,13 @@ impl Machines for Replicas {
     }
 
     fn set_aside(&self, group: GroupId) {
-        if group == GroupId::Meta { self.destroy(group) } else { self.tenant.set_aside(group) }
+        if group != GroupId::Meta {
+            return self.tenant.set_aside(group);
+        }
+        self.close(group);
+        if let Err(error) = self.shelf.set_aside() {
+            env::halt(format_args!("cannot set the meta group's checkpoint aside: {error}"));
+        }
     }
 
     fn note_restored(&self, group: GroupId) {

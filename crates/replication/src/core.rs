@@ -273,13 +273,22 @@ impl Core {
     }
 
     pub fn on_read(&mut self, group: GroupId, life: u64, at: Range<u64>, read: Result<Vec<Entry>>) {
-        let Some((replica, context)) = self.touch(group).filter(|it| it.0.life.number == life)
-        else {
+        let Some((replica, _)) = self.touch(group).filter(|it| it.0.life.number == life) else {
             return;
         };
-        let error = match read {
-            Err(error) if replica.must_have(at.start) => error,
-            read => return replica.on_read(read.unwrap_or_default()),
+        match read {
+            Ok(entries) => replica.on_read(entries),
+            Err(error) => {
+                replica.on_read(Vec::new());
+                self.on_unreadable(group, at, error);
+            }
+        }
+    }
+
+    pub fn on_unreadable(&mut self, group: GroupId, at: Range<u64>, error: Error) {
+        let Some((replica, context)) = self.touch(group).filter(|it| it.0.must_have(at.start))
+        else {
+            return;
         };
         if let Some(last) = replica.on_unreadable(at, &error, context) {
             tracing::error!(%group, last, "the log's unreadable end is given up, as no replica can lead past it");

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::direct::Aligned;
+use tidemark_base::fs::read_error;
 use tidemark_base::machine::{Checkpoint, Shipment};
 use tidemark_base::{Code, NodeId, Position, Result, env};
 use tidemark_net::{Lane, Net, Request, Service};
@@ -276,14 +277,17 @@ impl Courier {
 
 fn describe(path: &Path) -> Result<(String, u64)> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    Ok((name.into(), path.metadata()?.len()))
+    Ok((name.into(), path.metadata().map_err(|error| read_error(path, error))?.len()))
 }
 
 fn read_chunk(path: &Path, offset: u64) -> Result<Chunk> {
-    let file = File::open(path)?;
-    let length = file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES);
-    let mut bytes = vec![0; length as usize];
-    file.read_exact_at(&mut bytes, offset)?;
+    let read = || {
+        let file = File::open(path)?;
+        let length = file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES);
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    };
+    let bytes = read().map_err(|error| read_error(path, error))?;
     Ok(Chunk::new(bytes.into()))
 }
 

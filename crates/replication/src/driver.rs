@@ -293,6 +293,9 @@ impl Driver {
             if std::mem::replace(&mut driver.core.context.links.own.space, space) != space {
                 tracing::warn!(?space, "the room on this node's disk has changed");
             }
+            for (group, position, error) in driver.log.take_unreadable() {
+                driver.core.on_unreadable(group, position..position + 1, error);
+            }
             driver.reclaim(RECLAIM_INTERVAL);
         });
     }

@@ -134,6 +134,33 @@ async fn dead_files_go_and_damage_is_found() {
 }
 
 #[tokio::test]
+async fn a_damaged_entry_that_stops_a_purge_is_named_and_its_drop_frees_the_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap();
+    for position in 1..4 {
+        let write = append(GroupId::Meta, position..position + 1, 1, 1000);
+        log.write(Arc::new(vec![write])).await.unwrap();
+    }
+    for position in 1..=10 {
+        let write = append(BUSY, position..position + 1, 1, 8 << 20);
+        log.write(Arc::new(vec![Write { truncates_through: Some(position - 1), ..write }]))
+            .await
+            .unwrap();
+    }
+    let first = files_in(dir.path()).remove(0);
+    let second_entry = std::fs::read(&first).unwrap().windows(500).position(|it| it == [2; 500]);
+    flip(&first, second_entry.unwrap());
+    log.reclaim().await;
+    let named = log.take_unreadable().into_iter().map(|(group, at, error)| (group, at, error.code));
+    assert_eq!(Vec::from_iter(named), [(GroupId::Meta, 2, Code::CORRUPTED)]);
+    assert!(first.exists());
+    let truncation = Write { truncates_through: Some(2), ..append(GroupId::Meta, 0..0, 1, 0) };
+    log.write(Arc::new(vec![truncation])).await.unwrap();
+    log.reclaim().await;
+    assert!(!first.exists());
+}
+
+#[tokio::test]
 async fn a_sync_that_is_torn_in_the_middle_counts_for_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let log = DiskLog::open(dir.path()).unwrap();

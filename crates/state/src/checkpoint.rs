@@ -141,6 +141,10 @@ pub fn load(sealed: Bytes, files: &mut Files, budget: &Budget) -> Result<(Image,
     let extent = |at: Location| Extent::new(named[&at.file].clone(), at.offset, at.bytes);
     let open = |(at, origin)| Layer::on_disk(extent(at)?, origin, budget);
     let layers: Vec<_> = manifest.layers.into_iter().map(open).collect::<Result<_>>()?;
+    // The first ones' indexes may have taken the room that the last ones' pages need.
+    for layer in layers.iter().take_while(|_| budget.is_exceeded()) {
+        layer.evict_index()?;
+    }
     let read_chunk = |at: Location| {
         let sealed = extent(at)?.read(0, at.bytes as usize)?;
         Ok(sealed.slice_ref(codec::unseal(&sealed)?))

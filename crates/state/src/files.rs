@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::fs::PacedFile;
+use tidemark_base::fs::{PacedFile, read_error};
 use tidemark_base::machine::KnownFile;
 use tidemark_base::{Budget, Result, env};
 
@@ -40,6 +40,7 @@ impl FileName {
 
 pub struct DataFile {
     pub name: FileName,
+    pub path: PathBuf,
     paced: PacedFile,
     bytes: AtomicU64,
 }
@@ -98,12 +99,8 @@ impl Extent {
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Bytes> {
         let mut buffer = vec![0; bytes];
-        match self.file.paced.file.read_exact_at(&mut buffer, self.offset + offset) {
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
-                Err(malformed("a file is too short"))
-            }
-            read => Ok(read.map(|()| buffer.into())?),
-        }
+        let read = self.file.paced.file.read_exact_at(&mut buffer, self.offset + offset);
+        read.map(|()| buffer.into()).map_err(|error| read_error(&self.file.path, error))
     }
 }
 
@@ -142,10 +139,8 @@ impl Files {
 
     /// Opens a synced file that is in the folder.
     pub fn adopt(&mut self, name: FileName) -> Result<Arc<DataFile>> {
-        let file = File::open(name.in_dir(&self.dir)).map_err(|error| match error.kind() {
-            std::io::ErrorKind::NotFound => malformed("a file is missing"),
-            _ => error.into(),
-        })?;
+        let path = name.in_dir(&self.dir);
+        let file = File::open(&path).map_err(|error| read_error(&path, error))?;
         let bytes = file.metadata()?.len();
         Ok(self.register(name, file, bytes))
     }
@@ -181,7 +176,8 @@ impl Files {
 
     fn register(&mut self, name: FileName, file: File, bytes: u64) -> Arc<DataFile> {
         let paced = PacedFile::new(file, &self.unsynced);
-        let file = Arc::new(DataFile { name, paced, bytes: bytes.into() });
+        let file =
+            Arc::new(DataFile { name, path: name.in_dir(&self.dir), paced, bytes: bytes.into() });
         self.files.entry(file.name).or_default().push(file.clone());
         file
     }

@@ -1,12 +1,15 @@
-//! Checks the runs on disk against their checksums, whether or not anything reads them.
+//! Checks the runs on disk against their checksums, whether or not anything reads them. It goes
+//! around the page cache, whose copy would hide damage until the day that it is needed.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use tidemark_base::Result;
 use tidemark_base::codec::{Seal, TRAILER_BYTES};
+use tidemark_base::direct::OnDisk;
+use tidemark_base::fs::read_error;
 
-use crate::files::{DataFile, Extent, FileName};
+use crate::files::{DataFile, Extent, FileName, PIECE_BYTES};
 use crate::run::{Index, Pages};
 
 /// The pace is kept in steps of about this much.
@@ -24,21 +27,31 @@ impl Scrub {
 
     /// Tells `pace` of the bytes that it reads.
     pub fn run(self, pace: &dyn Fn(u64)) -> Result<()> {
-        for ((_, offset), (file, bytes)) in self.0 {
-            if let Some(file) = file.upgrade() {
-                check(&Extent { file, offset, bytes }, pace)?;
-            }
+        let mut last = None;
+        for ((name, offset), (file, bytes)) in self.0 {
+            let Some(file) = file.upgrade() else { continue };
+            let open = || OnDisk::open(&file.path).map_err(|error| read_error(&file.path, error));
+            // Blocks and the index that lists them lie apart, and each is read ahead.
+            let disk = match last.take() {
+                Some((last_name, disk)) if last_name == name => disk,
+                _ => [open()?, open()?],
+            };
+            check(&Extent { file, offset, bytes }, &disk, pace)?;
+            last = Some((name, disk));
         }
         Ok(())
     }
 }
 
-fn check(run: &Extent, pace: &dyn Fn(u64)) -> Result<()> {
-    let read = |offset, bytes| run.read(offset, bytes);
+fn check(run: &Extent, [index, data]: &[OnDisk; 2], pace: &dyn Fn(u64)) -> Result<()> {
+    let read_from = |disk: &OnDisk, offset: u64, bytes| {
+        disk.read(run.offset + offset, bytes).map_err(|error| read_error(&run.file.path, error))
+    };
+    let read = |offset, bytes| read_from(index, offset, bytes);
     let (pages, mut paced) = (Pages::read(Index::locate(run.bytes, read)?, read)?, 0);
     for page in 0..pages.count() {
         for block in &pages.page(page, read)?.blocks {
-            block.shape.check(&run.read(block.offset, block.stored_bytes())?)?;
+            block.shape.check(&read_from(data, block.offset, block.stored_bytes())?)?;
             if block.offset >= paced + STEP_BYTES {
                 pace(block.offset - std::mem::replace(&mut paced, block.offset));
             }
@@ -46,11 +59,10 @@ fn check(run: &Extent, pace: &dyn Fn(u64)) -> Result<()> {
     }
     let (offset, bytes) = pages.totals.filters_extent();
     let (mut seal, end) = (Seal::default(), offset + (bytes - TRAILER_BYTES) as u64);
-    run.read_pieces(offset..end, |piece| {
-        seal.update(piece);
-        Ok(())
-    })?;
-    seal.check(&run.read(end, TRAILER_BYTES)?)?;
+    for start in (offset..end).step_by(PIECE_BYTES as usize) {
+        seal.update(&read_from(data, start, PIECE_BYTES.min(end - start) as usize)?);
+    }
+    seal.check(&read_from(data, end, TRAILER_BYTES)?)?;
     pace(run.bytes - paced);
     Ok(())
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_base::direct::OnDisk;
 use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
 
@@ -74,11 +75,19 @@ impl Upkeep {
     /// The runs that a restart would open.
     fn saved_runs(&self) -> Result<Vec<Extent>> {
         let dir = &self.files.dir;
-        let Some(manifest) = fs::read_if_present(&dir.join(MANIFEST))? else { return Ok(vec![]) };
+        let Some(manifest) = read_manifest(dir)? else { return Ok(vec![]) };
         let present = self.durable_files.iter().filter(|file| file.name.in_dir(dir).exists());
         let files = present.map(|file| (file.name, file.clone())).collect();
-        Saved { manifest: manifest.into(), files }.runs()
+        Saved { manifest, files }.runs()
     }
+}
+
+/// As the disk has it, so that a scrub finds what a restart would.
+fn read_manifest(dir: &Path) -> Result<Option<Bytes>> {
+    let path = dir.join(MANIFEST);
+    let read = fs::read_if_present(&path)
+        .and_then(|found| found.map(|_| OnDisk::open(&path)?.read_all()).transpose());
+    read.map_err(|error| fs::read_error(&path, error))
 }
 
 /// How far the log had come at some time.
@@ -125,8 +134,8 @@ impl Store {
         fs::create_dir(dir)?;
         let mut files = Files::new(dir);
         let (mut image, mut durable_files) = (Image::default(), Vec::new());
-        if let Some(manifest) = fs::read_if_present(&dir.join(MANIFEST))? {
-            let (loaded, saved) = checkpoint::load(manifest.into(), &mut files, &budget)?;
+        if let Some(manifest) = read_manifest(dir)? {
+            let (loaded, saved) = checkpoint::load(manifest, &mut files, &budget)?;
             (image, durable_files) = (loaded, saved.files.into_values().collect());
         }
         files.remove_strays()?;

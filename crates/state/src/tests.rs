@@ -466,7 +466,11 @@ fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
     let store = open().with_unsynced_budget(unsynced.clone());
     let (mut log, mut model, mut random) = (Vec::new(), MemoryState::default(), Rng::with_seed(1));
     // Each entry is a block.
-    for attempt in 1..=100u16 {
+    let mut last = 0u16;
+    // Checkpoints fall due at random, and the one below needs something to sync.
+    while last < 100 || store.durable_position().index() == log.len() {
+        last += 1;
+        let attempt = last;
         let value: Vec<u8> = std::iter::repeat_with(|| random.u8(..)).take(400).collect();
         let changes = one_run((attempt - 1) * 40..attempt * 40, Some(&value));
         let attempt = u64::from(attempt);
@@ -484,7 +488,7 @@ fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
     assert!(!budget.is_exceeded(), "{} bytes", budget.used_bytes());
     store.scrub(&|_| ()).unwrap();
     for seed in 0..20 {
-        assert!(observe(&*store.at(Attempt(100)).unwrap(), seed) == observe(&model, seed));
+        assert!(observe(&*store.at(Attempt(last.into())).unwrap(), seed) == observe(&model, seed));
     }
 }
 
@@ -540,6 +544,29 @@ fn a_damaged_file_is_an_error_and_never_another_answer() {
         }
         std::fs::write(&path, good).unwrap();
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_scrub_reads_the_disk_and_not_the_page_cache() {
+    let fetched_by = |work: &dyn Fn()| {
+        let total = || -> Option<u64> {
+            let counts = std::fs::read_to_string("/proc/thread-self/io").ok()?;
+            counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
+        };
+        let before = total().unwrap_or(0);
+        work();
+        total().unwrap_or(0) - before
+    };
+    let dir = TempDir::new().unwrap();
+    let (store, mut log) = (roomy_store(dir.path()).unwrap(), Vec::new());
+    let changes = one_run(0..KEYS, Some(&Vec::from_iter((0..100).map(|_| fastrand::u8(..)))));
+    apply_all(&store, &mut log, &changes.entries(Attempt(1), Attempt(0)));
+    let path = store.checkpoint().unwrap().files.remove(0);
+    // This is nothing on a file system that has no disk, or a kernel that does not count.
+    let whole =
+        fetched_by(&|| drop(tidemark_base::direct::OnDisk::open(&path).unwrap().read_all()));
+    assert!(fetched_by(&|| store.scrub(&|_| ()).unwrap()) >= whole);
 }
 
 /// The seals of the entry and of the run's index are repaired, so that the mutations reach the

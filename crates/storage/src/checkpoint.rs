@@ -97,7 +97,9 @@ impl Saved {
     pub fn load(dir: &Path, region: RegionId) -> Result<Option<(Self, Tail)>> {
         let path = dir.join(MANIFEST);
         let in_file = |error: Error| error.code.error(format!("{}: {error}", path.display()));
-        let Some(manifest) = fs::read_if_present(&path)? else {
+        let Some(manifest) =
+            fs::read_if_present(&path).map_err(|error| fs::read_error(&path, error))?
+        else {
             return remove_strays(dir, &BTreeSet::new()).map(|()| None);
         };
         let manifest = codec::decode(&manifest).map_err(in_file)?;
@@ -162,7 +164,7 @@ impl Saved {
         }
         let mut names = Vec::new();
         for (name, info) in manifest.names {
-            // Damage that a look-up meets stops the node, so it must be found here.
+            // Damage that a look-up meets stops the replica, so it is better found here.
             let opened = NameFile::open(file(&name, name_file::EXTENSION)?, info)?;
             opened.verify()?;
             names.push(Arc::new(opened));
@@ -196,7 +198,7 @@ impl Saved {
     /// Checks the files that only a restart reads: the manifest in `dir`, and the tail's.
     pub fn verify(&self, dir: &Path) -> Result<()> {
         for file in [&OwnedFile::listed(dir, MANIFEST), &self.tail] {
-            let contents = std::fs::read(file.path()).map_err(|error| file.read_error(error))?;
+            let contents = file.on_disk()?.read_all().map_err(|error| file.read_error(error))?;
             codec::unseal(&contents).map_err(|error| file.corrupted(error))?;
         }
         Ok(())

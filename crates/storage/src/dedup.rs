@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Map, Position, Result, Timestamp, env};
+use tidemark_base::{Map, Position, Result, Timestamp};
 
 use crate::entry::{Header, Token};
 use crate::name_file::{NameFile, NameRecord};
@@ -151,18 +151,18 @@ impl Dedup {
         self.clock.elapsed_us
     }
 
+    /// What the files have of a name. It is read first, so that a failure changes nothing.
+    pub fn read_name(&self, name: &str) -> Result<Vec<NameRecord>> {
+        if self.files.is_empty() { Ok(Vec::new()) } else { NameFile::find(&self.files, name) }
+    }
+
     /// The tables of each write that has saved the name, in an order that replicas need not share.
-    pub fn find_name(&self, name: &str) -> Vec<Tables> {
+    /// `filed` is from [`Self::read_name`].
+    pub fn find_name(&self, name: &str, filed: Vec<NameRecord>) -> Vec<Tables> {
         let in_memory = self.names.iter().chain(self.frozen.iter());
         let mut found: Vec<_> = in_memory.flat_map(|it| it.find(name)).map(Tables::from).collect();
-        if !self.files.is_empty() {
-            // A guess could part this replica from the others. The next start finds any damage.
-            let records = NameFile::find(&self.files, name).unwrap_or_else(|error| {
-                env::halt(format_args!("cannot read write names: {error}"))
-            });
-            let kept = records.into_iter().filter(|record| record.expires_us >= self.now_us());
-            found.extend(kept.map(|record| record.tables));
-        }
+        let kept = filed.into_iter().filter(|record| record.expires_us >= self.now_us());
+        found.extend(kept.map(|record| record.tables));
         found
     }
 
@@ -329,7 +329,7 @@ mod tests {
         let mut seconds = (0..100_000).step_by(10);
         let is_gone = |&second: &i64| {
             dedup.advance(at(from + second));
-            dedup.find_name(name).is_empty()
+            dedup.find_name(name, Vec::new()).is_empty()
         };
         seconds.find(is_gone).expect("the name expires")
     }

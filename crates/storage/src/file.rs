@@ -98,14 +98,12 @@ impl OwnedFile {
         Code::CORRUPTED.error(format!("{} is damaged: {what}", self.path.display()))
     }
 
-    /// A file that is missing or short is damaged. Other failures may pass.
     pub fn read_error(&self, error: std::io::Error) -> Error {
-        use std::io::ErrorKind::{NotFound, UnexpectedEof};
-        if matches!(error.kind(), NotFound | UnexpectedEof) {
-            self.corrupted(error)
-        } else {
-            error.into()
-        }
+        tidemark_base::fs::read_error(&self.path, error)
+    }
+
+    pub fn on_disk(&self) -> Result<direct::OnDisk> {
+        direct::OnDisk::open(&self.path).map_err(|error| self.read_error(error))
     }
 }
 

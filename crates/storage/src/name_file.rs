@@ -164,7 +164,13 @@ impl NameFile {
 
     /// Checks every page, and returns how many bytes that took.
     pub fn verify(&self) -> Result<u64> {
-        (0..self.info.pages).try_for_each(|number| self.checked_page(number, |_| Ok(())))?;
+        // Each reads ahead in its own part of the file.
+        let (pages, offsets) = (self.file.on_disk()?, self.file.on_disk()?);
+        let read = |bytes: &mut [u8], offset| {
+            let part = if offset < self.info.pages_bytes { &pages } else { &offsets };
+            part.read(offset, bytes.len()).map(|read| bytes.copy_from_slice(&read))
+        };
+        (0..self.info.pages).try_for_each(|number| self.checked_page(number, read, |_| Ok(())))?;
         Ok(self.info.pages_bytes)
     }
 
@@ -192,12 +198,18 @@ impl NameFile {
     }
 
     fn page(&self, number: u64) -> Result<Vec<NameRecord>> {
-        self.checked_page(number, codec::from_slice)
+        let read = |bytes: &mut [u8], offset| self.handle.read_exact_at(bytes, offset);
+        self.checked_page(number, read, codec::from_slice)
     }
 
-    fn checked_page<T>(&self, number: u64, decode: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
+    fn checked_page<T>(
+        &self,
+        number: u64,
+        read: impl Fn(&mut [u8], u64) -> std::io::Result<()>,
+        decode: impl Fn(&[u8]) -> Result<T>,
+    ) -> Result<T> {
         let read = |bytes: &mut [u8], offset| {
-            self.handle.read_exact_at(bytes, offset).map_err(|error| self.file.read_error(error))
+            read(bytes, offset).map_err(|error| self.file.read_error(error))
         };
         let mut offsets = [[0; OFFSET_BYTES as usize]; 2];
         read(offsets.as_flattened_mut(), self.info.pages_bytes + number * OFFSET_BYTES)?;

@@ -254,6 +254,10 @@ impl Region {
 
 impl StateMachine for Region {
     fn apply(&self, position: Position, entry: Bytes) -> Bytes {
+        self.try_apply(position, entry).unwrap_or_else(|error| env::halt(error))
+    }
+
+    fn try_apply(&self, position: Position, entry: Bytes) -> Result<Bytes> {
         let halt = |why: &dyn std::fmt::Display| -> ! {
             env::halt(format_args!("region {} cannot apply position {position}: {why}", self.id))
         };

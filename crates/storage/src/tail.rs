@@ -21,6 +21,7 @@ use tidemark_catalog::{Op, TransactionId};
 use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
 use crate::intents::Intents;
+use crate::name_file::NameRecord;
 use crate::names::{SavedNames, Tables};
 use crate::rows::Part;
 use crate::segment::WriteSpan;
@@ -149,18 +150,38 @@ impl Run {
 }
 
 impl Tail {
-    /// Applies an entry whose seal has been checked. Raft's own entries have no payload.
-    pub fn apply(&mut self, position: Position, entry: Option<codec::Payload>) -> Bytes {
+    /// Applies an entry whose seal has been checked. Raft's own entries have no payload. It fails,
+    /// and changes nothing, if a file of names cannot be read: a guess could part the replicas.
+    pub fn apply(&mut self, position: Position, entry: Option<codec::Payload>) -> Result<Bytes> {
+        let entry = entry.map(|entry| entry.split());
+        let name = match &entry {
+            Some(Ok((Entry::Write { header, .. }, _))) => header.name.as_ref(),
+            Some(Ok((Entry::FindName { name, .. }, _))) => Some(name),
+            _ => None,
+        };
+        let filed = name.map_or(Ok(Vec::new()), |name| self.dedup.read_name(name))?;
         self.applied = position;
         let run = self.run.take();
-        let Some(entry) = entry else { return Bytes::new() };
-        match entry.split() {
+        Ok(entry.map_or_else(Bytes::new, |entry| self.take(entry, run, filed)))
+    }
+
+    /// `filed` is what the files have of the entry's name.
+    fn take(
+        &mut self,
+        entry: Result<(Entry, &[u8])>,
+        run: Option<Run>,
+        filed: Vec<NameRecord>,
+    ) -> Bytes {
+        let position = self.applied;
+        match entry {
             Ok((Entry::Chunk { token, index }, payload)) => {
                 self.run = Run::extend(run, token, index, payload).ok();
             }
             Ok((Entry::Write { header, chunks }, payload)) => {
                 let parts = Run::extend(run, header.token, chunks, payload).and_then(Run::close);
-                return Outcome::encode(&parts.and_then(|parts| self.receive(header, parts)));
+                return Outcome::encode(
+                    &parts.and_then(|parts| self.receive(header, parts, filed)),
+                );
             }
             Ok((Entry::Settle { through, rejected }, _)) => self.settle(through, &rejected),
             Ok((Entry::DropTables(tables), _)) => {
@@ -171,7 +192,7 @@ impl Tail {
             Ok((Entry::Decide(decision), _)) => self.decide(&decision),
             Ok((Entry::Outdate { tables, before }, _)) => self.outdate(tables, before),
             Ok((Entry::FindName { name, tables }, _)) => {
-                let outcome = self.find_name(&name, &tables).unwrap_or(Outcome::NameIsFree);
+                let outcome = self.find_name(&name, &tables, filed).unwrap_or(Outcome::NameIsFree);
                 return Outcome::encode(&Ok(outcome));
             }
             Ok((Entry::WatchNames, _)) => self.dedup.watch(position),
@@ -184,16 +205,21 @@ impl Tail {
         Bytes::new()
     }
 
-    fn receive(&mut self, header: Header, parts: Vec<Part>) -> Result<Outcome> {
+    fn receive(
+        &mut self,
+        header: Header,
+        parts: Vec<Part>,
+        filed: Vec<NameRecord>,
+    ) -> Result<Outcome> {
         self.dedup.advance(header.logged_at);
         match self.dedup.is_awaited(&header) {
-            true => Ok(self.save(header, parts)),
+            true => Ok(self.save(header, parts, filed)),
             false => Err(Code::RETRY.error("the write arrived after its gateway had moved on")),
         }
     }
 
-    fn save(&mut self, header: Header, mut parts: Vec<Part>) -> Outcome {
-        if let Some(refusal) = self.find_repeat(&header) {
+    fn save(&mut self, header: Header, mut parts: Vec<Part>, filed: Vec<NameRecord>) -> Outcome {
+        if let Some(refusal) = self.find_repeat(&header, filed) {
             return refusal;
         }
         let mut tables = parts.iter().map(|part| &part.table).chain(&*header.tables);
@@ -225,18 +251,23 @@ impl Tail {
         Outcome::Saved(position)
     }
 
-    fn find_repeat(&self, header: &Header) -> Option<Outcome> {
+    fn find_repeat(&self, header: &Header, filed: Vec<NameRecord>) -> Option<Outcome> {
         if let Some(position) = self.dedup.position_of(header.token) {
             return Some(Outcome::Saved(position));
         }
-        self.find_name(header.name.as_ref()?, &header.tables)
+        self.find_name(header.name.as_ref()?, &header.tables, filed)
     }
 
     /// A name is forgotten once all its write's tables are dropped, since no row of it is left.
-    fn find_name(&self, name: &str, tables: &[RelationId]) -> Option<Outcome> {
+    fn find_name(
+        &self,
+        name: &str,
+        tables: &[RelationId],
+        filed: Vec<NameRecord>,
+    ) -> Option<Outcome> {
         let is_left =
             |own: &Tables| own.is_empty() || own.iter().any(|table| !self.dropped.contains(table));
-        if let Some(own) = self.dedup.find_name(name).into_iter().filter(is_left).min() {
+        if let Some(own) = self.dedup.find_name(name, filed).into_iter().filter(is_left).min() {
             let is_alike = own.is_empty() || tables.iter().all(|table| own.contains(table));
             return Some(if is_alike {
                 Outcome::Duplicate

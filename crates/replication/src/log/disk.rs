@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -41,6 +41,8 @@ const GARBAGE_RATIO: u64 = 8;
 const PATIENT_GARBAGE_RATIO: u64 = 128;
 /// By this age, every group has had a checkpoint.
 const YOUNG_FOR: Duration = Duration::from_secs(150);
+/// While purges fail, the log is searched for damage this often.
+const SEARCH_EVERY: Duration = Duration::from_secs(30);
 /// Space is low below this, or below a tenth of a smaller disk. It is exhausted at a quarter of it.
 const SLACK_BYTES: u64 = 1 << 30;
 const RECORD_KEY: &[u8] = b"record";
@@ -65,6 +67,8 @@ struct Inner {
     /// The engine panics if a file goes while an entry in it is read. Readers share this lock, and
     /// a purge holds it alone. Inside is the number of files left by the last rewrite of rewrites.
     purging: RwLock<u64>,
+    unreadable: Mutex<Vec<(GroupId, u64, Error)>>,
+    searched_at: Mutex<Option<Instant>>,
     cache: PageCache,
 }
 
@@ -95,7 +99,13 @@ impl DiskLog {
             Err(error) if error.code == Code::CORRUPTED => {
                 let aside = dir.with_added_extension("damaged");
                 tracing::error!(%error, ?aside, "the log is damaged, and is set aside");
-                _ = std::fs::remove_dir_all(&aside);
+                if aside.exists() {
+                    // An earlier one may still hold the only copy of something.
+                    std::fs::rename(
+                        &aside,
+                        aside.with_added_extension(format!("{:08x}", env::random() as u32)),
+                    )?;
+                }
                 std::fs::rename(dir, &aside)?;
                 open_engine(dir)?
             }
@@ -103,8 +113,16 @@ impl DiskLog {
         };
         let (dir, batches, extents, purging) =
             (dir.into(), <_>::default(), <_>::default(), 0.into());
-        let inner =
-            Arc::new(Inner { engine, dir, batches, extents, purging, cache: <_>::default() });
+        let inner = Arc::new(Inner {
+            engine,
+            dir,
+            batches,
+            extents,
+            purging,
+            unreadable: <_>::default(),
+            searched_at: <_>::default(),
+            cache: <_>::default(),
+        });
         let log = Self { inner, limits: Limits::default(), working: Arc::default() };
         // Where the entries found here lie is not known, so all count as in the oldest file.
         let (stored, engine) = (log.stored(), &log.inner.engine);
@@ -287,8 +305,21 @@ impl Inner {
         }
         self.engine
             .fetch_entries_to::<Entries>(id, positions.start, end, Some(max_bytes), &mut entries)
-            .map_err(error)?;
+            .map_err(|failure| match failure {
+                raft_engine::Error::Io(failure) => fs::read_error(&self.dir, failure),
+                other => error(other),
+            })?;
         Ok(entries)
+    }
+
+    /// The first entry of a group that is damaged. It reads all before that.
+    fn first_damaged(&self, group: GroupId) -> Option<(GroupId, u64, Error)> {
+        let id = engine_id(group);
+        (self.engine.first_index(id)?..=self.engine.last_index(id)?).find_map(|position| {
+            let error = self.read(group, position..position + 1, 1).err()?;
+            let is_held = self.engine.first_index(id).is_some_and(|first| first <= position);
+            (error.code == Code::CORRUPTED && is_held).then_some((group, position, error))
+        })
     }
 
     /// The last file of the longest run of old files that is nearly all dead, and whose live
@@ -353,6 +384,16 @@ impl Inner {
         Reserve(self.dir.with_extension("reserve"))
     }
 
+    /// Looks for an entry that the purge cannot copy. That reads the whole log, so it rests between.
+    fn find_damage(&self) {
+        let mut searched_at = self.searched_at.lock();
+        if searched_at.is_none_or(|at| at.elapsed() >= SEARCH_EVERY) {
+            let groups = self.engine.raft_groups().into_iter().filter_map(group_of);
+            let found = groups.filter_map(|group| self.first_damaged(group)).collect();
+            (*self.unreadable.lock(), *searched_at) = (found, Some(Instant::now()));
+        }
+    }
+
     fn reclaim(&self) -> Space {
         // The engine panics on a failed read or write here. It has then deleted nothing.
         let purge = || {
@@ -364,7 +405,10 @@ impl Inner {
             Err(error) if error.message.contains("sync") => {
                 env::halt(format_args!("the log cannot be synced: {error}"))
             }
-            Err(error) => tracing::warn!(%error, "old log files could not be purged"),
+            Err(error) => {
+                tracing::warn!(%error, "old log files could not be purged");
+                self.find_damage();
+            }
             Ok(()) => {}
         }
         self.cache.trim(&self.dir, self.engine.file_span(LogQueue::Append));
@@ -419,6 +463,10 @@ impl Log for DiskLog {
 
     fn reclaim(&self) -> BoxFuture<'static, Space> {
         self.run(Inner::reclaim)
+    }
+
+    fn take_unreadable(&self) -> Vec<(GroupId, u64, Error)> {
+        std::mem::take(&mut self.inner.unreadable.lock())
     }
 
     fn idle(&self) -> BoxFuture<'_, ()> {

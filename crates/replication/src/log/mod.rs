@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 pub use memory::MemoryLog;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{GroupId, Result};
+use tidemark_base::{Error, GroupId, Result};
 
 pub trait Log: Send + Sync + 'static {
     /// The sizes that suit this log.
@@ -41,6 +41,12 @@ pub trait Log: Send + Sync + 'static {
 
     /// Gives back the room of truncated entries, and tells how much is left.
     fn reclaim(&self) -> BoxFuture<'static, Space>;
+
+    /// The damaged entries that have kept room from being given back since the last call, at most
+    /// one of each group. Their replicas must drop them.
+    fn take_unreadable(&self) -> Vec<(GroupId, u64, Error)> {
+        Vec::new()
+    }
 
     /// Resolves when no work is under way, not even work whose future was dropped.
     fn idle(&self) -> BoxFuture<'_, ()> {

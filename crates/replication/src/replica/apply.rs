@@ -163,7 +163,13 @@ impl Replica {
                 continue;
             }
             let position = Position(at.position);
-            let reply = self.machine.apply(position, payload);
+            let reply = match self.machine.try_apply(position, payload) {
+                Ok(reply) => reply,
+                Err(error) => {
+                    self.stall(at.position - 1, &error, context);
+                    continue;
+                }
+            };
             while let Some(&Proposal { last, queued, .. }) = self.proposals.front()
                 && (last.position <= at.position || last.term < at.term)
             {

@@ -69,7 +69,6 @@ impl Replica {
         context: &mut Context,
     ) -> Option<u64> {
         tracing::warn!(group = %self.group, ?at, %error, "entries cannot be read");
-        self.on_read(Vec::new());
         self.node.mut_store().unreadable.push(at.start);
         if error.code != Code::CORRUPTED {
             return None;
@@ -85,14 +84,19 @@ impl Replica {
                 context.jobs.push(Job::Save { group: self.group, machine: self.machine.clone() });
             }
         } else {
-            tracing::error!(group = %self.group, %error, "a replica is damaged, and is kept until it is replaced");
-            self.damage = Damage::new(Health::Stalled, self.machine_position());
-            if self.leader.is_some() {
-                self.step_down(context);
-            }
-            self.hail_leader(context);
+            self.stall(self.machine_position(), error, context);
         }
         None
+    }
+
+    /// Gives the machine, which has come to `position`, no more entries.
+    pub(super) fn stall(&mut self, position: u64, error: &Error, context: &mut Context) {
+        tracing::error!(group = %self.group, %error, "a replica is damaged, and is kept until it is replaced");
+        self.damage = Damage::new(Health::Stalled, position);
+        if self.leader.is_some() {
+            self.step_down(context);
+        }
+        self.hail_leader(context);
     }
 
     /// A log that is the longest keeps others from leading. If its end cannot be passed on, and is

@@ -144,3 +144,16 @@ async fn a_damaged_survivor_keeps_its_log_until_an_operator_has_it_go_on() {
     rig.write(1).await;
     rig.until_sound().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_cannot_apply_an_entry_is_mended() {
+    for node in [1, 3] {
+        let mut rig = Rig::found(3).await;
+        *rig.lister(node).unwrap().is_jammed.lock() = true;
+        let outcome = rig.hosts[&1].propose(GROUP, vec!["saved".into()]).await;
+        assert_eq!(outcome.err(), (node == 1).then_some(tidemark_replication::Refusal::Unknown));
+        rig.saved.push("saved".into());
+        rig.until_sound().await;
+        rig.write(1).await;
+    }
+}

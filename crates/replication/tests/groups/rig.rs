@@ -21,6 +21,8 @@ pub struct Lister {
     live: Mutex<List>,
     saved: Mutex<List>,
     is_rotten: Mutex<bool>,
+    /// It cannot apply entries until it is restored.
+    pub is_jammed: Mutex<bool>,
 }
 
 impl Lister {
@@ -47,6 +49,15 @@ impl StateMachine for Lister {
         entry
     }
 
+    fn try_apply(&self, position: Position, entry: Bytes) -> Result<Bytes> {
+        let is_jammed = *self.is_jammed.lock();
+        if is_jammed {
+            Err(Code::CORRUPTED.error("jammed"))
+        } else {
+            Ok(self.apply(position, entry))
+        }
+    }
+
     fn durable_position(&self) -> Position {
         self.saved.lock().0
     }
@@ -61,7 +72,7 @@ impl StateMachine for Lister {
     fn restore(&self, checkpoint: Checkpoint) -> Result<()> {
         let list = (checkpoint.position, codec::decode(&checkpoint.manifest)?);
         (*self.live.lock(), *self.saved.lock()) = (list.clone(), list);
-        *self.is_rotten.lock() = false;
+        (*self.is_rotten.lock(), *self.is_jammed.lock()) = (false, false);
         Ok(())
     }
 }

@@ -92,8 +92,7 @@ impl Segment {
     /// Checks every byte of the file: on the disk, and not in the page cache, where that can be done.
     pub fn verify(self: &Arc<Self>) -> Result<()> {
         let disk = direct::open(self.file.path(), File::options().read(true));
-        // A device with larger blocks refuses the alignment.
-        match disk.filter(|disk| direct::read_at(disk, direct::BLOCK_BYTES, 1).is_ok()) {
+        match disk.filter(direct::takes_alignment) {
             Some(disk) => {
                 let opened = Opened { segment: self.clone(), contents: Contents::Disk(disk) };
                 // Each of a file's dozens of sections would be a trip to the disk.

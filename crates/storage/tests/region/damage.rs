@@ -107,3 +107,21 @@ fn a_segment_is_ordinary_parquet() {
     let ids = batch.column_by_name("id").unwrap().as_primitive::<Int64Type>();
     assert_eq!(ids.values().iter().sum::<i64>(), (0..10_000).sum::<i64>());
 }
+
+/// The first page of a process's memory is never mapped, so reading it fails as a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_file_that_the_device_cannot_read_is_damaged() {
+    for name in ["manifest", "tail", "parquet"] {
+        let replica = flushed(10);
+        let path = replica.files(name).pop().unwrap_or(replica.dir.path().join(name));
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        let error = match name {
+            "parquet" => replica.read(&replica.table(), &[0], &Filter::default()).err(),
+            _ => Region::open(replica.dir.path(), REGION, replica.budget.clone()).err(),
+        };
+        let error = error.unwrap();
+        assert!(error.code == Code::CORRUPTED && error.message.contains(name), "{error}");
+    }
+}

@@ -111,6 +111,20 @@ fn a_damaged_file_of_names_is_found_by_a_scrub_and_by_a_restart() {
 }
 
 #[test]
+fn a_write_whose_name_cannot_be_looked_up_is_not_applied_and_changes_nothing() {
+    let mut replica = Replica::small();
+    assert!((0..500).all(|index| replica.takes(&name(index), 1)));
+    let path = replica.files("names").remove(0);
+    let sound = std::fs::read(&path).unwrap();
+    std::fs::write(&path, vec![0xff; sound.len()]).unwrap();
+    let repeat = WriteBuilder::new().finish().entries(&header(Some(&name(0)), 500, 500, 1));
+    let error = replica.region.try_apply(replica.applied().next(), repeat[0].clone()).unwrap_err();
+    assert_eq!((error.code, replica.region.applied()), (Code::CORRUPTED, replica.applied()));
+    std::fs::write(&path, sound).unwrap();
+    assert!(!replica.takes(&name(0), 1));
+}
+
+#[test]
 fn a_token_is_kept_while_it_is_open_and_refused_afterwards() {
     let (mut replica, write) = (Replica::new(), numbered(0..1).finish());
     let mut send = |sequence, oldest_open| {
