@@ -11,14 +11,17 @@ Its `COPY` named no columns.
 
 **Fix.** An epoch rejects a write that adds rows to a stream and counts them under an id that is outdated, or while the
 stream is being truncated (`node/src/admission.rs`). The command names its columns, checks the id in each part, and
-stops if it has changed. One case is left. Where `TRUNCATE` runs as a `DELETE`, to keep a view's history, a part that
-commits between its read and its commit outlives it. The load then stops at its next part, but a new load repeats that
-part.
+stops if it has changed. A `TRUNCATE` that runs as a `DELETE` misses what is saved after its read, so it also deletes
+the stream's records and writes the ticket that a load takes to start. A load in between then makes it fail with `40001`
+(`gateway/src/connection/loads.rs`). That cannot see a cluster's very first load, which creates the table of records.
 
 **Wrong guesses.** The command's own check is not enough. A truncation chooses its rows when it starts, and the id
 changes only when the views are filled. The guard that corrections have would have made loads wait for every view that
 is being filled.
 
-**Cost.** One query of the catalog for each part of 8 MiB.
+**Cost.** One query of the catalog for each part of 8 MiB. A `TRUNCATE` that runs as a `DELETE` will seldom succeed
+while a load of its stream is running.
 
-**Test.** `a_load_saves_nothing_into_a_table_that_was_emptied_meanwhile` in `tidemark/tests/commands/files/overlaps.rs`.
+**Test.** `a_load_saves_nothing_into_a_table_that_was_emptied_meanwhile` and
+`a_truncate_that_runs_as_a_delete_does_not_forget_rows_that_it_has_missed` in
+`tidemark/tests/commands/files/overlaps.rs`.

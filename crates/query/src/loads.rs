@@ -1,18 +1,27 @@
 //! Confines a role to its own rows of the table in which `tidemark load` keeps its progress.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use datafusion::common::tree_node::Transformed;
 use datafusion::functions::string::expr_fn::split_part;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use tidemark_base::{Code, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::loaded_oid;
 use tidemark_node::Node;
 use tidemark_sql::{Action, error};
 
 use crate::Prepared;
 use crate::tables::Source;
+
+impl Prepared {
+    /// For a statement of the server's own, just prepared, which has all roles' progress.
+    pub fn unconfined(self: Arc<Self>) -> Result<Arc<Self>> {
+        let own = Arc::into_inner(self).ok_or_else(|| Error::internal("a plan is shared"))?;
+        Ok(Arc::new(Self { uses_ledger: false, ..own }))
+    }
+}
 
 /// The ids of the tables whose progress a statement may see and change.
 pub(crate) struct Confinement(BTreeSet<String>);

@@ -6,7 +6,7 @@
 use tidemark_base::{Code, Result};
 
 use super::{Privilege, Rights};
-use crate::{Catalog, ColumnType, Relation};
+use crate::{Catalog, ColumnType, Kind, Relation};
 
 const NAME: &str = "tidemark_loads";
 /// That of PostgreSQL's first user object.
@@ -42,6 +42,14 @@ impl Relation {
         let first = self.columns.first().map(|column| (&*column.name, column.data_type));
         self.name == NAME && !self.is_view() && first == Some(("table_id", ColumnType::Text))
     }
+
+    /// Whether it also has the key that `tidemark load` gives it, and needs no other value.
+    pub fn is_sound_load_ledger(&self) -> bool {
+        self.is_load_ledger()
+            && matches!(&self.kind, Kind::Keyed { primary_key } if primary_key[..] == [0, 1])
+            && self.columns[1].data_type == ColumnType::Text
+            && self.columns[2..].iter().all(|column| column.nullable)
+    }
 }
 
 impl Rights<'_> {
@@ -49,6 +57,24 @@ impl Rights<'_> {
     pub fn loadable_tables(&self) -> Option<Vec<u64>> {
         let loadable = self.catalog.live().filter(|it| self.check(it, Privilege::Insert).is_ok());
         (!self.is_administrator()).then(|| loadable.map(|table| table.oid()).collect())
+    }
+
+    /// For dropping or altering a relation. Whoever has run the first load owns all roles' progress.
+    pub fn check_alterable(&self, relation: &Relation) -> Result<()> {
+        self.check_owner(relation)?;
+        match relation.is_load_ledger() {
+            true => self.check_administrator(&format!("drop or alter {NAME}")),
+            false => Ok(()),
+        }
+    }
+
+    /// For creating a table. Under that name, one of another shape would take all roles' progress
+    /// without confining each to its own.
+    pub fn check_creatable(&self, table: &Relation) -> Result<()> {
+        match table.name == NAME && !table.is_sound_load_ledger() {
+            true => self.check_administrator(&format!("create a {NAME} of another shape")),
+            false => Ok(()),
+        }
     }
 
     /// For the uses of a table that cannot be confined to some of its rows.

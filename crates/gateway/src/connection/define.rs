@@ -177,10 +177,13 @@ impl Connection {
             SetSystem(..) | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }
-            CreateTable { .. } | CreateView { .. } | EndTruncation(_) | Access(_) => {}
+            CreateTable { table, .. } => {
+                self.authorize(|rights| rights.check_creatable(table)).await?;
+            }
+            CreateView { .. } | EndTruncation(_) | Access(_) => {}
         }
         let real = || owned.iter().filter(|it| !is_provisional(it.id));
-        self.authorize(|rights| real().try_for_each(|it| rights.check_owner(it))).await?;
+        self.authorize(|rights| real().try_for_each(|it| rights.check_alterable(it))).await?;
         ids.extend(owned.iter().map(|relation| relation.id));
         let unsaved = self.transaction.unsaved.as_ref();
         if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {

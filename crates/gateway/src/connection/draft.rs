@@ -54,7 +54,7 @@ impl Step {
         let rights = catalog.rights(self.author)?;
         targets.iter().try_for_each(|&id| match self.definition {
             Truncate { .. } => rights.check(catalog.get(id)?, Privilege::Truncate),
-            _ => rights.check_owner(catalog.get(id)?),
+            _ => rights.check_alterable(catalog.get(id)?),
         })
     }
 }
@@ -96,7 +96,11 @@ impl Draft {
         let mut change = match &step.definition {
             CreateTable { table, .. } => Change::Create(table.clone()),
             CreateView { name, query, options, .. } if !options.replaces => {
-                Change::Create(options.clone().describe(&catalog, name, query, step.zone)?)
+                let view = options.clone().describe(&catalog, name, query, step.zone)?;
+                let (rights, mut sources) =
+                    (catalog.rights(step.author)?, view.sources().into_iter());
+                sources.try_for_each(|id| rights.check_all_rows(catalog.get(id)?))?;
+                Change::Create(view)
             }
             Drop { cascade, .. } => Change::Drop { ids, cascade: *cascade },
             AddColumn { column, .. } => Change::AddColumn(ids[0], column.clone()),

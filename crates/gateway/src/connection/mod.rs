@@ -19,6 +19,7 @@ mod define;
 mod draft;
 mod late_rows;
 mod lists;
+mod loads;
 mod naming;
 mod own_rows;
 mod parking;

@@ -74,7 +74,9 @@ impl Connection {
         } else if self.refill_if_harmless(&streams, forgets_expired, is_last).await?
             == Emptying::Delete
         {
+            let loads = self.read_loads(&streams).await?;
             self.delete_all(names, false).await?;
+            loads.map_or(Ok(()), |loads| self.forget_loads(loads))?;
             // It has missed any row that expired meanwhile.
             node.emptying(&streams, forgets_expired).await?;
             self.draft(&Definition::EndTruncation(Change::CountTruncation(streams))).await?;

@@ -116,6 +116,15 @@ pub fn normalize(batch: &RecordBatch) -> Result<RecordBatch> {
     batch_of(&Schema::new(fields).into(), arrays, batch.num_rows())
 }
 
+/// Refuses text that no column can hold, in a batch that [`normalize`] has given.
+pub fn check_text(batch: &RecordBatch) -> Result<()> {
+    let is_text = |array: &&ArrayRef| *array.data_type() == DataType::Utf8;
+    for text in batch.columns().iter().filter(is_text).filter(|it| !is_plain_text(it, usize::MAX)) {
+        through_text(text, ColumnType::Text, Zone::UTC).map_err(|(_, error)| error)?;
+    }
+    Ok(())
+}
+
 /// Arrow's types have more NaNs and more years than the column types do.
 fn hold(array: &ArrayRef, of: ColumnType, name: &str) -> Result<ArrayRef> {
     let array = cast(array, &of.arrow(), name)?;

@@ -138,6 +138,8 @@ async fn a_prepared_statement_runs_for_each_row_of_parameters() {
     let mut insert = client.prepare("INSERT INTO t VALUES ($1)".into(), None).await.unwrap();
     insert.set_parameters(words(&["ebb", "flood"])).unwrap();
     assert_eq!(insert.execute_update().await.unwrap(), 2);
+    insert.set_parameters(words(&["nul\0"])).unwrap();
+    assert!(insert.execute_update().await.unwrap_err().to_string().contains("22021"));
     let mut select =
         client.prepare("SELECT word FROM t WHERE word > $1".into(), None).await.unwrap();
     select.set_parameters(words(&["ebb"])).unwrap();

@@ -152,3 +152,29 @@ async fn an_export_has_the_columns_of_the_epoch_that_its_rows_are_from() {
     let file = std::fs::read_to_string(desk.cluster.dir.path().join("v.csv")).unwrap();
     assert_eq!(file, "low,high\n1,9\n");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truncate_that_runs_as_a_delete_does_not_forget_rows_that_it_has_missed() {
+    let desk = Desk::start(CREATE).await;
+    let history = "CREATE TABLE old (at date, n int) WITH (time_column = 'at', retention = '1 day');
+        CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM old) x;
+        CREATE USER ann PASSWORD 'a'; GRANT TRUNCATE ON t TO ann";
+    desk.rows(history).await;
+    desk.rows("INSERT INTO old VALUES ('1970-01-01', 100)").await;
+    desk.write("first.csv", "n\n-1\n");
+    desk.write_numbers("t.csv", 10, 0);
+    let ann = crate::harness::connect(&desk.cluster.nodes[0].url_for("ann", "a")).await.unwrap();
+    // The load is recorded before the TRUNCATE reads, or after.
+    for (statement, nth) in [(BEGIN, 2), (TICKET, 1)] {
+        desk.run(&["load", "t", "first.csv"]).unwrap();
+        let load = desk.stall(LOAD, statement, nth).await;
+        ann.batch_execute("BEGIN; TRUNCATE t").await.unwrap();
+        load.finish().await.unwrap();
+        let conflict = ann.batch_execute("COMMIT").await.unwrap_err();
+        assert_eq!(conflict.code().unwrap().code(), "40001");
+        desk.run(LOAD).unwrap();
+        assert_eq!(desk.sizes().await, "11 11");
+        ann.batch_execute("TRUNCATE t").await.unwrap();
+    }
+    assert_eq!(desk.sizes().await, "0 0");
+}

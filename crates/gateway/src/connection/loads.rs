@@ -1,0 +1,66 @@
+//! A `TRUNCATE` that runs as a `DELETE`, and the loads into its streams.
+//!
+//! It removes the rows that it has read, and its commit makes the streams forget their loads. Rows
+//! that a load saved in between would stay without a record. So it also deletes the records, and
+//! writes the ticket that each load takes to start: any load in between is then a conflict.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray, new_null_array};
+use futures::TryStreamExt;
+use tidemark_base::{Epoch, Error, RelationId, Result};
+use tidemark_catalog::access::load_id;
+use tidemark_catalog::{Op, Relation};
+
+use super::Connection;
+use super::unsaved::Target;
+use crate::statement;
+
+/// The loads into some streams, at one epoch.
+pub struct Loads {
+    ledger: Arc<Relation>,
+    read_at: Epoch,
+    ids: Vec<String>,
+    records: Vec<RecordBatch>,
+}
+
+impl Connection {
+    /// It takes no right, as the client sees nothing of them.
+    pub(super) async fn read_loads(&self, streams: &[RelationId]) -> Result<Option<Loads>> {
+        let (engine, snapshot) = (&self.shared.engine, self.shared.node.snapshot(&[]).await?);
+        let (catalog, read_at) = (snapshot.catalog.clone(), snapshot.epoch);
+        let ledger = catalog.live().find(|it| it.is_sound_load_ledger());
+        let Some(ledger) = ledger.filter(|it| !self.transaction.draft.touches(it.id)) else {
+            return Ok(None);
+        };
+        let streams = streams.iter().filter_map(|id| catalog.get(*id).ok());
+        let ids: Vec<_> = streams.map(|it| load_id(it.oid(), it.truncations)).collect();
+        let sql =
+            format!("SELECT * FROM {} WHERE table_id IN ('{}')", ledger.name, ids.join("','"));
+        let query = statement::parse(&sql)?.remove(0).query().cloned();
+        let query = query.ok_or_else(|| Error::internal("a query has no plan"))?;
+        let settings = tidemark_query::Settings { time_zone: None };
+        let plan = engine.prepare(&catalog, query, &[], &settings, self.session().clone())?;
+        let rows = engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot));
+        Ok(Some(Loads { ledger: ledger.clone(), read_at, ids, records: rows.try_collect().await? }))
+    }
+
+    pub(super) fn forget_loads(&mut self, loads: Loads) -> Result<()> {
+        let Loads { ledger, read_at, ids, records } = loads;
+        let key = [StringArray::from(ids.clone()), StringArray::from(vec![""; ids.len()])];
+        let rest = ledger.columns[2..].iter();
+        let rest = rest.map(|column| new_null_array(&column.data_type.arrow(), ids.len()));
+        let tickets = key.into_iter().map(|it| Arc::new(it) as ArrayRef).chain(rest).collect();
+        let records = records.iter().map(|it| (Op::Delete { read_at }, it.columns().to_vec()));
+        let mut parts = records.chain([(Op::Upsert { read_at: Some(read_at) }, tickets)]);
+        let mut unsaved = self.take_unsaved();
+        unsaved.bind(&ledger, true);
+        let pushed = parts.try_for_each(|(op, columns)| {
+            let rows = RecordBatch::try_new(ledger.schema(), columns).map_err(Error::internal)?;
+            let target = Target { table: ledger.clone(), op, is_drafted: false, is_by_key: false };
+            if rows.num_rows() == 0 { Ok(()) } else { unsaved.push(target, rows) }
+        });
+        self.transaction.unsaved = Some(unsaved);
+        pushed
+    }
+}
