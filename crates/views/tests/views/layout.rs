@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::stable_hash;
-use tidemark_catalog::{Change, Expired, Kind, Refill, Relation};
+use tidemark_catalog::{Change, Expired, Kind, Refill, Relation, Standing};
 use tidemark_sql::Zone;
 use tidemark_views::Planner;
 
@@ -89,4 +89,39 @@ fn an_epoch_before_a_rewiring_is_planned_after_a_later_one() {
     for catalog in [&after, &before] {
         planner.plan(catalog).unwrap();
     }
+}
+
+/// What the review says of views that were each made in a cohort of this layout.
+fn standings(layout: u32, queries: &[&str]) -> Vec<Standing> {
+    let mut world = World::new(0);
+    let tables = "CREATE TABLE s (ts timestamptz, note text, price numeric(20,10), n int)";
+    schema::tables(tables).into_iter().for_each(|table| world.create_table(table));
+    let mut catalog = world.engine.catalog;
+    for (number, query) in queries.iter().enumerate() {
+        let view = Planner::default().define(&catalog, &format!("v{number}"), query, Zone::UTC);
+        let view = Relation { reviewed_in: 0, ..view.unwrap() };
+        catalog = catalog.with(Change::Create(view), |_| false).unwrap();
+    }
+    catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = layout);
+    Planner::default().report(&catalog).unwrap().unwrap().standings.into_values().collect()
+}
+
+#[test]
+fn a_view_of_format_1_with_a_changed_cast_is_changed() {
+    let casts = ["note::interval", "note::timestamptz", "price::real", "ts::date", "n::real"];
+    let queries = casts.map(|cast| format!("SELECT {cast} AS y FROM s"));
+    let queries = queries.each_ref().map(String::as_str);
+    let are_changed = |layout| {
+        let standings = standings(layout, &queries).into_iter();
+        standings.map(|it| matches!(it, Standing::Changed(_))).collect_vec()
+    };
+    assert_eq!(are_changed(1), [true, true, true, false, false]);
+    assert_eq!(are_changed(2), [false; 5]);
+}
+
+#[test]
+fn only_an_inherited_extreme_of_a_stream_is_doubted() {
+    let queries = ["SELECT max(n) FROM s", "SELECT count(*) FROM s"];
+    assert_eq!(standings(2, &queries), [Standing::Doubted, Standing::Current]);
+    assert_eq!(standings(3, &queries), [Standing::Current, Standing::Current]);
 }
