@@ -12,7 +12,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use tidemark_base::{RelationId, Result, env};
 use tidemark_catalog::{Catalog, Cohort, ColumnType, Relation, Standing};
-use tidemark_dataflow::Function;
+use tidemark_dataflow::{Call, Function};
 
 use crate::cohort::Copies;
 use crate::draft::{Draft, Node};
@@ -56,7 +56,9 @@ fn standing(
     };
     let has_types = |types: &[_]| view.columns.iter().map(|column| &column.data_type).eq(types);
     let (types, today) = (types_in(renewed)?, alone(Rules::Current)?);
-    let layout = catalog.home(view.id).map(|home| catalog.cohorts[&home].layout);
+    let home = catalog.home(view.id).map(|home| &catalog.cohorts[&home]);
+    let layout = home.map(|home| home.layout);
+    let inherited = home.filter(|home| home.layout < Cohort::LAYOUT);
     let is_changed = is_changed
         || matches!(view.standing, Standing::Changed(_))
         || !has_types(&types_in(catalog)?)
@@ -68,8 +70,7 @@ fn standing(
         Standing::Changed(types)
     } else if !has_types(&types) {
         Standing::Follows(types)
-    } else if layout.is_some_and(|it| it < Cohort::LAYOUT) && may_be_spoiled(catalog, view, &today)
-    {
+    } else if inherited.is_some_and(|home| may_be_spoiled(catalog, home, view, &today)) {
         Standing::Doubted
     } else {
         Standing::Current
@@ -92,24 +93,26 @@ fn views_planned_alike(catalog: &Catalog, cohort: &Cohort) -> Result<BTreeSet<Re
     Ok(ids.filter(|id| stored::are_alike(drafts, *id) == Ok(true)).collect())
 }
 
-/// Up to layout 2, a view's retention could delete a live row or let a late change through to its
-/// readers, and a correction beside a change of plan could leave a deleted extreme or top row.
-fn may_be_spoiled(catalog: &Catalog, view: &Relation, draft: &Draft) -> bool {
+/// Up to layout 2, these could be left wrong:
+///
+/// - a view with a retention, which could lose a live row, and its readers;
+/// - a reader under which a view was replaced while rows waited;
+/// - an extreme or top of a stream, by a correction beside a change of plan;
+/// - a total of which no result is read, which could keep another view's error.
+fn may_be_spoiled(catalog: &Catalog, cohort: &Cohort, view: &Relation, draft: &Draft) -> bool {
     let expires = |it: &Relation| it.is_view() && it.retention.is_some();
-    let keeps_only_winners = |node: &Node| match node {
+    let was_rewired = |source: &RelationId| cohort.rewired.values().any(|new| new == source);
+    let is_extreme = |call: &Call| matches!(call.function, Function::Min | Function::Max);
+    let is_at_risk = |node: &Node| match node {
         Node::Top(top) => draft.facts(top.input).append_only,
-        Node::Aggregate(aggregate) => {
-            draft.facts(aggregate.input).append_only
-                && aggregate
-                    .calls
-                    .iter()
-                    .any(|it| matches!(it.function, Function::Min | Function::Max))
-        }
+        Node::Aggregate(it) if it.calls.is_empty() => it.keys.is_empty(),
+        Node::Aggregate(it) => draft.facts(it.input).append_only && it.calls.iter().any(is_extreme),
+        Node::Rollup(it) => it.calls.is_empty() && it.keys.is_empty(),
         _ => false,
     };
     expires(view)
-        || view.sources().iter().any(|source| expires(&catalog.relations[source]))
-        || draft.ids().any(|id| keeps_only_winners(draft.node(id)))
+        || view.sources().iter().any(|it| expires(&catalog.relations[it]) || was_rewired(it))
+        || draft.ids().any(|id| is_at_risk(draft.node(id)))
 }
 
 /// Some casts have other results than in format 1, though their graphs are the same.
