@@ -231,7 +231,13 @@ impl Life {
         false
     }
 
-    async fn check(&self) {
+    async fn check(&mut self) {
+        // A hold outlasts a `DROP` or a replacement by an epoch.
+        for stream in STREAMS {
+            if self.model.release(stream) {
+                self.await_expiry(stream, "ts < now()").await;
+            }
+        }
         let own = if self.is_loaded { load::OTHER_ROWS } else { "" };
         for &name in self.model.tables.keys() {
             let found = self.ask(&format!("SELECT site, kw FROM {name} {own}")).await;
@@ -247,6 +253,12 @@ impl Life {
                 false => assert_eq!(found, Ok(self.model.shown(name)), "view {name}"),
             }
         }
+    }
+
+    async fn await_expiry(&self, stream: Name, condition: &str) {
+        let left = format!("SELECT id FROM {stream} WHERE {condition}");
+        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
+        eventually("the rows expire", is_gone).await;
     }
 
     /// Inserts a few rows with one time, and returns its number.
@@ -274,33 +286,18 @@ impl Life {
 
     async fn insert_expired(&mut self, stream: Name) -> &'static str {
         let moment = self.insert(stream, "'1970-01-01'").await;
-        self.await_expiry(stream, moment, "1970-01-01").await;
+        self.model.hold(stream, moment);
         self.note_late(stream, moment);
         "insert expired rows"
-    }
-
-    /// A suspended view holds its streams' retention. So it is resumed, but only once the rows that
-    /// wait for it are past their time.
-    async fn await_expiry(&mut self, stream: Name, moment: u64, time: &str) {
-        let is_old = format!("SELECT 1 FROM k WHERE now() - interval '1 hour' > '{time}' LIMIT 1");
-        eventually("the rows are old", async || self.ask(&is_old).await.unwrap().pop()).await;
-        let readers = self.model.readers(stream);
-        for name in self.views() {
-            if self.model.views[name].is_stopped
-                && readers.iter().any(|it| self.model.reads(it, name))
-            {
-                self.resume(name).await;
-            }
-        }
-        let left = format!("SELECT id FROM {stream} WHERE id = {moment}");
-        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
-        eventually("the rows expire", is_gone).await;
     }
 
     async fn insert_and_expire(&mut self, stream: Name) -> &'static str {
         let time = self.ask("SELECT now() - interval '59 minutes 59.5 seconds'").await.unwrap();
         let moment = self.insert(stream, &format!("'{}'", time[0])).await;
-        self.await_expiry(stream, moment, &time[0]).await;
+        let in_time =
+            if self.model.is_held(stream) { "AND ts >= now() - interval '1 hour'" } else { "" };
+        self.await_expiry(stream, &format!("id = {moment} {in_time}")).await;
+        self.model.hold(stream, moment);
         let was_late = format!(
             "SELECT max(pinned_at) - interval '1 hour' > '{}' FROM system.epochs WHERE input_rows > 0",
             time[0]
@@ -328,11 +325,10 @@ impl Life {
             true => format!("DELETE FROM {stream}"),
             false => format!("UPDATE {stream} SET kw = kw / 2 + 1"),
         };
+        let unexpired = if self.model.is_held(stream) { " AND ts > now()" } else { "" };
+        let sql = format!("{verb} WHERE site = {site} AND kw > {least}{unexpired}");
         // A backup lacks the expired rows, among which the next maximum may be.
-        if !self
-            .attempt(&format!("{verb} WHERE site = {site} AND kw > {least}"), self.is_restored)
-            .await
-        {
+        if !self.attempt(&sql, self.is_restored).await {
             return "correct: refused";
         }
         self.rows(stream).retain_mut(|row| {
