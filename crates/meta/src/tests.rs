@@ -428,3 +428,15 @@ fn a_new_view_takes_no_costly_one_along() {
         assert_eq!(script.cohort_sizes(), [1, members]);
     }
 }
+
+#[test]
+fn a_replayed_entry_gives_a_cohort_the_layout_of_its_own_format() {
+    for format in [1, 2, 3] {
+        let mut script = Script::new(10);
+        script.state.entry_format = Some(format);
+        let view = script.create("new");
+        script.settle();
+        let catalog = script.state.catalog();
+        assert_eq!(catalog.cohorts[&catalog.home(view).unwrap()].layout, u32::from(format));
+    }
+}
