@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_base::{Code, CohortId, RelationId, Timestamp};
 use tidemark_catalog::{Catalog, Expired, Omission};
 
+use crate::fills::Fill;
 use crate::{Commit, MetaState, RelationStats};
 
 /// A view is replaced under its readers only within these, since one epoch passes on all its rows.
@@ -85,17 +86,13 @@ impl MetaState {
     }
 
     /// Whether the readers of the views that a filled cohort replaces can be rewired now. If they
-    /// never can, the statement is given up. `rows` are those of the cohort's views.
-    pub(crate) fn prepare_rewiring(
-        &mut self,
-        cohort: CohortId,
-        rows: &BTreeMap<RelationId, i64>,
-    ) -> bool {
+    /// never can, the statement is given up.
+    pub(crate) fn prepare_rewiring(&mut self, cohort: CohortId, fill: &Fill) -> bool {
         let catalog = self.catalog().clone();
         let rewirings = catalog.rewirings(catalog.members(cohort));
         for &[reader, old, new] in &rewirings {
             let bytes = self.stats.get(&new).map_or(0, |stats| stats.state_bytes);
-            let why = match is_large(rows.get(&new).copied().unwrap_or(0), bytes) {
+            let why = match is_large(fill.view_rows.get(&new).copied().unwrap_or(0), bytes) {
                 true => Err(catalog.too_large_to_rewire(new)),
                 false => catalog.check_link(reader, old),
             };
@@ -108,10 +105,11 @@ impl MetaState {
         }
         // What waits in a backlog is neither in the old view's rows nor in what a reader was given.
         let backlogs = &self.epochs.current().backlogs;
-        if rewirings
-            .iter()
-            .any(|[reader, old, _]| backlogs.contains_key(reader) || backlogs.contains_key(old))
-        {
+        // A fill that has waited for a transaction may have got one since it was done.
+        let is_busy = fill.is_busy && !self.replays_before(3);
+        if rewirings.iter().any(|[reader, old, _]| {
+            is_busy || backlogs.contains_key(reader) || backlogs.contains_key(old)
+        }) {
             return false;
         }
         for [_, old, new] in rewirings {

@@ -440,3 +440,28 @@ fn a_replayed_entry_gives_a_cohort_the_layout_of_its_own_format() {
         assert_eq!(catalog.cohorts[&catalog.home(view).unwrap()].layout, u32::from(format));
     }
 }
+
+#[test]
+fn a_fill_with_a_backlog_does_not_take_over_under_a_reader_with_history() {
+    let mut script = Script::new(10);
+    let old = Relation::clone(script.state.catalog().find("old").unwrap());
+    let sources = [("t".into(), TABLE), ("old".into(), old.id)].into();
+    let reader = Relation::new("reader", vec![], Kind::View { query: String::new(), sources });
+    script.alter(Change::Create(reader));
+    script.settle();
+    let mut commit = script.begin();
+    write(&mut commit, 1, Timestamp(0));
+    script.commit(commit).unwrap();
+    script.alter(Change::Redefine { view: old, same_as: None, forgets_expired: true });
+    let mut commit = script.begin();
+    let catalog = script.state.catalog().clone();
+    let (cohort, _) = catalog.fillings().next().unwrap();
+    let [[_, _, id]] = catalog.rewirings(catalog.members(cohort))[..] else {
+        panic!("no rewiring")
+    };
+    commit.owners[0].views.push(ViewReport { id, cohort, is_busy: true, ..ViewReport::default() });
+    script.commit(commit).unwrap();
+    assert!(!script.state.finish_fill(cohort), "as a transaction's commit would ask");
+    script.settle();
+    assert_eq!(script.state.catalog().find("old").unwrap().id, id);
+}

@@ -391,7 +391,7 @@ impl MetaState {
     /// Returns whether the cohort has taken over.
     pub(crate) fn finish_fill(&mut self, cohort: CohortId) -> bool {
         let Some(fill) = self.views.fills.get(&cohort).cloned() else { return false };
-        if !self.prepare_rewiring(cohort, &fill.view_rows) {
+        if !self.prepare_rewiring(cohort, &fill) {
             return false;
         }
         for view in self.catalog().clone().members(cohort) {
