@@ -57,6 +57,27 @@ numbers! {
     ArrangementId(u64);
 }
 
+/// No cluster counts this far between two recoveries.
+const ERA: u64 = 1_000_000_000_000;
+
+/// Each recovery from a loss of data begins an *era*, so that no number that was lost is used again.
+macro_rules! eras {
+    ($($name:ident),*) => {$(
+        impl $name {
+            pub fn era(self) -> u64 {
+                self.0 / ERA
+            }
+
+            #[must_use]
+            pub fn next_era(self) -> Self {
+                Self((self.era() + 1) * ERA)
+            }
+        }
+    )*};
+}
+
+eras!(Epoch, Attempt, CatalogVersion);
+
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum GroupId {

@@ -9,6 +9,7 @@ mod history;
 mod holding;
 mod merging;
 mod quarantine;
+mod recovering;
 mod replacing;
 mod restoring;
 mod rewiring;

@@ -326,7 +326,8 @@ impl Cluster {
         Ok(())
     }
 
-    fn adopt(&self, topology: &Arc<Topology>) {
+    /// Takes a topology of this cluster, if it is newer than the one that this node has.
+    pub fn adopt(&self, topology: &Arc<Topology>) {
         self.known.send_if_modified(|known| {
             let is_newer = topology.version > known.topology.version;
             if is_newer {

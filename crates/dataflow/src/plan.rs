@@ -31,6 +31,11 @@ const VERTEX_ARRANGEMENTS: u64 = Context::ARRANGEMENTS as u64;
 pub(crate) const CLAIMS: ArrangementId = ArrangementId(TABLE_BIT);
 pub(crate) const WATCHES: ArrangementId = ArrangementId(TABLE_BIT + 1);
 
+/// Where a keyed table's rows are stored.
+pub fn rows_of_table(table: RelationId) -> ArrangementId {
+    ArrangementId(TABLE_BIT | (u64::from(table.0) * VERTEX_ARRANGEMENTS))
+}
+
 /// Where a cohort's errors are stored.
 pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
     ArrangementId(u64::from(cohort.0) << 32)
@@ -138,7 +143,7 @@ impl Plan {
         let types: Vec<_> =
             relation.columns.iter().map(|column| column.data_type.arrow()).collect();
         let table = Table(RowLayout::new(&types, keys));
-        let state = ArrangementId(TABLE_BIT | (u64::from(relation.id.0) * VERTEX_ARRANGEMENTS));
+        let state = rows_of_table(relation.id);
         let stored = Stored {
             state,
             index: None,

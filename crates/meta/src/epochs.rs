@@ -1,6 +1,6 @@
 //! Attempts, epoch records, and the commit rule.
 //!
-//! Invariants: epochs are numbered without gaps; each region's ranges follow each other without
+//! Invariants, between recoveries: epochs are numbered without gaps; each region's ranges follow each other without
 //! gap or overlap; at most one attempt is open, and only a newer one aborts it; `pinned_at` and
 //! `clock` never go back.
 
@@ -133,7 +133,7 @@ pub struct Commit {
     pub due: Vec<(TransactionId, WriteAt)>,
 }
 
-/// What the surviving replicas hold, where that is not what the last epoch recorded.
+/// What formats 1 and 2 logged of the surviving replicas, where they differed from the last epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rebase {
     /// Regions that have been flushed beyond their last end.
@@ -217,6 +217,9 @@ pub struct Epochs {
     listing: Listing,
     open: Option<OpenAttempt>,
     last_attempt: Attempt,
+    /// By region, where the last recovery took writes back. No epoch has judged those before.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub(crate) rewound_at: Vec<Position>,
 }
 
 impl Epochs {
@@ -228,7 +231,12 @@ impl Epochs {
             staged: vec![Staged::default(); partitions as usize],
             ..EpochRecord::default()
         };
-        Self { listing: Listing::new(empty), open: None, last_attempt: Attempt(0) }
+        Self {
+            listing: Listing::new(empty),
+            open: None,
+            last_attempt: Attempt(0),
+            rewound_at: Vec::new(),
+        }
     }
 
     pub fn current(&self) -> &Arc<EpochRecord> {
@@ -271,6 +279,9 @@ impl Epochs {
 
     /// Whether a write was accepted, if the epoch that took it in has committed and is listed.
     pub fn verdict(&self, write: WriteAt) -> Option<bool> {
+        if self.rewound_at.get(write.region.index()).is_some_and(|at| write.position <= *at) {
+            return None;
+        }
         Some(!self.listing.first_covering(write)?.rejected.contains(&write))
     }
 
@@ -397,6 +408,12 @@ impl Epochs {
         for (partition, staged) in &rebase.staged {
             record.staged[partition.index()] = *staged;
         }
+        self.start_over(record);
+    }
+
+    /// Makes a record the only listed one.
+    pub(crate) fn start_over(&mut self, record: EpochRecord) {
+        self.last_attempt = record.attempt;
         (self.listing, self.open) = (Listing::new(record), None);
     }
 
@@ -483,6 +500,15 @@ mod tests {
             fault(&mut commit);
             assert!(epochs.commit(&commit).is_err(), "fault {number} committed");
         }
+    }
+
+    #[test]
+    fn a_write_that_a_recovery_took_back_is_not_accepted_by_the_epoch_that_passes_it() {
+        let mut epochs = Epochs::new(2, 2, Timestamp(0));
+        epochs.rewound_at = vec![Position(2), Position(0)];
+        let first = attempt(&mut epochs, 3);
+        epochs.commit(&first).unwrap();
+        assert_eq!([1, 3].map(|n| epochs.verdict(at(n))), [None, Some(true)]);
     }
 
     #[test]

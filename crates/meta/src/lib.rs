@@ -10,6 +10,7 @@ mod listing;
 mod machine;
 mod pieces;
 pub mod placement;
+mod recovering;
 mod reports;
 mod restoring;
 mod settings;
@@ -28,6 +29,7 @@ pub use epochs::{
 pub use expiring::expired;
 pub use fills::{Fed, Progress};
 pub use machine::MetaMachine;
+pub use recovering::{Recover, Recovering, RecoveryPlan};
 pub use restoring::Restore;
 pub use settings::{Setting, Settings};
 pub use state::{Command, MetaState, Reply};

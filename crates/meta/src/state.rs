@@ -10,6 +10,7 @@ use tidemark_catalog::{Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
 use crate::pieces::{Joined, Piece, Pieces};
+use crate::recovering::{Recover, Recovering, halted};
 use crate::transactions::Transactions;
 use crate::views::Views;
 use crate::{
@@ -48,11 +49,12 @@ pub enum Command {
     Commit(Commit),
     /// Every region now refuses writes to these dropped tables.
     Fenced(Vec<RelationId>),
-    /// On an operator's word, goes on from what survived, and rebuilds every view from it.
+    /// What formats 1 and 2 logged for a recovery. It rebuilds every view.
     Rebase(Rebase),
     Restore(Restore),
     /// Some bytes of a command that is too large for one entry.
     Piece(Piece),
+    Recover(Recover),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub struct MetaState {
     pub(crate) transactions: Transactions,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pieces: Pieces,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub recovering: Recovering,
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
@@ -100,6 +104,7 @@ impl Default for MetaState {
             views: Views::default(),
             transactions: Transactions::default(),
             pieces: Pieces::default(),
+            recovering: Recovering::default(),
             entry_format: None,
         }
     }
@@ -149,6 +154,16 @@ impl MetaState {
             Command::Found { .. } => {}
             _ if !self.is_founded() => {
                 return Err(Code::NOT_READY.error("the cluster is being founded"));
+            }
+            Command::Recover(step) => self.recover(step),
+            Command::Alter { .. }
+            | Command::Begin { .. }
+            | Command::Commit(_)
+            | Command::Place { .. }
+            | Command::Restore(_)
+                if self.recovering.is_halted =>
+            {
+                return Err(halted());
             }
             Command::Join(node) => {
                 self.reshape().join(node);
@@ -243,14 +258,23 @@ impl MetaState {
 
     fn rebase(&mut self, rebase: &Rebase) {
         self.roll_back_trial();
+        let (errors, catalog) = self.without_views(self.catalog());
+        self.epochs.rebase(rebase, errors);
+        self.adopt(catalog);
+    }
+
+    /// What each view's readers are told, and the version after `catalog` that fills them all again.
+    pub(crate) fn without_views(
+        &self,
+        catalog: &Catalog,
+    ) -> (BTreeMap<RelationId, Error>, Catalog) {
         let rebuilding = Code::RETRY.error("the view is being rebuilt after a loss of data");
         let mut errors = BTreeMap::new();
         self.catalogs.for_each(|catalog| {
             let views = catalog.live().filter(|relation| relation.is_view());
             errors.extend(views.map(|view| (view.id, rebuilding.clone())));
         });
-        self.epochs.rebase(rebase, errors);
-        self.adopt(self.catalog().rebuilt(&rebuilding));
+        (errors, catalog.rebuilt(&rebuilding))
     }
 
     fn commit(&mut self, commit: &Commit) -> Result<()> {

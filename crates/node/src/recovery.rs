@@ -1,76 +1,77 @@
 //! Going on after a group has lost its majority for good, on an operator's word.
 //!
-//! The fullest surviving replica of each such group becomes its only member, the meta group's
-//! first. The survivors may then disagree: a region or a partition can lack what an epoch
-//! recorded, and the meta group can lack epochs that they have seen. If so, a rebase adopts what
-//! they hold and rebuilds the views from the tables, so that the two agree again.
+//! 1. The meta group is halted, and then every region. The fullest surviving replica of a stranded
+//!    group becomes its only member, with the halt as its first new entry.
+//! 2. The survivors are compared, and the newest epoch that they all cover is chosen (`plan`).
+//! 3. The partitions and then the regions return to it, and the meta group resumes in a new era.
+//!
+//! Every step is harmless to repeat, so a run that fails anywhere begins again.
 
-use std::collections::BTreeMap;
+mod plan;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Code, GroupId, NodeId, Position, Result, WriteAt};
-use tidemark_cluster::requests;
-use tidemark_meta::{Command, EpochRecord, Rebase, Staged};
+use tidemark_base::{Code, Epoch, GroupId, Position, RegionId, RelationId, Result, env};
+use tidemark_cluster::{Need, requests};
+use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, RecoveryPlan};
 use tidemark_net::Net;
-use tokio::time::{Instant, sleep};
+use tidemark_replication::{Refusal, Revival};
+use tidemark_storage::{Rewind, halt_entry, rewind_entry};
+use tokio::time::{sleep, timeout};
 
+use self::survey::Survey;
 use crate::Node;
-use crate::replicas::Machine;
 
-/// A group counts as stranded only if it has no leader for this long.
-const ELECTION_WITHIN: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(100);
-/// A forced meta group may have lost the last pins, so a forced region skips this many positions.
+const MAX_TRIES: u32 = 10;
+const PAUSE: Duration = Duration::from_millis(300);
+/// How long a revived replica has to apply its log, and the meta group to be heard from.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The last pins may be lost with the meta group, so a revived region skips this many positions.
 const SKIPPED_POSITIONS: u64 = 20_000;
 
 /// What a recovery did.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Recovery {
     /// The groups that now go on from one replica.
-    pub groups: Vec<GroupId>,
+    pub groups: BTreeSet<GroupId>,
+    /// The epoch that the cluster has returned to, unless there was nothing to recover from.
+    pub kept_epoch: Option<Epoch>,
     /// Whether the survivors were seen to lack something, so that the views are being rebuilt.
     pub rebuilds_views: bool,
     /// The views that thereby lose what expired rows gave them.
     pub forgetful_views: Vec<String>,
+    /// The tables that could not return to that epoch, and may have part of a write.
+    pub inconsistent_tables: Vec<String>,
+    /// The tables that keep a later definition, perhaps without the rows of its transaction.
+    pub redefined_tables: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Recover;
 
 #[derive(Serialize, Deserialize)]
-struct Inventory;
+struct GoOnAlone(GroupId, Revival);
 
+/// Unlike a client's proposal, it is taken however much the region has yet to flush.
 #[derive(Serialize, Deserialize)]
-struct GoOnAlone {
-    group: GroupId,
-    floor: Position,
-}
+struct Append(GroupId, Vec<Bytes>);
 
-/// One replica.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Holding {
-    node: NodeId,
-    leads: bool,
-    /// Its machine takes its log's entries. One that does not is revived only if there is no other.
-    applies: bool,
-    applied: Position,
-    /// Of a region: where its tail begins.
-    flushed: Position,
-    /// Of a partition: the versions that it can build on, the committed one first.
-    bases: Vec<Attempt>,
-    highest_attempt: Attempt,
-}
-
-/// Each group's leader, or else its fullest replica that answers.
-type Survey = BTreeMap<GroupId, Holding>;
+/// For the meta group's leader.
+#[derive(Serialize, Deserialize)]
+struct FetchRecovering;
 
 requests! {
     Recover => Recovery, 502, Control;
-    Inventory => Vec<(GroupId, Holding)>, 503, Control;
     GoOnAlone => (), 504, Control;
+    Append => Position, 530, Control;
+    FetchRecovering => Recovering, 531, Bulk;
 }
 
 /// Has the node at `address` revive every group that has no leader. Saved writes may be lost.
@@ -78,130 +79,178 @@ pub async fn recover(address: &str, secret: &[u8]) -> Result<Recovery> {
     Net::client(secret).call_address(address, Recover).await
 }
 
+fn refused(group: GroupId) -> impl Fn(Refusal) -> tidemark_base::Error {
+    move |refusal| Code::RETRY.error(format!("{group} refused: {refusal:?}"))
+}
+
 impl Node {
     pub(crate) fn serve_recovery(self: &Arc<Self>) {
-        self.net.serve_with(self, |node, _, _: Recover| node.recover());
-        self.net.serve_with(self, |node, _, _: Inventory| std::future::ready(node.inventory()));
-        self.net.serve_with(self, |node, _, GoOnAlone { group, floor }| async move {
-            node.cluster()?.host().accept_risk(group, floor).await
+        self.serve_surveys();
+        self.serve_planning();
+        // It goes on if the operator's connection is lost.
+        self.net.serve_with(self, |node, _, _: Recover| async move {
+            tokio::spawn(node.recover()).await.map_err(tidemark_base::Error::internal)?
+        });
+        self.net.serve_with(self, |node, _, GoOnAlone(group, revival)| async move {
+            let host = node.cluster()?.host();
+            host.accept_risk(group, revival).await?;
+            _ = timeout(PATIENCE, host.wait_leads(group)).await;
+            Ok(())
+        });
+        self.net.serve_with(self, |node, _, Append(group, entries)| async move {
+            node.cluster()?
+                .host()
+                .propose(group, entries)
+                .await
+                .map(|it| it.position)
+                .map_err(refused(group))
+        });
+        self.net.serve_with(self, |node, _, _: FetchRecovering| async move {
+            let (cluster, refused) = (node.cluster()?, refused(GroupId::Meta));
+            cluster.host().read_index(GroupId::Meta).await.map_err(&refused)?;
+            cluster.read_as_leader(|state| state.recovering.clone()).map_err(refused)
         });
     }
 
-    fn inventory(&self) -> Result<Vec<(GroupId, Holding)>> {
-        let holding = |(group, status): (GroupId, tidemark_replication::Status)| {
-            let (node, leads, applied) = (self.id(), status.leads, status.applied);
-            let applies = status.health.applies();
-            let mut holding = Holding { node, leads, applies, applied, ..Holding::default() };
-            match self.replicas.machine(group) {
-                Some(Machine::Region(_, region)) => holding.flushed = region.stats().flushed,
-                Some(Machine::State(_, store)) => {
-                    let tip = store.tip();
-                    holding.bases = [tip.committed].into_iter().chain(tip.pending).collect();
-                    holding.highest_attempt = tip.highest_seen;
-                }
-                None => {}
-            }
-            (group, holding)
-        };
-        Ok(self.cluster()?.host().statuses().into_iter().map(holding).collect())
-    }
-
-    /// Surveys the nodes until every group that `awaited` picks has a leader, or would have had.
-    async fn survey(&self, awaited: impl Fn(GroupId) -> bool) -> Result<Survey> {
-        let (topology, started) = (self.cluster()?.topology(), Instant::now());
-        loop {
-            let calls = topology.nodes.keys().map(|node| self.net.call(*node, Inventory));
-            let mut holdings: Vec<_> =
-                join_all(calls).await.into_iter().flatten().flatten().collect();
-            holdings.sort_by_key(|(_, holding)| (holding.leads, holding.applies, holding.applied));
-            let survey: Survey = holdings.into_iter().collect();
-            if let Some(group) = topology.placement.keys().find(|group| !survey.contains_key(group))
-            {
-                let message =
-                    format!("no running node has a replica of {group}; start one that has");
-                return Err(Code::WRONG_STATE.error(message));
-            }
-            let all_led = survey.iter().all(|(group, holding)| holding.leads || !awaited(*group));
-            if all_led || started.elapsed() >= ELECTION_WITHIN {
-                return Ok(survey);
-            }
-            sleep(POLL).await;
-        }
-    }
-
     async fn recover(self: Arc<Self>) -> Result<Recovery> {
-        let cluster = self.cluster()?;
-        let mut stranded = self.survey(|_| true).await?;
-        stranded.retain(|_, holding| !holding.leads);
-        let is_region = |group| matches!(group, GroupId::Region(_));
-        self.revive(&stranded, |group| (!is_region(group)).then_some(Position(0))).await?;
-
-        // Regions wait, so that no epoch commits over a gap in one before the views are marked.
-        let (record, survey) = loop {
-            let before = cluster.current().await?.record.clone();
-            let survey = self.survey(|group| !is_region(group)).await?;
-            if cluster.current().await?.record.epoch == before.epoch {
-                break (before, survey);
+        let (mut recovery, mut tries) = (Recovery::default(), 1);
+        loop {
+            let survey = self.survey_all().await?;
+            match self.try_to_recover(survey, &mut recovery).await {
+                Ok(()) => return Ok(recovery),
+                Err(error) if tries == MAX_TRIES => return Err(error),
+                Err(error) => tracing::warn!(%error, "a recovery begins again"),
             }
-        };
-        let rebase = compare(&record, &survey);
-        let rebuilds_views = rebase.is_some();
-        let mut forgetful_views = Vec::new();
-        if let Some(rebase) = rebase {
-            forgetful_views = self.views_with_history().await?;
-            cluster.command(&Command::Rebase(rebase)).await?;
+            tries += 1;
+            sleep(PAUSE).await;
         }
-        let skipped = if stranded.contains_key(&GroupId::Meta) { SKIPPED_POSITIONS } else { 0 };
-        let floor = |group| match group {
-            GroupId::Region(id) => {
-                Some(Position(record.ends[id.index()].max(survey[&group].applied).0 + skipped))
+    }
+
+    async fn try_to_recover(&self, survey: Survey, recovery: &mut Recovery) -> Result<()> {
+        let cluster = self.cluster()?;
+        let halt = Step::Halt { id: env::random(), topology: cluster.topology() };
+        let halt = Command::Recover(halt).entries();
+        if survey.is_stranded(GroupId::Meta) {
+            let revival = Revival { entries: halt, floor: Position(0) };
+            self.revive(&survey, [(GroupId::Meta, revival)], recovery).await?;
+        } else if !self.recovering(&survey).await?.is_halted {
+            if survey.stranded().next().is_none() {
+                return Ok(());
             }
-            _ => None,
+            self.log_in_each(&survey, [(GroupId::Meta, halt)].into()).await?;
+        }
+        let Recovering { id, plan, .. } = self.recovering(&survey).await?;
+        // Until then this node may count itself as cut off.
+        _ = timeout(PATIENCE, cluster.next_report()).await;
+
+        let newest = self.newest_epoch(&survey).await?;
+        let revival = |group| (group, revival(&survey, group, id, &newest.0));
+        let others = survey.stranded().filter(|group| *group != GroupId::Meta);
+        self.revive(&survey, Vec::from_iter(others.map(revival)), recovery).await?;
+        let regions = || cluster.topology().region_ids();
+        let plan = match plan {
+            Some(plan) => plan,
+            None => {
+                let halt = |region| (GroupId::Region(region), vec![halt_entry(id, None)]);
+                self.log_in_each(&survey, regions().map(halt).collect()).await?;
+                let plan = self.plan_recovery(&self.survey_again(&survey).await?, newest).await?;
+                cluster.command(&Command::Recover(Step::Choose(id, plan.into()))).await?;
+                let overtaken = || Code::RETRY.error("another recovery has finished meanwhile");
+                self.recovering(&survey).await?.plan.ok_or_else(overtaken)?
+            }
         };
-        self.revive(&stranded, floor).await?;
-        Ok(Recovery { groups: stranded.into_keys().collect(), rebuilds_views, forgetful_views })
+        self.describe(&plan, recovery).await?;
+        let rewind = |region| (GroupId::Region(region), vec![rewind(&plan, id, region)]);
+        let rewound_at = self.log_in_each(&survey, regions().map(rewind).collect()).await?;
+        cluster.command(&Command::Recover(Step::Resume(id, rewound_at))).await?;
+        // The next epoch has what the regions have left. `status` says why, if it is late.
+        let need = Need { epoch: plan.epoch.next(), ..Need::default() };
+        _ = cluster.await_epoch(need, Some(PATIENCE)).await;
+        Ok(())
     }
 
-    async fn views_with_history(&self) -> Result<Vec<String>> {
-        let (catalog, stats) = (self.catalog().await?, self.cluster()?.relation_stats().await?);
-        let expired = tidemark_meta::expired(&catalog, &stats, tidemark_base::Timestamp::now());
-        Ok(catalog.views_with_history(&expired).map(String::from).collect())
+    async fn recovering(&self, survey: &Survey) -> Result<Recovering> {
+        let leader = self.survey_of(survey, |group| group == GroupId::Meta).await?;
+        self.net.call(leader.best(GroupId::Meta).node, FetchRecovering).await
     }
 
-    /// Revives the groups for which `floor` gives a position.
     async fn revive(
         &self,
-        groups: &Survey,
-        floor: impl Fn(GroupId) -> Option<Position>,
+        survey: &Survey,
+        revivals: impl IntoIterator<Item = (GroupId, Revival)>,
+        recovery: &mut Recovery,
     ) -> Result<()> {
-        let call = |(&group, holding): (&GroupId, &Holding)| {
-            Some(self.net.call(holding.node, GoOnAlone { group, floor: floor(group)? }))
+        let call = |(group, revival)| async move {
+            self.net.call(survey.best(group).node, GoOnAlone(group, revival)).await.map(|()| group)
         };
-        try_join_all(groups.iter().filter_map(call).collect::<Vec<_>>()).await.map(drop)
+        let outcomes = join_all(Vec::from_iter(revivals.into_iter().map(call))).await;
+        recovery.groups.extend(outcomes.iter().flatten());
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+
+    /// Has each group's leader log its entries, at least once. Returns where, in the groups' order.
+    async fn log_in_each(
+        &self,
+        survey: &Survey,
+        all: BTreeMap<GroupId, Vec<Bytes>>,
+    ) -> Result<Vec<Position>> {
+        let (mut logged, mut tries) = (BTreeMap::new(), 1);
+        loop {
+            let leaders = &self.survey_of(survey, |group| all.contains_key(&group)).await?;
+            let call = |(&group, entries): (&GroupId, &Vec<Bytes>)| {
+                let call = self.net.call(leaders.best(group).node, Append(group, entries.clone()));
+                call.map_ok(move |position| (group, position))
+            };
+            let left = all.iter().filter(|(group, _)| !logged.contains_key(*group));
+            let calls = Vec::from_iter(left.map(call));
+            let outcomes = join_all(calls).await;
+            logged.extend(outcomes.iter().flatten().copied());
+            match outcomes.into_iter().find_map(Result::err) {
+                None => return Ok(logged.into_values().collect()),
+                Some(error) if tries == MAX_TRIES => return Err(error),
+                Some(_) => sleep(PAUSE).await,
+            }
+            tries += 1;
+        }
+    }
+
+    async fn describe(&self, plan: &RecoveryPlan, recovery: &mut Recovery) -> Result<()> {
+        let names = |tables: &BTreeSet<RelationId>| {
+            let left = tables.difference(&plan.dropped).filter_map(|id| plan.catalog.get(*id).ok());
+            left.map(|table| table.name.clone()).collect()
+        };
+        recovery.kept_epoch = Some(plan.kept.epoch);
+        recovery.inconsistent_tables = names(&plan.stuck);
+        recovery.redefined_tables = names(&plan.redefined);
+        recovery.rebuilds_views = plan.rebuilds_views;
+        if plan.rebuilds_views {
+            let stats = self.cluster()?.relation_stats().await?;
+            let now = tidemark_base::Timestamp::now();
+            let expired = tidemark_meta::expired(&plan.catalog, &stats, now);
+            recovery.forgetful_views =
+                plan.catalog.views_with_history(&expired).map(String::from).collect();
+        }
+        Ok(())
     }
 }
 
-/// How the survivors differ from the last epoch, if they do.
-fn compare(record: &EpochRecord, survey: &Survey) -> Option<Rebase> {
-    let (mut rebase, mut has_gap) = (Rebase::default(), false);
-    for (group, holding) in survey {
-        match *group {
-            GroupId::Region(region) => {
-                let end = record.ends[region.index()];
-                has_gap |= holding.applied < end;
-                let position = holding.flushed;
-                rebase.ends.extend((position > end).then_some(WriteAt { region, position }));
-            }
-            GroupId::State(partition) => {
-                rebase.last_attempt = rebase.last_attempt.max(holding.highest_attempt);
-                let staged = record.staged.get(partition.index());
-                if staged.is_some_and(|staged| !holding.bases.contains(&staged.version)) {
-                    let version = holding.bases.first().copied().unwrap_or_default();
-                    rebase.staged.push((partition, Staged { version, position: holding.applied }));
-                }
-            }
-            GroupId::Meta => {}
-        }
-    }
-    (has_gap || !rebase.ends.is_empty() || !rebase.staged.is_empty()).then_some(rebase)
+fn revival(survey: &Survey, group: GroupId, recovery: u64, newest: &EpochRecord) -> Revival {
+    let GroupId::Region(region) = group else { return Revival::default() };
+    let extent = survey.best(group).extent;
+    let floor = Position(newest.cut(region).reach().max(extent.last).0 + SKIPPED_POSITIONS);
+    Revival { entries: vec![halt_entry(recovery, Some(extent.trusted))], floor }
+}
+
+fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
+    rewind_entry(Rewind {
+        recovery,
+        region,
+        epoch: plan.kept.epoch,
+        end: plan.kept.ends[region.index()],
+        rejected: plan.kept.rejected_in(region),
+        decision: plan.kept.decision(region),
+        stuck: plan.stuck.clone(),
+        widths: plan.widths.clone(),
+        resumes_at: plan.epoch,
+    })
 }

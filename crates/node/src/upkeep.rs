@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_base::{Attempt, GroupId, Result, Timestamp};
+use tidemark_base::{Attempt, GroupId, Position, Result, Timestamp};
 use tidemark_cluster::Cluster;
 use tidemark_meta::EpochRecord;
 use tidemark_storage::{Flush, Oldest, decide_entry, settle_entry};
@@ -139,6 +139,9 @@ fn maintain(
     let horizon = known.news.horizon.as_ref();
     match &replica.machine {
         _ if !*is_open => Ok(()),
+        Machine::Region(_, region) if region.is_out_of_step(current.record.epoch) => {
+            region.maintain(Position(0), &current.catalog, Oldest::default()).map(drop)
+        }
         Machine::Region(id, region) => {
             // Rows expire only when both the cluster's clock and this node's say so.
             let oldest = horizon.map_or_else(Oldest::default, |horizon| Oldest {
@@ -175,7 +178,10 @@ fn settle(cluster: &Arc<Cluster>, replicas: &Replicas, record: &EpochRecord) {
         if !decision.enacted.is_empty() || region.has_overdue_intents(record.pinned_at) {
             entries.push(decide_entry(decision));
         }
-        if !entries.is_empty() && cluster.host().status(group).is_some_and(|s| s.leads) {
+        if !entries.is_empty()
+            && !region.is_out_of_step(record.epoch)
+            && cluster.host().status(group).is_some_and(|s| s.leads)
+        {
             let host = cluster.host().clone();
             tokio::spawn(async move { host.propose(group, entries).await });
         }

@@ -27,7 +27,7 @@ use crate::store::{Base, Record};
 use crate::transfer::Offer;
 use crate::wire::{Body, Envelope, Header};
 use crate::writer::Synced;
-use crate::{Applied, Health, Refusal, Status};
+use crate::{Applied, Extent, Health, Refusal, Revival, Status};
 
 /// How often replays are saved, logs are truncated and unneeded pulses are stopped.
 const UPKEEP_TICKS: u64 = 10;
@@ -356,14 +356,19 @@ impl Core {
         self.begin(group, Change::Empty(record), None);
     }
 
-    pub fn accept_risk(&mut self, group: GroupId, floor: Position, done: Done) {
+    pub fn extent(&self, group: GroupId) -> Option<Extent> {
+        let Slot::Running(replica) = self.slots.get(&group)? else { return None };
+        Some(replica.extent())
+    }
+
+    pub fn accept_risk(&mut self, group: GroupId, revival: Revival, done: Done) {
         let refusal = match self.touch(group).map(|(replica, _)| replica.working_leader()) {
             None => format!("this node has no open replica of {group}"),
             Some(Some(leader)) => format!("{group} has a leader, on node {}", leader.node),
             Some(None) => {
                 tracing::warn!(%group, "going on alone, on an operator's word");
                 let closed = Closed { life: None, ..self.close(group) };
-                return self.begin(group, Change::Force { closed, floor }, Some(done));
+                return self.begin(group, Change::Force { closed, revival }, Some(done));
             }
         };
         self.done.push((done, Err(Code::WRONG_STATE.error(refusal))));

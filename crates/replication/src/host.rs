@@ -22,7 +22,9 @@ use crate::membership::Membership;
 use crate::stock::Stocks;
 use crate::store::Record;
 use crate::transfer::{Offer, Transfers};
-use crate::{Applied, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Status};
+use crate::{
+    Applied, Extent, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Revival, Status,
+};
 
 /// This node's replicas. They stop when the last clone is dropped.
 #[derive(Clone)]
@@ -279,11 +281,16 @@ impl Host {
     /// Makes this replica the only member of a group that has no leader, on an operator's word
     /// that the others are gone. Whatever only they had is lost, and if they return, they are
     /// emptied. The target then brings in new members.
-    ///
-    /// The log is padded with empty entries up to `floor`, so that no position that was pinned is
-    /// used again.
-    pub async fn accept_risk(&self, group: GroupId, floor: Position) -> Result<()> {
-        request(&self.0.inbox, move |core, done| core.accept_risk(group, floor, done)).await
+    pub async fn accept_risk(&self, group: GroupId, revival: impl Into<Revival>) -> Result<()> {
+        let revival = revival.into();
+        request(&self.0.inbox, move |core, done| core.accept_risk(group, revival, done)).await
+    }
+
+    /// `None` if this node has no open replica of the group.
+    pub async fn extent(&self, group: GroupId) -> Option<Extent> {
+        let (answer, answered) = oneshot::channel();
+        self.0.inbox.post(move |driver| _ = answer.send(driver.core.extent(group)));
+        answered.await.ok().flatten()
     }
 
     /// Stops every replica, without handing anything over.

@@ -18,7 +18,7 @@ use crate::replica::Life;
 use crate::store::{Base, Record};
 use crate::wire::{Mark, new_entry};
 use crate::writer::Writer;
-use crate::{Health, Machines};
+use crate::{Health, Machines, Revival};
 
 /// How far a forced membership jumps ahead, past any term or generation that only the lost
 /// replicas knew of.
@@ -53,7 +53,7 @@ pub(crate) enum Change {
     /// Makes this replica the only member, with a log that reaches at least to `floor`.
     Force {
         closed: Closed,
-        floor: Position,
+        revival: Revival,
     },
     Remove(ReplicaId),
 }
@@ -138,9 +138,9 @@ impl Lifecycle {
                 self.writer.save(closed.record.to_write(group)).await;
                 Ok(Outcome::Opened(Box::new(Closed { life: None, ..closed })))
             }
-            Change::Force { closed, floor } => {
+            Change::Force { closed, revival } => {
                 let closed = self.salvage(group, closed).await?;
-                Ok(self.force(group, closed, floor).await)
+                Ok(self.force(group, closed, revival).await)
             }
             Change::Remove(id) => {
                 self.wipe(group, &Record::removed(id)).await;
@@ -267,15 +267,18 @@ impl Lifecycle {
         }
     }
 
-    async fn force(&self, group: GroupId, mut closed: Closed, floor: Position) -> Outcome {
+    async fn force(&self, group: GroupId, mut closed: Closed, revival: Revival) -> Outcome {
         let record = &mut closed.record;
         (record.term, record.vote) = (record.term + u64::from(FORCED_LEAP), 0);
-        while record.shape.last < floor.0 {
-            let positions =
-                record.shape.last + 1..=floor.0.min(record.shape.last + PADDING_ENTRIES);
-            let pad =
-                |position| new_entry(Mark { position, term: record.term }, false, Bytes::new());
-            let entries: Vec<_> = positions.map(pad).collect();
+        let last = revival.floor.0.max(record.shape.last + revival.entries.len() as u64);
+        let mut payloads = revival.entries.into_iter();
+        while record.shape.last < last {
+            let positions = record.shape.last + 1..=last.min(record.shape.last + PADDING_ENTRIES);
+            let entry = |position| {
+                let payload = payloads.next().unwrap_or_default();
+                new_entry(Mark { position, term: record.term }, false, payload)
+            };
+            let entries: Vec<_> = positions.map(entry).collect();
             entries.iter().for_each(|entry| record.shape.push(entry));
             self.writer.save(Write { entries, ..record.to_write(group) }).await;
         }

@@ -122,3 +122,29 @@ pub struct Member {
     /// Only the leader knows this of others.
     pub is_damaged: bool,
 }
+
+/// How far a replica's log goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// These two are of its last entry. The greater they are, the more of what is committed it has.
+    pub term: u64,
+    pub last: Position,
+    /// What follows is of no use to its machine, or was written by this replica as a leader and
+    /// may have been overruled since.
+    pub trusted: Position,
+}
+
+/// What a replica appends to its log as it goes on alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Revival {
+    /// They are applied before anything that is proposed later.
+    pub entries: Vec<Bytes>,
+    /// Empty entries follow up to here, so that no position that was pinned is used again.
+    pub floor: Position,
+}
+
+impl From<Position> for Revival {
+    fn from(floor: Position) -> Self {
+        Self { entries: Vec::new(), floor }
+    }
+}

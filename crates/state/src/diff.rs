@@ -1,5 +1,6 @@
-//! Which keys an attempt changed.
+//! How versions differ.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Result};
@@ -7,6 +8,10 @@ use tidemark_base::{ArrangementId, Result};
 use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::version::Version;
+use crate::{KeyRange, Next, Run, RunBuilder, StateRead};
+
+/// Versions are compared in pieces of about this size.
+const PIECE_BYTES: usize = if cfg!(test) { 100 } else { 1 << 20 };
 
 /// Visits in order, from `start` on and while `visit` is true, at least the keys in which `version`
 /// differs from the `base` that it was built on.
@@ -30,4 +35,60 @@ pub fn changed_keys(
         heads.advance()?;
     }
     Ok(())
+}
+
+/// The run that turns an arrangement as it is in `from` into what it is in `to`. It reads both whole.
+pub fn difference([from, to]: [&dyn StateRead; 2], arrangement: ArrangementId) -> Result<Run> {
+    let mut edits = BTreeMap::new();
+    visit_unshared([from, to], arrangement, |key, _| drop(edits.insert(key, None)))?;
+    visit_unshared([to, from], arrangement, |key, value| drop(edits.insert(key, Some(value))))?;
+    let mut run = RunBuilder::new();
+    edits.iter().for_each(|(key, value)| run.push(key, value.as_deref()));
+    Ok(run.finish())
+}
+
+/// Visits the entries of one version that the other lacks, or has with another value.
+fn visit_unshared(
+    [one, other]: [&dyn StateRead; 2],
+    arrangement: ArrangementId,
+    mut visit: impl FnMut(Vec<u8>, Vec<u8>),
+) -> Result<()> {
+    let mut start = Vec::new();
+    loop {
+        let (mut piece, mut bytes) = (Vec::new(), 0);
+        one.scan(arrangement, &[KeyRange { start, end: None }], &mut |_, key, value| {
+            piece.push((key.to_vec(), value.to_vec()));
+            bytes += key.len() + value.len();
+            if bytes < PIECE_BYTES { Next::Continue } else { Next::Stop }
+        })?;
+        let Some((last, _)) = piece.last() else { return Ok(()) };
+        start = [last, &[0][..]].concat();
+        let keys: Vec<_> = piece.iter().map(|(key, _)| &key[..]).collect();
+        let mut is_shared = vec![false; keys.len()];
+        other.get_many(arrangement, &keys, &mut |index, value| {
+            is_shared[index] = value == piece[index].1;
+        })?;
+        let unshared = piece.into_iter().zip(is_shared).filter(|(_, is_shared)| !is_shared);
+        unshared.for_each(|((key, value), _)| visit(key, value));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Changes, MemoryState};
+
+    #[test]
+    fn a_difference_has_exactly_the_keys_that_differ() {
+        let id = ArrangementId(1);
+        let state = |keys: std::ops::Range<u8>, changed: u8| {
+            let entries = keys.map(|key| (vec![key], vec![u8::from(key == changed); 9]));
+            MemoryState { arrangements: [(id, entries.collect())].into() }
+        };
+        let (mut from, to) = (state(0..90, 40), state(3..100, 41));
+        let run = difference([&from, &to], id).unwrap();
+        assert_eq!(run.len(), 3 + 2 + 10);
+        from.apply(&Changes { runs: [(id, run)].into(), ..Changes::default() });
+        assert_eq!(from.arrangements, to.arrangements);
+    }
 }

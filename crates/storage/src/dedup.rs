@@ -43,6 +43,11 @@ pub struct Dedup {
     /// The names that are on their way into a file.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     frozen: Generations<Names>,
+    /// The saved names whose writes were taken back, and a time by which all have expired.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    revoked: BTreeMap<String, Tables>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    revoked_until_us: u64,
     /// The manifest lists them.
     #[serde(skip)]
     pub(crate) files: Vec<Arc<NameFile>>,
@@ -144,6 +149,9 @@ impl Dedup {
         self.files.retain(|file| file.info.expires_us >= now_us);
         self.old_tokens.expire(now_us);
         self.tokens.expire(now_us);
+        if self.revoked_until_us < now_us {
+            self.revoked.clear();
+        }
         self.watch.take_if(|watch| watch.until_us < now_us);
     }
 
@@ -159,6 +167,9 @@ impl Dedup {
     /// The tables of each write that has saved the name, in an order that replicas need not share.
     /// `filed` is from [`Self::read_name`].
     pub fn find_name(&self, name: &str, filed: Vec<NameRecord>) -> Vec<Tables> {
+        if self.revoked.contains_key(name) {
+            return Vec::new();
+        }
         let in_memory = self.names.iter().chain(self.frozen.iter());
         let mut found: Vec<_> = in_memory.flat_map(|it| it.find(name)).map(Tables::from).collect();
         let kept = filed.into_iter().filter(|record| record.expires_us >= self.now_us());
@@ -168,11 +179,19 @@ impl Dedup {
 
     /// Saves the name of the write at a position.
     pub fn save_name(&mut self, at: Position, name: String, tables: Tables, retention: Duration) {
+        self.revoked.remove(&name);
         self.insert(SavedNames::of(&name, tables.clone(), retention));
         if let Some(watch) = &mut self.watch {
             watch.memory_bytes += WATCHED_BYTES + name.len();
             watch.names.push_back((at, name, tables));
         }
+    }
+
+    /// Frees a saved name, wherever it is kept.
+    pub fn revoke_name(&mut self, name: String, tables: Tables, retention: Duration) {
+        let longest_us = 2 * retention.as_micros().min(1 << 60) as u64;
+        self.revoked_until_us = self.revoked_until_us.max(self.now_us() + longest_us);
+        self.revoked.insert(name, tables);
     }
 
     /// Takes in names from a backup. Rounding their times up keeps the generations few.
@@ -196,7 +215,8 @@ impl Dedup {
     pub fn names_through(&self, end: Position) -> Option<NamesThrough> {
         let watch = self.watch.as_ref().filter(|watch| watch.since <= end)?;
         let mut later = Map::<_, Vec<_>>::default();
-        for (_, name, tables) in watch.names.iter().filter(|(at, ..)| *at > end) {
+        let watched = watch.names.iter().filter(|(at, ..)| *at > end);
+        for (name, tables) in watched.map(|(_, name, tables)| (name, tables)).chain(&self.revoked) {
             let (stem, number) = split(name);
             later.entry(stem.to_owned()).or_default().push((number, tables.clone()));
         }

@@ -14,6 +14,7 @@ use tidemark_base::{
 
 use crate::intents::Intent;
 use crate::names::{SavedNames, Tables};
+use crate::tail::Rewind;
 
 /// The longest name of a write.
 pub const MAX_NAME_BYTES: usize = 512;
@@ -31,6 +32,8 @@ pub(crate) enum Entry {
     FindName { name: String, tables: Tables },
     WatchNames,
     AdoptNames { names: Vec<SavedNames>, logged_at: Timestamp },
+    Halt { recovery: u64, whole_through: Option<Position> },
+    Rewind(Rewind),
 }
 
 impl Entry {
@@ -154,6 +157,16 @@ pub fn watch_names_entry() -> Bytes {
 /// Saves names from a backup.
 pub fn adopt_names_entry(names: Vec<SavedNames>, logged_at: Timestamp) -> Bytes {
     Entry::AdoptNames { names, logged_at }.seal(&[])
+}
+
+/// Has the region stand still for a recovery. A log that was cut short says how far it is whole.
+pub fn halt_entry(recovery: u64, whole_through: Option<Position>) -> Bytes {
+    Entry::Halt { recovery, whole_through }.seal(&[])
+}
+
+/// Ends a halt.
+pub fn rewind_entry(rewind: Rewind) -> Bytes {
+    Entry::Rewind(rewind).seal(&[])
 }
 
 /// A write's last entry, for a gateway that has checked the write against a newer catalog.

@@ -6,7 +6,7 @@
 //! The write that brings moved rows is an intent too, the other way round: its rows are hidden
 //! before the epoch that enacts it, and for good if it is abandoned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,6 +64,9 @@ pub(crate) struct Intents {
     /// Rows that earlier epochs had are gone from this replica.
     pub oldest_whole: Epoch,
     pub doubts: Vec<Doubt>,
+    /// Each stream's last epoch whose deletions or moves this replica can no longer undo.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub final_epochs: BTreeMap<RelationId, Epoch>,
 }
 
 impl Intents {
@@ -114,6 +117,39 @@ impl Intents {
         }
     }
 
+    /// Hides all that a write added to a table, at every epoch.
+    pub fn bury_write(&mut self, table: RelationId, region: RegionId, position: Position) {
+        self.bury(table, [whole(region, position)].into(), Epoch(0), Timestamp(0));
+    }
+
+    /// Leaves in effect only what was enacted by an epoch, whose `decision` this is, and what has
+    /// been decided for the `stuck` streams. No intent stays open.
+    pub fn rewind(&mut self, kept: Epoch, decision: &Decision, stuck: &BTreeSet<RelationId>) {
+        self.decide(decision);
+        self.decide(&Decision { enacted: Vec::new(), pinned_at: Timestamp(i64::MAX) });
+        let is_undone = |table: RelationId| !stuck.contains(&host_of(table).unwrap_or(table));
+        for arrival in self.logged.values_mut().filter(|logged| is_undone(logged.table)) {
+            if matches!(arrival.fate, Fate::Enacted { epoch, .. } if epoch > kept) {
+                arrival.fate = Fate::Abandoned;
+            }
+        }
+        self.tombstones.retain(|table, own| {
+            if is_undone(*table) {
+                Arc::make_mut(own).retain(|_, own| {
+                    own.retain(|tombstone| tombstone.epoch <= kept);
+                    !own.is_empty()
+                });
+            }
+            !own.is_empty()
+        });
+    }
+
+    fn finalize(&mut self, table: RelationId, epoch: Epoch) {
+        self.refuse_before(epoch);
+        let last = self.final_epochs.entry(host_of(table).unwrap_or(table)).or_default();
+        *last = epoch.max(*last);
+    }
+
     /// Forgets the arrivals that every readable epoch has, and buries those that none has.
     pub fn age(&mut self, region: RegionId, oldest: Timestamp) {
         let is_past = |_: &_, logged: &mut Logged| match logged.fate {
@@ -122,13 +158,8 @@ impl Intents {
         };
         for (position, logged) in self.logged.extract_if(.., is_past).collect::<Vec<_>>() {
             match logged.fate {
-                Fate::Enacted { epoch, .. } => self.refuse_before(epoch),
-                _ => self.bury(
-                    logged.table,
-                    [whole(region, position)].into(),
-                    Epoch(0),
-                    Timestamp(0),
-                ),
+                Fate::Enacted { epoch, .. } => self.finalize(logged.table, epoch),
+                _ => self.bury_write(logged.table, region, position),
             }
         }
     }
@@ -136,7 +167,7 @@ impl Intents {
     /// Drops the tombstones of rows that are gone from the disk: those of these writes that were
     /// decided before some time. One that was logged meanwhile may be as old, but is of a later epoch.
     pub fn forget(&mut self, table: RelationId, writes: &RowSet, epoch: Epoch, before: Timestamp) {
-        self.refuse_before(epoch);
+        self.finalize(table, epoch);
         let left = Arc::make_mut(self.tombstones.entry(table).or_default());
         for at in writes.keys() {
             left.entry(*at)

@@ -46,8 +46,8 @@ pub use dedup::NamesThrough;
 pub use departure::Departure;
 pub use entry::{
     Header, MAX_NAME_BYTES, Outcome, Token, adopt_names_entry, decide_entry, drop_tables_entry,
-    find_name_entry, intend_entry, outdate_entry, producer_of, rechecked_entry, scoped_name,
-    settle_entry, watch_names_entry,
+    find_name_entry, halt_entry, intend_entry, outdate_entry, producer_of, rechecked_entry,
+    rewind_entry, scoped_name, settle_entry, watch_names_entry,
 };
 pub use expiry::{Remains, Summarize};
 pub use filter::{Condition, Filter, Test, Value};
@@ -60,7 +60,7 @@ pub use rows::{MAX_ROW_BYTES, Part, column};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, slice_start};
-pub use tail::{Range, SavedWrite};
+pub use tail::{Range, Rewind, Salvage, SavedWrite};
 pub use tokens::TOKEN_RETENTION;
 pub use upkeep::Oldest;
 pub use write::{Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};

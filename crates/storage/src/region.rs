@@ -277,7 +277,7 @@ impl StateMachine for Region {
     fn is_full(&self) -> bool {
         self.budget.is_overrun() && {
             let tail = &self.contents.lock().tail;
-            tail.has_writes() && tail.first_unsettled().is_none()
+            tail.has_writes() && tail.first_unsettled().is_none() && !tail.is_halted()
                 || tail.dedup.spillable_bytes() > 0
         }
     }

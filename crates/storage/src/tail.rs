@@ -8,6 +8,8 @@
 //! - Nothing at or after the first unsettled guarded write is flushed.
 //! - A run of chunks survives only as long as each next entry continues it.
 
+mod rewind;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use tidemark_base::{
 };
 use tidemark_catalog::{Op, TransactionId};
 
+use self::rewind::Undo;
+pub use self::rewind::{Rewind, Salvage};
 use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
 use crate::intents::Intents;
@@ -104,6 +108,8 @@ pub(crate) struct Tail {
     /// The oldest catalog by which each table that has been altered may be written.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     oldest_catalogs: BTreeMap<RelationId, CatalogVersion>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    undo: Undo,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -183,9 +189,17 @@ impl Tail {
                     &parts.and_then(|parts| self.receive(header, parts, filed)),
                 );
             }
+            // They may be of a lost epoch, or rest on entries that this log has lost.
+            Ok((Entry::Settle { .. } | Entry::Decide(_), _)) if self.is_halted() => {}
+            Ok((Entry::Halt { recovery, whole_through }, _)) => {
+                self.undo.halt(recovery, whole_through)
+            }
+            Ok((Entry::Rewind(rewind), _)) => self.rewind(rewind),
             Ok((Entry::Settle { through, rejected }, _)) => self.settle(through, &rejected),
             Ok((Entry::DropTables(tables), _)) => {
                 self.oldest_catalogs.retain(|table, _| !tables.contains(table));
+                self.intents.final_epochs.retain(|table, _| !tables.contains(table));
+                self.undo.forget_tables(&tables);
                 self.dropped.extend(tables);
             }
             Ok((Entry::Intend(intent), _)) => self.intents.open(position, intent),
@@ -213,6 +227,11 @@ impl Tail {
     ) -> Result<Outcome> {
         self.dedup.advance(header.logged_at);
         match self.dedup.is_awaited(&header) {
+            true if self.undo.has_read_before(&parts)
+                && self.dedup.position_of(header.token).is_none() =>
+            {
+                Err(Code::RETRY.error("the cluster was recovered after the transaction had read"))
+            }
             true => Ok(self.save(header, parts, filed)),
             false => Err(Code::RETRY.error("the write arrived after its gateway had moved on")),
         }
@@ -315,9 +334,13 @@ impl Tail {
                 let index = self.writes.partition_point(|write| write.position < position);
                 let write = self.writes.remove(index).expect("unsettled writes are not flushed");
                 self.size.subtract(Size::of(&write.parts));
-            } else if let Some((name, retention)) = name {
+                continue;
+            }
+            let name = name.map(|(name, retention)| (name, tables, retention));
+            if let Some((name, tables, retention)) = name.clone() {
                 self.dedup.save_name(position, name, tables, retention);
             }
+            self.note_accepted(position, name);
         }
         self.settles.push_back((self.applied, through));
     }
@@ -361,7 +384,14 @@ impl Tail {
         Ok(range)
     }
 
+    pub fn is_halted(&self) -> bool {
+        self.undo.is_halted
+    }
+
     pub fn check_applied(&self, position: Position) -> Result<()> {
+        if self.is_halted() {
+            return Err(Code::RETRY.error("`tidemark recover` has not finished"));
+        }
         if position <= self.applied {
             return Ok(());
         }
@@ -380,7 +410,7 @@ impl Tail {
     /// How far a flush may go, given a committed end.
     pub fn flushable(&self, pinned: Position) -> Position {
         let settled = self.first_unsettled().map_or(self.applied, |first| Position(first.0 - 1));
-        pinned.min(settled)
+        pinned.min(if self.is_halted() { self.flushed } else { settled })
     }
 
     fn count_through(&self, end: Position) -> usize {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_base::{Epoch, Position, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, Relation};
+use tidemark_catalog::{Catalog, Op, Relation};
 
 use crate::checkpoint::Segments;
 use crate::guests;
@@ -226,6 +226,14 @@ impl Region {
         }
         let mut contents = self.contents.lock();
         let forgotten = contents.tail.forget_through(flush.end);
+        // The rows of keyed tables are now only in view state, and cannot be pinned again.
+        let mut stored = segments.purged.clone();
+        stored.extend(flush.segments.iter().map(|segment| segment.info.table));
+        for write in forgotten.iter().filter(|write| !write.guarded) {
+            let is_keyed = |part: &&Part| part.op == Op::Insert && !stored.contains(&part.table);
+            let keyed = write.parts.iter().filter(is_keyed);
+            keyed.for_each(|part| contents.tail.finalize(part.table, write.position));
+        }
         contents.segments = Arc::new(segments);
         contents.account();
         drop(contents);

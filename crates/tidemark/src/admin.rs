@@ -188,13 +188,41 @@ pub struct RecoverArgs {
 
 pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
-    let Recovery { groups, rebuilds_views, forgetful_views } =
-        first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret))
-            .await
-            .context("no node could recover the cluster")?;
-    match groups.len() {
-        0 => say("every group has a leader; no replica was given up"),
-        count => say(format_args!("{count} groups now go on from their fullest surviving replica")),
+    let Recovery {
+        groups,
+        kept_epoch,
+        rebuilds_views,
+        forgetful_views,
+        inconsistent_tables,
+        redefined_tables,
+    } = first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret))
+        .await
+        .context("no node could recover the cluster")?;
+    match (groups.len(), kept_epoch) {
+        (0, None) => say("every group has a leader; no replica was given up"),
+        (0, Some(_)) => say("an earlier recovery had not finished, and now has"),
+        (count, _) => {
+            say(format_args!("{count} groups now go on from their fullest surviving replica"))
+        }
+    }
+    if let Some(epoch) = kept_epoch {
+        say(format_args!(
+            "the tables go on from epoch {epoch}, with the later inserts that survived"
+        ));
+    }
+    if !inconsistent_tables.is_empty() {
+        say(format_args!(
+            "these tables could not be returned to it, and may be inconsistent, with part of a \
+             write or with rows missing or doubled: {}",
+            inconsistent_tables.join(", ")
+        ));
+    }
+    if !redefined_tables.is_empty() {
+        say(format_args!(
+            "these tables were created, altered or truncated later, which stands even if the rows \
+             of the same transaction are gone: {}",
+            redefined_tables.join(", ")
+        ));
     }
     if rebuilds_views {
         say("the survivors lack some of the last epochs; the views are being rebuilt");

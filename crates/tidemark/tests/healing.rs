@@ -186,3 +186,155 @@ async fn a_lone_survivor_waits_until_an_operator_accepts_the_risk() {
     await_answer(&cluster, "SELECT min(caught_up_replicas) FROM system.regions", "3").await;
     await_answer(&cluster, AGREE, "4 4").await;
 }
+
+/// Runs `recover`, and returns what it prints.
+fn recover(cluster: &Cluster) -> String {
+    let recovery = cluster.command(&["recover", "--accept-data-loss"]);
+    assert!(recovery.status.success(), "{recovery:?}");
+    String::from_utf8(recovery.stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_survivor_that_lacks_nothing_keeps_the_history_of_views() {
+    let mut cluster = Cluster::start(&[]).await;
+    // Nothing commits without the survivor from here on.
+    cluster.kill(&[2]).await;
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE t (ts timestamptz) WITH (time_column = 'ts', retention = '1 hour')",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t",
+        "INSERT INTO t VALUES (now() - interval '2 hours'), (now())",
+        "FLUSH",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    await_answer(&cluster, AGREE, "1 2").await;
+    cluster.kill(&[0, 1]).await;
+    cluster.restart(0);
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    let said = recover(&cluster);
+    assert!(!said.contains("rebuilt") && !said.contains("inconsistent"), "{said}");
+    cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (now())").await.unwrap();
+    await_answer(&cluster, AGREE, "2 3").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_survivor_recovers_while_the_lost_nodes_are_silent() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (x int)").await.unwrap();
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    eventually("the survivor counts itself as cut off", async || {
+        let refusal = client.batch_execute("INSERT INTO t VALUES (1)").await.unwrap_err();
+        (refusal.code().unwrap().code() == "57P03").then_some(())
+    })
+    .await;
+    recover(&cluster);
+    client.batch_execute("INSERT INTO t VALUES (2)").await.unwrap();
+    assert_eq!(rows(&client, "SELECT x FROM t WHERE x = 2").await.unwrap(), ["2"]);
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGKILL));
+}
+
+/// Four nodes. The first misses what is done `meanwhile`, and the next two are then lost. So the
+/// groups of those three go back, the meta group among them, and the others do not.
+async fn recover_unevenly(before: &[&str], meanwhile: impl AsyncFnOnce(&Cluster)) -> Cluster {
+    let mut cluster = Cluster::start(&["--nodes", "4"]).await;
+    // Nothing of these commits without the first node, in the groups that it alone will have.
+    cluster.kill(&[1]).await;
+    let client = cluster.connect(3).await;
+    let settings =
+        ["replace_after", "epoch_history"].map(|it| format!("ALTER SYSTEM SET {it} = '1h'"));
+    for sql in settings.iter().map(String::as_str).chain(before.iter().copied()).chain(["FLUSH"]) {
+        client.batch_execute(sql).await.unwrap();
+    }
+    cluster.restart(1);
+    cluster.await_ready().await;
+    client.batch_execute("FLUSH").await.unwrap();
+    cluster.kill(&[0]).await;
+    meanwhile(&cluster).await;
+    cluster.kill(&[1, 2]).await;
+    cluster.restart(0);
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    let said = recover(&cluster);
+    assert!(!said.contains("inconsistent"), "{said}");
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once() {
+    let before = [
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+        "CREATE TABLE readings (kw int)",
+        "CREATE TABLE doomed (x int)",
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(kw) FROM readings",
+        "INSERT INTO accounts SELECT n, 0 FROM generate_series(1, 1000) n",
+        "INSERT INTO readings SELECT 0 FROM generate_series(1, 40)",
+    ];
+    let raise = async |cluster: &Cluster| {
+        let client = cluster.connect(3).await;
+        for till in 0..12 {
+            let sql = format!(
+                "SET write_id = 'till-{till}:1'; BEGIN; UPDATE accounts SET balance = balance + 1;
+                UPDATE readings SET kw = kw + 1; COMMIT"
+            );
+            client.batch_execute(&sql).await.unwrap();
+        }
+    };
+    let cluster = recover_unevenly(&before, async |cluster| {
+        raise(cluster).await;
+        let client = cluster.connect(3).await;
+        for sql in ["DROP TABLE doomed", "CREATE TABLE payroll (x int)"] {
+            client.batch_execute(sql).await.unwrap();
+        }
+        for clerk in 0..12 {
+            let sql = format!("SET write_id = 'clerk-{clerk}:1'; INSERT INTO payroll VALUES (1)");
+            client.batch_execute(&sql).await.unwrap();
+        }
+    })
+    .await;
+
+    let both = "SELECT balance, count(*) FROM accounts GROUP BY 1
+        UNION ALL SELECT kw, count(*) FROM readings GROUP BY 1 ORDER BY 2";
+    await_answer(&cluster, "SELECT * FROM total", "0").await;
+    for index in [0, 3] {
+        let client = cluster.connect(index).await;
+        assert_eq!(rows(&client, both).await.unwrap(), ["0 40", "0 1000"]);
+        let refusal = client.batch_execute("INSERT INTO doomed VALUES (1)").await.unwrap_err();
+        assert_eq!(refusal.code().unwrap().code(), "42P01");
+    }
+    raise(&cluster).await;
+    raise(&cluster).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE notes (x int)").await.unwrap();
+    assert_eq!(rows(&client, "SELECT count(*) FROM notes").await.unwrap(), ["0"]);
+    assert_eq!(rows(&client, both).await.unwrap(), ["12 40", "12 1000"]);
+    await_answer(&cluster, "SELECT * FROM total", "480").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uneven_survivors_keep_no_half_of_a_move() {
+    let load = |producer: u32| {
+        let (first, last) = (producer * 100, producer * 100 + 99);
+        format!(
+            "SET write_id = 'meter-{producer}:1';
+            INSERT INTO readings SELECT generate_series({first}, {last})"
+        )
+    };
+    let loads = Vec::from_iter((0..24).map(load));
+    let create = ["CREATE TABLE readings (id int) WITH (shard_by = 'id')"];
+    let before = Vec::from_iter(create.into_iter().chain(loads.iter().map(String::as_str)));
+    let cluster = recover_unevenly(&before, async |cluster| {
+        let client = cluster.connect(3).await;
+        client.batch_execute("ALTER SYSTEM SET compaction_delay = '1s'").await.unwrap();
+        let have_moved = async || cluster.metric("tidemark_moved_rows_total").await > 2000.0;
+        eventually("most rows have moved", async || have_moved().await.then_some(())).await;
+    })
+    .await;
+    let (client, counts) =
+        (cluster.connect(3).await, "SELECT count(*), count(DISTINCT id) FROM readings");
+    assert_eq!(rows(&client, counts).await.unwrap(), ["2400 2400"]);
+    for id in (0..2400).step_by(50) {
+        let lookup = format!("SELECT count(*) FROM readings WHERE id = {id}");
+        assert_eq!(rows(&client, &lookup).await.unwrap(), ["1"], "{id}");
+    }
+}

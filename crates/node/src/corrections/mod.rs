@@ -82,7 +82,8 @@ fn fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
     let newest_cohort = catalog.cohorts.keys().next_back().map_or(0, |cohort| cohort.0);
     // The count rises in the very epoch of a `TRUNCATE` that is a correction.
     let stream = Relation { truncations: 0, ..stream.clone() };
-    stable_hash(&codec::to_vec(&stream)) << 32 | u64::from(newest_cohort)
+    // A recovery abandons all intents, so no write that names some may outlast it.
+    stable_hash(&codec::to_vec(&(stream, catalog.version.era()))) << 32 | u64::from(newest_cohort)
 }
 
 /// The same for a write that takes no expired row, to which a hold's start or end makes no difference.

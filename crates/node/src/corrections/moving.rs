@@ -84,6 +84,8 @@ impl Progress {
 
 struct Mover {
     progress: BTreeMap<(RelationId, RegionId), Progress>,
+    /// That of the epochs which `progress` is of. A recovery may have undone moves.
+    era: u64,
     /// How many rows had been written to streams, and when.
     written: (u64, Instant),
     busy_at: Instant,
@@ -93,8 +95,13 @@ struct Mover {
 
 pub(crate) async fn run(node: Weak<Node>, cluster: Arc<Cluster>) {
     let now = Instant::now();
-    let mut mover =
-        Mover { progress: BTreeMap::new(), written: (u64::MAX, now), busy_at: now, debt: 0.0 };
+    let mut mover = Mover {
+        progress: BTreeMap::new(),
+        era: 0,
+        written: (u64::MAX, now),
+        busy_at: now,
+        debt: 0.0,
+    };
     loop {
         sleep(LOOK_EVERY).await;
         let Some(node) = node.upgrade() else { return };
@@ -128,6 +135,9 @@ impl Mover {
         drop(known);
         for (stream, region) in work {
             let Some(known) = cluster.newest_known() else { break };
+            if std::mem::replace(&mut self.era, known.record.epoch.era()) != self.era {
+                self.progress.clear();
+            }
             self.watch_load(&known, node.live_nodes().len());
             if self.debt > 0.0 {
                 break;

@@ -265,6 +265,7 @@ impl Replica {
         let is_leader = self.raft().state == StateRole::Leader;
         if is_leader && self.leader.is_none() {
             self.life.on_probation = false;
+            self.led_term = self.term();
             self.election.countdown = None;
             self.begin_leadership(context);
         } else if !is_leader {

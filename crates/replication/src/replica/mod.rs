@@ -44,7 +44,7 @@ use crate::membership::{Membership, ReplicaId};
 use crate::store::{Record, Store};
 use crate::wire::{Body, Envelope, Mark};
 use crate::writer::Ticket;
-use crate::{Member, Status};
+use crate::{Extent, Member, Status};
 
 /// Appends on their way to one follower.
 const MAX_INFLIGHT_APPENDS: usize = 64;
@@ -64,6 +64,8 @@ pub(crate) struct Replica {
     /// The machine opened with the entries up to here.
     machine_opened_at: u64,
     leader: Option<Leader>,
+    /// The last term in which it has led since it opened.
+    led_term: u64,
     election: Election,
     proposals: VecDeque<Proposal>,
     proposed_bytes: usize,
@@ -130,6 +132,7 @@ impl Replica {
             machine,
             machine_opened_at,
             leader: None,
+            led_term: 0,
             election: Election::default(),
             proposals: VecDeque::new(),
             proposed_bytes: 0,
@@ -236,6 +239,18 @@ impl Replica {
             members: self.membership.members().map(member).collect(),
             waiting: self.why_waiting(context),
         }
+    }
+
+    /// A follower's entries are on a majority of three. A replica that has restarted cannot tell
+    /// how far its own were committed, and takes them all to be.
+    pub fn extent(&self) -> Extent {
+        let (term, last) = (self.raft().raft_log.last_term(), self.last_position());
+        let trusted = match self.health().applies() {
+            false => self.machine_position(),
+            true if term == self.led_term => self.committed(),
+            true => last,
+        };
+        Extent { term, last: Position(last), trusted: Position(trusted) }
     }
 
     /// Somebody waits for a commit, which the leader may be in no hurry to tell of.

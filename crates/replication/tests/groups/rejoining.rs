@@ -223,3 +223,33 @@ async fn the_only_copy_is_never_destroyed() {
     assert!(rig.status(1).waiting.unwrap().contains("only replica is damaged"));
     assert!(rig.disks[&1].machines.0.lock()[&GROUP].is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_replica_tells_of_entries_that_it_has_not_applied_again() {
+    let mut rig = Rig::found_idle(3).await;
+    write_past_node_3(&mut rig).await;
+    let saved = rig.status(1).applied;
+    for node in 1..=3 {
+        rig.kill(node).await;
+    }
+    rig.network.heal();
+    rig.start(2).await;
+    rig.start(3).await;
+    pass(20.0).await;
+    let (full, short) = (rig.hosts[&2].extent(GROUP).await, rig.hosts[&3].extent(GROUP).await);
+    assert!(rig.status(2).applied < saved && short.unwrap().last < saved);
+    assert_eq!(full.map(|it| (it.last, it.trusted)), Some((saved, saved)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_does_not_trust_what_it_alone_wrote() {
+    let rig = Rig::found_idle(3).await;
+    let leader = rig.leader().await;
+    let (host, saved) = (&rig.hosts[&leader], rig.status(leader).applied);
+    rig.isolate(leader);
+    host.propose(GROUP, vec!["unsaved".into()]).await.unwrap_err();
+    assert_eq!(
+        host.extent(GROUP).await.map(|it| (it.last, it.trusted)),
+        Some((saved.next(), saved))
+    );
+}

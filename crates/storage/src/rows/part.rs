@@ -166,6 +166,17 @@ impl Part {
         self.width as usize
     }
 
+    /// Leaves out the columns after the first `width`.
+    pub(crate) fn narrow(&mut self, width: usize) {
+        if width < self.width() {
+            let (ends, columns) = self.columns.split_at(4 * self.width());
+            let ends = &ends[..4 * width];
+            let bytes = ends.last_chunk().map_or(0, |end| u32::from_le_bytes(*end) as usize);
+            self.columns = [ends, &columns[..bytes.min(columns.len())]].concat().into();
+            self.width = width as u32;
+        }
+    }
+
     pub fn encoded_bytes(&self) -> usize {
         self.columns.len()
     }

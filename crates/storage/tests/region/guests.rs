@@ -128,3 +128,17 @@ fn a_row_that_is_deleted_while_it_moves_never_appears() {
     assert_eq!(replica.stored_rows_after(MOVE_LIFE * 2), moved.len());
     assert_eq!(replica.at(4, &[]), moved);
 }
+
+#[test]
+fn a_rewind_hides_the_rows_that_arrived_after_its_epoch_or_were_still_to() {
+    let mut replica = Replica::new();
+    let arrivals = [0..50, 50..100, 100..150].map(|ids| arrival(ids, 100));
+    let [kept, undone, open] = arrivals.each_ref().map(|(write, _)| replica.arrive(write));
+    replica.decide(&[kept], 5);
+    replica.decide(&[undone], 6);
+    replica.flush();
+    replica.rewind(open, &[]);
+    replica.decide(&[open], 7);
+    let left = rows(&replica.region, &Cut::through(replica.applied()), &Filter::default());
+    assert_eq!(left, arrivals[0].1);
+}

@@ -10,6 +10,7 @@ mod history;
 mod names;
 mod pruning;
 mod replies;
+mod rewinding;
 mod shipping;
 
 use std::sync::Arc;

@@ -1,0 +1,187 @@
+//! The steps of `recover` in the meta group. Each is harmless to repeat.
+//!
+//! Nothing commits from `Halt` to `Resume`, so the survivors stand still while they are compared.
+//! The plan is logged before any region acts on it, so a run that is cut short is finished by the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Attempt, Code, Epoch, Error, Position, RegionId, RelationId};
+use tidemark_catalog::{Catalog, Change};
+
+use crate::{EpochRecord, MetaState, Staged, Topology};
+
+/// More changes than a lost stretch of the log can have made to the topology.
+const SKIPPED_TOPOLOGIES: u64 = 1_000_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Recover {
+    /// `id` is random, and `topology` the newest that any node has.
+    Halt { id: u64, topology: Arc<Topology> },
+    /// The first plan stands.
+    Choose(u64, Arc<RecoveryPlan>),
+    /// Says where each region has logged its rewind.
+    Resume(u64, Vec<Position>),
+}
+
+/// The running recovery, or else the last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recovering {
+    pub id: u64,
+    pub is_halted: bool,
+    pub plan: Option<Arc<RecoveryPlan>>,
+}
+
+/// How the cluster goes on from what has survived.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    /// The epoch that every group returns to.
+    pub kept: Arc<EpochRecord>,
+    /// The newest epoch that any node knows, and its catalog. Definitions and time never go back.
+    pub newest: Arc<EpochRecord>,
+    pub catalog: Arc<Catalog>,
+    /// These four are of the first epoch afterwards.
+    pub epoch: Epoch,
+    pub attempt: Attempt,
+    pub ends: Vec<Position>,
+    pub staged: Vec<Staged>,
+    /// The tables that cannot return to `kept`, and stay as each survivor has them.
+    pub stuck: BTreeSet<RelationId>,
+    /// The tables whose definitions are later than `kept`.
+    pub redefined: BTreeSet<RelationId>,
+    /// The tables that some region knows to be dropped.
+    pub dropped: BTreeSet<RelationId>,
+    /// How many columns the catalog has of each table of which some region has more.
+    pub widths: BTreeMap<RelationId, usize>,
+    pub rebuilds_views: bool,
+}
+
+pub(crate) fn halted() -> Error {
+    Code::RETRY.error("`tidemark recover` has not finished; if it has stopped, run it again")
+}
+
+impl MetaState {
+    pub(crate) fn recover(&mut self, step: Recover) {
+        let is_running = |id| self.recovering.is_halted && self.recovering.id == id;
+        match step {
+            Recover::Halt { id, .. } if id == self.recovering.id => {}
+            Recover::Halt { id, topology } => {
+                if !self.recovering.is_halted {
+                    self.recovering = Recovering { id, is_halted: true, plan: None };
+                }
+                if topology.version > self.topology.version {
+                    self.topology = topology;
+                }
+                self.reshape().version += SKIPPED_TOPOLOGIES;
+            }
+            Recover::Choose(id, plan) if is_running(id) => {
+                self.recovering.plan.get_or_insert(plan);
+            }
+            Recover::Resume(id, rewound_at) if is_running(id) => {
+                if let Some(plan) = self.recovering.plan.take() {
+                    self.recovering.is_halted = false;
+                    self.epochs.rewound_at = rewound_at;
+                    self.resume(&plan);
+                }
+            }
+            Recover::Choose(..) | Recover::Resume(..) => {}
+        }
+    }
+
+    fn resume(&mut self, plan: &RecoveryPlan) {
+        let RecoveryPlan { kept, newest, .. } = plan;
+        if newest.epoch > self.epochs.current().epoch && newest.catalog >= self.catalog().version {
+            self.adopt(Catalog::clone(&plan.catalog));
+        } else {
+            self.roll_back_trial();
+        }
+        // The regions have rejected every write that waited for its transaction.
+        self.transactions = Default::default();
+        let mut record = EpochRecord {
+            epoch: plan.epoch,
+            attempt: plan.attempt,
+            catalog: newest.catalog,
+            pinned_at: newest.pinned_at,
+            committed_at: newest.committed_at,
+            clock: newest.clock,
+            input_rows: 0,
+            ends: plan.ends.clone(),
+            staged: plan.staged.clone(),
+            ..EpochRecord::clone(kept)
+        };
+        // A restore among the lost epochs may have changed their number.
+        record.staged.resize(self.topology.partitions as usize, Staged::default());
+        for (region, (end, read)) in (0..).zip(plan.ends.iter().zip(&kept.ends)) {
+            if end > read {
+                record.strays.add_unread(RegionId(region));
+            }
+        }
+        let old = self.catalog().clone();
+        let mut next = old.recovered();
+        for &table in &plan.dropped {
+            next = next.altered(Change::Drop { ids: vec![table], cascade: true }).unwrap_or(next);
+        }
+        if plan.rebuilds_views {
+            (record.view_errors, next) = self.without_views(&next);
+            (record.backlogs, record.queues) = Default::default();
+        }
+        self.epochs.start_over(record);
+        self.adopt(next);
+        self.note_dropped_tables(&old);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::Timestamp;
+    use tidemark_catalog::{Kind, Relation};
+
+    use super::*;
+    use crate::{Command, NodeRecord};
+
+    fn create(state: &mut MetaState, name: &str) -> RelationId {
+        let change = Change::Create(Relation::new(name, vec![], Kind::Stream { shard_by: None }));
+        state.apply(Command::Alter { request: name.len() as u64, change }).unwrap();
+        state.catalog().find(name).unwrap().id
+    }
+
+    #[test]
+    fn a_survivor_that_is_behind_halts_and_then_uses_no_lost_number_again() {
+        let (mut state, at) = (MetaState::default(), Timestamp(0));
+        let topology = Topology::found(vec![NodeRecord::new("a:1", "")], 1, 1);
+        state.apply(Command::Found { topology, at }).unwrap();
+        let doomed = create(&mut state, "doomed");
+        let mut lost = state.clone();
+        let unknown = create(&mut lost, "payroll");
+        lost.apply(Command::Join(NodeRecord::new("b:1", ""))).unwrap();
+
+        let halt = Command::Recover(Recover::Halt { id: 1, topology: lost.topology.clone() });
+        let begin = Command::Begin { now: at, setback: None };
+        state.apply(halt.clone()).unwrap();
+        assert_eq!(state.apply(begin.clone()), Err(halted()));
+        assert_eq!(state.topology.nodes, lost.topology.nodes);
+        assert!(state.topology.version > lost.topology.version + 1000);
+
+        let kept = state.epochs.current().clone();
+        let plan = RecoveryPlan {
+            epoch: kept.epoch.next_era(),
+            attempt: kept.attempt.next_era(),
+            ends: kept.ends.clone(),
+            staged: kept.staged.clone(),
+            dropped: [doomed].into(),
+            newest: kept.clone(),
+            kept,
+            ..RecoveryPlan::default()
+        };
+        let second = Recover::Choose(1, Arc::default());
+        for step in [Recover::Choose(1, plan.into()), second, Recover::Resume(1, Vec::new())] {
+            state.apply(Command::Recover(step)).unwrap();
+        }
+        state.apply(halt).unwrap();
+        state.apply(begin).unwrap();
+        assert_eq!((state.epochs.current().epoch.era(), state.catalog().version.era()), (1, 1));
+        assert!(state.catalog().was_dropped(doomed) && state.catalog().was_dropped(unknown));
+        assert!(create(&mut state, "notes") > unknown);
+    }
+}

@@ -1,0 +1,211 @@
+//! Finding the surviving replicas, without the meta group.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Epoch, GroupId, NodeId, Position, Result};
+use tidemark_catalog::Catalog;
+use tidemark_cluster::requests;
+use tidemark_meta::{EpochRecord, Topology};
+use tidemark_replication::{Extent, Status};
+use tokio::time::{Instant, sleep};
+
+use crate::Node;
+
+/// A group counts as stranded only if it has no leader for this long.
+const ELECTION_WITHIN: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(100);
+
+/// An epoch and its catalog.
+pub(super) type Known = (Arc<EpochRecord>, Arc<Catalog>);
+
+/// One replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Holding {
+    pub node: NodeId,
+    leads: bool,
+    /// Its machine takes its log's entries. One that does not is revived only if there is no other.
+    applies: bool,
+    pub extent: Extent,
+    pub members: Vec<NodeId>,
+}
+
+impl Holding {
+    /// What a replica has applied tells nothing, since it starts lower after a restart.
+    fn rank(&self) -> (bool, bool, u64, Position) {
+        let Extent { term, last, trusted } = self.extent;
+        if self.applies { (self.leads, true, term, last) } else { (false, false, 0, trusted) }
+    }
+}
+
+/// What one node has.
+#[derive(Serialize, Deserialize)]
+struct Stock {
+    holdings: Vec<(GroupId, Holding)>,
+    epoch: Epoch,
+    /// Present if it is newer than the caller's.
+    topology: Option<Arc<Topology>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Inventory {
+    topology_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FetchKnown;
+
+requests! {
+    Inventory => Stock, 503, Control;
+    FetchKnown => Option<Known>, 532, Bulk;
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    /// The nodes that have answered, each with the newest epoch that it knows.
+    pub nodes: BTreeMap<NodeId, Epoch>,
+    /// For every placed group, its leader or else its fullest replica.
+    groups: BTreeMap<GroupId, Holding>,
+}
+
+impl Survey {
+    pub fn best(&self, group: GroupId) -> &Holding {
+        &self.groups[&group]
+    }
+
+    pub fn is_stranded(&self, group: GroupId) -> bool {
+        !self.best(group).leads
+    }
+
+    pub fn stranded(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.keys().copied().filter(|group| self.is_stranded(*group))
+    }
+}
+
+impl Node {
+    pub(super) fn serve_surveys(self: &Arc<Self>) {
+        self.net.serve_with(self, |node, _, Inventory { topology_version }| async move {
+            node.stock(topology_version).await
+        });
+        self.net.serve_with(self, |node, _, _: FetchKnown| async move {
+            Ok(node.cluster()?.newest_known().map(|it| (it.record.clone(), it.catalog.clone())))
+        });
+    }
+
+    async fn stock(&self, topology_version: u64) -> Result<Stock> {
+        let cluster = self.cluster()?;
+        let holding = |(group, status): (GroupId, Status)| async move {
+            let extent = cluster.host().extent(group).await?;
+            let (leads, applies) = (status.leads, status.health.applies());
+            let members = status.members.iter().map(|member| member.node).collect();
+            Some((group, Holding { node: self.id(), leads, applies, extent, members }))
+        };
+        let holdings = Vec::from_iter(cluster.host().statuses().into_iter().map(holding));
+        Ok(Stock {
+            holdings: join_all(holdings).await.into_iter().flatten().collect(),
+            epoch: cluster.newest_known().map(|it| it.record.epoch).unwrap_or_default(),
+            topology: Some(cluster.topology()).filter(|it| it.version > topology_version),
+        })
+    }
+
+    /// Asks every node that any node knows of, until all groups have a leader or would have had.
+    pub(super) async fn survey_all(&self) -> Result<Survey> {
+        self.survey(None, |_| true).await
+    }
+
+    /// Asks the nodes of an earlier survey for the leaders of all groups.
+    pub(super) async fn survey_again(&self, earlier: &Survey) -> Result<Survey> {
+        self.survey_of(earlier, |_| true).await
+    }
+
+    /// Fails unless each of the `awaited` groups has a leader.
+    pub(super) async fn survey_of(
+        &self,
+        earlier: &Survey,
+        awaited: impl Fn(GroupId) -> bool,
+    ) -> Result<Survey> {
+        let survey = self.survey(Some(earlier), &awaited).await?;
+        let stranded = survey.stranded().find(|group| awaited(*group));
+        match stranded {
+            Some(group) => Err(self.cluster()?.leaderless(group)),
+            None => Ok(survey),
+        }
+    }
+
+    async fn survey(
+        &self,
+        earlier: Option<&Survey>,
+        awaited: impl Fn(GroupId) -> bool,
+    ) -> Result<Survey> {
+        let (cluster, started) = (self.cluster()?, Instant::now());
+        loop {
+            let (topology, is_last) = (cluster.topology(), started.elapsed() >= ELECTION_WITHIN);
+            // A silent node costs a wait, and one that has come since may have been given a lead.
+            let is_asked = |node: &NodeId| {
+                earlier.is_none_or(|it| it.nodes.contains_key(node))
+                    || self.net.has_heard(*node, ELECTION_WITHIN)
+            };
+            let topology_version = topology.version;
+            let ask = |node| async move {
+                Some((node, self.net.call(node, Inventory { topology_version }).await.ok()?))
+            };
+            let calls = Vec::from_iter(topology.nodes.keys().copied().filter(is_asked).map(ask));
+            let (mut survey, mut holdings) = (Survey::default(), Vec::new());
+            for (node, stock) in join_all(calls).await.into_iter().flatten() {
+                stock.topology.inspect(|newer| cluster.adopt(newer));
+                survey.nodes.insert(node, stock.epoch);
+                holdings.extend(stock.holdings);
+            }
+            if cluster.topology().nodes != topology.nodes {
+                continue;
+            }
+            holdings.retain(|(group, _)| topology.placement.contains_key(group));
+            holdings.sort_by_key(|(_, holding)| holding.rank());
+            survey.groups.extend(holdings);
+            match topology.placement.keys().find(|group| !survey.groups.contains_key(group)) {
+                Some(group) if is_last => {
+                    let why =
+                        format!("no running node has a replica of {group}; start one that has");
+                    return Err(Code::WRONG_STATE.error(why));
+                }
+                None if is_last || !survey.stranded().any(&awaited) => return Ok(survey),
+                _ => sleep(POLL).await,
+            }
+        }
+    }
+
+    /// The newest epoch that the meta group, which is halted, or any node knows.
+    pub(super) async fn newest_epoch(&self, survey: &Survey) -> Result<Known> {
+        let current = self.cluster()?.current().await?;
+        let survey = self.survey_of(survey, |_| false).await?;
+        let latest = survey.nodes.into_iter().max_by_key(|(_, epoch)| *epoch);
+        let later = match latest.filter(|(_, epoch)| *epoch > current.record.epoch) {
+            Some((node, _)) => self.net.call(node, FetchKnown).await?,
+            None => None,
+        };
+        Ok(later.unwrap_or_else(|| (current.record.clone(), current.catalog.clone())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fullest_replica_is_the_one_whose_log_ends_latest() {
+        let rank = |applies, term, last, trusted| {
+            let extent = Extent { term, last: Position(last), trusted: Position(trusted) };
+            Holding { node: NodeId(1), leads: false, applies, extent, members: Vec::new() }.rank()
+        };
+        let worst_first = [
+            rank(false, 9, 99, 50),
+            rank(true, 1, 90, 90),
+            rank(true, 2, 7, 7),
+            rank(true, 2, 8, 6),
+        ];
+        assert!(worst_first.is_sorted_by(|worse, better| worse < better));
+    }
+}

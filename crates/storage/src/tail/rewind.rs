@@ -1,0 +1,240 @@
+//! Taking back what the epochs after a loss of data did, as `recover` tells every region to.
+//!
+//! A region is first *halted*: it takes writes, but no verdict, and neither flushes nor is read. It
+//! is then *rewound* to an epoch. Later guarded writes go with their names, later intents are undone,
+//! and the other writes stay, to be pinned again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Decision, Epoch, Position, RegionId, RelationId};
+use tidemark_catalog::Op;
+
+use super::{Size, Tail};
+use crate::guests::{IDENTITY_COLUMNS, host_of};
+use crate::names::Tables;
+use crate::region::Region;
+use crate::rows::Part;
+
+/// An accepted write can be taken back for this long, by the log's clock,
+const REVOCABLE_US: u64 = 600_000_000;
+/// and while it and the later ones take no more than this.
+const REVOCABLE_BYTES: usize = 256 << 10;
+
+/// Returns a region to an epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rewind {
+    /// As in its halt.
+    pub recovery: u64,
+    pub region: RegionId,
+    /// These four are from the epoch's record.
+    pub epoch: Epoch,
+    pub end: Position,
+    pub rejected: Vec<Position>,
+    pub decision: Decision,
+    /// The tables whose settled changes stay.
+    pub stuck: BTreeSet<RelationId>,
+    /// How many columns are left to the tables whose last ones were lost with the meta group.
+    pub widths: BTreeMap<RelationId, usize>,
+    /// The first epoch afterwards.
+    pub resumes_at: Epoch,
+}
+
+/// What `recover` needs to know of a replica.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Salvage {
+    pub is_halted: bool,
+    /// If its log was cut short: how far it has what epochs may have pinned.
+    pub whole_through: Option<Position>,
+    pub flushed: Position,
+    pub dropped: BTreeSet<RelationId>,
+    /// The most columns that each table has in the tail, and in the segments.
+    pub widths: BTreeMap<RelationId, usize>,
+    pub flushed_widths: BTreeMap<RelationId, usize>,
+    /// The first epoch after the last recovery.
+    pub resumed_at: Epoch,
+    /// Each table's last write that can neither be taken back nor be pinned again.
+    pub final_writes: BTreeMap<RelationId, Position>,
+    /// Each stream's last epoch whose deletions or moves cannot be undone.
+    pub final_epochs: BTreeMap<RelationId, Epoch>,
+}
+
+impl Salvage {
+    /// The tables that this replica cannot return to an epoch that ends at `end`.
+    pub fn stuck_after(&self, epoch: Epoch, end: Position) -> impl Iterator<Item = RelationId> {
+        let written = self.final_writes.iter().filter(move |(_, last)| **last > end);
+        let deleted = self.final_epochs.iter().filter(move |(_, last)| **last > epoch);
+        written.map(|(table, _)| *table).chain(deleted.map(|(table, _)| *table))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Undo {
+    /// The running recovery, or else the last.
+    recovery: u64,
+    pub is_halted: bool,
+    whole_through: Option<Position>,
+    resumed_at: Epoch,
+    /// The latest guarded writes, in order. Every replica has the same.
+    accepted: VecDeque<Accepted>,
+    accepted_bytes: usize,
+    final_writes: BTreeMap<RelationId, Position>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Accepted {
+    position: Position,
+    at_us: u64,
+    tables: Vec<RelationId>,
+    name: Option<(String, Tables, Duration)>,
+}
+
+impl Accepted {
+    fn bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 128;
+        FIXED_BYTES + 4 * self.tables.len() + self.name.as_ref().map_or(0, |name| name.0.len())
+    }
+}
+
+impl Undo {
+    pub fn halt(&mut self, recovery: u64, whole_through: Option<Position>) {
+        if self.is_halted || recovery != self.recovery {
+            (self.recovery, self.is_halted) = (recovery, true);
+            self.whole_through = self.whole_through.into_iter().chain(whole_through).min();
+        }
+    }
+
+    /// Whether a write rests on an epoch from before the last recovery, which may be a lost one.
+    pub fn has_read_before(&self, parts: &[Part]) -> bool {
+        parts.iter().any(|part| match part.op {
+            Op::Replace { read_at }
+            | Op::Delete { read_at }
+            | Op::Upsert { read_at: Some(read_at) } => {
+                (Epoch(1)..self.resumed_at).contains(&read_at)
+            }
+            _ => false,
+        })
+    }
+
+    fn finalize(&mut self, table: RelationId, position: Position) {
+        let last = self.final_writes.entry(table).or_default();
+        *last = position.max(*last);
+    }
+
+    pub fn forget_tables(&mut self, tables: &[RelationId]) {
+        self.final_writes.retain(|table, _| !tables.contains(table));
+    }
+}
+
+impl Tail {
+    /// Notes that a write to a table can no longer be pinned again.
+    pub fn finalize(&mut self, table: RelationId, position: Position) {
+        self.undo.finalize(table, position);
+    }
+
+    /// Remembers a guarded write that has just been accepted.
+    pub(super) fn note_accepted(
+        &mut self,
+        position: Position,
+        name: Option<(String, Tables, Duration)>,
+    ) {
+        let parts = &self.writes[self.count_through(position) - 1].parts;
+        let has_rows = |part: &&Part| !matches!(part.op, Op::Note | Op::Commit(_) | Op::State);
+        let tables: BTreeSet<_> = parts.iter().filter(has_rows).map(|part| part.table).collect();
+        if tables.is_empty() && name.is_none() {
+            return;
+        }
+        let (undo, at_us) = (&mut self.undo, self.dedup.now_us());
+        let accepted = Accepted { position, at_us, tables: Vec::from_iter(tables), name };
+        undo.accepted_bytes += accepted.bytes();
+        undo.accepted.push_back(accepted);
+        while let Some(old) = undo.accepted.pop_front_if(|old| {
+            undo.accepted_bytes > REVOCABLE_BYTES || old.at_us + REVOCABLE_US < at_us
+        }) {
+            undo.accepted_bytes -= old.bytes();
+            old.tables.iter().for_each(|table| undo.finalize(*table, old.position));
+        }
+    }
+
+    pub(super) fn rewind(&mut self, rewind: Rewind) {
+        let Rewind { recovery, region, epoch, end, resumes_at, .. } = rewind;
+        let Rewind { mut rejected, decision, stuck, widths, .. } = rewind;
+        if !self.undo.is_halted || recovery != self.undo.recovery {
+            return;
+        }
+        (self.undo.is_halted, self.undo.whole_through) = (false, None);
+        self.undo.resumed_at = resumes_at;
+        rejected.extend(self.unsettled.range(end.next()..).map(|(position, _)| position));
+        self.settle(self.applied, &rejected);
+        self.intents.rewind(epoch, &decision, &stuck);
+
+        while let Some(write) = self.undo.accepted.pop_back_if(|write| write.position > end) {
+            self.undo.accepted_bytes -= write.bytes();
+            let (stay, go): (Vec<_>, Vec<_>) =
+                write.tables.into_iter().partition(|table| stuck.contains(table));
+            if let Some((name, tables, retention)) =
+                write.name.filter(|_| stay.is_empty() || !go.is_empty())
+            {
+                self.dedup.revoke_name(name, tables, retention);
+            }
+            // Some replicas have flushed it.
+            go.into_iter().for_each(|table| self.intents.bury_write(table, region, write.position));
+        }
+        for write in self.writes.iter_mut().filter(|write| write.position > end) {
+            self.size.subtract(Size::of(&write.parts));
+            // No epoch may judge it again, for it may rest on a lost one.
+            if std::mem::take(&mut write.guarded) {
+                write.parts.retain(|part| part.op.adds_rows() && stuck.contains(&part.table));
+            }
+            for part in &mut write.parts {
+                let (table, more) = table_of(part.table);
+                widths.get(&table).inspect(|width| part.narrow(*width + more));
+            }
+            self.size.add(Size::of(&write.parts));
+        }
+    }
+}
+
+/// The table whose rows are stored under an id, and how many more columns they have there.
+fn table_of(id: RelationId) -> (RelationId, usize) {
+    host_of(id).map_or((id, 0), |stream| (stream, IDENTITY_COLUMNS))
+}
+
+fn widest(stored: impl Iterator<Item = (RelationId, usize)>) -> BTreeMap<RelationId, usize> {
+    let mut widths = BTreeMap::new();
+    for (id, width) in stored {
+        let (table, more) = table_of(id);
+        let widest = widths.entry(table).or_default();
+        *widest = width.saturating_sub(more).max(*widest);
+    }
+    widths
+}
+
+impl Region {
+    /// Whether nothing may be flushed, deleted or decided by this epoch's record: a recovery is
+    /// under way, or lies between the record and this replica.
+    pub fn is_out_of_step(&self, epoch: Epoch) -> bool {
+        let undo = &self.contents.lock().tail.undo;
+        undo.is_halted || undo.resumed_at.era() != epoch.era()
+    }
+
+    /// Waits for a flush that is under way.
+    pub fn salvage(&self) -> Salvage {
+        let _disk = self.disk.lock();
+        let contents = self.contents.lock();
+        let Tail { undo, flushed, dropped, intents, writes, .. } = &contents.tail;
+        let (parts, segments) = (writes.iter().flat_map(|it| &it.parts), contents.segments.iter());
+        Salvage {
+            is_halted: undo.is_halted,
+            whole_through: undo.whole_through,
+            flushed: *flushed,
+            dropped: dropped | &contents.segments.purged,
+            widths: widest(parts.map(|part| (part.table, part.width()))),
+            flushed_widths: widest(segments.map(|it| (it.info.table, it.info.columns.len()))),
+            resumed_at: undo.resumed_at,
+            final_writes: undo.final_writes.clone(),
+            final_epochs: intents.final_epochs.clone(),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Returning a region to an earlier epoch, after a loss of data.
+
+use tidemark_base::{Code, Decision, Ordinals, RelationId, WriteAt};
+use tidemark_storage::{
+    Intent, Rewind, decide_entry, halt_entry, intend_entry, rewind_entry, settle_entry,
+};
+
+use super::*;
+
+const KEPT: Epoch = Epoch(5);
+const RECOVERY: u64 = 7;
+
+impl Replica {
+    pub(super) fn rewind(&mut self, end: Position, stuck: &[RelationId]) {
+        self.apply(halt_entry(RECOVERY, None));
+        self.apply(rewind_entry(Rewind {
+            recovery: RECOVERY,
+            region: REGION,
+            epoch: KEPT,
+            end,
+            stuck: stuck.iter().copied().collect(),
+            resumes_at: KEPT.next_era(),
+            ..Rewind::default()
+        }));
+    }
+
+    fn accept(&mut self, ids: std::ops::Range<i64>, name: &str) {
+        self.save(guarded(numbered(ids)), Some(name));
+        self.apply(settle_entry(self.applied(), &[]));
+    }
+
+    fn delete(&mut self, position: Position, epoch: Epoch) {
+        let rows = Arc::new([(WriteAt { region: REGION, position }, Ordinals::all())].into());
+        let (table, read_at, deadline) = (self.table().id, Timestamp(0), Timestamp(100));
+        self.apply(intend_entry(Intent { table, rows, read_at, deadline }));
+        let enacted = vec![(self.applied(), epoch)];
+        self.apply(decide_entry(Decision { enacted, pinned_at: Timestamp(epoch.0 as i64) }));
+    }
+
+    fn has_name(&mut self, name: &str) -> bool {
+        self.save(numbered(0..0), Some(name)) == Outcome::Duplicate
+    }
+
+    fn stuck_after(&self, end: Position) -> Vec<RelationId> {
+        self.region.salvage().stuck_after(KEPT, end).collect()
+    }
+}
+
+#[test]
+fn later_guarded_writes_go_with_their_names_and_later_deletions_are_undone() {
+    for is_flushed in [false, true] {
+        let mut replica = Replica::new();
+        (0..2).for_each(|id| _ = replica.save(numbered(id..id + 1), None));
+        replica.accept(2..3, "p:1");
+        replica.delete(Position(1), KEPT);
+        let end = replica.applied();
+        replica.accept(3..4, "p:2");
+        replica.delete(Position(2), KEPT.next());
+        replica.save(numbered(4..5), Some("p:3"));
+        replica.save(guarded(numbered(5..6)), Some("p:4"));
+        if is_flushed {
+            replica.flush();
+        }
+        assert_eq!((replica.ids(), replica.stuck_after(end)), (vec![2, 3, 4, 5], vec![]));
+
+        replica.rewind(end, &[]);
+        let again = replica.region.pin(replica.region.stats().flushed.max(end), 1 << 20).unwrap();
+        assert!(again.writes.iter().all(|write| !write.guarded));
+        assert_eq!(replica.ids(), [1, 2, 4]);
+        replica.flush();
+        replica.restart();
+        assert_eq!(replica.ids(), [1, 2, 4]);
+        let names = ["p:1", "p:2", "p:3", "p:4"];
+        assert_eq!(names.map(|name| replica.has_name(name)), [true, false, true, false]);
+        assert_eq!(names.map(|name| replica.has_name(name)), [true; 4]);
+    }
+}
+
+#[test]
+fn a_halted_region_takes_no_verdict_and_a_late_halt_changes_nothing() {
+    let mut replica = Replica::new();
+    replica.save(guarded(numbered(0..1)), None);
+    replica.apply(halt_entry(RECOVERY, Some(Position(1))));
+    replica.apply(halt_entry(RECOVERY, Some(Position(2))));
+    replica.apply(settle_entry(Position(1), &[]));
+    replica.flush();
+    let salvage = replica.region.salvage();
+    assert_eq!((salvage.whole_through, salvage.flushed), (Some(Position(1)), Position(0)));
+    assert!(replica.region.needs_settling(Position(1)) && replica.region.is_out_of_step(KEPT));
+    assert_eq!(replica.region.pin(Position(0), 1).unwrap_err().code, Code::RETRY);
+
+    replica.rewind(Position(0), &[]);
+    replica.apply(halt_entry(RECOVERY, None));
+    assert_eq!(replica.ids(), [0; 0]);
+    assert!(replica.region.is_out_of_step(KEPT) && !replica.region.is_out_of_step(KEPT.next_era()));
+    let stale = entries(&guarded(numbered(1..2)).finish(), None, 5000);
+    assert_eq!(replica.propose(&stale).unwrap_err().code, Code::RETRY);
+}
+
+#[test]
+fn a_region_names_the_tables_that_it_cannot_return_and_leaves_those_alone() {
+    let mut replica = Replica::new();
+    let (events, owners) = (replica.table().id, catalog().find("owners").unwrap().clone());
+    let row = RecordBatch::try_new(owners.schema(), vec![Arc::new(Int64Array::from(vec![1]))]);
+    let mut write = numbered(0..1);
+    write.push(&owners, Op::Insert, &row.unwrap()).unwrap();
+    replica.save(write, None);
+    assert_eq!(replica.stuck_after(Position(0)), []);
+    replica.flush();
+    assert_eq!(replica.stuck_after(Position(0)), [owners.id]);
+
+    replica.delete(Position(1), KEPT.next());
+    replica.accept(1..2, "p:1");
+    assert_eq!(replica.stuck_after(Position(1)), []);
+    replica.region.maintain(Position(1), &catalog(), pinned(Timestamp(50))).unwrap();
+    assert_eq!(replica.stuck_after(Position(1)), [events]);
+    replica.rewind(Position(1), &[events, owners.id]);
+    assert_eq!((replica.ids(), replica.has_name("p:1")), (vec![1], true));
+}
+
+#[test]
+fn rows_lose_a_column_that_the_catalog_has_lost_and_are_flushed() {
+    let mut replica = Replica::new();
+    let events = replica.table();
+    replica.save(numbered(0..3), None);
+    let rows = replica.read(&events, &[0, 1, 2, 2], &Filter::default()).unwrap().remove(0);
+    let mut wide = Relation::clone(&events);
+    wide.columns.push(Column::new("lost", ColumnType::BigInt, true));
+    let mut write = WriteBuilder::new();
+    write.push(&wide, Op::Insert, &rows).unwrap();
+    replica.save(write, None);
+    assert_eq!(replica.region.salvage().widths[&events.id], 4);
+
+    replica.apply(halt_entry(RECOVERY, None));
+    let widths = [(events.id, 3)].into();
+    replica.apply(rewind_entry(Rewind { recovery: RECOVERY, widths, ..Rewind::default() }));
+    replica.flush();
+    assert_eq!(replica.region.stats().flushed, replica.applied());
+    assert_eq!(replica.ids(), [0, 0, 1, 1, 2, 2]);
+}

@@ -1,0 +1,48 @@
+# Going on from survivors that disagree
+
+## The problem
+
+After two of a group's three replicas are lost, each group goes on from a different moment. Writes,
+names and moves span groups, so taking each group as it is leaves halves of them. And if the meta
+group goes back, everything else still refers to the future that it has lost.
+
+## The rule as built
+
+`recover` halts the meta group and every region, chooses the newest epoch that all survivors cover,
+and has whatever is further on take the rest back.
+
+- **The halt is a revived group's first new entry.** A revived meta group would otherwise begin an
+  attempt at once, under a number that partitions may hold with other contents. A region's halt also
+  records where its log ended, which the padding then hides. The plan is logged before any region
+  acts on it, so a second run finishes the first one's work.
+- **A partition takes rows back by an ordinary attempt**, the difference between two versions of each
+  keyed table. An entry that said "go back to this version" would part the replicas, for they differ
+  in how much history they have.
+- **A region takes a write back with a tombstone**, whether or not it has flushed it, for replicas
+  differ in that too. Its list of the latest guarded writes is trimmed only by the log, so all free
+  the same names.
+- **Guarded writes are not judged again.** They may rest on what a lost write did, or have been
+  rejected by a lost epoch. Writes that only insert are pinned again. In the first draft a gateway that
+  still waited for such a write would have seen the next epoch pass it without rejecting it, and
+  confirmed it. So the meta group notes where each region was rewound, and has no verdict before that.
+- **Definitions do not go back.** That would undo a `REVOKE`, lose a new table's surviving rows, and
+  let a replica merge segments under a definition with fewer columns. The newest catalog and topology
+  that any node has are adopted.
+- **Epochs, attempts and catalog versions begin a new era.** Caches by number then need no clearing.
+  A region acts only on records of its own era, which also holds back a node that has not yet heard
+  of the recovery, and a replica that has not yet applied it.
+
+## What it cannot do
+
+- A table is *stuck* if a region has purged what it deleted or has forgotten its guarded writes, if a
+  partition has let the version go, or if a flush has dropped a keyed table's rows. `recover` names
+  it. Keeping flushed keyed rows for a while would mend the last. It was not built.
+- Epoch records have no terms. So a deposed leader that has also been restarted cannot tell that its
+  last entries were overruled, and counts as covering an epoch that pinned others in their place.
+- A definition is lost if only nodes that have stopped since knew it.
+
+## Cost
+
+Each region keeps up to 256 KiB for its latest guarded writes, in memory and in its checkpoint. Updates
+and deletions after the chosen epoch are given up even where the survivors have them whole. Every
+recovery ends the history of epochs.
