@@ -12,6 +12,9 @@ meta group finds the views that have history from the table, frees their state, 
 waits for that. If one of them has other sources that expire, the statement is refused unless it says
 `forget_expired`.
 
+The `TRUNCATE` of a stream that runs as a `DELETE` had the same gap, for a row that expired in such a view between the
+statement and its commit. It now commits with the same change.
+
 **Not taken.** Deciding when the statement runs: a row may expire before the commit, and the test has one that does.
 Refusing always: the manual promises that it works.
 

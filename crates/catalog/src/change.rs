@@ -52,8 +52,8 @@ pub enum Change {
     Transaction(TransactionStep),
     /// Commits with the write of a `TRUNCATE` that deletes its streams' rows one by one.
     CountTruncation(Vec<RelationId>),
-    /// Commits with the write of a `TRUNCATE` of keyed tables. The views that have history from them
-    /// are filled again.
+    /// Commits with the write of a `TRUNCATE` that deletes its tables' rows one by one. The views that
+    /// have history from them are filled again.
     ForgetHistory {
         tables: BTreeSet<RelationId>,
         forgets_expired: bool,
@@ -119,8 +119,8 @@ impl Catalog {
                     next.relations.entry(id).and_modify(|it| Arc::make_mut(it).truncations += 1);
                 }
             }
-            Change::ForgetHistory { tables, forgets_expired } => {
-                tables.iter().try_for_each(|id| self.get(*id).map(drop))?;
+            Change::ForgetHistory { mut tables, forgets_expired } => {
+                tables.retain(|id| self.get(*id).is_ok());
                 next.refill(&self.keepers_of_history(&tables, forgets_expired, expired)?);
             }
             Change::AddColumn(table, column) => next.add_column(table, column)?,

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use tidemark_base::{Code, CohortId, Error, RelationId, Result};
 
-use crate::{Catalog, Purpose, Standing};
+use crate::{Catalog, Purpose, Relation, Standing};
 
 const TO_TRUNCATE_ANYWAY: &str =
     "to truncate all the same, end the statement with WITH (forget_expired)";
@@ -104,15 +104,16 @@ impl Catalog {
         served.find_map(|view| self.refusal_to_fill(*view)).map_or(Ok(()), Err)
     }
 
-    /// Whether a view may come to have history from these keyed tables, which takes another view
-    /// with a retention between them.
+    /// Whether a view may come to have history from these tables that deleting their rows does not
+    /// take back. That needs another view with a retention between them.
     pub fn may_give_history(&self, tables: &BTreeSet<RelationId>) -> bool {
         let fed = self.with_dependents(tables.clone());
         let mut sources = fed.iter().flat_map(|id| self.relations[id].sources());
-        sources.any(|id| fed.contains(&id) && self.relations[&id].retention.is_some())
+        let is_expiring_view = |it: &Relation| it.is_view() && it.retention.is_some();
+        sources.any(|id| fed.contains(&id) && is_expiring_view(&self.relations[&id]))
     }
 
-    /// The views to fill again once all rows of these keyed tables are deleted: those that have
+    /// The views to fill again once all rows of these tables are deleted: those that have
     /// history from them, which a deletion cannot take back, and their readers.
     pub(crate) fn keepers_of_history(
         &self,

@@ -135,7 +135,10 @@ impl Catalog {
         let Definitions { changes, widths } = &transaction.definitions;
         let (mut next, mut created) = (self.clone(), BTreeMap::new());
         let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
-        for change in changes.iter().filter(|change| change.truncates().is_empty()) {
+        let mut changes: Vec<_> = changes.iter().filter(|it| it.truncates().is_empty()).collect();
+        // No statement has seen the views that this stops for a while.
+        changes.sort_by_key(|change| matches!(change, Change::ForgetHistory { .. }));
+        for change in changes {
             next = next.altered_keeping_id(change.clone(), expired)?;
             if !expired.is_before_format_3 {
                 created.extend(next.unfilled.extract_if(.., |id, _| is_own(id)));

@@ -18,6 +18,8 @@ const MAX_NAME_BYTES: usize = 1024;
 #[derive(Clone)]
 pub struct Savepoint {
     name: String,
+    /// How many its transaction had made before it.
+    number: u64,
     rows: Option<Mark>,
     draft: Draft,
     repeat: Option<Saved>,
@@ -41,6 +43,7 @@ impl Connection {
         }
         transaction.savepoints.push(Savepoint {
             name: name.into(),
+            number: transaction.savepoints_made,
             rows: transaction.unsaved.as_mut().map(Unsaved::mark).transpose()?,
             draft: transaction.draft.clone(),
             repeat: transaction.repeat,
@@ -49,7 +52,18 @@ impl Connection {
             lasting_settings: transaction.lasting_settings.clone(),
             _memory,
         });
+        transaction.savepoints_made += 1;
         Ok(())
+    }
+
+    pub fn savepoints_made(&self) -> u64 {
+        self.transaction.savepoints_made
+    }
+
+    /// Whether what was opened after so many savepoints is older than the last that still stands, and
+    /// so outlasts a rollback to that.
+    pub fn precedes_savepoint(&self, savepoints_made: u64) -> bool {
+        self.transaction.savepoints.last().is_some_and(|last| savepoints_made <= last.number)
     }
 
     pub(super) fn release(&mut self, name: &str) -> Result<()> {

@@ -43,6 +43,7 @@ pub struct Transaction {
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
     pub savepoints: Vec<Savepoint>,
+    pub savepoints_made: u64,
     pub cursors: HashMap<String, Cursor>,
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
@@ -74,6 +75,7 @@ impl Transaction {
             draft: Draft::default(),
             is_drafting: false,
             savepoints: Vec::new(),
+            savepoints_made: 0,
             cursors: HashMap::new(),
             must_flush: false,
             has_defined: false,

@@ -75,10 +75,13 @@ impl Connection {
             == Emptying::Delete
         {
             let loads = self.read_loads(&streams).await?;
-            self.delete_all(names, false).await?;
+            let counts = self.delete_all(names, false).await?;
             loads.map_or(Ok(()), |loads| self.forget_loads(loads))?;
             // It has missed any row that expired meanwhile.
             node.emptying(&streams, forgets_expired).await?;
+            let emptied = streams.iter().zip(counts).filter(|(_, rows)| *rows > 0);
+            self.forget_history(&catalog, emptied.map(|it| *it.0).collect(), forgets_expired)
+                .await?;
             self.draft(&Definition::EndTruncation(Change::CountTruncation(streams))).await?;
         }
         Ok(Reply::Done("TRUNCATE TABLE"))
@@ -95,11 +98,23 @@ impl Connection {
         let mut tables = tables.collect::<Result<BTreeSet<_>>>()?;
         tables.retain(|table| !is_provisional(*table));
         if !catalog.may_give_history(&tables) {
-            return self.delete_all(names, is_last && names.len() == 1).await;
+            return self.delete_all(names, is_last && names.len() == 1).await.map(drop);
         }
         self.shared.node.emptying(&Vec::from_iter(tables.clone()), forgets_expired).await?;
         self.delete_all(names, false).await?;
-        // Rows go on expiring, so it is the commit that finds which views have history.
+        self.forget_history(catalog, tables, forgets_expired).await
+    }
+
+    /// Rows go on expiring, so it is the commit that finds which views have history from these tables.
+    async fn forget_history(
+        &mut self,
+        catalog: &Catalog,
+        tables: BTreeSet<RelationId>,
+        forgets_expired: bool,
+    ) -> Result<()> {
+        if !catalog.may_give_history(&tables) {
+            return Ok(());
+        }
         let change = Change::ForgetHistory { tables, forgets_expired };
         self.draft(&Definition::EndTruncation(change)).await
     }
@@ -129,14 +144,17 @@ impl Connection {
         }
     }
 
-    async fn delete_all(&mut self, names: &[String], is_last: bool) -> Result<()> {
+    /// Returns how many rows each table had.
+    async fn delete_all(&mut self, names: &[String], is_last: bool) -> Result<Vec<u64>> {
+        let mut counts = Vec::new();
         for name in names {
             let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);
             let mut delete = self.prepare(delete, &[]).await?;
             delete.is_truncation = true;
-            self.write(&delete, Vec::new(), is_last).await?;
+            let reply = self.write(&delete, Vec::new(), is_last).await?;
+            counts.push(if let Reply::Wrote(_, rows) = reply { rows } else { 0 });
         }
-        Ok(())
+        Ok(counts)
     }
 
     pub(super) async fn explain_view(&self, name: &str) -> Result<Output> {

@@ -34,6 +34,8 @@ pub struct Portal {
     /// Until it is first executed.
     parameters: Option<Vec<ScalarValue>>,
     cursor: Option<Cursor>,
+    /// How many its transaction had made when it was opened.
+    pub savepoints_made: u64,
     _memory: Option<Kept>,
 }
 
@@ -135,7 +137,8 @@ impl Client {
         if prepared.array_columns.iter().any(|&index| formats.of(index) == Format::Binary) {
             return Err(Error::unsupported("an array in a binary result"));
         }
-        Ok(Portal { statement, formats, parameters: Some(parameters), cursor: None, _memory })
+        let (parameters, savepoints_made) = (Some(parameters), self.connection.savepoints_made());
+        Ok(Portal { statement, formats, parameters, cursor: None, savepoints_made, _memory })
     }
 
     fn read_parameters(

@@ -71,7 +71,7 @@ impl Client {
         self.send_notices();
         // The next transaction may begin before the next Sync.
         if matches!(completion, Completion::Tag("COMMIT" | "ROLLBACK")) {
-            self.portals.clear();
+            self.portals.retain(|_, it| self.connection.precedes_savepoint(it.savepoints_made));
         }
         match completion {
             Completion::Empty => self.wire.send(EmptyQueryResponse::new()),

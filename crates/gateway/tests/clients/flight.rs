@@ -462,3 +462,17 @@ async fn an_ingest_that_its_client_has_abandoned_gives_way_to_the_next_call() {
     assert!(abandoned.await.unwrap().unwrap_err().to_string().contains("57014"));
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_parameter_with_a_nul_is_refused() {
+    let (server, sql) = Server::with("CREATE TABLE t (word text)").await;
+    let mut client = connect(&server).await;
+    let mut insert = client.prepare("INSERT INTO t VALUES ($1)".into(), None).await.unwrap();
+    let word = Arc::new(StringArray::from(vec!["a\0b"])) as ArrayRef;
+    insert.set_parameters(RecordBatch::try_from_iter([("$1", word)]).unwrap()).unwrap();
+    let refusal = insert.execute_update().await.unwrap_err().to_string();
+    assert!(refusal.contains("invalid byte sequence"), "{refusal}");
+    sql.batch_execute("FLUSH").await.unwrap();
+    assert_eq!(ask(&sql, "SELECT count(*) FROM t").await, "0");
+    server.stop().await;
+}

@@ -167,3 +167,19 @@ async fn a_transaction_that_keeps_losing_holds_back_the_writers_of_all_its_table
     }
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn going_back_to_a_savepoint_closes_only_the_portals_that_came_after_it() {
+    let (server, mut client) = Server::with("").await;
+    let block = client.transaction().await.unwrap();
+    let numbers = block.prepare("SELECT generate_series(1, 10)").await.unwrap();
+    let older = block.bind(&numbers, &[]).await.unwrap();
+    assert_eq!(block.query_portal(&older, 4).await.unwrap().len(), 4);
+    block.batch_execute("SAVEPOINT s").await.unwrap();
+    let newer = block.bind(&numbers, &[]).await.unwrap();
+    block.batch_execute("ROLLBACK TO s").await.unwrap();
+    assert_eq!(block.query_portal(&older, 0).await.unwrap().len(), 6);
+    let closed = block.query_portal(&newer, 0).await.unwrap_err();
+    assert_eq!(closed.code().unwrap().code(), "34000");
+    server.stop().await;
+}
