@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
+/// The stack of every thread that plans or evaluates expressions, which is done by recursion. Only
+/// what is used takes memory. It is four times what the releases had that put no limit on a view's
+/// depth, so that any view that they could plan still fits.
+pub const STACK_BYTES: usize = 64 << 20;
+
 thread_local! {
     static SIMULATED_CLOCK: Cell<Option<Timestamp>> = const { Cell::new(None) };
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };

@@ -13,6 +13,7 @@ use crate::{Code, Result};
 
 thread_local! {
     static CURRENT: RefCell<Option<Stop>> = const { RefCell::new(None) };
+    static WATCH: RefCell<Option<Watch>> = const { RefCell::new(None) };
     static ON_CHECK: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
@@ -29,14 +30,38 @@ struct Signal {
 /// Raises its signal when it is dropped.
 pub struct RaiseOnDrop(pub Stop);
 
+/// A condition on which the thread gives up its own work.
+struct Watch {
+    is_due: Box<dyn Fn() -> bool>,
+    was_due: bool,
+}
+
 /// Fails if this thread's work should stop. It takes a few nanoseconds.
 pub fn check() -> Result<()> {
     ON_CHECK.get().inspect(|hook| hook());
-    match CURRENT.with_borrow(|stop| stop.as_ref().is_some_and(Stop::is_raised)) {
+    let is_due = |watch: &mut Watch| {
+        watch.was_due = watch.was_due || (watch.is_due)();
+        watch.was_due
+    };
+    let is_due = WATCH.with_borrow_mut(|watch| watch.as_mut().is_some_and(is_due));
+    match is_due || CURRENT.with_borrow(|stop| stop.as_ref().is_some_and(Stop::is_raised)) {
         // Whoever still waits for the result may ask another node.
         true => Err(Code::RETRY.error("the node has given up the work")),
         false => Ok(()),
     }
+}
+
+/// Runs `work`, in which [`check`] fails once `is_due`. Its outcome then means nothing, and is dropped.
+pub fn unless<T>(is_due: impl Fn() -> bool + 'static, work: impl FnOnce() -> T) -> Option<T> {
+    struct Restore(Option<Watch>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            WATCH.set(self.0.take());
+        }
+    }
+    let _outer = Restore(WATCH.replace(Some(Watch { is_due: Box::new(is_due), was_due: false })));
+    let outcome = work();
+    WATCH.take().is_some_and(|watch| !watch.was_due).then_some(outcome)
 }
 
 /// Has each [`check`] on this thread call `hook` first.

@@ -74,6 +74,10 @@ impl Program {
         &self.scalars[id]
     }
 
+    pub fn has_long_constant(&self) -> bool {
+        self.scalars.iter().any(|scalar| scalar.long_constant_bytes() > 0)
+    }
+
     pub fn types_of(&self, ids: &[ExprId]) -> Vec<DataType> {
         ids.iter().map(|&id| self.scalars[id].data_type().clone()).collect()
     }

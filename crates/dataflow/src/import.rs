@@ -6,21 +6,27 @@
 //! source is read as it is when the cursor gets there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_state::{KeyRange, Next, Visit};
 
 use crate::arrangement::Overlay;
+use crate::cpu::Stopwatch;
 use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::map::Mapper;
 use crate::read::{Store, Stored};
 use crate::task::Flow;
-use crate::{Batch, ByteRows, Context, Edits, Errors, Graph, Output, Step, codec, col};
+use crate::{
+    Arrangement, Batch, ByteRows, Context, Edits, Errors, Graph, Output, Step, codec, col,
+};
 
 /// The most that one partition takes of one source in an epoch.
 const MAX_SLICE_ENTRIES: u64 = 64 << 10;
 const MAX_SLICE_BYTES: usize = 8 << 20;
+/// Each later piece of a view that is measured for an exchange is as large as all before it.
+const FIRST_MEASURED_ENTRIES: usize = 16;
 /// Holds the first key that has not been read. `DONE` takes its place when there is none.
 const CURSOR: &[u8] = b"cursor";
 const DONE: &[u8] = b"done";
@@ -44,7 +50,7 @@ pub(crate) fn exchange(
 }
 
 /// Why a view that is being filled cannot replace one under its readers, if this node lacks the
-/// memory for their [`exchange`]. Any epoch may be its fill's last, so each measures both views.
+/// memory or the time for their [`exchange`]. Any epoch may be its fill's last, so each measures both views.
 pub(crate) fn exchange_fault(
     (step, overlay): (&Step, &Overlay),
     (id, name, new): (RelationId, &str, &Stored),
@@ -53,21 +59,68 @@ pub(crate) fn exchange_fault(
     else {
         return Ok(None);
     };
-    let mut fits = true;
+    let refusal = |code: Code, lack: &str, remedy: &str| {
+        Ok(Some(code.error(format!(
+            "{lack} for replacing {name} under readers that have history, since one epoch must pass \
+             on all its old and new rows; {remedy}, or drop those readers"
+        ))))
+    };
+    let mut time = Duration::ZERO;
     for view in [new, &**old] {
-        let rows = overlay.arrangement(view.state);
-        let scan = |visit: &mut Visit| rows.scan(&[KeyRange::all()], visit);
-        view.scan_while(&rows, scan, |rows| {
-            fits = step.allowance.may_exchange(rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES);
+        match exchange_time(step, &overlay.arrangement(view.state), view)? {
+            Some(own) => time += own,
+            None => {
+                return refusal(
+                    Code::OUT_OF_MEMORY,
+                    "out of memory",
+                    "give the nodes more --memory",
+                );
+            }
+        }
+    }
+    match time > step.duties.limits.longest_step {
+        true => refusal(Code::LIMIT_EXCEEDED, "too little time", "raise view_time_limit"),
+        false => Ok(None),
+    }
+}
+
+/// How long it takes to compute all of a view's rows, unless there is no memory to exchange them.
+/// It computes them for a part of one task's time, and takes the rest to be like those.
+fn exchange_time(step: &Step, stored: &Arrangement, view: &Stored) -> Result<Option<Duration>> {
+    let (stopwatch, mut next) = (Stopwatch::start(), Some(Vec::new()));
+    let (mut entries, mut bytes) = (0usize, 0);
+    while let Some(start) =
+        next.take_if(|_| entries == 0 || stopwatch.elapsed() < step.allowance.cpu() / 4)
+    {
+        let (last, mut fits) = (2 * entries + FIRST_MEASURED_ENTRIES, true);
+        let scan = |visit: &mut Visit| {
+            stored.scan(&[KeyRange { start, end: None }], |range, key, value| {
+                if entries == last {
+                    next = Some(key.to_vec());
+                    return Next::Stop;
+                }
+                entries += 1;
+                visit(range, key, value)
+            })
+        };
+        view.scan_while(stored, scan, |rows| {
+            let more = rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES;
+            (bytes, fits) = (bytes + more, step.allowance.may_exchange(more));
             fits
         })?;
+        if !fits {
+            return Ok(None);
+        }
     }
-    Ok((!fits).then(|| {
-        Code::OUT_OF_MEMORY.error(format!(
-            "out of memory for replacing {name} under readers that have history, since one epoch \
-             must pass on all its old and new rows; give the nodes more --memory, or drop those readers"
-        ))
-    }))
+    let (took, mut left) = (stopwatch.elapsed(), 0usize);
+    if let Some(start) = next {
+        stored.scan(&[KeyRange { start, end: None }], |_, _, _| (left += 1, Next::Continue).1)?;
+    }
+    let rest = left as f64 / entries.max(1) as f64;
+    Ok(step
+        .allowance
+        .may_exchange((bytes as f64 * rest) as usize)
+        .then(|| took.mul_f64(1.0 + rest)))
 }
 
 /// A source of a cohort that is filling. Its task's last input is the source's stored vertex.
@@ -129,7 +182,7 @@ impl Import {
     }
 
     /// Whether the import whose arrangement this is has given all of its source.
-    pub fn is_done(arrangement: &crate::Arrangement) -> Result<bool> {
+    pub fn is_done(arrangement: &Arrangement) -> Result<bool> {
         let mut is_done = false;
         arrangement.get_many(&[DONE], |_, _| is_done = true).map(|()| is_done)
     }

@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use tidemark_base::{CohortId, Error, PartitionId, RelationId, Result, codec as stored};
 use tidemark_sql::batch::columns_bytes;
 
-use crate::backlog::{Combining, GateId, Mode, Queued};
+use crate::backlog::{Combining, Copiers, GateId, Mode, Queued};
 use crate::cpu::Stopwatch;
 use crate::deferral::Splitter;
 use crate::forward::Forwarder;
@@ -96,6 +96,8 @@ struct Entry {
     gate: GateId,
     can_stop: bool,
     has_stopped: bool,
+    /// Whether a row with long values has had its turn.
+    has_copied: bool,
 }
 
 /// How a spool's rows have been spread. One thread takes all that a partition gets, so a hot key
@@ -163,7 +165,11 @@ impl Lane {
     /// For a slice of a gate's backlog.
     pub fn of_slice(step: &Step, gate: GateId, can_stop: bool) -> Self {
         let only = step.plan.tasks[step.plan.gates[gate].task].cohort;
-        Self { only, entry: Some(Entry { gate, can_stop, has_stopped: false }), ..Self::default() }
+        Self {
+            only,
+            entry: Some(Entry { gate, can_stop, has_stopped: false, has_copied: false }),
+            ..Self::default()
+        }
     }
 
     /// Whether some rows of that slice were too much, and were sent back.
@@ -214,7 +220,8 @@ impl Lane {
 
     pub fn run(&mut self, desk: &mut Desk, route: &[TaskId], rows: &Batch) {
         let (step, only) = (desk.step, self.only);
-        let (plan, mut held) = (&step.plan, Vec::new());
+        // By cohort, the rows that have not been left at its gate.
+        let (plan, mut fewer) = (&step.plan, BTreeMap::new());
         let first = self.entry.map(|entry| plan.gates[entry.gate].task);
         let is_from_stream = first.is_none_or(|it| matches!(plan.tasks[it].work, Work::Stream(_)));
         let mut flows: BTreeMap<TaskId, Cow<Batch>> = BTreeMap::new();
@@ -227,17 +234,18 @@ impl Lane {
             let flow = match &task.work {
                 Work::Stream(_) => {
                     let is_overgrown = !self.deletes && self.overgrown.contains(&task.cohort);
-                    if let Some(gate) = plan.gates.before(id).filter(|_| is_from_stream)
-                        && (is_overgrown || self.must_queue(step, gate))
-                    {
-                        self.queue(step, gate, rows, desk.outbox);
-                        held.push(task.cohort);
+                    if let Some(gate) = plan.gates.before(id).filter(|_| is_from_stream) {
+                        if is_overgrown || self.must_queue(step, gate) {
+                            self.queue(step, gate, rows, desk.outbox);
+                            fewer.insert(task.cohort, Batch::empty(&rows.types()));
+                        } else if let Some(rest) = self.hold_long(work, gate, rows, desk.outbox) {
+                            fewer.insert(task.cohort, rest);
+                        }
                     }
-                    let narrowed = || match task.types.len() < rows.columns.len() {
-                        true => Cow::Owned(rows.clone().narrowed(task.types.len())),
-                        false => Cow::Borrowed(rows),
-                    };
-                    (is_from_stream && !held.contains(&task.cohort)).then(narrowed)
+                    is_from_stream.then(|| match fewer.get(&task.cohort) {
+                        None if task.types.len() >= rows.columns.len() => Cow::Borrowed(rows),
+                        own => Cow::Owned(own.unwrap_or(rows).clone().narrowed(task.types.len())),
+                    })
                 }
                 Work::Union => {
                     Some(Cow::Owned(Batch::concat(&task.types, inputs.cloned().collect())))
@@ -262,6 +270,35 @@ impl Lane {
             flows.extend(flow.filter(|flow| !flow.is_empty()).map(|flow| (id, flow)));
             *spent += stopwatch.elapsed();
         }
+    }
+
+    /// Queues the rows of a stream whose long values there is no room to copy for all of a cohort's
+    /// tasks. If it does, it returns the others.
+    fn hold_long(
+        &mut self,
+        (step, _, meter): (&Step, TaskId, &Meter),
+        gate: GateId,
+        rows: &Batch,
+        outbox: &mut Outbox,
+    ) -> Option<Batch> {
+        // A retraction would not meet its row in this queue.
+        let (copiers, long) =
+            Copiers::of(step, &step.plan.gates[gate], rows).filter(|_| !self.deletes)?;
+        let excess_bytes = |count: usize| copiers.excess_bytes(&rows.take(&long[..count]));
+        let mut count = long.len();
+        while count > 0 && !meter.try_room(excess_bytes(count)) {
+            count /= 2;
+        }
+        // Each slice takes one such row if it can at all, so that the backlog ends.
+        let own = self.entry.as_mut().filter(|entry| entry.gate == gate);
+        if own.is_some_and(|entry| !std::mem::replace(&mut entry.has_copied, true)) && count == 0 {
+            meter.allow_stop(false);
+            count = usize::from(meter.keep(excess_bytes(1)));
+        }
+        let left = Some(&long[count..]).filter(|left| !left.is_empty())?;
+        self.queue(step, gate, &rows.take(left), outbox);
+        let others = (0..rows.len() as u32).filter(|row| left.binary_search(row).is_err());
+        Some(rows.take(&others.collect::<Vec<_>>()))
     }
 
     /// Whether a spool passes on `rows`, which were made of `read`. Otherwise it queues them.

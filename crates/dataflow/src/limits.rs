@@ -30,6 +30,8 @@ pub struct Limits {
     /// The CPU time of one expression or operator, and what it gets more for each new row.
     pub cpu: Duration,
     pub cpu_per_row: Duration,
+    /// The CPU time after which an expression whose input cannot be divided is given up.
+    pub longest_step: Duration,
     /// A task may always make this much, this much for each row, and this many times its input.
     pub free_bytes: usize,
     pub free_bytes_per_row: usize,
@@ -56,6 +58,7 @@ impl Limits {
         Self {
             cpu: Duration::from_millis(400),
             cpu_per_row: Duration::from_micros(1),
+            longest_step: Duration::MAX,
             free_bytes: 256 << 10,
             free_bytes_per_row: 128,
             free_growth: 4,

@@ -4,7 +4,8 @@
 //! expression gives NULL. Whoever let it be stopped then discards the work, and queues its input.
 //!
 //! A slice that cannot be divided is not stopped for those limits, but only for lack of memory. It
-//! then tries again in the next epoch, unless it needs so much that its views are suspended.
+//! then tries again in the next epoch, unless it needs so much that its views are suspended. They
+//! also are if one of its expressions is still running at the limit of one step.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, new_null_array};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, Reservation, Result};
+use tidemark_base::{Code, Error, Reservation, Result, stop};
 use tidemark_catalog::SUSPENDED;
 use tidemark_sql::batch::columns_bytes;
 
@@ -58,6 +59,8 @@ pub(crate) struct Meter {
     working: RefCell<Working>,
     has_stopped: Cell<bool>,
     has_overrun: Cell<bool>,
+    /// An expression was given up, though its input cannot be divided.
+    is_endless: Cell<bool>,
     /// What the input adds to the limits.
     earned_cpu: Cell<Duration>,
     earned_bytes: Cell<usize>,
@@ -116,6 +119,7 @@ impl Meter {
             working: RefCell::default(),
             has_stopped: Cell::new(false),
             has_overrun: Cell::new(false),
+            is_endless: Cell::new(false),
             earned_cpu: Cell::default(),
             earned_bytes: Cell::default(),
             stopwatch: Stopwatch::start(),
@@ -240,6 +244,12 @@ impl Meter {
         has_room
     }
 
+    /// As [`Self::has_room`], but what there is no room for is not counted.
+    pub fn try_room(&self, bytes: usize) -> bool {
+        let before = self.made.get();
+        self.has_room(bytes) || (self.made.set(before), false).1
+    }
+
     /// As [`Self::has_room`], but the lack of it stops the operator if it may, and else is ignored.
     #[inline]
     pub fn make(&self, bytes: usize) -> bool {
@@ -292,8 +302,14 @@ impl Meter {
         self.stop();
     }
 
-    /// Why the task's views are to be suspended, if waiting for memory cannot help.
+    /// Why the task's views are to be suspended, if waiting cannot help.
     pub fn fault(&self) -> Option<Error> {
+        if self.is_endless.get() {
+            let limit = self.allowance.limits.longest_step;
+            return Some(SUSPENDED.error(format!(
+                "one of its expressions was given up after {limit:?}, which takes a larger view_time_limit"
+            )));
+        }
         let mib = self.working.borrow().excess_bytes? >> 20;
         Some(SUSPENDED.error(format!(
             "out of memory: one of its rows or window partitions needs {mib} MiB or more, which takes a larger --memory"
@@ -390,14 +406,14 @@ impl Meter {
             }
             let stride = if scalar.handles_text() { gauge.stride_rows } else { PLAIN_STRIDE_ROWS };
             let (count, stopwatch) = (stride.min(end - start), Stopwatch::start());
-            let evaluate = || scalar.try_evaluate(columns, start, count);
+            let evaluate = || self.in_time(|| scalar.try_evaluate(columns, start, count));
             let values = match scalar.handles_text() && self.can_wait.get() {
                 true => tidemark_sql::drawing_on(&self.allowance.limits.memory, evaluate),
                 false => Ok(evaluate()),
             };
             let took = stopwatch.elapsed();
             gauge.spent += took;
-            let Ok(values) = values.map_err(|asked_bytes| self.refuse(asked_bytes)) else {
+            let Ok(Some(values)) = values.map_err(|asked_bytes| self.refuse(asked_bytes)) else {
                 continue;
             };
             parts.push(values?);
@@ -415,6 +431,22 @@ impl Meter {
             start += count;
         }
         Ok(joined(&parts))
+    }
+
+    /// Does one stride, or stops the work in the middle of it if its input can wait.
+    fn in_time<T>(&self, stride: impl FnOnce() -> T) -> Option<T> {
+        let limit = match (self.can_stop(), self.can_wait.get()) {
+            (true, _) => self.allowed_cpu().min(self.allowance.limits.longest_step),
+            (false, true) => self.allowance.limits.longest_step,
+            (false, false) => return Some(stride()),
+        };
+        let stopwatch = Stopwatch::start();
+        let outcome = stop::unless(move || stopwatch.roughly_elapsed() >= limit, stride);
+        if outcome.is_none() {
+            self.is_endless.set(self.is_endless.get() || !self.can_stop());
+            self.stop();
+        }
+        outcome
     }
 
     fn gauge(&self, id: ExprId) -> RefMut<'_, Gauge> {

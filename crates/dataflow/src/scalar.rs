@@ -12,6 +12,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use tidemark_base::{Error, Result, Timestamp, env};
 use tidemark_sql::batch::batch_of;
 
+use crate::backlog::LONG_VALUE_BYTES;
 use crate::batch::joined;
 use crate::bucket::Bucket;
 use crate::choice::Choice;
@@ -69,6 +70,7 @@ pub struct Scalar {
     choice: Option<Choice>,
     handles_text: bool,
     is_lazy: bool,
+    long_constant_bytes: usize,
 }
 
 /// An expression's value for each row.
@@ -109,6 +111,7 @@ impl Scalar {
             comparison,
             handles_text,
             is_lazy: handles_text && !crate::lower::only_compares(expr),
+            long_constant_bytes: long_constant_bytes(expr),
         })
     }
 
@@ -134,6 +137,11 @@ impl Scalar {
     /// Whether one row can take any time and space, so that it is evaluated for no row in vain.
     pub(crate) fn is_lazy(&self) -> bool {
         self.is_lazy
+    }
+
+    /// Its size, if it is nothing but a long constant, and otherwise zero.
+    pub(crate) fn long_constant_bytes(&self) -> usize {
+        self.long_constant_bytes
     }
 
     pub fn data_type(&self) -> &DataType {
@@ -221,11 +229,20 @@ impl Scalar {
 /// Evaluates so many rows from a start, or fails if any of them does.
 type Attempt<'a> = dyn FnMut(usize, usize) -> Result<ArrayRef> + 'a;
 
-/// Whether some part of an expression, other than a constant, is text.
+/// Whether some part of an expression, other than a short constant, is text.
 fn handles_text(expr: &Expr, schema: &DFSchema) -> bool {
-    let is_text =
-        |part: &Expr| Ok(part.as_literal().is_none() && part.get_type(schema)?.is_string());
+    let is_text = |part: &Expr| {
+        Ok(match part {
+            Expr::Literal(..) => long_constant_bytes(part) > 0,
+            _ => part.get_type(schema)?.is_string(),
+        })
+    };
     expr.exists(is_text).unwrap_or(true)
+}
+
+fn long_constant_bytes(expr: &Expr) -> usize {
+    let text = expr.as_literal().and_then(|value| value.try_as_str()?);
+    text.map(str::len).filter(|&bytes| bytes >= LONG_VALUE_BYTES).unwrap_or(0)
 }
 
 impl Evaluated {

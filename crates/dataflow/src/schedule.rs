@@ -8,9 +8,6 @@ use tidemark_base::{Error, Result, env};
 
 use crate::task::{Task, TaskId};
 
-/// Expressions are evaluated by recursion, so these threads get the stack that a node's own have.
-const STACK_BYTES: usize = 16 << 20;
-
 /// The order among one stage's tasks, which it knows by their places in `tasks`.
 #[derive(Debug)]
 pub(crate) struct Schedule {
@@ -98,7 +95,7 @@ pub(crate) fn side_by_side<D: Send>(desks: &mut [D], serve: impl Fn(&mut D) + Sy
     std::thread::scope(|scope| {
         for desk in others {
             _ = std::thread::Builder::new()
-                .stack_size(STACK_BYTES)
+                .stack_size(env::STACK_BYTES)
                 .spawn_scoped(scope, || serve(desk));
         }
         serve(own);

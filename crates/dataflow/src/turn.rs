@@ -11,7 +11,7 @@ use tidemark_catalog::SUSPENDED;
 
 use crate::aggregate::{Audience, Combine, Gathering, Groups, rollup};
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner};
+use crate::backlog::{Clocks, Copiers, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner};
 use crate::correct::{Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox, Port};
 use crate::meter::Meter;
@@ -286,6 +286,15 @@ impl Turn<'_, '_> {
             (Work::Values(rows), _) if is_new && context.owns(&[]) => rows.clone(),
             (_, Some(input)) if let Some((mapper, wanted)) = work.mapping() => {
                 input.map(mapper, &wanted, &mut context.errors, Some(context.meter))?
+            }
+            // Of the unions, only a source's has a gate.
+            (Work::Union, Some(input)) if let Some(gate) = step.plan.gates.before(self.id) => {
+                let (rows, meter) = (input.rows(), context.meter);
+                if let Some((copiers, long)) = Copiers::of(step, &step.plan.gates[gate], rows) {
+                    let bytes = copiers.excess_bytes(&rows.take(&long));
+                    _ = if meter.can_stop() { meter.make(bytes) } else { meter.keep(bytes) };
+                }
+                rows.clone()
             }
             (Work::Union, _) => Batch::concat(
                 types,

@@ -10,7 +10,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
 use tidemark_cluster::{Cluster, Outlook, Subject, Trace};
-use tidemark_meta::{Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Reply, Topology};
+use tidemark_meta::{
+    Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Reply, Setting, Topology,
+};
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
@@ -137,9 +139,11 @@ impl<'a> Attempt<'a> {
         let seen = cluster.read_as_leader(|state| {
             let last = state.epochs.get(tidemark_base::Epoch(open.epoch.0 - 1))?;
             let (old, new) = (state.catalog_at(last.catalog)?, state.catalog_at(open.catalog)?);
-            Some((last, new.cohorts.keys().any(|id| !old.cohorts.contains_key(id))))
+            let has_new_cohort = new.cohorts.keys().any(|id| !old.cohorts.contains_key(id));
+            Some((last, has_new_cohort, state.settings.get(Setting::ViewTimeLimit)))
         });
-        let (last, has_new_cohort) = seen.ok().flatten().ok_or_else(|| deposed(()))?;
+        let (last, has_new_cohort, view_time_limit) =
+            seen.ok().flatten().ok_or_else(|| deposed(()))?;
         if last.staged.len() != topology.partitions as usize {
             return Err(Code::RETRY.error("a restore has changed the number of partitions"));
         }
@@ -149,7 +153,8 @@ impl<'a> Attempt<'a> {
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
-        let job = Job { open, previous, queues: last.queues.clone(), owners, forwards };
+        let job =
+            Job { open, previous, queues: last.queues.clone(), owners, forwards, view_time_limit };
         Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, job })
     }
 

@@ -1,6 +1,7 @@
 //! The work that an epoch carries, as the protocol sees it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,6 +24,7 @@ pub struct Job {
     pub owners: Vec<NodeId>,
     /// Whether small parcels between the owners go through one of them.
     pub forwards: bool,
+    pub view_time_limit: Duration,
 }
 
 impl Job {

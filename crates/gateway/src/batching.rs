@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
+use tidemark_base::env::STACK_BYTES;
 use tidemark_node::Periods;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
@@ -26,7 +27,6 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::STACK_BYTES;
 use crate::accept::Socket;
 
 /// As with every thread that serves clients, the name begins with `client`.

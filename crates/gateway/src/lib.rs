@@ -37,8 +37,6 @@ use tokio_util::task::TaskTracker;
 pub use accept::Tls;
 use accept::bind;
 
-/// The stack of a thread that serves clients. Planning recurses once for each level of an expression.
-pub const STACK_BYTES: usize = 16 << 20;
 /// How long running statements and writing transactions have to finish at a shutdown.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(5);
 

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result};
-use tidemark_catalog::{Catalog, ViewReport};
+use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
@@ -78,7 +78,10 @@ impl Dataflow {
         let (crashes, read_whole) =
             (self.crashes.clone(), self.whole_reads.frequent(Instant::now()));
         self.residents.keep_only(job.previous.attempt);
-        let limits = Limits::within(self.budgets.changes.clone(), self.owned(&job));
+        let limits = Limits {
+            longest_step: job.view_time_limit * MAX_SLOW_EPOCHS,
+            ..Limits::within(self.budgets.changes.clone(), self.owned(&job))
+        };
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
             let mut queues = job.queues.clone();

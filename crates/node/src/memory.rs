@@ -21,6 +21,7 @@ const TABLE_BYTES: usize = 8 << 10;
 const VIEW_BYTES: usize = 160 << 10;
 const COLUMN_BYTES: usize = 512;
 const BYTES_PER_QUERY_BYTE: usize = 64;
+const BYTES_PER_GRAPH_BYTE: usize = 4;
 
 /// The shares leave a fifth for the exchange, the log's buffers, and flushes and merges.
 #[derive(Clone)]
@@ -85,8 +86,18 @@ impl Node {
         &self.budgets.sketches
     }
 
-    /// Fails with `53200` if a change would make the catalog too large for this node's memory.
+    /// Fails with `53200` if a change would make the catalog too large for this node's memory, and
+    /// with `54000` if it is too large for one step of the meta group.
     pub(crate) fn check_room_for(&self, change: &Change) -> Result<()> {
+        let parts = match change {
+            Change::Transaction(TransactionStep::Prepare(_, all)) => &all.changes[..],
+            alone => std::slice::from_ref(alone),
+        };
+        for part in parts {
+            if let Change::Access(_, access) = part {
+                self.known_catalog().check_size_of(access)?;
+            }
+        }
         let (more_bytes, limit) = (added_bytes(change), self.budgets.catalog_bytes);
         if more_bytes == 0 {
             return Ok(());
@@ -141,7 +152,10 @@ impl Node {
 }
 
 fn catalog_bytes(catalog: &Catalog) -> usize {
-    catalog.relations.values().map(|relation| relation_bytes(relation)).sum()
+    let by_text: usize = catalog.relations.values().map(|relation| relation_bytes(relation)).sum();
+    // A short query can have a large plan.
+    let graphs = catalog.cohorts.values().filter_map(|cohort| cohort.graph.as_ref());
+    by_text.max(graphs.map(|graph| graph.len() * BYTES_PER_GRAPH_BYTE).sum())
 }
 
 fn relation_bytes(relation: &Relation) -> usize {

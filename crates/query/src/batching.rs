@@ -75,7 +75,7 @@ fn has_text(plan: &Plan) -> bool {
 }
 
 /// At least the text of the widest row.
-fn widest_bytes(batch: &RecordBatch) -> usize {
+pub(crate) fn widest_bytes(batch: &RecordBatch) -> usize {
     let longest = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8 => column.as_string::<i32>().offsets().lengths().max(),
         DataType::LargeUtf8 => column.as_string::<i64>().offsets().lengths().max(),

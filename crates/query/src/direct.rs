@@ -22,6 +22,9 @@ use crate::scan::{plan_read, read_state};
 use crate::tables::Source;
 use crate::task::{Method, Over, codec};
 
+/// A projection may add the NULLs of 1,600 columns to each.
+const VALUES_BATCH_ROWS: usize = 1024;
+
 /// Whether a plan has only what this path can do.
 pub(crate) fn applies(plan: &LogicalPlan) -> bool {
     let is_subquery = |expr: &Expr| {
@@ -109,7 +112,17 @@ fn rows_of(
     let context = reader.context;
     let schema = plan.schema().clone();
     Ok(Some(match plan {
-        LogicalPlan::Values(values) => (stream::iter([constants(values)]).boxed(), schema),
+        LogicalPlan::Values(values) => {
+            let all = constants(values)?;
+            let piece =
+                move |start| Ok(all.slice(start, VALUES_BATCH_ROWS.min(all.num_rows() - start)));
+            (
+                stream::iter((0..values.values.len()).step_by(VALUES_BATCH_ROWS))
+                    .map(piece)
+                    .boxed(),
+                schema,
+            )
+        }
         LogicalPlan::EmptyRelation(empty) => {
             let rows = batch_of(schema.inner(), Vec::new(), empty.produce_one_row.into());
             (stream::iter([rows]).boxed(), schema)

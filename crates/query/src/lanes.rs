@@ -25,6 +25,7 @@ use datafusion::physical_plan::execute_stream_partitioned;
 use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tidemark_base::env::STACK_BYTES;
 use tidemark_base::{Result, Stop};
 use tidemark_catalog::Kind;
 use tidemark_node::{Node, Snapshot};
@@ -54,8 +55,6 @@ const TRIALS_PER_SCAN: usize = 4;
 const MAX_REPEATS: usize = 16;
 /// A join's left side is built once for all threads if it is known to be at most this large.
 const SHARED_BUILD_BYTES: usize = 512 << 20;
-/// DataFusion walks plans and expressions by recursion.
-const STACK_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Class {

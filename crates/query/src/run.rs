@@ -29,6 +29,8 @@ use crate::{Engine, Kept, Prepared, Rows, direct, plan};
 
 /// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
 const MAX_ATTEMPTS: u32 = 4;
+/// The widest row that can be stored, which even the smallest node can send.
+const WIDEST_ROW_BYTES: usize = 64 << 20;
 /// A query that ran out of memory is planned again as if it had this many times less.
 const FRUGALITY: usize = 8;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(20);
@@ -387,6 +389,12 @@ impl Run {
         let batch = checked(&self.prepared, batch)?;
         self.confinement.iter().try_for_each(|it| it.check(action, &batch))?;
         let bytes = size_bytes(&batch);
+        // Columns may share a value here, but not once their row is encoded.
+        let limit = self.context.engine.node.query_budget().limit_bytes().max(WIDEST_ROW_BYTES);
+        if bytes > limit && crate::batching::widest_bytes(&batch) > limit {
+            return Err(Code::OUT_OF_MEMORY
+                .error(format!("out of memory: a row of the result has over {limit} bytes")));
+        }
         let kept = session.keep_rows(bytes)?;
         self.context.workspace.admit(bytes, bytes).await?;
         // A wide batch is the only one in the queue.

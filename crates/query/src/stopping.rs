@@ -20,7 +20,7 @@ use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{ColumnarValue, Join, LogicalPlan, Volatility, create_udf};
+use datafusion::logical_expr::{ColumnarValue, Expr, Join, LogicalPlan, Volatility, create_udf};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::coop::cooperative;
 use datafusion::physical_plan::execution_plan::EmissionType;
@@ -39,6 +39,7 @@ const PAUSES: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis
 /// Checks that come faster than this read the clock less and less often, down to one in `MAX_STRIDE`.
 const READ_CLOCK_EVERY: Duration = Duration::from_micros(500);
 const MAX_STRIDE: u32 = 64;
+const MAX_ANALYZED_OPERATORS: usize = 128;
 
 /// How many tasks have stepped aside, and have yet to yield.
 static ASIDE: AtomicU32 = AtomicU32::new(0);
@@ -137,16 +138,31 @@ impl JoinSetTracer for Inheritance {
     }
 }
 
-/// A join may try its condition for minutes without giving a batch.
+/// A join may try its condition for minutes without giving a batch. And DataFusion works out the
+/// ranges of a filter's operands, unless they are in a call, in a time that grows with their cube.
 pub(crate) fn guard_conditions(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let guard = |condition: Expr| {
+        let check =
+            |args: &[ColumnarValue]| stop::check().map(|()| args[0].clone()).map_err(external);
+        let (takes, volatility) = (vec![Boolean], Volatility::Immutable);
+        create_udf("unless_stopped", takes, Boolean, volatility, Arc::new(check))
+            .call(vec![condition])
+    };
+    let is_long = |condition: &Expr| {
+        let mut operators = 0;
+        condition.exists(|part| {
+            operators += usize::from(matches!(part, Expr::BinaryExpr(_)));
+            Ok(operators > MAX_ANALYZED_OPERATORS)
+        })
+    };
     let guarded = plan.transform_up(|node| match node {
         LogicalPlan::Join(join @ Join { filter: Some(_), .. }) => {
-            let check =
-                |args: &[ColumnarValue]| stop::check().map(|()| args[0].clone()).map_err(external);
-            let (takes, volatility) = (vec![Boolean], Volatility::Immutable);
-            let guard = create_udf("unless_stopped", takes, Boolean, volatility, Arc::new(check));
-            let filter = join.filter.map(|filter| guard.call(vec![filter]));
+            let filter = join.filter.map(guard);
             Ok(Transformed::yes(LogicalPlan::Join(Join { filter, ..join })))
+        }
+        LogicalPlan::Filter(mut filter) if is_long(&filter.predicate)? => {
+            filter.predicate = guard(filter.predicate);
+            Ok(Transformed::yes(LogicalPlan::Filter(filter)))
         }
         other => Ok(Transformed::no(other)),
     });

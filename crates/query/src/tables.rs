@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array, RecordBatch, StringArray};
+use arrow::compute::cast;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource,
 };
-use tidemark_base::Result;
+use tidemark_base::{Error, Result};
 use tidemark_catalog::access::User;
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
@@ -19,6 +21,8 @@ use crate::system::System;
 pub(crate) enum Source {
     Relation(Arc<Relation>),
     System(System),
+    /// Rows that were made when the statement was bound.
+    Listed(RecordBatch),
     /// 0, 1, 2 and so on, for `generate_series`.
     Ordinals,
 }
@@ -34,6 +38,7 @@ impl TableSource for Source {
         let columns = match self {
             Self::Relation(relation) => return scan_schema(relation),
             Self::System(table) => table.columns(),
+            Self::Listed(rows) => return rows.schema(),
             Self::Ordinals => vec![Column::new("ordinal", ColumnType::BigInt, false)],
         };
         schema_of(&columns)
@@ -72,6 +77,9 @@ impl Tables for Names<'_> {
         if let (None, Ok(relation)) = (schema, self.0.find(name)) {
             return Ok(Table::of(relation, Arc::new(Source::Relation(relation.clone()))));
         }
+        if (schema, name) == (Some("pg_catalog"), "pg_tidemark_columns") {
+            return all_columns(self.0);
+        }
         let table = System::find(schema.unwrap_or("pg_catalog"), name)?;
         if table.is_none() {
             self.0.check_open()?;
@@ -94,6 +102,32 @@ impl Tables for Names<'_> {
     fn ordinals(&mut self) -> Result<Arc<dyn TableSource>> {
         Ok(Arc::new(Source::Ordinals))
     }
+}
+
+/// Every column of the catalog, which the gateway shows as `pg_attribute`.
+fn all_columns(catalog: &Catalog) -> Result<Table> {
+    let all =
+        || catalog.live().flat_map(|of| (1..).zip(&of.columns).map(move |it| (of, it.0, it.1)));
+    let is_narrow = catalog.live().all(|relation| i32::try_from(relation.oid()).is_ok());
+    let oid_type = if is_narrow { ColumnType::Int } else { ColumnType::BigInt };
+    let oids = Int64Array::from(all().map(|it| it.0.oid() as i64).collect::<Vec<_>>());
+    let arrays: Vec<ArrayRef> = vec![
+        cast(&oids, &oid_type.arrow()).map_err(Error::internal)?,
+        Arc::new(StringArray::from_iter(all().map(|it| Some(&it.2.name)))),
+        Arc::new(Int32Array::from(all().map(|it| it.1).collect::<Vec<i32>>())),
+        Arc::new(StringArray::from_iter(all().map(|it| Some(it.2.data_type.to_string())))),
+        Arc::new(BooleanArray::from(all().map(|it| !it.2.nullable).collect::<Vec<_>>())),
+    ];
+    let columns = [
+        ("attrelid", oid_type),
+        ("attname", ColumnType::Text),
+        ("attnum", ColumnType::Int),
+        ("type_name", ColumnType::Text),
+        ("attnotnull", ColumnType::Boolean),
+    ];
+    let columns = columns.map(|(name, data_type)| Column::new(name, data_type, true)).to_vec();
+    let rows = RecordBatch::try_new(schema_of(&columns), arrays).map_err(Error::internal)?;
+    Ok(Table { source: Arc::new(Source::Listed(rows)), columns, relation: None })
 }
 
 /// Calls `f` on each node of a plan and of its subqueries.

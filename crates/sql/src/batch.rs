@@ -1,13 +1,21 @@
 //! Making and measuring Arrow's batches.
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::SchemaRef;
+use std::collections::HashMap;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::datatypes::{DataType, SchemaRef};
 use tidemark_base::{Error, Result};
 
 /// A batch that keeps its row count even without columns.
 pub fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+}
+
+/// Gives columns of so many NULLs. Those of one type share their memory.
+pub fn nulls(rows: usize) -> impl FnMut(DataType) -> ArrayRef {
+    let mut made = HashMap::new();
+    move |of| ArrayRef::clone(made.entry(of).or_insert_with_key(|of| new_null_array(of, rows)))
 }
 
 /// The size of a batch's own rows, even if it is a slice of a larger one.

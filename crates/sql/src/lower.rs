@@ -39,7 +39,12 @@ pub fn physical_expr(
             Expr::Negative(operand) => operand,
             _ => return Ok(Transformed::no(expr)),
         };
-        Ok(match ColumnType::holding(&operand.get_type(schema)?) {
+        // DataFusion names every part of a call to find its type, and each part's parts again.
+        let operand_type = match Function::of(operand) {
+            Some(function) => function.returns.arrow(),
+            None => operand.get_type(schema)?,
+        };
+        Ok(match ColumnType::holding(&operand_type) {
             None | Some(ColumnType::Numeric { .. }) => Transformed::no(expr),
             Some(data_type) => Transformed::yes(checked(expr, data_type)),
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use datafusion::common::metadata::FieldMetadata;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, TableSource};
 use datafusion::sql::sqlparser::ast::Statement;
 use tidemark_base::{Code, Error, RelationId, Result};
@@ -14,6 +14,9 @@ use tidemark_catalog::{Catalog, Column, Relation};
 
 use crate::bind::{Table, Tables, bind_view, undefined_table};
 use crate::{Zone, converted, error};
+
+/// How much text a new view's plan may have beyond four times its SQL.
+const SPARE_CONSTANT_BYTES: usize = 2 << 20;
 
 /// A view's query, bound and typed, with its constants folded.
 #[derive(Clone, Debug)]
@@ -101,6 +104,7 @@ fn plan(
     zone: Zone,
     format_1: bool,
 ) -> Result<PlannedView> {
+    let query_bytes = query.len();
     let statements = match crate::parse(query) {
         Ok(statements) if !format_1 => statements,
         Err(error) if !format_1 && sources.is_none() => return Err(error),
@@ -110,7 +114,10 @@ fn plan(
         return Err(Code::SYNTAX_ERROR.error("a view is defined by one query"));
     };
     let mut tables = Sources { catalog, fixed: sources, used: BTreeMap::new() };
-    let (plan, columns) = bind_view(query, &mut tables, zone, format_1)?;
+    let (plan, columns) = bind_view(query, &mut tables, zone, format_1, sources.is_some())?;
+    if sources.is_none() {
+        check_constants(&plan, query_bytes)?;
+    }
     for (index, column) in columns.iter().enumerate() {
         if columns[..index].iter().any(|earlier| earlier.name == column.name) {
             let message = format!("column \"{}\" specified more than once", column.name);
@@ -118,6 +125,27 @@ fn plan(
         }
     }
     Ok(PlannedView { plan, columns, sources: tables.used })
+}
+
+/// A view is admitted by the size of its SQL, and every node keeps many copies of its plan.
+fn check_constants(plan: &LogicalPlan, query_bytes: usize) -> Result<()> {
+    let mut bytes = 0;
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            expr.apply(|part| {
+                bytes += part.as_literal().and_then(|it| it.try_as_str()?).map_or(0, str::len);
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    });
+    let limit = SPARE_CONSTANT_BYTES + 4 * query_bytes;
+    if bytes <= limit {
+        return Ok(());
+    }
+    Err(Code::TOO_COMPLEX.error(format!(
+        "the view's constants take {bytes} bytes once its WITH queries are written out, and at most \
+         {limit} are allowed; put a long text in a table"
+    )))
 }
 
 struct Sources<'a> {

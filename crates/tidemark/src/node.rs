@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tidemark_gateway::{Gateway, STACK_BYTES};
+use tidemark_base::env::STACK_BYTES;
+use tidemark_gateway::Gateway;
 use tidemark_node::Node;
 use tidemark_query::Engine;
 use tokio::runtime::{Builder, Handle, Runtime};

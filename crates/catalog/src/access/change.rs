@@ -13,6 +13,8 @@ use crate::Catalog;
 
 /// Every node holds them all, in each recent version of the catalog.
 const MAX_ROLES: usize = 1000;
+/// How many pairs of a role and a table or group one GRANT may name.
+const MAX_GRANTED_PAIRS: usize = 100_000;
 const INVALID_GRANT: Code = Code(*b"0LP01");
 const DUPLICATE_OBJECT: Code = Code(*b"42710");
 const RESERVED_NAME: Code = Code(*b"42939");
@@ -63,7 +65,7 @@ pub enum Grantable {
     Membership(Vec<RoleName>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RoleName {
     Named(String),
     CurrentUser,
@@ -97,6 +99,25 @@ struct Edit<'a> {
 }
 
 impl Catalog {
+    /// Refuses a GRANT that would hold the meta group up. It is asked before the change is logged.
+    pub fn check_size_of(&self, change: &AccessChange) -> Result<()> {
+        let AccessChange::Grant(what, roles) = change else { return Ok(()) };
+        let objects = match what {
+            Grantable::Privileges(_, Some(names)) => distinct(names).count(),
+            Grantable::Privileges(_, None) => self.defined().count(),
+            Grantable::Membership(groups) => distinct(groups).count(),
+            Grantable::Create | Grantable::Usage => 1,
+        };
+        let roles = distinct(roles).count();
+        if roles > 1 && objects * roles > MAX_GRANTED_PAIRS {
+            return Err(Code::LIMIT_EXCEEDED.error(format!(
+                "one GRANT gives at most {MAX_GRANTED_PAIRS} pairs of an object and a role; grant \
+                 to one role, and make the others its members"
+            )));
+        }
+        Ok(())
+    }
+
     pub(crate) fn access_after(&self, author: RoleId, change: AccessChange) -> Result<Arc<Access>> {
         let (rights, access) = (self.rights(author)?, Access::clone(&self.access));
         let mut edit = Edit { catalog: self, author, rights, access };
@@ -220,20 +241,23 @@ impl Edit<'_> {
         Some(format!("has privileges on {object}; use REVOKE or DROP OWNED"))
     }
 
+    /// Each name counts once, since the meta group applies this from its log.
     fn set_granted(&mut self, what: &Grantable, roles: &[RoleName], is_held: bool) -> Result<()> {
-        for name in roles {
-            let role = self.grantee(name)?;
-            match what {
-                Grantable::Privileges(privileges, relations) => {
-                    self.set_privileges(privileges, relations.as_deref(), role, is_held)?
-                }
-                Grantable::Create => {
-                    self.rights.check_administrator("say who may create")?;
-                    include(&mut self.access.creators, role, is_held);
-                }
-                Grantable::Usage if is_held => {}
-                Grantable::Usage => return Err(Error::unsupported("revoking USAGE or CONNECT")),
-                Grantable::Membership(groups) => self.set_membership(groups, role, is_held)?,
+        let roles: Vec<_> =
+            distinct(roles).map(|name| self.grantee(name)).collect::<Result<_>>()?;
+        match what {
+            Grantable::Privileges(privileges, relations) => {
+                self.set_privileges(privileges, relations.as_deref(), &roles, is_held)?
+            }
+            Grantable::Create => {
+                self.rights.check_administrator("say who may create")?;
+                roles.iter().for_each(|&role| include(&mut self.access.creators, role, is_held));
+            }
+            Grantable::Usage if is_held => {}
+            Grantable::Usage => return Err(Error::unsupported("revoking USAGE or CONNECT")),
+            Grantable::Membership(groups) => {
+                let groups: Vec<_> = distinct(groups).cloned().collect();
+                roles.iter().try_for_each(|&role| self.set_membership(&groups, role, is_held))?
             }
         }
         Ok(())
@@ -243,23 +267,25 @@ impl Edit<'_> {
         &mut self,
         privileges: &BTreeSet<Privilege>,
         names: Option<&[String]>,
-        role: RoleId,
+        roles: &[RoleId],
         is_held: bool,
     ) -> Result<()> {
         let catalog = self.catalog;
         let relations: Vec<_> = match names {
-            Some(names) => {
-                names.iter().map(|name| catalog.find_even_pending(name)).collect::<Result<_>>()?
-            }
+            Some(names) => distinct(names)
+                .map(|name| catalog.find_even_pending(name))
+                .collect::<Result<_>>()?,
             None => catalog.defined().collect(),
         };
         for relation in relations {
             self.rights.check_owner(relation)?;
             let Some(grants) = self.access.grants.get_mut(&relation.name) else { continue };
-            let held = grants.privileges.entry(role).or_default();
-            privileges.iter().for_each(|&privilege| include(held, privilege, is_held));
-            if held.is_empty() {
-                grants.privileges.remove(&role);
+            for &role in roles {
+                let held = grants.privileges.entry(role).or_default();
+                privileges.iter().for_each(|&privilege| include(held, privilege, is_held));
+                if held.is_empty() {
+                    grants.privileges.remove(&role);
+                }
             }
         }
         Ok(())
@@ -322,6 +348,12 @@ fn check_not_public(role: RoleId) -> Result<RoleId> {
         RoleId::PUBLIC => Err(Code::UNDEFINED_OBJECT.error("role \"public\" does not exist")),
         role => Ok(role),
     }
+}
+
+/// The first of each, in order.
+fn distinct<T: Ord>(items: &[T]) -> impl Iterator<Item = &T> {
+    let mut seen = BTreeSet::new();
+    items.iter().filter(move |item| seen.insert(*item))
 }
 
 fn include<T: Ord>(set: &mut BTreeSet<T>, item: T, is_included: bool) {

@@ -216,11 +216,16 @@ impl Combine {
     }
 
     /// Roughly what a sample would become in letters whose keys have `columns`, if those have this
-    /// many `values` in it. Filters are judged by the sample's first rows.
+    /// many `values` in it. Filters are judged by the sample's first rows. No meter
+    /// would stop a costly condition here, so all rows are taken to pass it.
     pub fn letter_bytes(&self, columns: &[usize], values: usize, sample: &Batch) -> usize {
         let frame =
             Frame::new(&self.program, &sample.columns, sample.len().min(FILTER_SAMPLE_ROWS));
-        let passing = |filter: &[ExprId]| frame.select(filter).count() * sample.len() / frame.rows;
+        let is_quick = |id: &ExprId| !self.program.scalar(*id).is_lazy();
+        let passing = |filter: &[ExprId]| {
+            let quick = filter.iter().copied().filter(is_quick).collect_vec();
+            frame.select(&quick).count() * sample.len() / frame.rows
+        };
         let has_columns = |keys: &[ExprId]| {
             columns.iter().all(|&c| keys.iter().any(|&key| self.program.column_of(key) == Some(c)))
         };

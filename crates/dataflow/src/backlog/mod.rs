@@ -26,6 +26,7 @@
 
 mod clocks;
 mod combining;
+mod copies;
 mod gates;
 mod ledger;
 mod packed;
@@ -36,6 +37,7 @@ mod unplanned;
 
 pub(crate) use clocks::Clocks;
 pub(crate) use combining::{Combining, combine_at_owner};
+pub(crate) use copies::{Copiers, LONG_VALUE_BYTES};
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
 pub(crate) use ledger::{Header, Ledger};
 pub(crate) use passage::{Passage, Terms, Untaken, Verdict};

@@ -32,8 +32,8 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Epoch, Error, Map, Parcel, PartitionId, RegionId, RelationId, Result, RowSet,
-    Timestamp, WriteAt, codec as stored,
+    ArrangementId, Epoch, Map, Parcel, PartitionId, RegionId, RelationId, Result, RowSet,
+    Timestamp, WriteAt, codec as stored, env,
 };
 use tidemark_catalog::Op;
 
@@ -46,6 +46,7 @@ pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{Mending, mend_groups, mend_top};
 
 use crate::mail::{Outbox, Port};
+use crate::schedule::side_by_side;
 use crate::{Batch, Step, codec};
 
 /// What the epoch needs to know of a correction, besides its rows.
@@ -150,22 +151,17 @@ impl Correction<'_> {
         claims::post(at, note, &mut outbox);
         let is_touched = |site: &&Arc<Site>| note.claims.keys().any(|stream| site.reads(*stream));
         let sites = Mutex::new(step.plan.sites()?.values().filter(is_touched));
-        let work = |mut outbox| {
-            let next = || sites.lock().ok()?.next();
-            std::iter::from_fn(next).try_for_each(|site| self.post_losses(site, &mut outbox))?;
-            Ok::<_, Error>(outbox.take_all())
-        };
-        std::thread::scope(|scope| {
-            let start = |_| scope.spawn(|| work(Outbox::new(step.partitions)));
-            let (others, mut parcels): (Vec<_>, _) =
-                ((1..threads).map(start).collect(), work(outbox)?);
-            for other in others {
-                parcels.extend(
-                    other.join().map_err(|_| Error::internal("a reader's thread panicked"))??,
-                );
-            }
-            Ok(parcels)
-        })
+        let others = (1..threads).map(|_| Outbox::new(step.partitions));
+        let mut desks = Vec::from_iter([outbox].into_iter().chain(others).map(|it| (it, Ok(()))));
+        side_by_side(&mut desks, |(outbox, outcome)| {
+            let mut sites = std::iter::from_fn(|| sites.lock().ok()?.next());
+            *outcome = env::contain(|| sites.try_for_each(|site| self.post_losses(site, outbox)));
+        });
+        let mut parcels = Vec::new();
+        for (mut outbox, outcome) in desks {
+            parcels.extend(outcome.map(|()| outbox.take_all())?);
+        }
+        Ok(parcels)
     }
 
     fn post_losses(&self, site: &Site, outbox: &mut Outbox) -> Result<()> {

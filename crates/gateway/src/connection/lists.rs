@@ -13,6 +13,8 @@ use tidemark_catalog::ColumnType;
 use tidemark_sql::sqlparser::ast::*;
 
 const MAX_PARAMETERS: usize = u16::MAX as usize;
+const MAX_UNRESERVED_VALUES: usize = 1000;
+const PLANNING_BYTES_PER_VALUE: usize = 1024;
 
 /// A parameter that stands for these values.
 pub fn list(values: Vec<ScalarValue>, of: ColumnType) -> Result<ScalarValue> {
@@ -60,6 +62,14 @@ pub fn find(statement: &Statement) -> Vec<usize> {
         ControlFlow::<()>::Continue(())
     });
     indexes.into_iter().collect()
+}
+
+/// About what it takes to plan and run a statement with these parameters' lists, unless that is little.
+pub fn planning_bytes(parameters: &[ScalarValue]) -> Option<usize> {
+    let length =
+        |it: &ScalarValue| if let ScalarValue::List(it) = it { it.value(0).len() } else { 0 };
+    let values: usize = parameters.iter().map(length).sum();
+    (values > MAX_UNRESERVED_VALUES).then_some(values * PLANNING_BYTES_PER_VALUE)
 }
 
 /// Replaces each list by its values, and returns the index and the length of each.

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, RelationId, Result, WriteAt, env};
+use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan, Rows};
+use tokio::time::timeout;
 
 use super::plain::binds_quickly;
-use super::{Connection, Output, Settings, lists, offload, show};
+use super::{Connection, MEMORY_PATIENCE, Output, Settings, lists, offload, show};
 use crate::pg_catalog::{self, Description};
 use crate::statement::Statement;
 use crate::value::{Zone, utf8};
@@ -228,6 +229,7 @@ impl Connection {
         prepared: &Prepared,
         mut parameters: Vec<ScalarValue>,
     ) -> Result<Running> {
+        let memory = self.reserve_for_lists(&parameters).await?;
         let mut bound = prepared.bound.lock().clone().ok_or_else(has_no_plan)?;
         let (mut planned, lists) = (bound.plan.parameters.clone(), lists::spread(&mut parameters)?);
         // Values that came as Arrow have not been through the readers of text.
@@ -259,12 +261,15 @@ impl Connection {
         let own = (bound.plan.catalog_version, &bound.lists, &bound.plan.parameters);
         if own != (catalog.version, &lists, &types) || !bound.suits(self) {
             let shape = Shape { hints: types.into_iter().map(Some).collect(), lists };
-            let was_flushed = needs_flush(&bound.plan);
+            let (was_flushed, version) = (needs_flush(&bound.plan), bound.plan.catalog_version);
             bound = match snapshot {
                 Some(_) => self.bind(&prepared.statement, &shape, &catalog).await?,
                 None => self.bind_or_refresh(&prepared.statement, &shape, &catalog).await?,
             };
-            *prepared.bound.lock() = Some(bound.clone());
+            // The plan of long lists goes with its reservation, unless the old one is outdated.
+            if memory.is_none() || bound.plan.catalog_version != version {
+                *prepared.bound.lock() = Some(bound.clone());
+            }
             if needs_flush(&bound.plan) && !was_flushed {
                 return Err(Code::RETRY.error("a table of the statement has been replaced"));
             }
@@ -277,7 +282,23 @@ impl Connection {
         let rows = AssertUnwindSafe(rows).catch_unwind();
         let rows =
             rows.map(|batch| batch.unwrap_or_else(|_| Err(Error::internal("a query panicked"))));
+        let rows = rows.inspect(move |_| {
+            let _kept = &memory;
+        });
         Ok(Running { plan, snapshot, rows: rows.boxed() })
+    }
+
+    /// Lists that a small node has no room for are still run, one statement at a time.
+    async fn reserve_for_lists(&self, parameters: &[ScalarValue]) -> Result<Option<Reservation>> {
+        let Some(bytes) = lists::planning_bytes(parameters) else { return Ok(None) };
+        let budget = self.shared.node.query_budget();
+        let memory = budget.reserve(bytes.min(budget.limit_bytes() / 3 * 2));
+        let refusal = |_| {
+            Code::OUT_OF_MEMORY.error(format!(
+                "out of memory: planning these lists takes about {bytes} bytes; send fewer at once"
+            ))
+        };
+        timeout(MEMORY_PATIENCE, memory).await.map_err(refusal)?.map(Some)
     }
 
     /// Refuses a statement whose values were read as the types of columns that are gone, which may

@@ -10,9 +10,10 @@ mod options;
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::array::RecordBatch;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, Relation};
+use tidemark_sql::batch::nulls;
 
 use crate::value::{ColumnReader, Zone};
 use delimited::LineEnd;
@@ -256,9 +257,11 @@ impl Target {
         for field in &mut self.fields {
             arrays[field.column] = Some(field.reader.finish());
         }
-        let arrays = arrays.into_iter().zip(&self.table.columns).map(|(array, column)| {
-            array.unwrap_or_else(|| new_null_array(&column.data_type.arrow(), rows))
-        });
+        let mut nulls = nulls(rows);
+        let arrays = arrays
+            .into_iter()
+            .zip(&self.table.columns)
+            .map(|(array, column)| array.unwrap_or_else(|| nulls(column.data_type.arrow())));
         RecordBatch::try_new(self.table.schema(), arrays.collect()).map_err(Error::internal)
     }
 

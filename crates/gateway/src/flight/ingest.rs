@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Schema};
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
@@ -13,7 +13,7 @@ use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Relation};
-use tidemark_sql::batch::batch_of;
+use tidemark_sql::batch::{batch_of, nulls};
 
 use super::batches::Incoming;
 use super::session::Call;
@@ -169,7 +169,7 @@ fn conform(
         return Err(Code::PROTOCOL_VIOLATION.error("an ingest needs at least one column"));
     }
     let sent = find_columns(table, &names)?;
-    let mut arrays = Vec::new();
+    let (mut arrays, mut nulls) = (Vec::new(), nulls(batch.num_rows()));
     for (index, column) in table.columns.iter().enumerate() {
         let locate = |(row, error): (usize, Error)| {
             let (table, row, column) = (&table.name, earlier_rows + row as u64 + 1, &column.name);
@@ -182,7 +182,7 @@ fn conform(
             Some(array) if !array.data_type().is_null() => {
                 through_text(array, column.data_type, zone).map_err(locate)?
             }
-            _ => new_null_array(&column.data_type.arrow(), batch.num_rows()),
+            _ => nulls(column.data_type.arrow()),
         };
         if !column.nullable && array.null_count() > 0 {
             let row = (0..array.len()).take_while(|&row| array.is_valid(row)).count();

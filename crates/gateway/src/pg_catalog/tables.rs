@@ -3,8 +3,10 @@
 //! Columns are listed as `name` for an integer, `name:text` or `name:bool`. One that is the same in
 //! every row is `name=value`.
 
+use std::collections::HashSet;
+
 use pgwire::api::Type;
-use tidemark_catalog::{Catalog, Kind, Relation};
+use tidemark_catalog::{Catalog, ColumnType, Kind, Relation};
 
 use super::roles::{self, OWNER_OID};
 use super::{Expander, literal};
@@ -174,21 +176,23 @@ fn classes(catalog: &Catalog) -> String {
     values(&columns, relations.chain(keys))
 }
 
+/// The engine lists the columns, since they can be far too many to write out.
 fn attributes(catalog: &Catalog) -> String {
-    let rows = catalog.live().flat_map(|relation| {
-        relation.columns.iter().zip(1..).map(|(column, number)| {
-            let ((of, size, modifier), name) = (describe(column.data_type), literal(&column.name));
-            format!(
-                "{}, {name}, {number}, {of}, {size}, {modifier}, {}",
-                oid(relation),
-                !column.nullable
-            )
-        })
-    });
-    let columns = "attrelid attname:text attnum atttypid attlen atttypmod attnotnull:bool \
-        attisdropped=false atthasdef=false attidentity='' attgenerated='' attstorage='p' \
-        attcompression='' attstattarget=-1 attcollation=0 attacl=NULL::text";
-    values(columns, rows)
+    let types = catalog.live().flat_map(|it| &it.columns).map(|column| column.data_type);
+    let types: HashSet<_> = types.chain([ColumnType::Int]).collect();
+    let by_type = |fact: fn((u32, i16, i32)) -> i64| {
+        let arms = types.iter().map(|&of| format!("WHEN '{of}' THEN {}", fact(describe(of))));
+        format!("CASE type_name {} END", arms.collect::<Vec<_>>().join(" "))
+    };
+    let [of, size, modifier] =
+        [by_type(|it| it.0.into()), by_type(|it| it.1.into()), by_type(|it| it.2.into())];
+    format!(
+        "SELECT attrelid, attname, attnum, {of} AS atttypid, {size} AS attlen, \
+         {modifier} AS atttypmod, attnotnull, false AS attisdropped, false AS atthasdef, \
+         '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, \
+         -1 AS attstattarget, 0 AS attcollation, NULL::text AS attacl \
+         FROM pg_catalog.pg_tidemark_columns"
+    )
 }
 
 fn indexes(catalog: &Catalog) -> String {

@@ -445,6 +445,10 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             };
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
         }
+        Source::Listed(rows) => {
+            let open = move || stream::iter([Ok(rows.clone())]).boxed();
+            provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
+        }
         Source::Ordinals => {
             let rows = scan.fetch.map_or(u64::MAX, |rows| rows as u64).min(i64::MAX as u64 / 2);
             let open = move || ordinals(rows as i64);

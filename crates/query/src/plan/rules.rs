@@ -37,19 +37,22 @@ use datafusion::physical_plan::joins::NestedLoopJoinExec;
 use datafusion::physical_plan::projection::{
     ProjectionExec, remove_unnecessary_projections, try_embed_projection,
 };
-use tidemark_sql::{canonical, folded};
+use tidemark_base::stop;
+use tidemark_sql::{canonical, external, folded};
 
 use super::simplify::Simplify;
 
+const MAX_REGROUPED_JOINS: usize = 64;
+
 /// The rules for logical plans, in DataFusion's order.
 pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    vec![
+    let rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
         Arc::new(OptimizeUnions::new()),
         Arc::new(Simplify),
         Arc::new(ReplaceDistinctWithAggregate::new()),
         Arc::new(Guarded(ExtractEquijoinPredicate::new(), with_plain_keys)),
         Arc::new(EliminateFilter::new()),
-        Arc::new(EliminateCrossJoin::new()),
+        Arc::new(Guarded(EliminateCrossJoin::new(), unless_many_joins)),
         Arc::new(EliminateLimit::new()),
         Arc::new(PropagateEmptyRelation::new()),
         Arc::new(Guarded(EliminateOuterJoin::new(), unless_fenced)),
@@ -57,12 +60,13 @@ pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(Guarded(PushDownFilter::new(), with_one_spelling)),
         Arc::new(SingleDistinctToGroupBy::new()),
         Arc::new(OptimizeProjections::new()),
-    ]
+    ];
+    rules.into_iter().map(|rule| Arc::new(Stoppable(rule)) as _).collect()
 }
 
 /// The rules for physical plans, in DataFusion's order.
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    vec![
+    let rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> = vec![
         Arc::new(OutputRequirements::new_add_mode()),
         Arc::new(JoinSelection::new()),
         Arc::new(EnsureRequirements::new()),
@@ -73,10 +77,49 @@ pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Syn
         Arc::new(FilterFirst),
         Arc::new(EnsureCooperative::new()),
         Arc::new(SanityCheckPlan::new()),
-    ]
+    ];
+    rules.into_iter().map(|rule| Arc::new(Stoppable(rule)) as _).collect()
 }
 
 type Rewritten = Result<Transformed<LogicalPlan>>;
+
+/// A rule that first checks whether its query is still wanted, and so also steps aside.
+#[derive(Debug)]
+struct Stoppable<R: ?Sized>(Arc<R>);
+
+impl OptimizerRule for Stoppable<dyn OptimizerRule + Send + Sync> {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
+        stop::check().map_err(external)?;
+        self.0.rewrite(plan, config)
+    }
+}
+
+impl PhysicalOptimizerRule for Stoppable<dyn PhysicalOptimizerRule + Send + Sync> {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn schema_check(&self) -> bool {
+        self.0.schema_check()
+    }
+
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        config: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        stop::check().map_err(external)?;
+        self.0.optimize(plan, config)
+    }
+}
 
 /// A rule, and the function that decides whether to apply it to an operator.
 #[derive(Debug)]
@@ -131,6 +174,21 @@ fn with_one_spelling(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten)
         turned.transform_data(|plan| plan.map_children(respell))
     }
     respell(plan)?.transform_data(rule)
+}
+
+/// The rule does a whole plan in one call, in a time that grows with the fourth power of the tables
+/// that are joined with each other. Later rules still find the keys of those that follow each other.
+fn unless_many_joins(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    fn joins(plan: &LogicalPlan) -> usize {
+        match plan {
+            LogicalPlan::Join(join) => 1 + joins(&join.left) + joins(&join.right),
+            LogicalPlan::Filter(filter) => joins(&filter.input),
+            _ => 0,
+        }
+    }
+    let mut has_many = false;
+    crate::tables::visit(&plan, |node| has_many = has_many || joins(node) > MAX_REGROUPED_JOINS);
+    if has_many { Ok(Transformed::no(plan)) } else { rule(plan) }
 }
 
 /// The rule puts each projection below a filter into its condition, even a fence of `inlining`.

@@ -16,6 +16,9 @@ use super::{Action, Binder, Output, Rows, Table, Typed, excerpt, filter, name_pa
 use crate::types::{Context, can_cast, type_name};
 use crate::{error, identifier, refusal};
 
+/// Up to so many, the values that an INSERT leaves out are part of its list of rows.
+const MAX_WRITTEN_NULLS: usize = 10_000;
+
 /// The rows that an UPDATE or DELETE acts on, perhaps joined to others.
 struct Targets {
     relation: Arc<Relation>,
@@ -68,6 +71,27 @@ impl Binder<'_> {
             relation.columns.iter().map(|column| null_of(column.data_type)).collect();
         let rows = match insert.source.as_deref().map(|query| (query, plain_values(query))) {
             None => self.constant_rows(vec![nulls], outputs(&relation))?,
+            // An expression for each NULL would take far more than the statement has reserved.
+            Some((_, Some(values)))
+                if values.rows.len() * nulls.len().saturating_sub(values_width(values)?)
+                    > MAX_WRITTEN_NULLS =>
+            {
+                let (targets, all) = (targets(values_width(values)?)?, outputs(&relation));
+                let (targets, scope) = (&targets[..values_width(values)?], Scope::default());
+                let mut rows = Vec::new();
+                for written in &values.rows {
+                    let assign = |(sql, &index): (_, &usize)| {
+                        self.assigned(sql, &relation.columns[index], scope.at("VALUES"))
+                    };
+                    rows.push(written.iter().zip(targets).map(assign).collect::<Result<_>>()?);
+                }
+                let listed = targets.iter().map(|&index| all[index].clone()).collect();
+                let (source, mut row) = (self.constant_rows(rows, listed)?, nulls);
+                for (value, &index) in source.values().into_iter().zip(targets) {
+                    row[index] = value.expr;
+                }
+                self.whole_rows(source.plan, &relation, row)?
+            }
             Some((_, Some(values))) => {
                 let (targets, scope) = (targets(values_width(values)?)?, Scope::default());
                 let mut rows = vec![nulls; values.rows.len()];

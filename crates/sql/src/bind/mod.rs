@@ -9,6 +9,7 @@
 mod aggregate;
 mod alike;
 mod call;
+mod chains;
 mod coerce;
 mod declared;
 mod dml;
@@ -137,6 +138,7 @@ pub fn bind(
         ast::Statement::Delete(delete) => binder.delete(delete)?,
         other => return Err(Error::unsupported(excerpt(other))),
     };
+    chains::check_chains(&rows.plan, false)?;
     let (columns, inferred_scales) = (rows.columns(), binder.inferred_scales(&rows));
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
     Ok(Bound {
@@ -154,8 +156,12 @@ pub(crate) fn bind_view(
     tables: &mut dyn Tables,
     zone: Zone,
     format_1: bool,
+    is_stored: bool,
 ) -> Result<(LogicalPlan, Vec<Column>)> {
-    let rows = Binder { format_1, ..Binder::new(tables, true, zone) }.query(query)?;
+    let rows = Binder { format_1, is_stored, ..Binder::new(tables, true, zone) }.query(query)?;
+    if !is_stored {
+        chains::check_chains(&rows.plan, true)?;
+    }
     let columns = rows.columns();
     Ok((rows.plan, columns))
 }
@@ -166,6 +172,8 @@ struct Binder<'a> {
     for_view: bool,
     /// It makes the plan that a view of format 1 has its state from.
     format_1: bool,
+    /// The view exists, so the limits that are newer than some views do not apply.
+    is_stored: bool,
     /// The types that explicit casts have named.
     cast_types: HashSet<ColumnType>,
     zone: Zone,
@@ -237,6 +245,7 @@ impl<'a> Binder<'a> {
             tables,
             for_view,
             format_1: false,
+            is_stored: false,
             cast_types: HashSet::new(),
             zone: zone.without_name(),
             zone_with_name: zone,

@@ -17,6 +17,9 @@ use super::{Binder, Rows, Typed, filter};
 use crate::extreme;
 use crate::value::{split_array, utf8};
 
+/// As in PostgreSQL. A comparison of rows is as deep as they are long.
+const MAX_ROW_VALUES: usize = 1664;
+
 pub(super) fn comparison(op: &BinaryOperator) -> Option<Operator> {
     Some(match op {
         BinaryOperator::Eq => Operator::Eq,
@@ -49,6 +52,10 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         if left.len() != right.len() {
             return Err(Code::SYNTAX_ERROR.error("unequal number of entries in row expressions"));
+        }
+        if left.len() > MAX_ROW_VALUES && !self.is_stored {
+            let message = format!("a row can have at most {MAX_ROW_VALUES} values");
+            return Err(Code::TOO_COMPLEX.error(message));
         }
         let (left, right) = (self.exprs(left, at)?, self.exprs(right, at)?);
         let strict = match op {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use datafusion::common::ScalarValue;
 use tidemark_base::{ArrangementId, Budget, Error};
-use tidemark_catalog::{Change, Op};
+use tidemark_catalog::{Change, Op, SUSPENDED};
 use tidemark_dataflow::{Limits, Witness};
 
 use crate::cases::{after_epoch, append, put, world_with};
@@ -485,4 +486,126 @@ fn a_cohort_that_a_bug_has_stopped_keeps_its_history_and_catches_up() {
         }
     }
     assert_eq!(world.show("by_team"), "0 12 0, 1 16 1");
+}
+
+/// A stream `events` and a keyed table `notes` of the same columns, and a view `v` of neither.
+fn with_notes() -> World {
+    let mut world = world_with(&[("v", "SELECT count(*) AS n FROM s")]);
+    let script = "CREATE TABLE events (site int, note text);
+                  CREATE TABLE notes (site int PRIMARY KEY, note text)";
+    crate::schema::tables(script).into_iter().for_each(|table| world.create_table(table));
+    world
+}
+
+fn note(site: i32, text: String) -> Vec<ScalarValue> {
+    vec![site.into(), text.into()]
+}
+
+fn with_memory(mib: usize) -> Limits {
+    Limits { cpu: Limits::default().cpu, ..Limits::within(Budget::new("tests", mib << 20), 1) }
+}
+
+/// Runs an epoch, in which the views' state and parcels may grow by only so much.
+fn commit_within(world: &mut World, most_bytes: usize) {
+    world.engine.commit(SECOND);
+    let costs = &world.engine.costs;
+    let bytes = costs.change_bytes.max(costs.parcel_bytes.iter().sum());
+    assert!(bytes < most_bytes, "an epoch made {bytes} bytes");
+}
+
+#[test]
+fn a_long_value_that_views_would_copy_past_their_memory_suspends_them_until_there_is_more() {
+    let arms = vec!["SELECT note FROM TABLE"; 30].join(" UNION ALL ");
+    for (views, query) in [
+        (30, "SELECT site / NUMBER AS area, max(note) AS note FROM TABLE GROUP BY 1"),
+        (30, "SELECT site / NUMBER AS area, note, count(*) AS n FROM TABLE GROUP BY 1, 2"),
+        (30, "SELECT site / NUMBER AS area, max(upper(note)) AS note FROM TABLE GROUP BY 1"),
+        (1, &format!("SELECT note FROM ({arms}) AS arms")),
+    ] {
+        for table in ["events", "notes"] {
+            let mut world = with_notes();
+            for number in 1..=views {
+                let query = query.replace("TABLE", table).replace("NUMBER", &number.to_string());
+                world.create_view(&format!("copy_{number}"), &query);
+            }
+            world.engine.commit(SECOND);
+            world.engine.limits = with_memory(16);
+            world.insert(table, vec![note(1, "x".repeat(200_000)), note(2, "short".into())]);
+            append(&mut world, [(1, 1)]);
+            (0..4).for_each(|_| commit_within(&mut world, 2 << 20));
+            let error = world.engine.rows("copy_1").unwrap_err();
+            assert!(error.code == SUSPENDED && error.message.contains("out of memory"), "{error}");
+            assert_eq!(world.show("v"), "1");
+
+            world.engine.limits = with_memory(512);
+            world.catch_up_and_check();
+        }
+    }
+}
+
+#[test]
+fn long_values_that_many_views_copy_reach_them_a_few_at_a_time() {
+    for (table, value) in [("events", "note"), ("notes", "note"), ("events", "CONSTANT")] {
+        let mut world = with_notes();
+        let value = value.replace("CONSTANT", &format!("'{}'", "y".repeat(10_000)));
+        for number in 1..=20 {
+            let query =
+                format!("SELECT site + {number} AS site, max({value}) FROM {table} GROUP BY 1");
+            world.create_view(&format!("copy_{number}"), &query);
+        }
+        world.engine.commit(SECOND);
+        world.engine.limits = with_memory(16);
+        world.insert(table, (0..100).map(|site| note(site, format!("{site:10000}"))).collect());
+        for _ in 0..200 {
+            commit_within(&mut world, 14 << 20);
+        }
+        assert!(world.engine.backlogs.is_empty() && world.engine.errors.is_empty());
+        world.check();
+    }
+}
+
+#[test]
+fn a_long_value_costs_nothing_for_the_views_that_do_not_keep_it() {
+    let mut world = with_notes();
+    for site in 1..=20 {
+        let queries = [
+            format!("SELECT note FROM events WHERE site = {site}"),
+            format!("SELECT max(note) FILTER (WHERE site = {site}) AS note FROM events"),
+            format!("SELECT left(note, {site}) AS start, count(*) AS n FROM events GROUP BY 1"),
+        ];
+        for (kind, query) in queries.iter().enumerate() {
+            world.create_view(&format!("copy_{kind}_{site}"), query);
+        }
+    }
+    world.engine.commit(SECOND);
+    world.engine.limits = with_memory(16);
+    world.insert("events", vec![note(1, "x".repeat(200_000))]);
+    world.commit_and_check(SECOND);
+}
+
+#[test]
+fn an_expression_that_never_ends_is_given_up_and_its_row_kept() {
+    let stripped = "regexp_replace(note, '<[^>]*>|<', '', 'g')";
+    for query in [
+        format!("SELECT {stripped} AS plain FROM events"),
+        format!("SELECT max({stripped}) AS plain FROM events"),
+        format!("SELECT {stripped} AS plain FROM notes"),
+        format!("SELECT max({stripped}) AS plain FROM notes"),
+    ] {
+        let mut world = with_notes();
+        world.create_view("slow", &query);
+        world.engine.commit(SECOND);
+        world.engine.limits.longest_step = Duration::ZERO;
+        for table in ["events", "notes"] {
+            world.insert(table, vec![note(1, "<".repeat(100) + "text")]);
+        }
+        append(&mut world, [(1, 1)]);
+        assert!((0..5).any(|_| after_epoch(&mut world, "slow") == "53400"), "{query}");
+        assert!(world.engine.rows("slow").unwrap_err().message.contains("view_time_limit"));
+        assert_eq!(world.show("v"), "1");
+
+        world.engine.limits = Limits::default();
+        world.catch_up_and_check();
+        assert_eq!(world.show("slow"), "text");
+    }
 }

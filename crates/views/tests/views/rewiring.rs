@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use tidemark_base::Budget;
 use tidemark_catalog::{Change, Expired, Refill};
+use tidemark_dataflow::Limits;
 use tidemark_sql::Zone;
 
 use crate::world::World;
@@ -12,6 +14,14 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Fills a view to take the place of `source` in the next epoch, as if `reader` had history.
 fn fill_replacement(world: &mut World, query: &str, mut write: impl FnMut(&mut World)) {
+    begin_replacement(world, query);
+    while !world.engine.has_filled() {
+        write(world);
+        world.engine.commit(SECOND);
+    }
+}
+
+fn begin_replacement(world: &mut World, query: &str) {
     let engine = &mut world.engine;
     let view = engine.planner.define(&engine.catalog, "source", query, Zone::UTC).unwrap();
     let home = engine.catalog.home(engine.id("reader")).unwrap();
@@ -21,10 +31,6 @@ fn fill_replacement(world: &mut World, query: &str, mut write: impl FnMut(&mut W
     let cohort = engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear, &expired).unwrap();
     assert_eq!(engine.catalog.rewirings(engine.catalog.members(cohort)).len(), 1);
     engine.keep_history_for_fill();
-    while !world.engine.has_filled() {
-        write(world);
-        world.engine.commit(SECOND);
-    }
 }
 
 #[test]
@@ -79,4 +85,32 @@ fn a_write_that_the_new_view_queues_in_its_first_epoch_reaches_the_reader_once()
     assert!(world.engine.backlogs.contains_key(&world.engine.id("source")));
     world.engine.catch_up();
     assert_eq!(world.show("reader"), "800 20000");
+}
+
+#[test]
+fn a_replacement_is_measured_by_a_sample_and_refused_if_its_exchange_is_too_much() {
+    let sampling = Limits { cpu: Duration::ZERO, ..Limits::default() };
+    for lacking in [
+        Limits { longest_step: Duration::ZERO, ..sampling.clone() },
+        Limits { memory: Budget::new("tests", 1 << 20), ..sampling.clone() },
+    ] {
+        let mut world =
+            cases::world_with(&[("source", "SELECT n, count(*) AS c FROM s GROUP BY 1")]);
+        world.engine.shares_cohort = false;
+        world.create_view("reader", "SELECT sum(c) AS c FROM source");
+        cases::append(&mut world, (0..4000).map(|n| (n % 2, n)));
+        world.commit_and_check(SECOND);
+        begin_replacement(&mut world, "SELECT n, count(*) AS c FROM s WHERE k > 0 GROUP BY 1");
+        world.engine.limits = lacking;
+        for _ in 0..30 {
+            world.engine.commit(SECOND);
+            assert!(!world.engine.has_filled());
+        }
+        world.engine.limits = sampling.clone();
+        world.engine.commit(SECOND);
+        assert!(world.engine.has_filled());
+        world.engine.limits = Limits::default();
+        world.engine.catch_up();
+        assert_eq!(world.show("reader"), "2000");
+    }
 }

@@ -1,0 +1,251 @@
+//! No one statement kills a node, or holds up the others.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::SinkExt;
+use futures::future::join_all;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, eventually, rows};
+use crate::{CAP_MIB, assert_within_cap, code};
+
+fn list(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+    (0..count).map(item).collect::<Vec<_>>().join(separator)
+}
+
+async fn run(client: &Client, statements: &[&str]) {
+    for statement in statements {
+        client.batch_execute(statement).await.unwrap();
+    }
+}
+
+async fn refusal(client: &Client, statement: &str) -> String {
+    code(&client.simple_query(statement).await.unwrap_err()).into()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn conditions_that_would_make_too_long_a_chain_are_refused() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    run(&client, &["CREATE TABLE t (a int, b int, name text)"]).await;
+    run(&client, &["INSERT INTO t VALUES (1, 2, 'x'), (2, 2, 'a7')"]).await;
+    let patterns = |count| list(count, ",", |n| format!("a{n}%"));
+    let row = |count, op| {
+        let [left, right] = ["a", "b"].map(|name| vec![name; count].join(","));
+        format!("({left}) {op} ({right})")
+    };
+    let filtered = |from: &str| {
+        let conditions = list(1900, " AND ", |n| format!("a > -{n}"));
+        format!("SELECT * FROM {from} WHERE {conditions}")
+    };
+    let nested = (0..8).fold(filtered("t"), |inner, _| filtered(&format!("({inner}) t")));
+    for condition in [
+        format!("name NOT LIKE ALL ('{{{}}}')", patterns(20_000)),
+        format!("a > ALL ('{{{}}}')", list(40_000, ",", |n| n.to_string())),
+        format!("EXISTS ({nested})"),
+        row(5000, "<"),
+        row(30_000, "="),
+    ] {
+        let query = format!("SELECT count(*) FROM t WHERE {condition}");
+        assert_eq!(refusal(&client, &query).await, "54001");
+        let view = format!("CREATE MATERIALIZED VIEW v AS {query}");
+        assert_eq!(refusal(&client, &view).await, "54001");
+    }
+    for (condition, count) in [
+        (format!("name NOT LIKE ALL ('{{{}}}')", patterns(2000)), "1"),
+        (format!("a = ANY ('{{{}}}')", list(60_000, ",", |n| n.to_string())), "2"),
+        (format!("(a, b) IN ({})", list(11_000, ",", |n| format!("({n}, {n})"))), "1"),
+        (format!("a > ALL ('{{{}}}')", list(9000, ",", |n| format!("-{n}"))), "2"),
+        (row(1664, "<"), "1"),
+        (row(1664, "="), "1"),
+    ] {
+        let query = format!("FLUSH; SELECT count(*) FROM t WHERE {condition}");
+        assert_eq!(rows(&client, &query).await.unwrap(), [count]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_delete_passes_through_views_with_long_lists() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    run(&client, &["CREATE TABLE t (site int, kind text, v int)"]).await;
+    let pairs = list(3000, ", ", |site| format!("({site}, 'x')"));
+    for width in 1..=4 {
+        let view = format!(
+            "CREATE MATERIALIZED VIEW v{width} AS SELECT site / {width} AS area, max(v) AS v
+               FROM t WHERE (site, kind) IN ({pairs}) GROUP BY 1"
+        );
+        run(&client, &[&view]).await;
+    }
+    run(&client, &["INSERT INTO t SELECT g, 'x', g FROM generate_series(1, 40000) g"]).await;
+    run(&client, &["DELETE FROM t WHERE v % 2 = 0"]).await;
+    assert_eq!(rows(&client, "SELECT count(*), sum(v) FROM v1").await.unwrap(), ["1500 2250000"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_whose_expression_takes_hours_suspends_only_its_view() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let setup = [
+        "ALTER SYSTEM SET view_time_limit = '200ms'",
+        "CREATE TABLE notes (body text)",
+        "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM notes",
+        "CREATE MATERIALIZED VIEW plain AS SELECT regexp_replace(body, '<[^>]*>|<', '', 'g') FROM notes",
+        "INSERT INTO notes VALUES (repeat('<', 4000000))",
+    ];
+    run(&client, &setup).await;
+    eventually("the view is suspended", async || {
+        let state = rows(&client, "SELECT state FROM system.views WHERE name = 'plain'").await;
+        (state.unwrap() == ["suspended"]).then_some(())
+    })
+    .await;
+    assert_eq!(refusal(&client, "SELECT * FROM plain").await, "53400");
+    assert_eq!(rows(&client, "SELECT * FROM total").await.unwrap(), ["1"]);
+    run(&client, &["DROP MATERIALIZED VIEW plain"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_grant_counts_each_name_once_and_has_a_limit() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    run(&client, &["CREATE TABLE t (a int)", "CREATE USER bob PASSWORD 'pw'"]).await;
+    let [tables, roles] = ["t", "bob"].map(|name| vec![name; 100_000].join(","));
+    let is_granted = "SELECT relacl LIKE '%bob=r/%' IS TRUE FROM pg_class WHERE relname = 't'";
+    run(&client, &[&format!("GRANT SELECT ON {tables} TO {roles}")]).await;
+    assert_eq!(rows(&client, is_granted).await.unwrap(), ["t"]);
+    run(&client, &[&format!("REVOKE SELECT ON {tables} FROM {roles}")]).await;
+    assert_eq!(rows(&client, is_granted).await.unwrap(), ["f"]);
+
+    let [tables, roles] = ["t", "r"].map(|name| list(400, ",", |n| format!("{name}{n}")));
+    assert_eq!(refusal(&client, &format!("GRANT SELECT ON {tables} TO {roles}")).await, "54000");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_deepest_sum_and_the_longest_join_are_planned() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let view = format!("CREATE MATERIALIZED VIEW v AS SELECT a{} FROM t", "+1".repeat(390));
+    run(&client, &["CREATE TABLE t (a int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)", &view])
+        .await;
+    assert_eq!(rows(&client, "SELECT * FROM v ORDER BY 1").await.unwrap(), ["391", "392"]);
+
+    let tables = list(80, ", ", |n| format!("t t{n}"));
+    let keys = list(79, " AND ", |n| format!("t{n}.a = t{}.a", n + 1));
+    let join = format!("SELECT t0.a FROM {tables} WHERE {keys} ORDER BY 1");
+    assert_eq!(rows(&client, &join).await.unwrap(), ["1", "2"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_long_join_stops_being_planned_when_it_is_cancelled() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let table = format!("CREATE TABLE t ({})", list(8, ", ", |n| format!("c{n} int")));
+    run(&client, &[&table, "SET statement_timeout = '3s'"]).await;
+    let on = |table| list(8, " AND ", |n| format!("t{table}.c{n} = t.c{n}"));
+    let joins = list(390, " ", |table| format!("JOIN t t{table} ON {}", on(table)));
+    let outcome = rows(&client, &format!("SELECT 1 FROM t {joins}")).await;
+    assert!(outcome.map_or_else(|error| code(&error) == "57014", |rows| rows.is_empty()));
+
+    let ticks = || {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.nodes[0].pid)).unwrap();
+        stat.rsplit(')').next().unwrap().split_whitespace().nth(11).unwrap().parse::<u64>().unwrap()
+    };
+    eventually("the node is idle", async || {
+        let before = ticks();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        (ticks() - before < 20).then_some(())
+    })
+    .await;
+}
+
+async fn small_node() -> (Cluster, Client) {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", &format!("{CAP_MIB}MiB")]).await;
+    let client = cluster.connect(0).await;
+    (cluster, client)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_write_of_one_column_of_a_wide_table_stays_within_the_cap() {
+    let (cluster, client) = small_node().await;
+    let table = format!("CREATE TABLE wide ({})", list(400, ", ", |n| format!("c{n} bigint")));
+    let insert = format!("INSERT INTO wide (c7) VALUES {}", list(8000, ",", |n| format!("({n})")));
+    run(&client, &[&table, &insert]).await;
+    let mut copy = std::pin::pin!(client.copy_in("COPY wide (c7) FROM STDIN").await.unwrap());
+    copy.send(Bytes::from("1\n".repeat(100_000))).await.unwrap();
+    copy.finish().await.unwrap();
+    let totals = rows(&client, "FLUSH; SELECT count(*), count(c0), sum(c7) FROM wide").await;
+    assert_eq!(totals.unwrap(), ["108000 0 32096000"]);
+    assert_within_cap(&cluster, "after writes of one column");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn clients_describe_one_of_many_tables_within_the_cap() {
+    let (cluster, client) = small_node().await;
+    let columns = list(400, ", ", |n| format!("c{n} int"));
+    for table in 0..50 {
+        run(&client, &[&format!("CREATE TABLE t{table} ({columns}, name varchar(7))")]).await;
+    }
+    let describe = async |_| {
+        let sql = "SELECT attname, atttypid, atttypmod FROM pg_attribute
+                    WHERE attrelid = 't3'::regclass AND attnum >= 400 ORDER BY attnum";
+        assert_eq!(
+            rows(&cluster.connect(0).await, sql).await.unwrap(),
+            ["c399 23 -1", "name 1043 11"]
+        );
+    };
+    join_all((0..8).map(describe)).await;
+    assert_within_cap(&cluster, "after describing");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn long_lists_of_keys_take_turns_within_the_cap() {
+    let (cluster, client) = small_node().await;
+    run(
+        &client,
+        &["CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 1000)"],
+    )
+    .await;
+    let keys: Vec<i32> = (0..60_000).collect();
+    let look_up = async |_| {
+        let client = cluster.connect(0).await;
+        let row = client.query_one("SELECT count(*) FROM t WHERE id = ANY($1)", &[&keys]).await;
+        row.map(|row| row.get::<_, i64>(0)).map_err(|error| code(&error).to_owned())
+    };
+    assert_eq!(look_up(0).await, Ok(1000));
+    let answers = join_all((0..8).map(look_up)).await;
+    assert!(answers.iter().all(|it| *it == Ok(1000) || *it == Err("53200".into())), "{answers:?}");
+    assert!(answers.contains(&Ok(1000)));
+    assert_within_cap(&cluster, "after long lists");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_long_text_that_a_view_or_a_result_would_repeat_is_refused() {
+    let (cluster, client) = small_node().await;
+    run(
+        &client,
+        &["CREATE TABLE t (a int, b text)", "INSERT INTO t VALUES (1, repeat('z', 1000000))"],
+    )
+    .await;
+    let view = |uses| {
+        let uses =
+            list(uses, " UNION ALL ", |n| format!("SELECT a FROM x WHERE a = {n} AND v <> ''"));
+        let text = "x".repeat(70_000);
+        format!(
+            "CREATE MATERIALIZED VIEW v AS WITH x AS (SELECT a, b || '{text}' AS v FROM t) {uses}"
+        )
+    };
+    assert_eq!(refusal(&client, &view(90)).await, "54001");
+    run(&client, &[&view(2)]).await;
+    assert_eq!(rows(&client, "SELECT * FROM v").await.unwrap(), ["1"]);
+
+    let columns = |count| format!("SELECT {} FROM t", vec!["b"; count].join(", "));
+    assert_eq!(refusal(&client, &columns(1600)).await, "53200");
+    assert_eq!(rows(&client, &columns(2)).await.unwrap()[0].len(), 2_000_001);
+    assert_within_cap(&cluster, "after repeated texts");
+}

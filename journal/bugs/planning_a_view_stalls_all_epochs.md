@@ -1,0 +1,18 @@
+# Planning a view with a long sum stalled every epoch
+
+**Found by.** An independent test of crashes, hangs and memory, run by a model.
+
+**How it showed.** A view had `a+1+1...` with 390 terms. An unrelated view stalled for over 20 s.
+
+**Cause.** Compiling an operator asked DataFusion for its operand's type. For a call, that names every part of it, and
+each part's parts again, so the whole took cubic time.
+
+**Fix.** Our own calls say what they return. The worst stall in the same case was then 0.2 s.
+
+**Wrong turns.** Reading had blamed the planner's judgement of which expressions can fail, and proposed a lower limit on
+depth. A debugger's stacks showed the real place.
+
+**Cost.** None.
+
+**Test.** `the_deepest_sum_and_the_longest_join_are_planned`. It judges no time, so only the case that first showed the
+bug shows the stall.
