@@ -239,7 +239,9 @@ impl Binder<'_> {
         let common = types.next().and_then(|first| types.try_fold(first, common_type));
         let Some(common) = common.filter(|_| !self.format_1) else { return Ok(None) };
         for item in items {
-            **item = self.adopt(item.clone(), common)?;
+            // A quoted item that is no such value may yet be one of the tested value's type.
+            let Ok(typed) = self.adopt(item.clone(), common) else { continue };
+            **item = typed;
             if is_float(common) || is_time(common) {
                 **item = Typed::new(self.convert(item.clone(), common)?, common);
             }
