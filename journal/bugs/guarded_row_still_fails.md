@@ -11,8 +11,9 @@ every outer row.
 **Fix.** Any call can fail (`short_circuit.rs`). What a subquery behind an AND, OR or CASE computes from the outer row
 is computed from NULL where the row is decided (`views/src/guards.rs`).
 
-**Failed attempt.** The guards first applied to the conditions of outer joins too, whose subqueries are joined to one
-side. The generated statements then failed on missing columns. Those conditions are left as they were.
+**Failed attempt.** The guards first applied to any part of an outer join's condition, whose subqueries are joined to
+one side. The generated statements then failed on missing columns. Now an OR or CASE goes to one side whole. One that
+reads both sides, or an AND there, still gives its subquery no guard.
 
 **Cost.** Views of that shape get another graph when they are filled anew.
 

@@ -309,17 +309,23 @@ impl Converter {
     ) -> Result<Option<Expr>> {
         let mut is_whole = true;
         let on = rewrite(on, |part| {
-            if !is_subquery(part) {
+            if !is_subquery(part) && !self.guards_subquery(part) {
                 return self.part(&mut Tree::unit(), scope, part);
             }
+            let spent = self.operators;
             for (side, other) in [(1, 0), (0, 1)] {
                 let mut tree = sides[side].clone();
-                let value = self.subquery_value(&mut tree, scope, part)?;
+                let value = self.expr(&mut tree, scope, part)?;
                 let references = &tree.outer_references() | &expr::columns_of([&value]);
                 if references.is_disjoint(&sides[other].columns()) {
                     sides[side] = tree;
                     return Ok(Some(value));
                 }
+            }
+            if !is_subquery(part) {
+                // Its guard is of the other side, so its subqueries go without.
+                self.operators = spent;
+                return Ok(None);
             }
             is_whole = false;
             Ok(Some(part.clone()))

@@ -26,6 +26,13 @@ impl Converter {
         })
     }
 
+    /// Whether it is an OR or a CASE that keeps rows from a subquery which could fail on them.
+    pub fn guards_subquery(&self, part: &Expr) -> bool {
+        let is_or = matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Or);
+        let chooses = is_or || matches!(part, Expr::Case(_));
+        chooses && !self.is_format_1 && any(part, may_fail_on_outer_row)
+    }
+
     /// Translates a part that sets a guard, or needs one.
     fn guarded_part(
         &mut self,
