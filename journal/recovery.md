@@ -36,13 +36,15 @@ and has whatever is further on take the rest back.
 
 - A table is *stuck* if a region has purged what it deleted or has forgotten its guarded writes, if a
   partition has let the version go, or if a flush has dropped a keyed table's rows. `recover` names
-  it. Keeping flushed keyed rows for a while would mend the last. It was not built.
+  it. With many regions, one of them has always just flushed. So a flush that is due only by age leaves
+  the last period's keyed inserts, and what follows them, for the next. One that is due by size does not.
 - Epoch records have no terms. So a deposed leader that has also been restarted cannot tell that its
   last entries were overruled, and counts as covering an epoch that pinned others in their place.
 - A definition is lost if only nodes that have stopped since knew it.
 
 ## Cost
 
-Each region keeps up to 256 KiB for its latest guarded writes, in memory and in its checkpoint. Updates
+Each region keeps up to 256 KiB for its latest guarded writes, in memory and in its checkpoint. A slow
+region with keyed inserts holds up to two minutes of writes in its tail, where it held one. Updates
 and deletions after the chosen epoch are given up even where the survivors have them whole. Every
 recovery ends the history of epochs.

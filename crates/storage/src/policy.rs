@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tidemark_base::{Budget, env};
+use tidemark_base::{Budget, Position, env};
 
 use crate::segment::{MAX_ROWS, Workspace};
 use crate::tail::Size;
@@ -34,13 +34,15 @@ pub struct Schedule {
     /// Scales every threshold, so that regions that fill at one rate still flush at different times.
     jitter: f64,
     waiting_since: Option<Instant>,
+    /// The committed end as that wait began.
+    pub pinned_earlier: Option<Position>,
     pub expects_shipments: bool,
 }
 
 impl Schedule {
     pub fn new() -> Self {
         let jitter = 0.75 + (env::random() % 1024) as f64 / 2048.0;
-        Self { jitter, waiting_since: None, expects_shipments: false }
+        Self { jitter, waiting_since: None, pinned_earlier: None, expects_shipments: false }
     }
 
     /// `flushable` is what a flush would free, and `is_dirty` whether a checkpoint would be news.
@@ -52,17 +54,26 @@ impl Schedule {
         now: Instant,
     ) -> bool {
         if flushable.memory_bytes == 0 && !is_dirty {
-            self.waiting_since = None;
+            (self.waiting_since, self.pinned_earlier) = (None, None);
             return false;
         }
+        let longest = FLUSH_AGE.mul_f64(self.scale(flushable));
+        self.is_large(flushable, budget) || now - *self.waiting_since.get_or_insert(now) > longest
+    }
+
+    /// Whether a flush is due by its size alone.
+    pub fn is_large(&self, flushable: Size, budget: &Budget) -> bool {
         // As the budget fills the threshold falls, so the fullest regions go first and make room.
         let headroom = (budget.limit_bytes() / 4 * 3).saturating_sub(budget.used_bytes());
-        let is_left = self.expects_shipments && flushable.rows >= MIN_SHIPPED_ROWS;
-        let scale = if is_left { FOLLOWER_PATIENCE } else { self.jitter };
+        let scale = self.scale(flushable);
         let max_bytes = (FLUSH_BYTES as f64 * scale).min((headroom / 2) as f64 * self.jitter);
         flushable.memory_bytes as f64 > max_bytes
             || flushable.rows as f64 > FLUSH_ROWS as f64 * scale
-            || now - *self.waiting_since.get_or_insert(now) > FLUSH_AGE.mul_f64(scale)
+    }
+
+    fn scale(&self, flushable: Size) -> f64 {
+        let is_left = self.expects_shipments && flushable.rows >= MIN_SHIPPED_ROWS;
+        if is_left { FOLLOWER_PATIENCE } else { self.jitter }
     }
 }
 

@@ -83,6 +83,17 @@ impl Region {
         catalog: &Catalog,
         oldest: Oldest,
     ) -> Result<Option<Flush>> {
+        self.maintain_at(Instant::now(), pinned, catalog, oldest)
+    }
+
+    /// As [`Self::maintain`], at a given time.
+    pub fn maintain_at(
+        &self,
+        now: Instant,
+        pinned: Position,
+        catalog: &Catalog,
+        oldest: Oldest,
+    ) -> Result<Option<Flush>> {
         let mut disk = self.disk.lock();
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
@@ -93,8 +104,13 @@ impl Region {
         let contents = self.contents.lock();
         let flushable = contents.tail.size_through(contents.tail.flushable(pinned));
         drop(contents);
-        if disk.schedule.is_due(flushable, is_dirty, &self.budget, Instant::now()) {
-            let flush = self.flush_and_save(&mut disk, pinned, &tables)?;
+        let earlier = *disk.schedule.pinned_earlier.get_or_insert(pinned);
+        if disk.schedule.is_due(flushable, is_dirty, &self.budget, now) {
+            let end = match disk.schedule.is_large(flushable, &self.budget) {
+                true => pinned,
+                false => self.before_keyed_rows(earlier, pinned, &tables),
+            };
+            let flush = self.flush_and_save(&mut disk, end, &tables)?;
             return purged.map(|()| Some(flush));
         }
         let merged = self.merge(&tables);
@@ -102,6 +118,17 @@ impl Region {
             self.save(&mut disk)?;
         }
         merged.and(purged).map(|()| None)
+    }
+
+    /// A flush drops the rows of keyed tables, which a recovery may need to pin again. So one that is
+    /// in no hurry ends before the first insert of such rows in `(earlier, pinned]`.
+    fn before_keyed_rows(&self, earlier: Position, pinned: Position, tables: &Tables) -> Position {
+        let is_keyed =
+            |part: &Part| tables.catalog.get(part.table).is_ok_and(|table| !table.is_stream());
+        let contents = self.contents.lock();
+        let mut recent = contents.tail.writes_through(pinned).filter(|it| it.position > earlier);
+        let first = recent.find(|write| !write.guarded && write.parts.iter().any(is_keyed));
+        first.map_or(pinned, |write| Position(write.position.0 - 1))
     }
 
     fn purge_all(

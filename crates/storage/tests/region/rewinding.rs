@@ -10,6 +10,13 @@ use super::*;
 const KEPT: Epoch = Epoch(5);
 const RECOVERY: u64 = 7;
 
+fn with_keyed_row(mut write: WriteBuilder) -> WriteBuilder {
+    let owners = catalog().find("owners").unwrap().clone();
+    let row = RecordBatch::try_new(owners.schema(), vec![Arc::new(Int64Array::from(vec![1]))]);
+    write.push(&owners, Op::Insert, &row.unwrap()).unwrap();
+    write
+}
+
 impl Replica {
     pub(super) fn rewind(&mut self, end: Position, stuck: &[RelationId]) {
         self.apply(halt_entry(RECOVERY, None));
@@ -101,10 +108,7 @@ fn a_halted_region_takes_no_verdict_and_a_late_halt_changes_nothing() {
 fn a_region_names_the_tables_that_it_cannot_return_and_leaves_those_alone() {
     let mut replica = Replica::new();
     let (events, owners) = (replica.table().id, catalog().find("owners").unwrap().clone());
-    let row = RecordBatch::try_new(owners.schema(), vec![Arc::new(Int64Array::from(vec![1]))]);
-    let mut write = numbered(0..1);
-    write.push(&owners, Op::Insert, &row.unwrap()).unwrap();
-    replica.save(write, None);
+    replica.save(with_keyed_row(numbered(0..1)), None);
     assert_eq!(replica.stuck_after(Position(0)), []);
     replica.flush();
     assert_eq!(replica.stuck_after(Position(0)), [owners.id]);
@@ -137,4 +141,20 @@ fn rows_lose_a_column_that_the_catalog_has_lost_and_are_flushed() {
     replica.flush();
     assert_eq!(replica.region.stats().flushed, replica.applied());
     assert_eq!(replica.ids(), [0, 0, 1, 1, 2, 2]);
+}
+
+#[test]
+fn a_flush_by_age_leaves_recent_keyed_rows_for_the_next() {
+    let (mut replica, start) = (Replica::new(), std::time::Instant::now());
+    let flushed_after = |replica: &Replica, minutes: u64| {
+        let (now, pinned) = (start + Duration::from_secs(60 * minutes), replica.applied());
+        replica.region.maintain_at(now, pinned, &catalog(), Oldest::default()).unwrap();
+        replica.region.stats().flushed.0
+    };
+    replica.save(with_keyed_row(numbered(0..1)), None);
+    assert_eq!(flushed_after(&replica, 0), 0);
+    replica.save(numbered(1..2), None);
+    replica.save(with_keyed_row(numbered(2..3)), None);
+    assert_eq!((flushed_after(&replica, 2), replica.stuck_after(Position(1))), (2, vec![]));
+    assert_eq!([2, 4].map(|minutes| flushed_after(&replica, minutes)), [2, 3]);
 }
