@@ -7,6 +7,7 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
 
 use super::draft::is_provisional;
+use super::naming::DUPLICATES;
 use super::{Connection, NOTICE};
 use crate::copy::find_columns;
 use crate::lease::announce;
@@ -26,10 +27,17 @@ impl Connection {
         }
         // If a later statement or the write fails, the rows must still be there.
         let is_alone = is_last && !self.has_unsaved_writes();
-        if self.transaction.is_drafting || !is_alone && definition.removes_rows() {
-            return self.draft(definition).await;
+        let is_drafted = self.transaction.is_drafting || !is_alone && definition.removes_rows();
+        let outcome = match is_drafted {
+            true => self.draft(definition).await,
+            false => self.carry_out(definition).await,
+        };
+        match outcome {
+            Err(error) if DUPLICATES.contains(&error.code) && (is_drafted || !is_alone) => {
+                Box::pin(self.unless_repeat(error)).await
+            }
+            outcome => outcome,
         }
-        self.carry_out(definition).await
     }
 
     pub(super) async fn carry_out(&mut self, definition: &Definition) -> Result<()> {

@@ -7,6 +7,9 @@ use tidemark_node::Saved;
 use super::{Connection, NOTICE};
 use crate::value::excerpt;
 
+/// What the definition of a relation, a column or a role gets if it has been made before.
+pub const DUPLICATES: [Code; 3] = [Code::DUPLICATE_TABLE, Code::DUPLICATE_COLUMN, Code(*b"42710")];
+
 impl Connection {
     /// The name was used up by the write in doubt, so its client's next try would be a second write.
     pub(super) fn check_not_in_doubt(&self) -> Result<()> {
@@ -26,13 +29,12 @@ impl Connection {
         // Data exceptions, constraints, cardinality, conflicts, limits and the state of views.
         let rests_on_rows =
             matches!(&error.code.0[..2], b"21" | b"22" | b"23" | b"40" | b"53" | b"54" | b"55");
-        let (Some(name), Some(unsaved), true) =
-            (self.write_name(), &self.transaction.unsaved, rests_on_rows)
-        else {
-            return Err(error);
-        };
+        let unsaved = self.transaction.unsaved.as_ref();
+        let is_explained = rests_on_rows && unsaved.is_some() || DUPLICATES.contains(&error.code);
+        let (Some(name), true) = (self.write_name(), is_explained) else { return Err(error) };
         if self.transaction.repeat.is_none() {
-            let repeat = self.shared.node.find_repeat(&name, &unsaved.bindings).await;
+            let bindings = unsaved.map(|it| it.bindings.clone()).unwrap_or_default();
+            let repeat = self.shared.node.find_repeat(&name, &bindings).await;
             self.transaction.repeat = Some(repeat.ok().flatten().ok_or(error)?);
         }
         Ok(())

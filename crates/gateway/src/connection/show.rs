@@ -42,7 +42,7 @@ impl Connection {
                 return transaction
                     .set_modes(Modes { isolation: None, read_only: Some(read_only) });
             }
-            "write_id" if transaction.is_writing => return Err(name_is_fixed()),
+            "write_id" if is_name_fixed(transaction) => return Err(name_is_fixed()),
             "read_epoch" if transaction.held.is_some() => {
                 let message = "read_epoch cannot change while a transaction holds an epoch";
                 return Err(Code::ACTIVE_TRANSACTION.error(message));
@@ -66,7 +66,7 @@ impl Connection {
         if let Some(name) = name {
             return self.set(name, None, false);
         }
-        let write_id = self.settings.write_id.take().filter(|_| self.transaction.is_writing);
+        let write_id = self.settings.write_id.take().filter(|_| is_name_fixed(&self.transaction));
         self.settings = Settings { write_id, ..self.initial_settings.clone() };
         (self.transaction.lasting_settings, self.name_in_doubt) = (None, None);
         Ok(())
@@ -117,6 +117,11 @@ impl Connection {
             },
         })
     }
+}
+
+/// A definition can show a transaction to be a repeat before it has written.
+fn is_name_fixed(transaction: &super::Transaction) -> bool {
+    transaction.is_writing || transaction.repeat.is_some()
 }
 
 fn name_is_fixed() -> Error {

@@ -9,6 +9,7 @@ use crate::statement::{self, Definition, TableAs, quote};
 impl Connection {
     pub(super) async fn create_table_as(&mut self, command: &TableAs) -> Result<Reply> {
         let is_alone = !self.transaction.is_drafting;
+        self.note_write(self.settings.write_id.is_some());
         if self.settings.write_id.is_some() || is_alone && self.has_unsaved_writes() {
             return Err(Error::unsupported(
                 "CREATE TABLE AS with a write_id, or after another write",
@@ -40,7 +41,8 @@ impl Connection {
         }
         self.transaction.is_drafting = false;
         match Box::pin(self.commit_draft()).await {
-            Ok(()) => self.transaction.has_defined = true,
+            // What follows in the same text is not committed with it.
+            Ok(()) => (self.transaction.has_defined, self.transaction.is_committed) = (true, false),
             Err(error) if error.code == Code::RETRY && catalog.find(&name).is_err() => {
                 if !self.shared.node.await_relation(&name).await? {
                     return Err(error);

@@ -32,6 +32,9 @@ pub const MAX_STATEMENTS: usize = 100_000;
 /// Measured on a long VALUES list, whose every value becomes a token, a tree and an expression.
 const PLANNING_BYTES_PER_TOKEN: usize = 512;
 
+/// The first words of the statements that change rows.
+const VERBS: [&str; 4] = ["insert", "update", "delete", "merge"];
+
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter call checkpoint cluster comment create discard do drop execute \
     import listen load lock merge move notify prepare reassign reindex security subscribe unlisten";
@@ -222,8 +225,21 @@ pub fn attempts_write(sql: &str) -> bool {
             let _ = (relation_name(&mut lexer), column_list(&mut lexer));
             return lexer.words("from");
         }
-        ["insert", "update", "delete", "truncate"].iter().any(|verb| lexer.words(verb))
+        if lexer.words("with") {
+            return has_any(lexer, |before| matches!(before, Token::Symbol(b'(' | b')')), &VERBS);
+        }
+        if lexer.words("create table") {
+            return has_any(lexer, |_| true, &["select", "values"]);
+        }
+        lexer.words("truncate") || VERBS.iter().any(|verb| lexer.words(verb))
     })
+}
+
+/// Whether one of these words is yet to come, after a token that passes a test.
+fn has_any(mut lexer: Lexer, may_precede: fn(Token) -> bool, words: &[&str]) -> bool {
+    let mut tokens =
+        std::iter::from_fn(|| Some((lexer.next(), lexer)).filter(|it| it.0 != Token::End));
+    tokens.any(|(token, mut rest)| may_precede(token) && words.iter().any(|word| rest.words(word)))
 }
 
 fn statement(lexer: &mut Lexer) -> Result<Statement> {
