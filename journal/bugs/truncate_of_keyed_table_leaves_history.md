@@ -7,18 +7,20 @@
 
 **Cause.** The statement was only a `DELETE`, and a view with a retention drops changes to its expired rows.
 
-**Fix.** Where such a chain of views exists, the `DELETE` commits with `Change::ForgetHistory`. In that very epoch the
-meta group finds the views that have history from the table, frees their state, and has them filled again. `COMMIT`
-waits for that. If one of them has other sources that expire, the statement is refused unless it says
-`forget_expired`.
+**Fix.** The views between the table and its history are filled again before the commit, and take over in its epoch.
+[keyed_truncate_ends_subscription](keyed_truncate_ends_subscription.md) has the detail. If one of them has history
+from other tables, the statement is refused unless it says `forget_expired`.
 
 The `TRUNCATE` of a stream that runs as a `DELETE` had the same gap, for a row that expired in such a view between the
-statement and its commit. It now commits with the same change.
+statement and its commit. That commit now gets `40001`.
+
+**Failed attempt.** The first fix freed the views' state in the epoch of the commit, and filled them afterwards. That
+caused four new bugs.
 
 **Not taken.** Deciding when the statement runs: a row may expire before the commit, and the test has one that does.
 Refusing always: the manual promises that it works.
 
-**Cost.** Readers of those views get `40001` until they are filled. Such a `TRUNCATE` is not run again by itself after
-a conflict. Reloading a keyed table that is joined with a stream below such a rollup now takes `DELETE`.
+**Cost.** Such a `TRUNCATE` lasts as long as those views take to fill. Reloading a keyed table that is joined with an
+expiring stream below such a rollup now takes `DELETE`.
 
 **Test.** `view_keyed_history.slt`.

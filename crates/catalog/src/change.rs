@@ -26,7 +26,8 @@ pub enum Change {
     },
     /// Gives up a view that is still being created. One that is live by now stays.
     Cancel(RelationId),
-    /// Empties streams, and fills the views that read them again, whatever history that loses.
+    /// Empties streams, and fills the views that read them again, whatever history that loses. A keyed
+    /// table is emptied by its transaction's write, and only [some](Catalog::refilled_by) of its views are filled.
     Truncate(Vec<RelationId>),
     /// Adds a last column to a table. It is NULL in the rows that were written without it.
     AddColumn(RelationId, Column),
@@ -52,16 +53,17 @@ pub enum Change {
     Transaction(TransactionStep),
     /// Commits with the write of a `TRUNCATE` that deletes its streams' rows one by one.
     CountTruncation(Vec<RelationId>),
-    /// Commits with the write of a `TRUNCATE` that deletes its tables' rows one by one. The views that
-    /// have history from them are filled again.
-    ForgetHistory {
-        tables: BTreeSet<RelationId>,
-        forgets_expired: bool,
+    /// Commits with the same write, and fails if that no longer does all that a `TRUNCATE` must.
+    CheckTruncation {
+        /// How often each stream had been truncated before its rows were read.
+        counts: BTreeMap<RelationId, u32>,
+        /// Those that had rows.
+        emptied: BTreeSet<RelationId>,
     },
 }
 
 impl Change {
-    /// The streams that it empties.
+    /// The tables that it empties.
     pub fn truncates(&self) -> &[RelationId] {
         match self {
             Self::Truncate(streams) | Self::TruncateKeepingHistory(streams) => streams,
@@ -119,9 +121,15 @@ impl Catalog {
                     next.relations.entry(id).and_modify(|it| Arc::make_mut(it).truncations += 1);
                 }
             }
-            Change::ForgetHistory { mut tables, forgets_expired } => {
-                tables.retain(|id| self.get(*id).is_ok());
-                next.refill(&self.keepers_of_history(&tables, forgets_expired, expired)?);
+            Change::CheckTruncation { counts, emptied } => {
+                for (id, count) in counts {
+                    let stream = self.get(id)?;
+                    if stream.truncations != count {
+                        let message = format!("\"{}\" has been truncated", stream.name);
+                        return Err(Code::RETRY.error(message));
+                    }
+                }
+                self.check_no_history_from(&emptied, &BTreeSet::new(), expired)?;
             }
             Change::AddColumn(table, column) => next.add_column(table, column)?,
             Change::Suspend(view) => {
@@ -264,8 +272,8 @@ impl Catalog {
 
     fn truncate(&mut self, streams: &[RelationId]) -> Result<()> {
         for &id in streams {
-            if !self.get(id)?.is_stream() {
-                return Err(Error::internal("only a stream is truncated in the catalog"));
+            if self.get(id)?.is_view() {
+                return Err(Error::internal("only a table is truncated"));
             }
             // A truncation that is under way does not reach the rows that came after its start.
             self.stop_truncating(id);

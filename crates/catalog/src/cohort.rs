@@ -69,7 +69,8 @@ pub struct Filling {
     /// The cohort gets the rows that had not expired at this time.
     pub since: Timestamp,
     /// Streams of which it gets no history, and for each region the position that this ends at.
-    /// Those rows are removed when the cohort takes over.
+    /// Those rows are removed when the cohort takes over. Of a keyed table in here it gets nothing
+    /// until then, and in that epoch all the rows that are left.
     pub truncates: BTreeMap<RelationId, Vec<Position>>,
 }
 

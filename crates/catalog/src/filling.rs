@@ -2,7 +2,7 @@
 //!
 //! Every change to what a view holds goes one way: a new cohort is filled out of sight, and then
 //! takes its views over from whichever cohorts served them, in one version of the catalog. That
-//! creates, replaces, resumes and merges views, and truncates their streams.
+//! creates, replaces, resumes and merges views, and truncates their tables.
 //!
 //! Invariants: a view is served by one cohort, unless it is being created or is suspended, and is in
 //! at most one that is filling. A cohort that takes a view over also has all views that read it, so
@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, CohortId, Error, Position, RelationId, Timestamp};
+use tidemark_base::{CohortId, Error, Position, RelationId, Timestamp};
 
 use crate::{Catalog, Cohort, Expired, Filling, Omission, Truncation};
 
@@ -101,9 +101,9 @@ impl Catalog {
             return None;
         }
         self.stop_merges();
-        let mut views = self.gather();
+        let mut views = self.gather(expired);
         while self.fail_lossy_statements(&views, expired) {
-            views = self.gather();
+            views = self.gather(expired);
         }
         let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
         let filling = Filling { since, truncates };
@@ -153,22 +153,6 @@ impl Catalog {
         true
     }
 
-    /// Takes away the state of these views, which include all their readers. Those that are not
-    /// suspended are filled again at once.
-    pub(crate) fn refill(&mut self, views: &BTreeSet<RelationId>) {
-        let has_one = |cohort: &Cohort| cohort.views.iter().any(|view| views.contains(view));
-        self.cohorts.retain(|_, cohort| cohort.filling.is_none() || !has_one(cohort));
-        for &view in views {
-            if self.home(view).is_some() && !self.suspended.contains_key(&view) {
-                let name = &self.relations[&view].name;
-                let message = format!("materialized view {name} is being filled after a TRUNCATE");
-                self.suspended.insert(view, Code::RETRY.error(message));
-                self.unfilled.insert(view, Purpose::Resume);
-            }
-            self.depart(view, |_| true);
-        }
-    }
-
     pub(crate) fn stop_merges(&mut self) {
         let merges: Vec<_> =
             self.fillings().map(|(id, _)| id).filter(|id| self.is_merge(*id)).collect();
@@ -177,9 +161,11 @@ impl Catalog {
 
     /// The views to fill for what waits. A fill that has one of them, or a view that they read,
     /// starts over as part of the new one.
-    fn gather(&mut self) -> BTreeSet<RelationId> {
+    fn gather(&mut self, expired: &Expired) -> BTreeSet<RelationId> {
         loop {
-            let mut views = self.with_dependents(self.waiting());
+            let (tables, unfilled) =
+                self.waiting().iter().partition(|id| self.truncating.contains(id));
+            let mut views = &self.with_dependents(unfilled) | &self.refilled_by(&tables, expired);
             views.retain(|id| self.unfilled.contains_key(id) || self.home(*id).is_some());
             let sources = self.sources_of(&views);
             let is_needed = |view| views.contains(&view) || sources.contains(&view);
@@ -232,7 +218,7 @@ impl Catalog {
 
     pub(crate) fn remove_truncated_rows(&mut self, filling: Filling, at: Timestamp) {
         for (stream, ends) in filling.truncates {
-            if self.truncating.remove(&stream) && !self.is_held(stream) {
+            if self.truncating.remove(&stream) && !self.is_held(stream) && !self.is_keyed(stream) {
                 self.relations.entry(stream).and_modify(|it| {
                     let it = Arc::make_mut(it);
                     it.truncated = Some(Arc::new(Truncation { ends, at }));

@@ -5,11 +5,11 @@
 //! its fill starts, since rows may expire in between. From then on none can be lost: a fill counts
 //! retention from its start. Merges and restores ask it too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Code, CohortId, Error, RelationId, Result};
 
-use crate::{Catalog, Purpose, Relation, Standing};
+use crate::{Catalog, Kind, Purpose, Standing};
 
 const TO_TRUNCATE_ANYWAY: &str =
     "to truncate all the same, end the statement with WITH (forget_expired)";
@@ -104,39 +104,62 @@ impl Catalog {
         served.find_map(|view| self.refusal_to_fill(*view)).map_or(Ok(()), Err)
     }
 
-    /// Whether a view may come to have history from these tables that deleting their rows does not
-    /// take back. That needs another view with a retention between them.
-    pub fn may_give_history(&self, tables: &BTreeSet<RelationId>) -> bool {
-        let fed = self.with_dependents(tables.clone());
-        let mut sources = fed.iter().flat_map(|id| self.relations[id].sources());
-        let is_expiring_view = |it: &Relation| it.is_view() && it.retention.is_some();
-        sources.any(|id| fed.contains(&id) && is_expiring_view(&self.relations[&id]))
-    }
-
-    /// The views to fill again once all rows of these tables are deleted: those that have
-    /// history from them, which a deletion cannot take back, and their readers.
-    pub(crate) fn keepers_of_history(
+    /// The views with a retention through which these tables may give other views history. Each comes
+    /// with the views to fill again to be rid of that: all on the way to it, and their readers.
+    pub fn chains_of_history(
         &self,
         tables: &BTreeSet<RelationId>,
-        forgets_expired: bool,
+    ) -> BTreeMap<RelationId, BTreeSet<RelationId>> {
+        let fed = &self.with_dependents(tables.clone()) - tables;
+        let mut read: BTreeSet<_> =
+            fed.iter().flat_map(|id| self.relations[id].sources()).collect();
+        read.retain(|id| fed.contains(id) && self.relations[id].retention.is_some());
+        let chain = |view| self.with_dependents(&self.with_sources([view]) & &fed);
+        read.into_iter().map(|view| (view, chain(view))).collect()
+    }
+
+    /// What the truncation of these tables fills again.
+    ///
+    /// The rows of a keyed table are deleted, which is enough for most of its views. A chain is filled
+    /// if it has given history, or if it may do so before the commit and has nothing else to lose.
+    pub fn refilled_by(
+        &self,
+        tables: &BTreeSet<RelationId>,
         expired: &Expired,
-    ) -> Result<BTreeSet<RelationId>> {
-        let fed = self.with_dependents(tables.clone());
-        let losses = self.losses(&fed, &BTreeSet::new(), expired).into_iter();
-        let keepers = losses.filter(|loss| fed.contains(&loss.source)).map(|loss| loss.view);
-        let views = self.with_dependents(keepers.collect());
-        self.check_fillable(&views)?;
-        // Their state goes before the fill starts, by which time any other row may have expired.
-        for &view in views.iter().filter(|view| !forgets_expired && self.home(**view).is_some()) {
-            let is_lost = |id: &RelationId| {
-                self.relations[id].retention.is_some() && !self.rests_on(*id, tables, expired)
-            };
-            if let Some(source) = self.relations[&view].sources().into_iter().find(is_lost) {
-                let advice = format!("DELETE keeps that, and {TO_TRUNCATE_ANYWAY}");
-                return Err(self.refusal(Loss { view, source }, &advice));
+    ) -> BTreeSet<RelationId> {
+        let (keyed, streams) = tables.iter().partition(|id| self.is_keyed(**id));
+        let mut views = self.with_dependents(streams);
+        for (source, chain) in self.chains_of_history(&keyed) {
+            let history = self.losses(&chain, &BTreeSet::new(), expired);
+            if history.iter().any(|loss| loss.source == source)
+                || self.rests_on(source, tables, expired)
+                    && self.losses(&chain, tables, expired).is_empty()
+                    && self.check_fillable(&chain).is_ok()
+            {
+                views.extend(chain);
             }
         }
-        Ok(views)
+        views
+    }
+
+    pub(crate) fn is_keyed(&self, table: RelationId) -> bool {
+        self.relations.get(&table).is_some_and(|it| matches!(it.kind, Kind::Keyed { .. }))
+    }
+
+    /// Fails if a view has history from these tables that neither the deletion of their rows takes
+    /// back, nor the new state of the `refilled` views. It has come since the `TRUNCATE` was planned.
+    pub(crate) fn check_no_history_from(
+        &self,
+        tables: &BTreeSet<RelationId>,
+        refilled: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> Result<()> {
+        let fed = &self.with_dependents(tables.clone()) - tables;
+        let mut losses = self.losses(&fed, &BTreeSet::new(), expired).into_iter();
+        let left = losses.find(|it| fed.contains(&it.source) && !refilled.contains(&it.source));
+        let Some(Loss { source, .. }) = left else { return Ok(()) };
+        let name = &self.relations[&source].name;
+        Err(Code::RETRY.error(format!("rows of {name} have expired during the TRUNCATE")))
     }
 
     /// How `TRUNCATE` keeps the history that views have from other tables, or why it cannot.
@@ -148,9 +171,12 @@ impl Catalog {
         has_rows: impl Fn(RelationId) -> bool,
         expired: &Expired,
     ) -> Result<Emptying> {
-        if tables.iter().any(|id| self.relations.get(id).is_some_and(|it| !it.is_stream())) {
-            let keepers = self.keepers_of_history(tables, forgets_expired, expired);
-            return keepers.map(|_| Emptying::Delete);
+        if tables.iter().any(|id| self.is_keyed(*id)) {
+            let outcome = match forgets_expired {
+                true => self.check_fillable(&self.refilled_by(tables, expired)),
+                false => self.check_truncation(tables, expired),
+            };
+            return outcome.map(|()| Emptying::Delete);
         }
         let (streams, nothing) = (tables, Expired::default());
         let counted = if forgets_expired { &nothing } else { expired };
@@ -169,15 +195,18 @@ impl Catalog {
 
     pub(crate) fn check_truncation(
         &self,
-        streams: &BTreeSet<RelationId>,
+        tables: &BTreeSet<RelationId>,
         expired: &Expired,
     ) -> Result<()> {
-        let views = self.with_dependents(streams.clone());
+        let views = self.refilled_by(tables, expired);
         if !expired.is_before_format_3 {
             self.check_fillable(&views)?;
         }
-        let losses = self.losses(&views, streams, expired);
-        losses.first().map_or(Ok(()), |loss| Err(self.refusal(*loss, TO_TRUNCATE_ANYWAY)))
+        let Some(&loss) = self.losses(&views, tables, expired).first() else { return Ok(()) };
+        Err(match tables.iter().all(|id| self.is_keyed(*id)) {
+            true => self.refusal(loss, &format!("DELETE keeps that, and {TO_TRUNCATE_ANYWAY}")),
+            false => self.refusal(loss, TO_TRUNCATE_ANYWAY),
+        })
     }
 
     pub(crate) fn check_replacement(
@@ -220,7 +249,7 @@ impl Catalog {
             };
             // The streams of one statement fail together, and which those are is not known here.
             let is_bystander = |id: RelationId| {
-                let views = self.with_dependents([id].into());
+                let views = self.refilled_by(&[id].into(), expired);
                 self.truncating.contains(&id)
                     && self.losses(&views, &self.truncating, expired).is_empty()
             };

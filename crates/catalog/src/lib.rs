@@ -60,7 +60,7 @@ pub struct Catalog {
     /// The views that are not kept up, and what their readers are told. One that has a
     /// [home](Self::home) has its state and a backlog there, and any other must be filled again.
     pub suspended: BTreeMap<RelationId, Error>,
-    /// The streams whose `TRUNCATE` has yet to take effect.
+    /// The tables whose `TRUNCATE` has yet to take effect.
     pub truncating: BTreeSet<RelationId>,
     /// Those of the truncations, and of the statements in `unfilled`, that must fail rather than
     /// lose a view's history.
@@ -304,6 +304,9 @@ pub enum Op {
     },
     /// Not rows: this transaction's definitions take effect in the epoch that accepts the write.
     Commit(TransactionId),
+    /// No rows: it empties a keyed table of all that earlier writes have left. Its own write deletes
+    /// the rows that it has read, whatever has become of them, and so pays for their memory.
+    Truncate,
 }
 
 impl Op {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidemark_base::{Code, RelationId, Result};
 
 use crate::change::wrong_state;
-use crate::{Catalog, Expired, Purpose, Relation};
+use crate::{Catalog, Expired, Purpose, Relation, Standing};
 
 impl Catalog {
     /// Whether a view can take on the options of a definition with the same query. Rows that it has
@@ -58,6 +58,9 @@ impl Catalog {
         self.rights(view.creator)?.check_owner(&old)?;
         self.admit(&view)?;
         let affected = self.with_dependents([old.id].into());
+        if affected.len() > 1 && !expired.is_before_format_3 && takes_new_types(&old, &view) {
+            return self.replace_outdated(&old, view, forgets_expired, expired);
+        }
         self.check_replaceable(&old, &view, &affected)?;
         let staying = self.readers_to_rewire(&old, &view, &affected, expired);
         let refilled = staying.as_ref().map_or(affected.clone(), |staying| &affected - staying);
@@ -76,6 +79,31 @@ impl Catalog {
             views.iter().flat_map(|(_, view)| view.sources()).filter(|id| !refilled.contains(id));
         kept.try_for_each(|source| self.check_source(source))?;
         self.add_replacements(views);
+        Ok(())
+    }
+
+    /// As [`Self::replace`], where the columns take the types that this release gives the old query.
+    /// The review has found what those make of the readers' columns, so they are all renewed.
+    fn replace_outdated(
+        &mut self,
+        old: &Relation,
+        view: Relation,
+        forgets_expired: bool,
+        expired: &Expired,
+    ) -> Result<()> {
+        let affected = self.with_dependents([old.id].into());
+        let alike = Relation { columns: old.columns.clone(), ..view.clone() };
+        self.check_replaceable(old, &alike, &affected)?;
+        affected.iter().find_map(|id| self.refusal_to_fill(*id)).map_or(Ok(()), Err)?;
+        self.sources_of(&affected).into_iter().try_for_each(|source| self.check_source(source))?;
+        let statement = self.last_relation.next();
+        if !forgets_expired {
+            self.check_replacement(&affected, expired)?;
+        }
+        self.renew(&affected);
+        self.keeps_history.retain(|id| *id != statement || !forgets_expired);
+        let successor = self.replacement_of(old.id);
+        self.relations.extend(successor.map(|id| (id, Arc::new(Relation { id, ..view }))));
         Ok(())
     }
 
@@ -121,4 +149,12 @@ impl Catalog {
             None => Ok(()),
         }
     }
+}
+
+/// Whether a definition differs in its columns from an outdated view just as that one's query now does.
+fn takes_new_types(old: &Relation, new: &Relation) -> bool {
+    let Standing::Changed(types) = &old.standing else { return false };
+    let renewed = old.columns.iter().map(|column| &column.name).zip(types);
+    old.columns != new.columns
+        && renewed.eq(new.columns.iter().map(|column| (&column.name, &column.data_type)))
 }

@@ -392,3 +392,67 @@ fn a_replacement_resumes_its_view_but_no_reader_that_was_suspended_itself() {
     script.alter(Change::Resume(script.id("b"))).unwrap();
     assert_eq!(script.suspensions(), "");
 }
+
+#[test]
+fn an_outdated_view_takes_its_new_types_and_its_readers_follow() {
+    let mut script = Script::new();
+    let columns = |data_type| vec![Column::new("mean", data_type, true)];
+    let (was, is) = (ColumnType::Text, ColumnType::BigInt);
+    for (name, source, standing) in
+        [("a", "t", Standing::Changed(vec![is])), ("b", "a", Standing::Follows(vec![is]))]
+    {
+        let view = Relation { columns: columns(was), standing, ..script.view(name, &[source]) };
+        script.alter(Change::Create(view)).unwrap();
+        script.fill(Refill::Cheap);
+    }
+    let sources = [(script.0.home(script.id("a")).unwrap(), script.id("t"))].into();
+    let history = Expired { sources, ..Expired::default() };
+    let replace = |data_type, forgets_expired| {
+        let view = Relation { columns: columns(data_type), ..script.view("a", &["t"]) };
+        let change = Change::Redefine { view, same_as: None, forgets_expired };
+        script.0.altered_given(change, &history).map_err(|error| error.code)
+    };
+    assert_eq!(replace(ColumnType::Date, true), Err(Code::DEPENDENT_OBJECTS));
+    assert_eq!(replace(is, false), Err(Code::WRONG_STATE));
+    script.0 = replace(is, true).unwrap();
+    let cohort = script.0.start_fill(Timestamp(0), &[], |_| Refill::Partial, &history).unwrap();
+    script.0.finish_fill(cohort, Timestamp(0));
+    for view in ["a", "b"].map(|name| script.0.find(name).unwrap()) {
+        assert_eq!((&view.columns, &view.standing), (&columns(is), &Standing::Current));
+    }
+    assert_eq!(script.0.find("b").unwrap().sources(), [script.id("a")]);
+}
+
+#[test]
+fn the_views_of_a_keyed_table_are_served_until_its_truncation_commits() {
+    let mut script = Script::new();
+    let table = Relation::new("k", vec![], Kind::Keyed { primary_key: vec![] });
+    script.alter(Change::Create(table)).unwrap();
+    script.create("a", &["t"], Refill::Dear);
+    script.create("j", &["u", "k"], Refill::Dear);
+    let retention = Some(Duration::from_secs(1));
+    let recent = Relation { time_column: Some(0), retention, ..script.view("r", &["k"]) };
+    script.alter(Change::Create(recent)).unwrap();
+    script.fill(Refill::Dear);
+    script.create("s", &["r"], Refill::Dear);
+    script.alter(Change::truncation(vec![script.id("t")], false)).unwrap();
+    let other = script.start(Refill::Dear).unwrap();
+
+    let (table, reader) = (script.id("k"), script.id("s"));
+    let sources = [(script.0.home(reader).unwrap(), script.id("r"))].into();
+    let history = Expired { sources, ..Expired::default() };
+    let transaction = script.prepare(|_| vec![Change::truncation(vec![table], false)]);
+    assert_eq!(
+        (script.start(Refill::Dear), script.0.cohorts_to_commit(&transaction)),
+        (None, None)
+    );
+    assert_eq!(script.cohorts(), "a j r s [a]");
+    script.0.finish_fill(other, Timestamp(0));
+    let own = script.0.start_fill(Timestamp(0), &[], |_| Refill::Cheap, &history).unwrap();
+    assert_eq!((script.cohorts(), script.0.suspended.len()), ("j r s a [rs]".into(), 0));
+    let cohorts = script.0.cohorts_to_commit(&transaction).unwrap();
+    assert_eq!(script.0.check_keyed_truncations(&transaction, &cohorts, &history), Ok(()));
+    assert!(script.0.check_keyed_truncations(&transaction, &BTreeSet::new(), &history).is_err());
+    script.0.give_up_fill(own, &Code::OUT_OF_MEMORY.error("too large"));
+    assert_eq!((script.cohorts(), script.0.suspended.len()), ("j r s a".into(), 0));
+}

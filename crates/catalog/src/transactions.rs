@@ -136,8 +136,8 @@ impl Catalog {
         let (mut next, mut created) = (self.clone(), BTreeMap::new());
         let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
         let mut changes: Vec<_> = changes.iter().filter(|it| it.truncates().is_empty()).collect();
-        // No statement has seen the views that this stops for a while.
-        changes.sort_by_key(|change| matches!(change, Change::ForgetHistory { .. }));
+        // These look for what others have done.
+        changes.sort_by_key(|change| !matches!(change, Change::CheckTruncation { .. }));
         for change in changes {
             next = next.altered_keeping_id(change.clone(), expired)?;
             if !expired.is_before_format_3 {
@@ -193,6 +193,7 @@ impl Catalog {
                 None if self.truncating.contains(&stream) || self.failure(stream).is_some() => {
                     return None;
                 }
+                None if self.is_keyed(stream) => {}
                 None => {
                     let readers = self.with_dependents([stream].into());
                     if readers
@@ -205,6 +206,19 @@ impl Catalog {
             }
         }
         Some(cohorts)
+    }
+
+    /// Fails if a keyed table that a transaction truncates has given history which the `cohorts` for
+    /// its commit do not take away.
+    pub fn check_keyed_truncations(
+        &self,
+        transaction: &Transaction,
+        cohorts: &BTreeSet<CohortId>,
+        expired: &Expired,
+    ) -> Result<()> {
+        let keyed = transaction.truncates().filter(|table| self.is_keyed(*table)).collect();
+        let refilled = cohorts.iter().flat_map(|cohort| self.members(*cohort)).collect();
+        self.check_no_history_from(&keyed, &refilled, expired)
     }
 
     /// The next version, which is as `earlier` was. Cohorts' ids are never used again.

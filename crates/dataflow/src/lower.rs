@@ -319,6 +319,10 @@ impl<'a> Lowering<'a> {
         named: &Relation,
     ) -> Result<(TaskId, Option<Vec<usize>>)> {
         let (cohort, (id, source)) = (self.graph.cohort, self.source(named).expect("it is ready"));
+        if self.catalog.filling(cohort).is_some_and(|it| it.truncates.contains_key(&id)) {
+            self.plan.withheld.insert(Name::Source(id).queue(cohort), id);
+            return Ok((self.push(Work::Union, Vec::new(), true), self.placed_by(source)));
+        }
         let stored = match &self.plan.tasks[source].work {
             Work::View { stored, .. } => Arc::clone(stored),
             _ => Arc::clone(&self.plan.relations[&id].1),

@@ -61,6 +61,9 @@ pub struct Plan {
     pub(crate) cohorts: BTreeSet<CohortId>,
     /// The view or keyed table that each source vertex reads, by the vertex's first arrangement.
     pub(crate) imports: BTreeMap<ArrangementId, (RelationId, Arc<Stored>)>,
+    /// The keyed tables that a filling cohort gets nothing of, because they are being truncated. Each
+    /// is under the queue of the gate through which it comes once the cohort has taken over.
+    pub(crate) withheld: BTreeMap<ArrangementId, RelationId>,
     /// The views that are being filled to replace one under its readers, each with that one.
     pub(crate) replacing: BTreeMap<RelationId, RelationId>,
     /// When each cohort that is being filled began.
@@ -444,6 +447,11 @@ impl Step {
         let imports = &self.plan.imports;
         let (old, new) = (self.previous.imports.get(&task.state)?, imports.get(&task.state)?);
         (old.0 != new.0).then(|| [&*old.1, &*new.1])
+    }
+
+    /// The table that a gate is for, if that was [withheld](Plan::withheld) until this epoch.
+    pub(crate) fn released_at(&self, gate: &Gate) -> Option<&Stored> {
+        Some(&self.plan.relations.get(self.previous.withheld.get(&gate.queue)?)?.1)
     }
 
     pub(crate) fn keeps_plan(&self) -> bool {

@@ -5,6 +5,8 @@
 //! touched by an earlier write of the same epoch. The last holds even if that earlier write is
 //! itself rejected, so that each partition can judge its own keys alone, in one round. An upsert's
 //! key may be absent, unless it was deleted after the epoch that the upsert read.
+//!
+//! A truncation touches every stored key, and conflicts with no earlier write.
 
 mod graves;
 
@@ -12,9 +14,11 @@ use std::collections::BTreeSet;
 
 use tidemark_base::{Epoch, Position, RegionId, Result, WriteAt};
 use tidemark_catalog::Op;
+use tidemark_state::{KeyRange, Next};
 
 use self::graves::Graves;
 use crate::codec::{self, put_varint, take_varint};
+use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::mail::{Address, Letters, Outbox};
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout};
 
@@ -22,6 +26,11 @@ use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout};
 const REPLACE: i64 = 0;
 const DELETE: i64 = 1;
 const UPSERT: i64 = 2;
+/// Its letter has no key, and goes to every partition.
+const TRUNCATE: i64 = 3;
+
+/// A truncation is rejected if a partition has gained more than this since its rows were read.
+const MAX_UNLISTED_BYTES: usize = 32 << 20;
 
 /// One row of one write. Rows sort in the order in which they take effect.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +39,7 @@ struct Written<'a> {
     at: WriteAt,
     sequence: i64,
     read_at: Option<Epoch>,
-    is_upsert: bool,
+    action: i64,
     /// Absent in a delete.
     rest: Option<&'a [u8]>,
 }
@@ -42,19 +51,29 @@ impl<'a> Written<'a> {
             WriteAt { region: RegionId(number()? as u32), position: Position(number()? as u64) };
         let (sequence, read_at, action) = (number()?, number()?, number()?);
         let read_at = u64::try_from(read_at).ok().map(Epoch);
-        Ok(Self {
-            key,
-            at,
-            sequence,
-            read_at,
-            is_upsert: action == UPSERT,
-            rest: (action != DELETE).then_some(value),
-        })
+        Ok(Self { key, at, sequence, read_at, action, rest: (action != DELETE).then_some(value) })
     }
 
-    fn decode_all(letters: &'a Letters) -> Result<Vec<Self>> {
-        letters.open()?.into_iter().map(Self::decode).collect()
+    /// The rows, and the writes that truncate the table.
+    fn decode_all(letters: &'a Letters) -> Result<(Vec<Self>, BTreeSet<WriteAt>)> {
+        let mut rows = letters.open()?.into_iter().map(Self::decode).collect::<Result<Vec<_>>>()?;
+        let truncations =
+            rows.extract_if(.., |row| row.action == TRUNCATE).map(|it| it.at).collect();
+        Ok((rows, truncations))
     }
+}
+
+/// The stored keys that none of some sorted rows has, unless their rows take more than `max_bytes`.
+fn unlisted(stored: &Arrangement, rows: &[Written], max_bytes: usize) -> Result<Option<ByteRows>> {
+    let (mut keys, mut bytes) = (ByteRows::default(), 0);
+    stored.scan(&[KeyRange::all()], |_, key, value| {
+        if rows.binary_search_by(|row| row.key.cmp(key)).is_err() {
+            keys.push(key);
+            bytes += key.len() + value.len() + ROW_OVERHEAD_BYTES;
+        }
+        if bytes > max_bytes { Next::Stop } else { Next::Continue }
+    })?;
+    Ok((bytes <= max_bytes).then_some(keys))
 }
 
 /// Splits a stored value into the row's rest and its epoch.
@@ -81,14 +100,22 @@ impl Table {
             Op::Upsert { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), UPSERT),
             Op::Replace { read_at } => (read_at.0 as i64, REPLACE),
             Op::Delete { read_at } => (read_at.0 as i64, DELETE),
+            Op::Truncate => (-1, TRUNCATE),
         };
+        let put_head = |value: &mut Vec<u8>, sequence| {
+            for number in [at.region.0.into(), at.position.0 as i64, sequence, read_at, action] {
+                put_varint(value, number);
+            }
+        };
+        if op == Op::Truncate {
+            let mut head = Vec::new();
+            put_head(&mut head, *sequence);
+            outbox.broadcast(from, &[], &head);
+        }
         for (key, rest) in self.0.encode_keys(rows).iter().zip(self.0.encode_rest(rows).iter()) {
             *sequence += 1;
             outbox.post(from, codec::partition_of(key, outbox.partitions()), key, |value| {
-                for number in [at.region.0.into(), at.position.0 as i64, *sequence, read_at, action]
-                {
-                    put_varint(value, number);
-                }
+                put_head(value, *sequence);
                 value.extend_from_slice(rest);
             });
         }
@@ -101,11 +128,14 @@ impl Table {
         letters: &Letters,
         rejected: &mut BTreeSet<WriteAt>,
     ) -> Result<()> {
-        let mut rows = Written::decode_all(letters)?;
-        if rows.iter().all(|row| row.read_at.is_none()) {
+        let (mut rows, truncations) = Written::decode_all(letters)?;
+        if truncations.is_empty() && rows.iter().all(|row| row.read_at.is_none()) {
             return Ok(());
         }
         rows.sort_unstable();
+        if !truncations.is_empty() && unlisted(arrangement, &rows, MAX_UNLISTED_BYTES)?.is_none() {
+            rejected.extend(&truncations);
+        }
         let runs: Vec<&[Written]> = rows.chunk_by(|a, b| a.key == b.key).collect();
         let keys: Vec<&[u8]> = runs.iter().map(|run| run[0].key).collect();
         let mut epochs = vec![Ok(None); keys.len()];
@@ -115,10 +145,13 @@ impl Table {
         let graves = Graves::near(arrangement, &keys)?;
         for (run, written_at) in runs.into_iter().zip(epochs) {
             let written_at = written_at?;
-            for row in run {
+            for row in run.iter().filter(|it| it.action != DELETE || !truncations.contains(&it.at))
+            {
                 let has_changed = |read_at| match written_at {
-                    Some(epoch) => epoch > read_at,
-                    None if !row.is_upsert => true,
+                    Some(epoch) => {
+                        epoch > read_at || truncations.first().is_some_and(|it| *it < row.at)
+                    }
+                    None if row.action != UPSERT => true,
                     // It has read nothing, and only must not replace a row.
                     None if read_at == Epoch(0) => false,
                     None => graves.deleted_at(row.key) > read_at,
@@ -140,9 +173,17 @@ impl Table {
         rejected: &BTreeSet<WriteAt>,
         epoch: Epoch,
     ) -> Result<Batch> {
-        let mut rows = Written::decode_all(letters)?;
-        rows.retain(|row| !rejected.contains(&row.at));
+        let (mut rows, truncations) = Written::decode_all(letters)?;
+        let truncation = truncations.difference(rejected).last().copied();
+        rows.retain(|row| !rejected.contains(&row.at) && Some(row.at) >= truncation);
         rows.sort_unstable();
+        let others = truncation.map(|_| unlisted(arrangement, &rows, usize::MAX)).transpose()?;
+        if let Some((at, others)) = truncation.zip(others.as_ref().and_then(Option::as_ref)) {
+            let deletion =
+                |key| Written { key, at, sequence: 0, read_at: None, action: DELETE, rest: None };
+            rows.extend(others.iter().map(deletion));
+            rows.sort_unstable();
+        }
         let lasts: Vec<&Written> =
             rows.chunk_by(|a, b| a.key == b.key).filter_map(<[_]>::last).collect();
         let keys: Vec<&[u8]> = lasts.iter().map(|row| row.key).collect();

@@ -84,6 +84,8 @@ impl MetaState {
         let cohorts = catalog.cohorts_to_commit(transaction);
         let cohorts =
             cohorts.filter(|it| it.is_subset(&self.transactions.filled)).ok_or_else(aborted)?;
+        let now = now.max(last.pinned_at);
+        catalog.check_keyed_truncations(transaction, &cohorts, &self.expired(now))?;
         for stream in transaction.truncates().filter(|it| !catalog.truncating.contains(it)) {
             self.stats.remove(&stream);
         }
@@ -91,7 +93,7 @@ impl MetaState {
         if !cohorts.into_iter().all(|cohort| self.finish_fill(cohort)) {
             return Err(aborted());
         }
-        let expired = self.expired(now.max(last.pinned_at));
+        let expired = self.expired(now);
         self.adopt(self.catalog().successor().with_changes_of(transaction, &expired)?);
         self.views.await_quiet(last.clock);
         Ok(())

@@ -182,10 +182,6 @@ impl OpenTransaction {
                 Change::Drop { ids, .. } => dropped.extend(ids),
                 Change::AddColumn(table, _) => altered.push(*table),
                 Change::Create(view) if view.is_view() => views.push(view.id),
-                Change::ForgetHistory { tables, .. } => {
-                    let readers = after.with_dependents(tables.clone()).into_iter();
-                    views.extend(readers.filter(|view| after.unfilled.contains_key(view)));
-                }
                 _ => {}
             }
         }

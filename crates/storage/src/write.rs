@@ -53,7 +53,7 @@ impl WriteBuilder {
     /// forbids it gives `23502`. After an error the builder is as it was before the call.
     pub fn push(&mut self, table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
         Self::check(table, rows)?;
-        if rows.num_rows() == 0 {
+        if rows.num_rows() == 0 && op != Op::Truncate {
             return Ok(());
         }
         let more_keyed_bytes = if table.is_stream() { 0 } else { working_bytes(rows) };

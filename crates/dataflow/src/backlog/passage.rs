@@ -68,6 +68,12 @@ impl<'a> Passage<'a> {
         active: u32,
     ) -> Result<Option<Flows>> {
         let Self { step, overlay, gate, .. } = *self;
+        let flows = match step.released_at(gate) {
+            Some(table) => {
+                vec![Some(Arc::new(Flow::Rows(table.all_rows(&overlay.arrangement(table.state))?)))]
+            }
+            None => flows,
+        };
         let must_wait = gate.is_strict && follows_backlog;
         if self.header.is_none() && step.mode(gate) != Mode::Paused && !must_wait {
             flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));

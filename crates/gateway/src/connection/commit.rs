@@ -104,6 +104,21 @@ impl Connection {
                 "COMMIT those first",
             ));
         }
+        let keyed = draft.steps().iter().flat_map(|step| match &step.definition {
+            Definition::EndTruncation(change) => change.truncates(),
+            _ => &[],
+        });
+        let views = catalog.chains_of_history(&keyed.copied().collect()).into_values().flatten();
+        let mut sources = catalog.sources_of(&views.collect()).into_iter();
+        if !unsaved.deletions.is_empty()
+            && sources.any(|id| unsaved.tables.get(&id) == Some(&false))
+        {
+            return Err(refusal(
+                "a transaction with an UPDATE or DELETE of a stream, and a TRUNCATE that may fill \
+                 a view of that stream again",
+                "COMMIT those first",
+            ));
+        }
         Ok(())
     }
 }

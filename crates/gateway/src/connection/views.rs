@@ -79,9 +79,11 @@ impl Connection {
             loads.map_or(Ok(()), |loads| self.forget_loads(loads))?;
             // It has missed any row that expired meanwhile.
             node.emptying(&streams, forgets_expired).await?;
-            let emptied = streams.iter().zip(counts).filter(|(_, rows)| *rows > 0);
-            self.forget_history(&catalog, emptied.map(|it| *it.0).collect(), forgets_expired)
-                .await?;
+            let emptied = streams.iter().zip(counts).filter(|(_, rows)| *rows > 0).map(|it| *it.0);
+            let counts = streams.iter().map(|id| (*id, catalog.relations[id].truncations));
+            let check =
+                Change::CheckTruncation { counts: counts.collect(), emptied: emptied.collect() };
+            self.draft(&Definition::EndTruncation(check)).await?;
             self.draft(&Definition::EndTruncation(Change::CountTruncation(streams))).await?;
         }
         Ok(Reply::Done("TRUNCATE TABLE"))
@@ -97,26 +99,14 @@ impl Connection {
         let tables = names.iter().map(|name| Ok(catalog.find(name)?.id));
         let mut tables = tables.collect::<Result<BTreeSet<_>>>()?;
         tables.retain(|table| !is_provisional(*table));
-        if !catalog.may_give_history(&tables) {
+        if catalog.chains_of_history(&tables).is_empty() {
             return self.delete_all(names, is_last && names.len() == 1).await.map(drop);
         }
-        self.shared.node.emptying(&Vec::from_iter(tables.clone()), forgets_expired).await?;
+        let tables = Vec::from_iter(tables);
+        self.shared.node.emptying(&tables, forgets_expired).await?;
         self.delete_all(names, false).await?;
-        self.forget_history(catalog, tables, forgets_expired).await
-    }
-
-    /// Rows go on expiring, so it is the commit that finds which views have history from these tables.
-    async fn forget_history(
-        &mut self,
-        catalog: &Catalog,
-        tables: BTreeSet<RelationId>,
-        forgets_expired: bool,
-    ) -> Result<()> {
-        if !catalog.may_give_history(&tables) {
-            return Ok(());
-        }
-        let change = Change::ForgetHistory { tables, forgets_expired };
-        self.draft(&Definition::EndTruncation(change)).await
+        // Rows go on expiring, so it is the commit that finds which views to fill again.
+        self.draft(&Definition::EndTruncation(Change::truncation(tables, forgets_expired))).await
     }
 
     /// Truncates streams unless their rows must be deleted instead, and says which it is.

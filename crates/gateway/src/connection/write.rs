@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Epoch, Error, Result, env};
@@ -178,8 +178,15 @@ impl Connection {
             None => Vec::new(),
         };
         let Running { plan, snapshot, mut rows } = self.start(prepared, parameters).await?;
+        let today = match &plan.action {
+            Action::Insert(table) if snapshot.is_some() && self.settings.read_epoch.is_some() => {
+                Some(Box::pin(self.table_today(table, &prepared.statement)).await?)
+            }
+            _ => None,
+        };
         let (tag, table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
             (Action::Insert(table), _) => {
+                let table = today.as_ref().unwrap_or(table);
                 let read_at =
                     snapshot.as_ref().filter(|it| is_made_from_itself(&plan, table, &it.catalog));
                 let read_at =
@@ -203,12 +210,17 @@ impl Connection {
         let is_correction = matches!(op, Op::Replace { .. } | Op::Delete { .. });
         self.transaction.may_conflict |= is_correction;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
+        // A role sees only its own rows of the ledger, and so deletes only those.
+        if prepared.is_truncation && !table.is_stream() && !table.is_load_ledger() {
+            self.truncate_at_commit(table)?;
+        }
         let mut count = 0;
         let pushed = async {
             while let Some(batch) = rows.try_next().await? {
                 count += match snapshot.as_ref().filter(|_| is_correction && table.is_stream()) {
                     Some(snapshot) => self.correct(table, snapshot, batch).await?,
                     None => {
+                        let batch = if today.is_some() { widened(batch, table)? } else { batch };
                         self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?
                     }
                 };
@@ -220,6 +232,28 @@ impl Connection {
             Box::pin(self.unless_repeat(error)).await?;
         }
         Ok(Reply::Wrote(tag, count))
+    }
+
+    /// Has the write remove the rows that others save until it commits, too.
+    fn truncate_at_commit(&mut self, table: &Arc<Relation>) -> Result<()> {
+        let (target, mut unsaved) = (self.target(table, Op::Truncate), self.take_unsaved());
+        let pushed = unsaved.push(target, RecordBatch::new_empty(table.schema()));
+        self.transaction.unsaved = Some(unsaved);
+        pushed
+    }
+
+    /// What has become of an INSERT's table since `read_epoch`, whose definitions it is bound by.
+    /// Running it again would bind it in the same way.
+    async fn table_today(&self, old: &Relation, insert: &Statement) -> Result<Arc<Relation>> {
+        let catalog = self.catalog().await?;
+        let what = match catalog.get(old.id) {
+            Ok(table) if table.columns == old.columns || !has_on_conflict(insert) => {
+                return Ok(table.clone());
+            }
+            Ok(_) => "has gained a column, which ON CONFLICT would empty,",
+            Err(_) => "has been dropped",
+        };
+        Err(Code::WRONG_STATE.error(format!("table \"{}\" {what} since read_epoch", old.name)))
     }
 
     /// What an INSERT or COPY does with its rows. Those of a keyed table must not replace a row that
@@ -313,7 +347,7 @@ impl Connection {
         let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
         if let Some(definitions) = definitions {
             write = write.committing(definitions)?;
-        } else if rows == 0 && name.is_none() {
+        } else if rows == 0 && name.is_none() && !write.is_guarded() {
             self.contention.forget();
             return Ok(false);
         }
@@ -347,6 +381,15 @@ impl Connection {
         }
         Ok(!saved.is_repeat)
     }
+}
+
+/// The rows with NULL in the columns that their table has gained.
+fn widened(rows: RecordBatch, table: &Relation) -> Result<RecordBatch> {
+    let gained = table.columns.iter().skip(rows.num_columns());
+    let nulls = gained.map(|column| new_null_array(&column.data_type.arrow(), rows.num_rows()));
+    let columns = rows.columns().iter().cloned().chain(nulls);
+    // A NULL that the table forbids has its own error.
+    RecordBatch::try_from_iter(columns.map(|column| ("", column))).map_err(Error::internal)
 }
 
 /// Whether an INSERT says what becomes of each column of the rows that it replaces.

@@ -122,6 +122,30 @@ async fn read_epoch_reads_the_past_until_it_is_reset() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rows_are_put_back_from_an_epoch_in_which_their_table_was_narrower() {
+    let setup = "CREATE TABLE k (id int PRIMARY KEY, site int); CREATE TABLE gone (id int);
+        INSERT INTO k VALUES (1, 7)";
+    let (server, client) = Server::with(setup).await;
+    let epoch = ask(&client, "SELECT max(current_epoch()) FROM k").await;
+    let past = format!("SET statement_timeout = '60s'; SET read_epoch = {epoch}");
+    for sql in ["DELETE FROM k", "ALTER TABLE k ADD COLUMN note text", "DROP TABLE gone", &past] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    for refused in [
+        "INSERT INTO gone SELECT id FROM k",
+        "INSERT INTO k SELECT * FROM k ON CONFLICT (id) DO UPDATE SET site = excluded.site",
+    ] {
+        assert_eq!(client.batch_execute(refused).await.map_err(code), Err("55000".into()));
+    }
+    client.batch_execute("INSERT INTO k (id, site) SELECT id, site FROM k").await.unwrap();
+    assert_eq!(
+        ask(&client, "RESET read_epoch; SELECT id, site, note IS NULL FROM k").await,
+        "1|7|t"
+    );
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_timeout_or_a_cancel_request_stops_a_query() {
     let (server, client) = Server::with(&numbers(2000)).await;
     assert_eq!(ask(&client, &format!("SET statement_timeout = '50ms'; {ENDLESS}")).await, "57014");

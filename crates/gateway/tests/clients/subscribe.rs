@@ -207,3 +207,21 @@ async fn a_subscription_ends_when_columns_of_one_type_change_places() {
     assert_eq!(subscriber.changes().await, "55000");
     server.stop().await;
 }
+
+#[tokio::test]
+async fn a_subscription_goes_on_through_the_truncation_of_a_keyed_table_that_gave_history() {
+    let setup = "CREATE TABLE k (id int PRIMARY KEY, ts timestamptz, v int);
+        CREATE MATERIALIZED VIEW recent WITH (time_column = 'ts', retention = '10 seconds') AS SELECT * FROM k;
+        CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM recent; INSERT INTO k VALUES (1, now(), 100)";
+    let (server, client) = Server::with(setup).await;
+    while ask(&client, "SELECT count(*) FROM recent").await != "0" {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let mut subscriber = Subscriber::start(&server, "total").await.unwrap();
+    assert_eq!(subscriber.changes().await, "1,100");
+    client.batch_execute("TRUNCATE k; INSERT INTO k VALUES (1, NULL, 7)").await.unwrap();
+    assert_eq!(subscriber.changes().await, "-1,100 1,7");
+    client.batch_execute("INSERT INTO k VALUES (2, NULL, 1)").await.unwrap();
+    assert_eq!(subscriber.changes().await, "-1,7 1,8");
+    server.stop().await;
+}
