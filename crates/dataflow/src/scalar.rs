@@ -7,7 +7,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use datafusion::physical_expr::PhysicalExpr;
 use tidemark_base::{Error, Result, Timestamp, env};
 use tidemark_sql::batch::batch_of;
@@ -234,6 +234,8 @@ fn handles_text(expr: &Expr, schema: &DFSchema) -> bool {
     let is_text = |part: &Expr| {
         Ok(match part {
             Expr::Literal(..) => long_constant_bytes(part) > 0,
+            // Asking for each link's type in a chain would take quadratic time.
+            Expr::BinaryExpr(binary) => binary.op == Operator::StringConcat,
             _ => part.get_type(schema)?.is_string(),
         })
     };

@@ -348,7 +348,7 @@ impl Context {
                 plan.clone(),
             )?)?)?;
             let plan = hiding::short_circuits(hiding::measure_ranges(plan)?)?;
-            let plan = stopping::guard_conditions(plan)?;
+            let plan = stopping::guard_conditions(metering::meter_repeats(plan)?)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_operators(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())

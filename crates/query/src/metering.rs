@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
@@ -23,6 +25,22 @@ use crate::leaf::Leaf;
 const COPIES: usize = 2;
 
 type Plan = Arc<dyn ExecutionPlan>;
+
+/// Has the windows whose results are text reserve for one that they repeat.
+pub(crate) fn meter_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let metered = plan.transform_up(|node| {
+        let LogicalPlan::Window(mut window) = node else { return Ok(Transformed::no(node)) };
+        let results = window.schema.fields().iter().skip(window.input.schema().fields().len());
+        for (expr, result) in window.window_expr.iter_mut().zip(results) {
+            let call = if let Expr::Alias(alias) = expr { &mut *alias.expr } else { expr };
+            if let (Expr::WindowFunction(call), DataType::Utf8) = (call, result.data_type()) {
+                tidemark_sql::reserve_repeats(call);
+            }
+        }
+        Ok(Transformed::yes(LogicalPlan::Window(window)))
+    });
+    Ok(metered?.data)
+}
 
 /// Also [bounds](batching) the other operators' batches. It is one pass, as each hides its inputs.
 pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Plan> {

@@ -17,7 +17,7 @@ use crate::memory::Allowance;
 /// Results that are narrower make a batch of ordinary size.
 const NARROW_BYTES: usize = 512;
 /// A result is a scalar, then part of an array, then part of the array that joins those.
-const COPIES: usize = 3;
+pub(super) const COPIES: usize = 3;
 
 pub fn running_text() -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::new_from_impl(RunningText(string_agg_udaf())))
@@ -40,30 +40,42 @@ impl AggregateUDFImpl for RunningText {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        self.0.accumulator(args).map(Reserving::around)
+        Ok(Reserving::around(self.0.accumulator(args)?, Allowance::new(false)))
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        recomputed(self.0.clone()).accumulator(args).map(Reserving::around)
+        Ok(Reserving::around(recomputed(self.0.clone()).accumulator(args)?, Allowance::new(false)))
     }
 }
 
-/// Keeps a partition's results reserved until it ends.
+/// Reserves for the results of one window partition.
+pub(super) trait Ledger: std::fmt::Debug + Send + Sync + 'static {
+    /// Takes a text that so many rows get.
+    fn add(&mut self, bytes: usize, rows: usize) -> Result<()>;
+}
+
+/// It keeps them all reserved until the partition ends.
+impl Ledger for Allowance {
+    fn add(&mut self, bytes: usize, rows: usize) -> Result<()> {
+        self.grow(bytes.saturating_sub(NARROW_BYTES) * (rows + COPIES - 1)).map_err(external)
+    }
+}
+
 #[derive(Debug)]
-struct Reserving {
+pub(super) struct Reserving<L> {
     inner: Box<dyn Accumulator>,
-    allowance: Allowance,
+    ledger: L,
     /// Rows that enter together are peers, and the next result may be copied for each of them.
     entered_rows: usize,
 }
 
-impl Reserving {
-    fn around(inner: Box<dyn Accumulator>) -> Box<dyn Accumulator> {
-        Box::new(Self { inner, allowance: Allowance::new(false), entered_rows: 0 })
+impl<L: Ledger> Reserving<L> {
+    pub(super) fn around(inner: Box<dyn Accumulator>, ledger: L) -> Box<dyn Accumulator> {
+        Box::new(Self { inner, ledger, entered_rows: 0 })
     }
 }
 
-impl Accumulator for Reserving {
+impl<L: Ledger> Accumulator for Reserving<L> {
     fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
         self.entered_rows += entering[0].len();
         self.inner.update_batch(entering)
@@ -80,8 +92,7 @@ impl Accumulator for Reserving {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         tidemark_base::stop::check().map_err(external)?;
         let (text, rows) = (self.inner.evaluate()?, std::mem::take(&mut self.entered_rows).max(1));
-        let bytes = text.try_as_str().flatten().map_or(0, str::len).saturating_sub(NARROW_BYTES);
-        self.allowance.grow(bytes * (rows + COPIES - 1)).map_err(external)?;
+        self.ledger.add(text.try_as_str().flatten().map_or(0, str::len), rows)?;
         Ok(text)
     }
 

@@ -249,3 +249,35 @@ async fn a_long_text_that_a_view_or_a_result_would_repeat_is_refused() {
     assert_eq!(rows(&client, &columns(2)).await.unwrap()[0].len(), 2_000_001);
     assert_within_cap(&cluster, "after repeated texts");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_long_text_that_a_window_or_a_subquery_gives_to_many_rows_is_refused() {
+    let (cluster, client) = small_node().await;
+    let setup = [
+        "CREATE TABLE t (id int, note text)",
+        "INSERT INTO t SELECT g, 'n' || g FROM generate_series(1, 8000) g",
+        "INSERT INTO t VALUES (0, repeat('z', 100000))",
+        "FLUSH",
+    ];
+    run(&client, &setup).await;
+    let total = |value: &str, rows: u32| {
+        format!(
+            "SELECT sum(length(m || id)) FROM (SELECT id, {value} AS m FROM t WHERE id < {rows}) s"
+        )
+    };
+    for value in [
+        "first_value(note) OVER (ORDER BY id)",
+        "last_value(note) OVER (ORDER BY id DESC ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+        "max(note) OVER ()",
+        "max(note) OVER (ORDER BY id)",
+        "CASE WHEN id >= 0 THEN (SELECT max(note) FROM t) ELSE note END",
+    ] {
+        assert_eq!(refusal(&client, &total(value, 9000)).await, "53200", "{value}");
+        assert_eq!(rows(&client, &total(value, 10)).await.unwrap(), ["1000010"], "{value}");
+        assert_within_cap(&cluster, value);
+    }
+    for value in ["last_value(note) OVER (ORDER BY id)", "max(note) OVER (PARTITION BY id)"] {
+        assert_eq!(rows(&client, &total(value, 9000)).await.unwrap(), ["169787"], "{value}");
+    }
+}
