@@ -19,7 +19,7 @@ use crate::roster::Roster;
 use crate::{Cluster, Outlook, Overview};
 
 /// An open read keeps its epoch readable for at most this long.
-const LONGEST_HOLD: Duration = Duration::from_secs(600);
+pub const LONGEST_HOLD: Duration = Duration::from_secs(600);
 /// A waiter is answered after this long even if its epoch has not come, and asks again.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const DIGEST_TIME_PER_NODE: Duration = Duration::from_micros(100);

@@ -36,7 +36,7 @@ use tokio::sync::watch;
 pub use draining::LIMPING_RESTS_FOR;
 pub use founding::Found;
 pub use heartbeat::{Horizon, Known, News};
-pub use leader::{Leader, Urgency};
+pub use leader::{LONGEST_HOLD, Leader, Urgency};
 pub use lookup::{Committed, Need};
 pub use replicas::Tenant;
 pub use roster::{GroupOverview, NodeOverview, NodeState, Outlook, Overview};

@@ -60,7 +60,7 @@ pub use reads::{Placement, Snapshot};
 pub use recovery::{Recovery, recover};
 pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
-pub use tidemark_cluster::Found as Founding;
+pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD};
 pub use tidemark_meta::Setting;
 pub use transactions::OpenTransaction;
 pub use turns::{Renewal, Turn};

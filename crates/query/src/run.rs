@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Error, Result, Stop};
-use tidemark_node::Snapshot;
+use tidemark_node::{LONGEST_HOLD, Snapshot};
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::{Action, Arguments};
 use tokio::sync::mpsc;
@@ -304,6 +304,7 @@ impl Run {
     }
 
     async fn finish(mut self) -> Result<()> {
+        let began = Instant::now();
         if self.prepared.explain != Some(Explain::Plan) {
             self.queue().await;
         }
@@ -312,7 +313,9 @@ impl Run {
             match self.attempt_in_turn().await {
                 Err(error) if error.code == Code::OUT_OF_MEMORY && self.may_try_again(attempt) => {}
                 Err(error) if !is_transient(&error) => return Err(error),
-                Err(error) if self.has_sent || attempt >= MAX_ATTEMPTS => {
+                Err(error)
+                    if self.has_sent || is_last_attempt(&error, attempt, began.elapsed()) =>
+                {
                     return Err(given_up(error, self.has_sent));
                 }
                 Err(error) => {
@@ -413,6 +416,11 @@ impl Run {
 }
 
 /// Clients take a lost connection's code to mean their own, so a lost node is reported as `40001`.
+/// Once a query has outlived the hold on its epoch, no other replica need have that either.
+fn is_last_attempt(error: &Error, attempt: u32, age: Duration) -> bool {
+    attempt >= MAX_ATTEMPTS || error.code == Code::EPOCH_TOO_OLD && age >= LONGEST_HOLD
+}
+
 fn given_up(error: Error, has_sent: bool) -> Error {
     match error.code {
         // No other replica was tried, and one that has not restarted or moved may have the epoch.
@@ -436,4 +444,17 @@ fn checked(prepared: &Prepared, batch: RecordBatch) -> Result<RecordBatch> {
         }
     }
     relabel(batch, &prepared.schema)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_that_has_outlived_its_epoch_is_not_run_again() {
+        let (too_old, lost) = (Code::EPOCH_TOO_OLD.error("too old"), Code::RETRY.error("lost"));
+        assert!(is_last_attempt(&too_old, 1, LONGEST_HOLD));
+        assert!(!is_last_attempt(&too_old, 1, LONGEST_HOLD / 2));
+        assert!(!is_last_attempt(&lost, 1, LONGEST_HOLD));
+    }
 }
