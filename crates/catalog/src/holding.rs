@@ -1,19 +1,28 @@
 //! Retention holds. A view fails for as long as it has the row that it failed on, so that row must
 //! stay within reach of `UPDATE` and `DELETE`.
 //!
-//! So no row of a stream expires unless all its views are known to have taken it without error: not
-//! while one of them fails, is behind, suspended or being filled. While one fails, the views with a
-//! retention that it reads also pass on every change.
+//! So a stream keeps its expired rows until all its views are known to have taken them without error:
+//! while one of them fails, is behind, suspended or being filled. They are *shown*, to queries,
+//! corrections and new views, only while one fails. Then the views with a retention that it reads
+//! also pass on every change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, RelationId, Timestamp};
+use tidemark_base::{Code, CohortId, Error, RelationId, Timestamp};
 
 use crate::{Catalog, Omission, Relation, SUSPENDED};
 
 /// An epoch's errors, which include those of the views that have a backlog.
 type Errors = BTreeMap<RelationId, Error>;
+
+impl Omission {
+    fn is_within(&self, other: &Self) -> bool {
+        self.expired_at <= other.expired_at
+            && self.ends.len() <= other.ends.len()
+            && self.ends.iter().zip(&other.ends).all(|(own, other)| own <= other)
+    }
+}
 
 impl Catalog {
     /// What these views read, however indirectly, that has a retention.
@@ -52,9 +61,42 @@ impl Catalog {
 
     /// Those of them that are under a view whose own query fails.
     pub fn missing_holds_for_failures(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        self.unheld_under(self.failing(errors))
+    }
+
+    fn failing<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
         let own =
             errors.iter().filter(|(_, error)| ![SUSPENDED, Code::RETRY].contains(&error.code));
-        self.unheld_under(own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok()))
+        own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok())
+    }
+
+    /// Whether the rows that a stream's hold keeps are shown, given an epoch's errors.
+    pub fn shows_held_rows(&self, stream: RelationId, errors: &Errors) -> bool {
+        self.expiring_under(self.failing(errors)).contains(&stream)
+    }
+
+    /// Has a cohort that has just begun go without the held rows that are not shown.
+    pub fn omit_hidden_rows(&mut self, cohort: CohortId, errors: &Errors) {
+        let shown = self.expiring_under(self.failing(errors));
+        self.cohorts.entry(cohort).and_modify(|it| it.holds.retain(|id, _| shown.contains(id)));
+    }
+
+    /// The rows of a stream that a cohort was filled without.
+    pub fn omission(&self, cohort: CohortId, stream: RelationId) -> Option<&Arc<Omission>> {
+        let cohort = self.cohorts.get(&cohort)?;
+        cohort.holds.get(&stream).or(cohort.omits.as_ref())
+    }
+
+    /// The cohorts that read a stream and may lack rows that its hold keeps, each with its omission.
+    pub fn lacking_held_rows<'a>(
+        &'a self,
+        stream: &'a Relation,
+    ) -> impl Iterator<Item = (CohortId, &'a Arc<Omission>)> {
+        self.cohorts.iter().filter_map(|(&id, cohort)| {
+            let (hold, omitted) = (stream.hold.as_ref()?, self.omission(id, stream.id)?);
+            let reads_it = |view| self.relations[view].sources().contains(&stream.id);
+            (!omitted.is_within(hold) && cohort.views.iter().any(reads_it)).then_some((id, omitted))
+        })
     }
 
     /// The streams that have no hold, under views that are being filled and so report no errors yet.
@@ -109,7 +151,9 @@ impl Catalog {
                 count => format!("; other views that hold it: {count}"),
             };
             let (view, why) = (&self.relations[first].name, why(first));
-            Some(format!("no row of {name} has expired for {seconds} s, since {view} {why}{more}"))
+            Some(format!(
+                "{name} has kept its expired rows for {seconds} s, since {view} {why}{more}"
+            ))
         };
         self.live().filter_map(describe).collect()
     }

@@ -3,12 +3,16 @@
 //! A restore takes two versions. The first has every relation under its old id, but no cohort, and
 //! no statement can name a relation or change the catalog. So rows can be loaded without reaching
 //! a view, and no client sees a part of them. The second gives the views back their cohorts.
+//!
+//! A backup has the expired rows that a hold keeps, and a cohort may lack some of those. Its omission
+//! names them by their positions, which a restore does not keep. So they are backed up in *tiers*,
+//! which are loaded one after the other, and each omission then ends where its tier did.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{BackupId, Code, CohortId, RelationId, Result, Timestamp};
+use tidemark_base::{BackupId, Code, CohortId, Position, RelationId, Result, Timestamp};
 
 use crate::{Catalog, Cohort, Omission, Purpose};
 
@@ -23,6 +27,14 @@ pub struct Origin {
     /// The cohorts whose state is the backup's. Other views are filled from the restored rows.
     pub carried: BTreeMap<CohortId, Cohort>,
     pub is_finished: bool,
+    /// For each tier that has been loaded, where the regions' logs then ended.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub tier_ends: Vec<Vec<Position>>,
+}
+
+/// Where the tiers of a backup with these cohorts ended in the cluster that it was taken of, in order.
+fn tier_ends(cohorts: &BTreeMap<CohortId, Cohort>) -> BTreeSet<&Vec<Position>> {
+    cohorts.values().flat_map(|cohort| cohort.holds.values()).map(|it| &it.ends).collect()
 }
 
 impl Catalog {
@@ -33,9 +45,16 @@ impl Catalog {
         kept.truncating.clear();
         kept.transactions = Default::default();
         kept.cohorts.retain(|_, cohort| cohort.filling.is_none());
-        // The backup has none of the rows that a cohort lacks.
+        // Of the rows that a cohort lacks, the backup has only those that a hold keeps.
         for cohort in kept.cohorts.values_mut() {
             (cohort.omits, cohort.holds) = Default::default();
+        }
+        for stream in self.live().filter(|it| it.is_stream()) {
+            for (id, omitted) in self.lacking_held_rows(stream) {
+                kept.cohorts
+                    .entry(id)
+                    .and_modify(|it| _ = it.holds.insert(stream.id, omitted.clone()));
+            }
         }
         self.unfilled.keys().for_each(|view| kept.withdraw(*view));
         for relation in kept.relations.values_mut() {
@@ -43,6 +62,28 @@ impl Catalog {
         }
         kept.forget_unused();
         Ok(kept)
+    }
+
+    /// Of a backup's catalog: for each tier, the held rows that are in it or in an earlier one.
+    pub fn tiers(&self) -> Vec<Arc<Omission>> {
+        let omitted = self.cohorts.values().flat_map(|cohort| cohort.holds.values());
+        let expired_at = omitted.map(|it| it.expired_at).max().unwrap_or_default();
+        let tier = |ends: &Vec<Position>| Arc::new(Omission { expired_at, ends: ends.clone() });
+        tier_ends(&self.cohorts).into_iter().map(tier).collect()
+    }
+
+    /// The next version, in which a tier ends at these positions, unless it has ended before.
+    pub fn end_tier(&self, tier: usize, ends: &[Position]) -> Option<Self> {
+        let mut next = self.successor();
+        let origin = next.origin.as_mut().filter(|it| !it.is_finished)?;
+        (origin.tier_ends.len() == tier)
+            .then(|| Arc::make_mut(origin).tier_ends.push(ends.into()))?;
+        Some(next)
+    }
+
+    /// Whether a restore cannot finish yet, since some tier of its backup has not ended.
+    pub fn lacks_tiers(&self) -> bool {
+        self.origin.as_ref().is_some_and(|it| it.tier_ends.len() < tier_ends(&it.carried).len())
     }
 
     pub fn is_restoring(&self) -> bool {
@@ -106,6 +147,12 @@ impl Catalog {
         let mut next = self.successor();
         if let Some(origin) = next.origin.as_mut().map(Arc::make_mut) {
             (next.cohorts, origin.is_finished) = (origin.carried.clone(), true);
+            let moved: BTreeMap<_, _> =
+                tier_ends(&origin.carried).into_iter().zip(&origin.tier_ends).collect();
+            for omitted in next.cohorts.values_mut().flat_map(|it| it.holds.values_mut()) {
+                let ends = moved.get(&omitted.ends).map(|it| it.to_vec()).unwrap_or_default();
+                *omitted = Arc::new(Omission { expired_at: omitted.expired_at, ends });
+            }
         }
         next.forget_unused();
         next

@@ -152,6 +152,11 @@ impl Lane {
         Self { deletes, ..Self::default() }
     }
 
+    /// For those rows of a deletion that one cohort has.
+    pub fn deleting_from(cohort: CohortId) -> Self {
+        Self { deletes: true, ..Self::of(cohort) }
+    }
+
     /// For forwarded rows, which these may defer.
     pub fn deferring(splitters: BTreeMap<TaskId, Splitter>) -> Self {
         Self { splitters, ..Self::default() }

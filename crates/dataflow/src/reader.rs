@@ -77,6 +77,28 @@ impl Reader {
         outcome
     }
 
+    /// As [`Self::push`], for a deletion from a stream of whose rows some cohorts have only a share.
+    pub fn delete_in_shares(
+        &mut self,
+        at: WriteAt,
+        stream: RelationId,
+        rows: &RecordBatch,
+        shares: &BTreeMap<CohortId, RecordBatch>,
+    ) -> Result<()> {
+        let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
+        post_retractions(desk.step, (at, stream), &Batch::inserting(rows), desk.outbox);
+        desk.outbox.set_guard(Some(at));
+        let own = self.step.plan.cohorts.iter().map(|id| (*id, shares.get(id).unwrap_or(rows)));
+        let outcome = own.filter(|(_, rows)| rows.num_rows() > 0).try_for_each(|(cohort, rows)| {
+            let mut alone = Lane::deleting_from(cohort);
+            let outcome = alone.push(desk, stream, rows);
+            alone.finish(desk);
+            outcome
+        });
+        desk.outbox.set_guard(None);
+        outcome
+    }
+
     /// Takes rows from before a cohort's first epoch. No other cohort sees them.
     pub fn push_history(
         &mut self,

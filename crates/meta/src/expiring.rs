@@ -1,4 +1,4 @@
-//! Which cohorts have rows that have expired, and which streams must not let theirs expire.
+//! Which cohorts have rows that have expired, and which streams must keep theirs.
 //!
 //! Each commit notes the least time among the rows that each cohort was given of each source with a
 //! retention. Rows that are deleted later stay in that figure, so it errs towards keeping history.

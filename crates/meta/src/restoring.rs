@@ -22,6 +22,8 @@ pub enum Restore {
     Finish(BackupId),
     /// Places groups for this many partitions, so that they can be founded before `Begin`.
     Place(u32),
+    /// The last epoch has all rows of this tier of the backup, and none that is loaded after it.
+    EndTier(BackupId, u32),
 }
 
 impl MetaState {
@@ -42,11 +44,19 @@ impl MetaState {
                 old.check_restorable()?;
                 self.reshape().add_partition_groups(partitions);
             }
-            Restore::Finish(backup) if !is_from(backup) => {
+            Restore::Finish(backup) | Restore::EndTier(backup, _) if !is_from(backup) => {
                 return Err(Code::WRONG_STATE.error("no restore of this backup has begun"));
+            }
+            Restore::Finish(_) if old.lacks_tiers() => {
+                return Err(Code::WRONG_STATE.error("the backup's held rows have not been loaded"));
             }
             Restore::Finish(_) if old.is_restoring() => self.adopt(old.finish_restore()),
             Restore::Finish(_) => {}
+            Restore::EndTier(_, tier) => {
+                if let Some(next) = old.end_tier(tier as usize, &self.epochs.current().ends) {
+                    self.adopt(next);
+                }
+            }
         }
         Ok(Reply::Altered(self.catalog().version))
     }

@@ -364,6 +364,7 @@ fn an_epoch_that_began_during_a_restore_ends_no_hold() {
         incomplete: [].into(),
         carried: catalog.cohorts.clone(),
         is_finished: false,
+        tier_ends: Vec::new(),
     };
     let mut script = Script { state: MetaState::default(), ..source };
     let topology = Topology::found(vec![NodeRecord::new("a:1", "")], 1, 1);
@@ -464,4 +465,23 @@ fn a_fill_with_a_backlog_does_not_take_over_under_a_reader_with_history() {
     assert!(!script.state.finish_fill(cohort), "as a transaction's commit would ask");
     script.settle();
     assert_eq!(script.state.catalog().find("old").unwrap().id, id);
+}
+
+#[test]
+fn a_new_view_gets_held_rows_only_under_a_view_that_fails_or_in_an_entry_of_format_2() {
+    let (fails, waits) = (Code::DIVISION_BY_ZERO, Code::RETRY);
+    for (format, code, gets_them) in
+        [(None, fails, true), (None, waits, false), (Some(2), waits, true)]
+    {
+        let mut script = Script::new(1_000_000);
+        script.state.entry_format = format;
+        let old = script.state.catalog().find("old").unwrap().id;
+        [fails, code].into_iter().for_each(|it| script.epoch_with(old, it));
+        script.create("new");
+        script.begin();
+        let catalog = script.state.catalog();
+        let (cohort, _) = catalog.fillings().next().unwrap();
+        assert!(script.is_held());
+        assert_eq!(catalog.cohorts[&cohort].holds.contains_key(&TABLE), gets_them);
+    }
 }

@@ -207,7 +207,11 @@ impl MetaState {
                     Refill::Cheap if is_alone => Refill::Dear,
                     cost => cost,
                 };
-                next.start_fill(now, &last.ends, cost, &state.expired(now))
+                let started = next.start_fill(now, &last.ends, cost, &state.expired(now));
+                if let Some(cohort) = started.filter(|_| !state.replays_before(3)) {
+                    next.omit_hidden_rows(cohort, &last.view_errors);
+                }
+                started
             })
         } else if self.views.unmergeable != catalog.version
             && last.clock >= self.views.next_merge_at

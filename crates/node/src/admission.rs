@@ -41,7 +41,7 @@ pub(crate) fn rejection(
     if !write.guarded || !(write.parts.iter().any(is_outdated) || is_overtaken(catalog, write)?) {
         return Ok(None);
     }
-    let rejected = Correction { step, at, note: &Note::default(), parts: &|_| Ok(()) };
+    let rejected = Correction { step, at, note: &Note::default(), parts: &|_, _| Ok(()) };
     rejected.read(Some(Objection::Conflict), 0).map(Some)
 }
 

@@ -38,17 +38,12 @@ impl Node {
         }
     }
 
-    /// Returns once a view that was resumed, and those that read it, have no backlog, and the rows
-    /// that were held for them have expired.
+    /// Returns once a view that was resumed, and those that read it, have no backlog.
     pub(crate) async fn await_resumed(&self, view: RelationId) -> Result<()> {
         let snapshot = self.snapshot(&[]).await.map_err(in_doubt)?;
         let views = Vec::from_iter(snapshot.catalog.with_dependents([view].into()));
         let snapshot = self.until_caught_up(snapshot, &views).await.map_err(in_doubt)?;
         let catalog = &snapshot.catalog;
-        if !catalog.needless_holds(catalog, &snapshot.record().view_errors).is_empty() {
-            let need = Need { epoch: snapshot.epoch.next(), ..Need::default() };
-            self.cluster()?.await_epoch(need, None).await.map_err(in_doubt)?;
-        }
         catalog.suspended.get(&catalog.get(view)?.id).cloned().map_or(Ok(()), Err)
     }
 

@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{CohortId, Error, Result, Timestamp, WriteAt};
 use tidemark_catalog::{Catalog, Omission, Relation};
 use tidemark_dataflow::Expiry;
-use tidemark_storage::{Batches, Filter, IDENTITY_COLUMNS, Piece, identities};
+use tidemark_storage::{
+    Batches, Condition, Filter, IDENTITY_COLUMNS, Piece, Test, Value, identities,
+};
+
+use crate::Snapshot;
 
 #[derive(Clone)]
 pub struct Cutoff {
@@ -19,9 +24,21 @@ pub struct Cutoff {
 }
 
 impl Cutoff {
-    /// The rows that the table does not show at an epoch that was pinned at `now`.
-    pub fn at(stream: &Relation, now: Timestamp) -> Option<Self> {
+    /// The rows that a snapshot's table does not show.
+    pub fn at(stream: &Relation, snapshot: &Snapshot) -> Option<Self> {
+        let errors = &snapshot.record().view_errors;
+        let hold =
+            stream.hold.as_ref().filter(|_| snapshot.catalog.shows_held_rows(stream.id, errors));
+        Self::under(stream, hold, snapshot.pinned_at)
+    }
+
+    /// The rows that a stream need not keep at an epoch that was pinned at `now`.
+    pub(crate) fn of_unheld(stream: &Relation, now: Timestamp) -> Option<Self> {
         Self::under(stream, stream.hold.as_ref(), now)
+    }
+
+    pub(crate) fn of_omission(stream: &Relation, omitted: &Arc<Omission>) -> Option<Self> {
+        Self::under(stream, Some(omitted), omitted.expired_at)
     }
 
     pub(crate) fn under(
@@ -39,9 +56,7 @@ impl Cutoff {
         cohort: CohortId,
         stream: &Relation,
     ) -> Option<Self> {
-        let cohort = catalog.cohorts.get(&cohort)?;
-        let omits = cohort.holds.get(&stream.id).or(cohort.omits.as_ref())?;
-        Self::under(stream, Some(omits), omits.expired_at)
+        Self::of_omission(stream, catalog.omission(cohort, stream.id)?)
     }
 
     /// How many of a table's rows are older than its retention at `now`.
@@ -94,12 +109,24 @@ impl Cutoff {
         if self.saved.is_none() {
             return self.expiry.keep(rows, time, width);
         }
-        let times = cast(rows.column(time), &DataType::Int64).map_err(Error::internal)?;
         let identity: Vec<_> = identity.iter().map(|&column| rows.column(column).clone()).collect();
-        let all = identities(&identity).zip(times.as_primitive::<Int64Type>());
-        let kept = all.map(|((at, _), time)| time.is_none_or(|time| !self.covers(time, at)));
+        let kept = !&self.covered(rows.column(time), &identity)?;
         let wanted = rows.project(&Vec::from_iter(0..width)).map_err(Error::internal)?;
-        filter_record_batch(&wanted, &kept.collect::<BooleanArray>()).map_err(Error::internal)
+        filter_record_batch(&wanted, &kept.into()).map_err(Error::internal)
+    }
+
+    /// Which rows count as expired, given their times and identities.
+    pub(crate) fn covered(&self, times: &ArrayRef, identity: &[ArrayRef]) -> Result<BooleanBuffer> {
+        let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
+        let all = identities(identity).zip(times.as_primitive::<Int64Type>());
+        Ok(all.map(|((at, _), time)| time.is_some_and(|time| self.covers(time, at))).collect())
+    }
+
+    /// What every row that counts as expired passes.
+    pub fn filter(&self) -> Filter {
+        let newest = Value::Int(self.expiry.oldest_kept.saturating_sub(1));
+        let test = Test::Between { low: None, high: Some(newest) };
+        Filter { conditions: vec![Condition { column: self.expiry.column, test }] }
     }
 }
 

@@ -221,8 +221,9 @@ impl Feed {
                 self.noted.extend(parcels);
                 continue;
             }
-            self.noted.extend(read_note(&self.planned, region, write, self.max_threads)?);
-            for part in &write.parts {
+            let (noted, spared) = read_note(&self.planned, region, write, self.max_threads)?;
+            self.noted.extend(noted);
+            for (index, part) in write.parts.iter().enumerate() {
                 if let Some(state) = part.state() {
                     let state: Transplant = codec::from_slice(state)?;
                     self.noted.extend(state.parcels(&self.planned.step));
@@ -230,7 +231,13 @@ impl Feed {
                 // Gateways write only to tables of committed epochs, so a missing one was dropped.
                 let Ok(table) = catalog.get(part.table) else { continue };
                 if write.guarded || !table.is_stream() {
-                    self.push(at, write.guarded, table, part.op, &part.decode(table)?)?;
+                    let rows = part.decode(table)?;
+                    self.count(at, table, part.op, &rows)?;
+                    let shares = spared.shares((write, index), &rows)?;
+                    match shares.is_empty() {
+                        true => self.reader.push(at, write.guarded, table.id, part.op, &rows)?,
+                        false => self.reader.delete_in_shares(at, table.id, &rows, &shares)?,
+                    }
                     continue;
                 }
                 let appends = waiting.entry(table.id).or_insert(Appends {
@@ -254,17 +261,12 @@ impl Feed {
 
     fn append(&mut self, table: &Relation, appends: Option<Appends>) -> Result<()> {
         let Some(Appends { at, parts, .. }) = appends else { return Ok(()) };
-        self.push(at, false, table, Op::Insert, &Part::decode_all(&parts, table)?)
+        let rows = Part::decode_all(&parts, table)?;
+        self.count(at, table, Op::Insert, &rows)?;
+        self.reader.push(at, false, table.id, Op::Insert, &rows)
     }
 
-    fn push(
-        &mut self,
-        at: WriteAt,
-        guarded: bool,
-        table: &Relation,
-        op: Op,
-        rows: &RecordBatch,
-    ) -> Result<()> {
+    fn count(&mut self, at: WriteAt, table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
         let intake = self.intake.entry(table.id).or_default();
         let (count, oldest) = (rows.num_rows() as u64, oldest(table, rows)?);
         intake.add(Intake { rows: count, oldest, ..Intake::default() });
@@ -274,7 +276,7 @@ impl Feed {
         {
             intake.strays.insert(at.region);
         }
-        self.reader.push(at, guarded, table.id, op, rows)
+        Ok(())
     }
 }
 

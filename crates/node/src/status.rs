@@ -205,6 +205,7 @@ mod tests {
             pinned_at: Timestamp(0),
             incomplete: <_>::default(),
             carried: <_>::default(),
+            tier_ends: Vec::new(),
             is_finished: false,
         }));
         let expected =

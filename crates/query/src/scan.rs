@@ -96,7 +96,7 @@ impl Scan {
     ) -> Result<Leaf> {
         let (context, relation) = (&self.context, &self.relation);
         let filter = prune::storage_filter(relation, filters);
-        let cutoff = Cutoff::at(relation, context.snapshot()?.pinned_at);
+        let cutoff = Cutoff::at(relation, context.snapshot()?);
         let cutoff = cutoff.filter(|cutoff| !rules_out_expired(&filter, cutoff.expiry));
         let scan = Arc::new(StreamScan {
             context: context.clone(),
@@ -177,7 +177,7 @@ impl StreamScan {
 
     fn read(&self, piece: &Piece) -> Batches {
         let Self { relation, projection, filter, .. } = self;
-        match self.cutoff.as_ref().filter(|it| piece.may_match(relation, &expired(it.expiry))) {
+        match self.cutoff.as_ref().filter(|it| piece.may_match(relation, &it.filter())) {
             Some(cutoff) => cutoff.read(piece, relation, projection, filter),
             None => piece.read(relation, projection, filter),
         }
@@ -190,13 +190,6 @@ fn rules_out_expired(filter: &Filter, expiry: Expiry) -> bool {
         *column == expiry.column
             && matches!(test, Test::Between { low: Some(Value::Int(low)), .. } if *low >= expiry.oldest_kept)
     })
-}
-
-/// The rows that a retention has ended.
-fn expired(expiry: Expiry) -> Filter {
-    let newest = Value::Int(expiry.oldest_kept.saturating_sub(1));
-    let test = Test::Between { low: None, high: Some(newest) };
-    Filter { conditions: vec![Condition { column: expiry.column, test }] }
 }
 
 pub(crate) fn plan_read(

@@ -32,7 +32,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Epoch, Map, Parcel, PartitionId, RegionId, RelationId, Result, RowSet,
+    ArrangementId, CohortId, Epoch, Map, Parcel, PartitionId, RegionId, RelationId, Result, RowSet,
     Timestamp, WriteAt, codec as stored, env,
 };
 use tidemark_catalog::Op;
@@ -46,6 +46,7 @@ pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{Mending, mend_groups, mend_top};
 
 use crate::mail::{Outbox, Port};
+use crate::plan::cohort_of;
 use crate::schedule::side_by_side;
 use crate::{Batch, Step, codec};
 
@@ -119,8 +120,10 @@ struct Loss {
     mend: Option<Mend>,
 }
 
-/// Gives each part of a write that has rows of a corrected stream to a visitor.
-pub type Parts<'a> = dyn Fn(&mut dyn FnMut(RelationId, Op, &RecordBatch)) -> Result<()> + Sync + 'a;
+/// Gives each part of a write that has rows of a corrected stream to a visitor, without the rows that
+/// it deletes and that this cohort never had.
+pub type Parts<'a> =
+    dyn Fn(CohortId, &mut dyn FnMut(RelationId, Op, &RecordBatch)) -> Result<()> + Sync + 'a;
 
 /// A reader's work on one correction, beside giving its rows to a [`Reader`](crate::Reader).
 pub struct Correction<'a> {
@@ -167,7 +170,7 @@ impl Correction<'_> {
     fn post_losses(&self, site: &Site, outbox: &mut Outbox) -> Result<()> {
         let (mut removed, mut added) = (Standings::default(), Standings::default());
         let wanted = Wanted::All(self.step.partitions);
-        (self.parts)(&mut |table, op, rows| match op {
+        (self.parts)(cohort_of(site.vertex), &mut |table, op, rows| match op {
             Op::Insert if !site.is_aggregate() => {}
             Op::Insert => site.enter(table, &Batch::inserting(rows), wanted, &mut added),
             _ => site.enter(table, &Batch::inserting(rows), wanted, &mut removed),

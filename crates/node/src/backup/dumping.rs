@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, Timestamp, env};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
+use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_dataflow::Read;
 use tidemark_state::{KeyRange, Next, StateRead};
-use tidemark_storage::{NamesThrough, Piece};
+use tidemark_storage::{Filter, IDENTITY_COLUMNS, NamesThrough, Piece};
 use tokio::sync::mpsc;
 
 use super::files::{self, Encoder, StateRows};
@@ -31,10 +33,35 @@ pub(super) struct Dump {
 
 /// A share's rows, apart from the hold, so that a thread that waits cannot keep the hold alive.
 enum Rows {
-    Stream(Arc<Relation>, Vec<Piece>, Timestamp),
+    Stream(Arc<Relation>, Vec<Piece>, Bounds),
     Keyed(Read, Arc<dyn StateRead>),
     State(Arc<dyn StateRead>, Vec<ArrangementId>),
     Names(NamesThrough, Box<Catalog>),
+}
+
+/// Which of a stream's stored rows are in a share.
+struct Bounds {
+    outside: Vec<Cutoff>,
+    /// Present for a tier.
+    within: Option<Cutoff>,
+}
+
+impl Bounds {
+    fn of(held: &Held, stream: &Relation, share: Share) -> Self {
+        let (mut outside, mut within) = (tiers_of(&held.catalog, stream), None);
+        if let Share::Tier(.., tier) = share {
+            outside.truncate(tier as usize + 1);
+            within = outside.pop();
+        }
+        outside.extend(Cutoff::of_unheld(stream, held.pinned_at));
+        Self { outside, within }
+    }
+}
+
+/// For each tier of a backup's catalog, the rows of a stream that are in it or in an earlier one.
+pub(super) fn tiers_of(catalog: &Catalog, stream: &Relation) -> Vec<Cutoff> {
+    let tiers = catalog.tiers().into_iter().filter(|_| stream.hold.is_some());
+    tiers.filter_map(|tier| Cutoff::of_omission(stream, &tier)).collect()
 }
 
 type Emit<'a> = dyn FnMut(RecordBatch) -> Result<()> + 'a;
@@ -80,7 +107,9 @@ impl Node {
         let source = held.sources.get(&share).cloned();
         let table = |id: RelationId| held.catalog.get(id);
         Ok(match source.ok_or_else(|| Error::internal("a share is not held here"))? {
-            Source::Stream(id, pieces) => Rows::Stream(table(id)?.clone(), pieces, held.pinned_at),
+            Source::Stream(id, pieces) => {
+                Rows::Stream(table(id)?.clone(), pieces, Bounds::of(held, table(id)?, share))
+            }
             Source::Keyed(id, state) => {
                 let columns: Vec<_> = (0..table(id)?.columns.len()).collect();
                 let read = held.plan.read(id, &columns, &[], held.partitions, held.pinned_at)?;
@@ -95,7 +124,7 @@ impl Node {
 impl Rows {
     fn read(&self, emit: &mut Emit) -> Result<()> {
         match self {
-            Self::Stream(stream, pieces, now) => read_stream(stream, pieces, *now, emit),
+            Self::Stream(stream, pieces, bounds) => read_stream(stream, pieces, bounds, emit),
             Self::Keyed(read, state) => {
                 let mut outcome = Ok(());
                 read.rows(&**state, &mut |rows| {
@@ -110,11 +139,32 @@ impl Rows {
     }
 }
 
-fn read_stream(stream: &Relation, pieces: &[Piece], now: Timestamp, emit: &mut Emit) -> Result<()> {
-    let cutoff = Cutoff::at(stream, now);
-    let mut batches =
-        pieces.iter().flat_map(|piece| read_unexpired(piece, stream, cutoff.as_ref()));
-    batches.try_for_each(|rows| emit(rows?))
+fn read_stream(
+    stream: &Relation,
+    pieces: &[Piece],
+    bounds: &Bounds,
+    emit: &mut Emit,
+) -> Result<()> {
+    if bounds.within.is_none() && bounds.outside.len() <= 1 {
+        let mut batches =
+            pieces.iter().flat_map(|piece| read_unexpired(piece, stream, bounds.outside.first()));
+        return batches.try_for_each(|rows| emit(rows?));
+    }
+    let (width, all) = (stream.columns.len(), Filter::default());
+    let columns = Vec::from_iter(0..width + IDENTITY_COLUMNS);
+    for rows in pieces.iter().flat_map(|piece| piece.read(stream, &columns, &all)) {
+        let rows = rows?;
+        let covered =
+            |by: &Cutoff| by.covered(rows.column(by.expiry.column), &rows.columns()[width..]);
+        let every = || Ok(BooleanBuffer::new_set(rows.num_rows()));
+        let mut wanted = bounds.within.as_ref().map_or_else(every, covered)?;
+        for cutoff in &bounds.outside {
+            wanted = &wanted & &!&covered(cutoff)?;
+        }
+        let values = rows.project(&columns[..width]).map_err(Error::internal)?;
+        emit(filter_record_batch(&values, &wanted.into()).map_err(Error::internal)?)?;
+    }
+    Ok(())
 }
 
 fn read_state(state: &dyn StateRead, all: &[ArrangementId], emit: &mut Emit) -> Result<()> {

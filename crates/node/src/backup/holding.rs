@@ -22,7 +22,7 @@ use tidemark_state::StateRead;
 use tidemark_storage::{NamesThrough, Piece, watch_names_entry};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::dumping::Dump;
+use super::dumping::{Dump, tiers_of};
 use super::{Begun, Outline, Release, Share};
 use crate::{Node, Snapshot};
 
@@ -203,8 +203,15 @@ impl Node {
                 // The epoch's own catalog knows where each stream was truncated.
                 for stream in snapshot.catalog.live().filter(|it| it.is_stream()) {
                     let pieces = self.scan_region(snapshot, region, stream).await?;
+                    let id = stream.id;
+                    for (tier, cutoff) in (0..).zip(tiers_of(kept, stream)) {
+                        let (mut own, filter) = (pieces.clone(), cutoff.filter());
+                        own.retain(|piece| piece.may_match(stream, &filter));
+                        if !own.is_empty() {
+                            sources.push((Share::Tier(id, region, tier), Source::Stream(id, own)));
+                        }
+                    }
                     if !pieces.is_empty() {
-                        let id = stream.id;
                         sources.push((Share::Stream(id, region), Source::Stream(id, pieces)));
                     }
                 }

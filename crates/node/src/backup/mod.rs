@@ -59,12 +59,16 @@ pub enum Share {
     Keyed(RelationId, PartitionId),
     State(PartitionId),
     Names(RegionId),
+    /// A stream's held rows in one of the [tiers](Catalog::tiers). `Stream` has all its others.
+    Tier(RelationId, RegionId, u32),
 }
 
 impl Share {
     pub fn group(self) -> GroupId {
         match self {
-            Self::Stream(_, region) | Self::Names(region) => GroupId::Region(region),
+            Self::Stream(_, region) | Self::Names(region) | Self::Tier(_, region, _) => {
+                GroupId::Region(region)
+            }
             Self::Keyed(_, partition) | Self::State(partition) => GroupId::State(partition),
         }
     }
@@ -74,6 +78,7 @@ impl Share {
             Self::Stream(table, _) | Self::Keyed(table, _) => Contents::Table(table),
             Self::State(partition) => Contents::State(partition),
             Self::Names(_) => Contents::Names,
+            Self::Tier(table, _, tier) => Contents::Tier(table, tier),
         }
     }
 }
@@ -86,6 +91,8 @@ pub enum Contents {
     State(PartitionId),
     /// The names of saved writes.
     Names,
+    /// Rows of a table that are loaded after those of earlier tiers, and before all others.
+    Tier(RelationId, u32),
 }
 
 /// Has the nodes hold an epoch that covers every write saved so far.
@@ -147,6 +154,10 @@ pub struct LoadFile {
     pub parquet: Bytes,
 }
 
+/// Says that every file of this tier has been loaded.
+#[derive(Serialize, Deserialize)]
+pub struct EndTier(pub BackupId, pub u32);
+
 /// Opens the cluster if each table has these many rows, and waits until its views can be read.
 #[derive(Serialize, Deserialize)]
 pub struct FinishRestore {
@@ -165,6 +176,7 @@ requests! {
     LoadFile => (), 566, Bulk;
     FinishRestore => (), 567, Control;
     restoring::FoundGroups => (), 568, Control;
+    EndTier => (), 569, Control;
 }
 
 impl Node {
@@ -180,6 +192,7 @@ impl Node {
         self.serve(Self::begin_restore);
         self.serve(Self::found_groups);
         self.serve(Self::load_file);
+        self.serve(Self::end_tier);
         self.serve(Self::finish_restore);
     }
 

@@ -28,7 +28,7 @@ use tidemark_views::Planner;
 use tokio::time::{Instant, sleep};
 
 use super::files::Decoder;
-use super::{BeginRestore, Contents, FinishRestore, LoadFile, Outline, Restoring};
+use super::{BeginRestore, Contents, EndTier, FinishRestore, LoadFile, Outline, Restoring};
 use crate::Node;
 
 /// A restore can be taken up again for this long, whatever `write_id_retention` is.
@@ -110,6 +110,7 @@ impl Outline {
             incomplete: self.oldest.keys().copied().filter(has_expired).collect(),
             carried: if carries_state { self.catalog.cohorts.clone() } else { BTreeMap::new() },
             is_finished: false,
+            tier_ends: Vec::new(),
         };
         let partitions = carries_state.then_some(self.partitions);
         Restore::Begin { catalog: Box::new(self.catalog), origin, stats, partitions }
@@ -196,7 +197,7 @@ impl Node {
             }
             let anywhere = RegionId(((number as usize + group) % regions as usize) as u32);
             let writes = compute_off_thread(move || match contents {
-                Contents::Table(id) => {
+                Contents::Table(id) | Contents::Tier(id, _) => {
                     let table = catalog.get(id)?;
                     writes_of(table, &decoder.rows(group, table)?, regions, anywhere)
                 }
@@ -226,6 +227,11 @@ impl Node {
                 outcome => return outcome.map(drop),
             }
         }
+    }
+
+    pub(super) async fn end_tier(self: Arc<Self>, EndTier(backup, tier): EndTier) -> Result<()> {
+        self.flush().await?;
+        self.take_restore_step(Restore::EndTier(backup, tier)).await.map(drop)
     }
 
     pub(super) async fn finish_restore(self: Arc<Self>, asked: FinishRestore) -> Result<()> {

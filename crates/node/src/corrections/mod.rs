@@ -12,6 +12,7 @@ mod expiring;
 mod moving;
 mod reading;
 mod rescan;
+mod sparing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ use tokio::time::{Instant, sleep};
 pub(crate) use expiring::Expirer;
 pub(crate) use moving::run as move_strays;
 pub(crate) use reading::read_note;
+pub(crate) use sparing::Spared;
 
 use crate::{Node, Saved, Snapshot};
 
@@ -62,6 +64,7 @@ pub struct Deletions {
     definitions: BTreeMap<RelationId, u64>,
     /// A row is listed where it was written, and at its home, where it may have been moved.
     rows: BTreeMap<Place, Map<WriteAt, Vec<u32>>>,
+    spared: Spared,
     /// For the epoch that takes them, which cannot do so in slices.
     memory: Vec<Arc<Reservation>>,
 }
@@ -69,7 +72,7 @@ pub struct Deletions {
 /// A stream or its guests, in one region.
 type Place = (RelationId, RegionId);
 
-/// A write's note as it is logged.
+/// A write's note as it is logged. What is [`Spared`] follows it, unless that is nothing.
 #[derive(Clone, Serialize, Deserialize)]
 struct Envelope {
     note: Note,
@@ -127,6 +130,7 @@ impl Deletions {
         {
             *read = fingerprint(&snapshot.catalog, stream) >> 32 << 32 | u64::from(*read as u32);
         }
+        self.spared.add(&snapshot.catalog, stream, columns)?;
         let regions = snapshot.record().ends.len() as u32;
         let homes = stream.shard_by().map(|key| homes(&columns[key], regions)).transpose()?;
         for (row, (at, ordinal)) in identities(&columns[stream.columns.len()..]).enumerate() {
@@ -218,6 +222,8 @@ impl Node {
         connection_producer: &str,
     ) -> Result<Saved> {
         let _held = (deletions.read.clone(), deletions.memory.clone());
+        let spared = Some(&deletions.spared).filter(|it| !it.is_empty());
+        let spared = spared.map(codec::to_vec).unwrap_or_default();
         let (mut envelope, rows) = deletions.finish();
         let (started, mut intended, mut postponed_in, mut rescans) =
             (Instant::now(), None, Epoch(0), 0);
@@ -226,7 +232,8 @@ impl Node {
                 intended = Some(Instant::now());
                 self.intend(&mut envelope.note, &rows).await?;
             }
-            let noted = write.with_note(codec::to_vec(&envelope).into())?;
+            let noted =
+                write.with_note([&codec::to_vec(&envelope)[..], &spared].concat().into())?;
             let refusal = match self.save(noted, name.clone(), connection_producer).await {
                 Err(error) if error.code == Code::RETRY => error,
                 outcome => return outcome,

@@ -1,35 +1,43 @@
 //! A reader's part in corrections, beside passing on their rows like any other write's.
 
 use arrow::array::RecordBatch;
-use tidemark_base::{Parcel, Position, RegionId, RelationId, Result, WriteAt, codec};
+use tidemark_base::{CohortId, Parcel, Position, RegionId, RelationId, Result, WriteAt, codec};
 use tidemark_catalog::Op;
 use tidemark_dataflow::correct::{Correction, Objection, report_decided};
 use tidemark_storage::SavedWrite;
 
-use super::{Envelope, is_as_read};
+use super::{Envelope, Spared, is_as_read};
 use crate::compute::Planned;
 
 /// Another thread works on a correction for this many more rows.
 const ROWS_PER_THREAD: usize = 4096;
 
-/// The parcels that a write's note calls for, if it has one.
+/// The parcels that a write's note calls for, if it has one, and the deletions that it spares cohorts.
 pub(crate) fn read_note(
     planned: &Planned,
     region: RegionId,
     write: &SavedWrite,
     max_threads: usize,
-) -> Result<Vec<Parcel>> {
-    let Some(note) = write.parts.last().and_then(|part| part.note()) else { return Ok(Vec::new()) };
+) -> Result<(Vec<Parcel>, Spared)> {
+    let Some(note) = write.parts.last().and_then(|part| part.note()) else {
+        return Ok(Default::default());
+    };
     let at = |position| WriteAt { region, position };
     if !write.guarded {
         let decided: Vec<_> =
             codec::from_slice::<Vec<Position>>(note)?.into_iter().map(at).collect();
-        return Ok(report_decided(&planned.step, &decided));
+        return Ok((report_decided(&planned.step, &decided), Spared::default()));
     }
-    let envelope: Envelope = codec::from_slice(note)?;
-    let parts = |visit: &mut dyn FnMut(RelationId, Op, &RecordBatch)| {
-        for part in write.parts.iter().filter(|it| envelope.definitions.contains_key(&it.table)) {
-            visit(part.table, part.op, &part.decode(planned.catalog.get(part.table)?)?);
+    let (envelope, rest) = codec::split::<Envelope>(note)?;
+    let spared = if rest.is_empty() { Spared::default() } else { codec::from_slice(rest)? };
+    let parts = |cohort: CohortId, visit: &mut dyn FnMut(RelationId, Op, &RecordBatch)| {
+        let all = write.parts.iter().enumerate();
+        for (index, part) in all.filter(|(_, it)| envelope.definitions.contains_key(&it.table)) {
+            let rows = part.decode(planned.catalog.get(part.table)?)?;
+            let taken = spared.taken_by(cohort, (write, index), &rows)?.unwrap_or(rows);
+            if taken.num_rows() > 0 {
+                visit(part.table, part.op, &taken);
+            }
         }
         Ok(())
     };
@@ -40,7 +48,8 @@ pub(crate) fn read_note(
         note: &envelope.note,
         parts: &parts,
     };
-    correction.read(objection(planned, &envelope), (rows / ROWS_PER_THREAD).min(max_threads))
+    let threads = (rows / ROWS_PER_THREAD).min(max_threads);
+    Ok((correction.read(objection(planned, &envelope), threads)?, spared))
 }
 
 fn objection(Planned { catalog, .. }: &Planned, envelope: &Envelope) -> Option<Objection> {

@@ -84,7 +84,7 @@ impl Manifest {
     pub fn table_rows(&self) -> BTreeMap<RelationId, u64> {
         let mut rows = BTreeMap::new();
         for file in &self.files {
-            if let Contents::Table(table) = file.contents {
+            if let Contents::Table(table) | Contents::Tier(table, _) = file.contents {
                 *rows.entry(table).or_default() += file.rows;
             }
         }

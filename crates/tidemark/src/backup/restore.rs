@@ -7,7 +7,7 @@ use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::Code;
 use tidemark_net::{Net, Request};
-use tidemark_node::backup::{BeginRestore, Contents, FinishRestore, LoadFile, Restoring};
+use tidemark_node::backup::{BeginRestore, Contents, EndTier, FinishRestore, LoadFile, Restoring};
 use tokio::time::sleep;
 
 use super::manifest::{Entry, Manifest};
@@ -88,7 +88,13 @@ async fn load(
     // A region's files have much the same homes, so each share's first goes before any second.
     let mut files: Vec<_> = (0..).zip(&manifest.files).filter(|(_, it)| is_wanted(it)).collect();
     files.sort_by_key(|(_, file)| file.path.rsplit('-').next());
-    stream::iter(files).map(Ok).try_for_each_concurrent(jobs, load_file).await
+    for tier in 0..manifest.outline.catalog.tiers().len() as u32 {
+        let own = files
+            .extract_if(.., |(_, it)| matches!(it.contents, Contents::Tier(_, of) if of == tier));
+        stream::iter(own).map(Ok).try_for_each_concurrent(jobs, &load_file).await?;
+        nodes.call(PATIENCE, || EndTier(backup, tier)).await?;
+    }
+    stream::iter(files).map(Ok).try_for_each_concurrent(jobs, &load_file).await
 }
 
 struct Nodes {

@@ -160,14 +160,16 @@ impl<'a> Copier<'a> {
     /// What the paths of a share's files begin with.
     fn stem(&self, share: Share) -> String {
         let group = share.group();
+        let folder = |id| {
+            let name = &self.outline.catalog.relations[&id].name;
+            let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
+            format!("tables/{id}-{}", name.chars().filter(is_plain).collect::<String>())
+        };
         match share.contents() {
             Contents::State(_) => format!("views/{group}"),
             Contents::Names => format!("names/{group}"),
-            Contents::Table(id) => {
-                let name = &self.outline.catalog.relations[&id].name;
-                let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
-                format!("tables/{id}-{}/{group}", name.chars().filter(is_plain).collect::<String>())
-            }
+            Contents::Table(id) => format!("{}/{group}", folder(id)),
+            Contents::Tier(id, tier) => format!("{}/held{tier}-{group}", folder(id)),
         }
     }
 }

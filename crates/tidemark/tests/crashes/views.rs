@@ -344,9 +344,12 @@ async fn holds(cluster: &Cluster) -> Vec<String> {
 async fn status_says_whose_rows_do_not_expire_and_why() {
     let (cluster, client) = with_suspended_view().await;
     let hold = eventually("the stream is held", async || holds(&cluster).await.pop()).await;
-    assert!(hold.starts_with("no row of s has") && hold.ends_with("copy is suspended"), "{hold}");
+    assert!(
+        hold.starts_with("s has kept its expired") && hold.ends_with("copy is suspended"),
+        "{hold}"
+    );
     let printed = String::from_utf8(cluster.command(&["status"]).stdout).unwrap();
-    assert!(printed.contains("held: no row of s has"), "{printed}");
+    assert!(printed.contains("held: s has kept its expired rows"), "{printed}");
     client.batch_execute("ALTER MATERIALIZED VIEW copy RESUME").await.unwrap();
     assert_eq!(holds(&cluster).await, [""; 0]);
 }
@@ -355,15 +358,83 @@ async fn status_says_whose_rows_do_not_expire_and_why() {
 async fn a_hold_that_ends_fails_only_a_correction_that_takes_an_expired_row() {
     for (n, refusal, left) in [(1, None, "0"), (2, Some("40001"), "1")] {
         let (cluster, client) = with_suspended_view().await;
+        ask(&cluster, "CREATE MATERIALIZED VIEW ratio AS SELECT sum(1 / (n - 2)) FROM s").await;
         client.batch_execute("INSERT INTO s VALUES ('1970-01-01', 2)").await.unwrap();
         client.batch_execute("FLUSH").await.unwrap();
         let other = cluster.connect(0).await;
         other.batch_execute("BEGIN").await.unwrap();
         assert_eq!(other.execute(&format!("DELETE FROM s WHERE n = {n}"), &[]).await.unwrap(), 1);
-        client.batch_execute("ALTER MATERIALIZED VIEW copy RESUME").await.unwrap();
+        for sql in [
+            "DROP MATERIALIZED VIEW ratio",
+            "ALTER MATERIALIZED VIEW copy RESUME",
+            "FLUSH",
+            "FLUSH",
+        ] {
+            client.batch_execute(sql).await.unwrap();
+        }
         let error = other.batch_execute("COMMIT").await.err();
         assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), refusal);
         client.batch_execute("FLUSH").await.unwrap();
         assert_eq!(rows(&client, "SELECT count(*) FROM s").await.unwrap(), [left]);
+    }
+}
+
+#[tokio::test]
+async fn held_rows_are_hidden_until_a_view_fails_and_leave_only_the_views_that_got_them() {
+    let cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    let totals = "AS SELECT count(*), sum(n), min(n) FROM s";
+    for sql in [
+        "CREATE TABLE s (ts timestamptz, k int, n int)
+         WITH (time_column = 'ts', retention = '7 days', shard_by = 'n')",
+        "CREATE TABLE d (k int PRIMARY KEY, whole int)",
+        "INSERT INTO d VALUES (1, 100)",
+        "CREATE MATERIALIZED VIEW ratio AS SELECT sum(whole / n) FROM s JOIN d USING (k)",
+        "ALTER MATERIALIZED VIEW ratio SUSPEND",
+        "FLUSH",
+        "INSERT INTO s VALUES ('1970-01-01', 1, 0), ('1970-01-01', 1, 50), (now(), 1, 1)",
+        "FLUSH",
+        &format!("CREATE MATERIALIZED VIEW early {totals}"),
+        "INSERT INTO s VALUES ('1970-01-01', 1, 20)",
+        "FLUSH",
+        &format!("CREATE MATERIALIZED VIEW late {totals}"),
+        "CREATE MATERIALIZED VIEW copy AS SELECT n FROM s",
+        "INSERT INTO s VALUES ('1970-01-01', 1, 10), ('1970-01-01', 1, 25)",
+        "FLUSH",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    // The third has the backup of a cluster that was itself restored.
+    let mut clusters = vec![cluster];
+    for source in 0..2 {
+        let (place, copy) = (tempfile::tempdir().unwrap(), Cluster::start(&["--nodes", "1"]).await);
+        for (cluster, command) in [(&clusters[source], "backup"), (&copy, "restore")] {
+            let output = cluster.command(&[command, place.path().to_str().unwrap()]);
+            assert!(output.status.success(), "{output:?}");
+        }
+        clusters.push(copy);
+    }
+    for cluster in &clusters {
+        let client = cluster.connect(0).await;
+        let check = async |table: &str, early: &str, late: &str, copy: &str| {
+            let listed = |name| format!("SELECT string_agg(n::text, ' ' ORDER BY n) FROM {name}");
+            let totals = |name| format!("SELECT concat_ws(' ', count, sum, min) FROM {name}");
+            let asked = [listed("s"), totals("early"), totals("late"), listed("copy")];
+            for (sql, wanted) in asked.iter().zip([table, early, late, copy]) {
+                assert_eq!(rows(&client, sql).await.unwrap(), [wanted], "{sql}");
+            }
+        };
+        let changed = async |sql: &str| client.execute(sql, &[]).await.unwrap();
+        assert_eq!(changed("DELETE FROM s WHERE n <> 1").await, 0);
+        check("1", "4 56 1", "3 36 1", "1 10 25").await;
+        changed("ALTER MATERIALIZED VIEW ratio RESUME").await;
+        let error = client.batch_execute("SELECT * FROM ratio").await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "22012");
+        check("0 1 10 20 25 50", "4 56 1", "3 36 1", "1 10 25").await;
+        assert_eq!(changed("DELETE FROM s WHERE n >= 20").await, 3);
+        check("0 1 10", "2 11 1", "2 11 1", "1 10").await;
+        assert_eq!(changed("UPDATE s SET n = 5 WHERE n = 0").await, 1);
+        check("1", "3 16 1", "3 16 1", "1 5 10").await;
+        assert_eq!(rows(&client, "SELECT * FROM ratio").await.unwrap(), ["130"]);
     }
 }

@@ -36,7 +36,7 @@ impl Writer {
         let (id, parts) = (self.stream.id, [(delete, &self.old), (Op::Insert, &self.new)]);
         let parts = parts.map(|(op, rows)| (op, batch_of(&self.stream, rows)));
         parts.iter().for_each(|(op, rows)| reader.push(at, true, id, *op, rows).unwrap());
-        let parts: &Parts = &|visit| {
+        let parts: &Parts = &|_, visit| {
             parts.iter().for_each(|(op, rows)| visit(id, *op, rows));
             Ok(())
         };

@@ -231,13 +231,7 @@ impl Life {
         false
     }
 
-    async fn check(&mut self) {
-        // A hold outlasts a `DROP` or a replacement by an epoch.
-        for stream in STREAMS {
-            if self.model.release(stream) {
-                self.await_expiry(stream, "ts < now()").await;
-            }
-        }
+    async fn check(&self) {
         let own = if self.is_loaded { load::OTHER_ROWS } else { "" };
         for &name in self.model.tables.keys() {
             let found = self.ask(&format!("SELECT site, kw FROM {name} {own}")).await;
@@ -253,12 +247,6 @@ impl Life {
                 false => assert_eq!(found, Ok(self.model.shown(name)), "view {name}"),
             }
         }
-    }
-
-    async fn await_expiry(&self, stream: Name, condition: &str) {
-        let left = format!("SELECT id FROM {stream} WHERE {condition}");
-        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
-        eventually("the rows expire", is_gone).await;
     }
 
     /// Inserts a few rows with one time, and returns its number.
@@ -286,7 +274,6 @@ impl Life {
 
     async fn insert_expired(&mut self, stream: Name) -> &'static str {
         let moment = self.insert(stream, "'1970-01-01'").await;
-        self.model.hold(stream, moment);
         self.note_late(stream, moment);
         "insert expired rows"
     }
@@ -294,10 +281,9 @@ impl Life {
     async fn insert_and_expire(&mut self, stream: Name) -> &'static str {
         let time = self.ask("SELECT now() - interval '59 minutes 59.5 seconds'").await.unwrap();
         let moment = self.insert(stream, &format!("'{}'", time[0])).await;
-        let in_time =
-            if self.model.is_held(stream) { "AND ts >= now() - interval '1 hour'" } else { "" };
-        self.await_expiry(stream, &format!("id = {moment} {in_time}")).await;
-        self.model.hold(stream, moment);
+        let left = format!("SELECT id FROM {stream} WHERE id = {moment}");
+        let is_gone = async || self.ask(&left).await.unwrap().is_empty().then_some(());
+        eventually("the rows expire", is_gone).await;
         let was_late = format!(
             "SELECT max(pinned_at) - interval '1 hour' > '{}' FROM system.epochs WHERE input_rows > 0",
             time[0]
@@ -325,10 +311,11 @@ impl Life {
             true => format!("DELETE FROM {stream}"),
             false => format!("UPDATE {stream} SET kw = kw / 2 + 1"),
         };
-        let unexpired = if self.model.is_held(stream) { " AND ts > now()" } else { "" };
-        let sql = format!("{verb} WHERE site = {site} AND kw > {least}{unexpired}");
         // A backup lacks the expired rows, among which the next maximum may be.
-        if !self.attempt(&sql, self.is_restored).await {
+        if !self
+            .attempt(&format!("{verb} WHERE site = {site} AND kw > {least}"), self.is_restored)
+            .await
+        {
             return "correct: refused";
         }
         self.rows(stream).retain_mut(|row| {

@@ -138,8 +138,6 @@ struct Group {
 pub struct Model {
     pub tables: BTreeMap<Name, Vec<Row>>,
     pub views: BTreeMap<Name, View>,
-    /// The rows that have expired under a suspended view, so that their tables still show them.
-    held: BTreeSet<u64>,
 }
 
 impl Model {
@@ -155,9 +153,7 @@ impl Model {
     }
 
     fn groups(&self, name: Name) -> Vec<Group> {
-        let Some(view) = self.views.get(name) else {
-            return self.rows(name, |it| !self.is_gone(it));
-        };
+        let Some(view) = self.views.get(name) else { return self.rows(name, |it| !it.is_expired) };
         let Query { inputs, dimension, factor, divides, is_timed, shape, .. } = &view.query;
         let weights = dimension.map(|name| self.groups(name));
         let mut groups = BTreeMap::new();
@@ -194,31 +190,6 @@ impl Model {
         self.tables[table].iter().filter(|row| is_wanted(row)).map(group).collect()
     }
 
-    fn is_gone(&self, row: &Row) -> bool {
-        row.is_expired && !self.held.contains(&row.id)
-    }
-
-    pub fn is_held(&self, stream: Name) -> bool {
-        self.readers(stream).iter().any(|name| self.is_suspended(name))
-    }
-
-    /// Keeps the rows of one time in their table, if a suspended view reads that.
-    pub fn hold(&mut self, stream: Name, moment: u64) {
-        if self.is_held(stream) {
-            let rows = self.tables[stream].iter().filter(|row| row.moment == moment);
-            self.held.extend(rows.map(|row| row.id));
-        }
-    }
-
-    /// Lets go of a stream's rows unless it is still held, and returns whether there were any.
-    pub fn release(&mut self, stream: Name) -> bool {
-        let before = self.held.len();
-        if !self.is_held(stream) {
-            self.tables[stream].iter().for_each(|row| _ = self.held.remove(&row.id));
-        }
-        self.held.len() < before
-    }
-
     /// Lets the rows of one time expire.
     pub fn expire(&mut self, moment: u64) {
         let timed = self.views.iter().filter(|(_, view)| view.query.is_timed);
@@ -241,10 +212,9 @@ impl Model {
 
     /// Has a view go on from the rows that are left.
     pub fn forget_expired(&mut self, name: Name) {
-        let gone = self.tables.values().flatten().filter(|row| self.is_gone(row));
-        let lacks = gone.map(|row| row.id).collect();
+        let expired = self.tables.values().flatten().filter(|row| row.is_expired);
         let view = self.views.entry(name).or_default();
-        (view.lacks, view.kept) = (lacks, Vec::new());
+        (view.lacks, view.kept) = (expired.map(|row| row.id).collect(), Vec::new());
     }
 
     /// Removes a stream's rows, and what views have kept of the views that are made of it alone.
