@@ -2,6 +2,7 @@
 
 Why the design is as it is: each problem, the options with their numbers, and what we guessed wrong.
 Figures here are of the code at the time. [The manual](../README.md#documentation) has the current ones.
+[bugs/](bugs) has a file for each bug: who found it, its cause, the fix, its cost and its test.
 
 | writes and storage | the decision |
 |---|---|
@@ -16,6 +17,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [backup](backup.md) | Rows as Parquet and views' state as stored; why restoring slept |
 | [format](format.md) | Holding the stored format still |
 | [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |
+| [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [files](files.md) | Files that come back as they went out |
 
@@ -25,6 +27,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [rejoining](rejoining.md) | Probation, for a disk that comes back empty, damaged or old |
 | [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
+| [damage](damage.md) | Replacing a damaged replica before deleting it |
+| [recovery](recovery.md) | Returning every group to one epoch after a loss of data |
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |
 | [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
 | [pacing](pacing.md) | How often epochs come, and how soon they resume |
@@ -61,6 +65,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | queries and clients | the decision |
 |---|---|
 | [postgres-semantics](postgres-semantics.md) | Our own binder on DataFusion |
+| [optimizer-rules](optimizer-rules.md) | Running only the rules that keep PostgreSQL's meaning |
 | [dialect](dialect.md) | Our own parser, and PostgreSQL's regular expressions |
 | [numerics](numerics.md) | A scale for each value, and one sum of floats |
 | [subqueries](subqueries.md) | One planner for subqueries, and what generated statements found |
