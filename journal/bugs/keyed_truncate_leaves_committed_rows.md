@@ -18,4 +18,4 @@ a write. The record of loads is left out, as each role deletes only its own rows
 commit gets `40001`. A transaction cannot read, alter or drop a keyed table after truncating it (`0A000`), which it
 could if the table was empty.
 
-**Test.** `guards.slt`.
+**Test.** `guards.slt`, and `a_truncation_takes_what_earlier_writes_leave_and_nothing_of_later_ones` for writes of one epoch.

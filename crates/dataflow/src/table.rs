@@ -220,3 +220,66 @@ impl Table {
         Ok(Batch::new(self.0.decode_padded(&mut rows)?, vec![1; rows.len()]))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{AsArray, StringArray};
+    use arrow::datatypes::DataType;
+    use tidemark_base::{ArrangementId, PartitionId};
+    use tidemark_state::{Changes, MemoryState};
+
+    use super::*;
+    use crate::arrangement::Overlay;
+    use crate::mail::Inbox;
+
+    /// Takes in parts, each with its write's position. Gives the rejected positions, and the keys
+    /// that went and came.
+    fn epoch(state: &mut MemoryState, parts: &[(u64, Op, &[&str])]) -> (Vec<u64>, Vec<String>) {
+        let (table, address) = (Table(RowLayout::new(&[DataType::Utf8], &[0])), Address::new(0, 0));
+        let (mut outbox, mut inbox, mut sequence) = (Outbox::new(1), Inbox::default(), 0);
+        for &(position, op, keys) in parts {
+            let rows =
+                Batch::new(vec![Arc::new(StringArray::from(keys.to_vec()))], vec![1; keys.len()]);
+            let at = WriteAt { region: RegionId(0), position: Position(position) };
+            table.post((at, op), &mut sequence, &rows, address, &mut outbox);
+        }
+        inbox.receive_own(&mut outbox, PartitionId(0)).unwrap();
+        let (overlay, letters) = (Overlay::new(Arc::new(state.clone())), inbox.take(address));
+        let (stored, mut rejected) = (|| overlay.arrangement(ArrangementId(8)), BTreeSet::new());
+        table.judge(&stored(), &letters, &mut rejected).unwrap();
+        let changes = table.apply(&mut stored(), &letters, &rejected, Epoch(1)).unwrap();
+        state.apply(&Changes { runs: overlay.finish(), ..Changes::default() });
+        let keys = changes.columns[0].as_string::<i32>().iter().flatten().zip(&changes.weights);
+        let keys = keys.map(|(key, weight)| format!("{weight:+}{key:.1}"));
+        (rejected.iter().map(|at| at.position.0).collect(), keys.collect())
+    }
+
+    #[test]
+    fn a_truncation_takes_what_earlier_writes_leave_and_nothing_of_later_ones() {
+        let (state, read_at) = (&mut MemoryState::default(), Epoch(1));
+        epoch(state, &[(1, Op::Insert, &["a", "b", "c"])]);
+        let (rejected, changes) = epoch(
+            state,
+            &[
+                (2, Op::Insert, &["a", "d"]),
+                (3, Op::Truncate, &[]),
+                (3, Op::Delete { read_at }, &["a", "z"]),
+                (3, Op::Insert, &["c", "e"]),
+                (4, Op::Replace { read_at }, &["b"]),
+                (5, Op::Insert, &["f"]),
+            ],
+        );
+        assert_eq!((rejected, changes.join(" ")), (vec![4], "-1a -1b +1e +1f".into()));
+    }
+
+    #[test]
+    fn a_truncation_is_rejected_if_it_has_not_paid_for_too_many_rows() {
+        let (state, large) = (&mut MemoryState::default(), "x".repeat(MAX_UNLISTED_BYTES));
+        epoch(state, &[(1, Op::Insert, &[&large])]);
+        assert_eq!(epoch(state, &[(2, Op::Truncate, &[])]), (vec![2], vec![]));
+        let paid = [(3, Op::Truncate, &[][..]), (3, Op::Delete { read_at: Epoch(1) }, &[&*large])];
+        assert_eq!(epoch(state, &paid), (vec![], vec!["-1x".into()]));
+    }
+}

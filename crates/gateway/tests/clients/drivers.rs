@@ -128,15 +128,15 @@ async fn rows_are_put_back_from_an_epoch_in_which_their_table_was_narrower() {
     let (server, client) = Server::with(setup).await;
     let epoch = ask(&client, "SELECT max(current_epoch()) FROM k").await;
     let past = format!("SET statement_timeout = '60s'; SET read_epoch = {epoch}");
-    for sql in ["DELETE FROM k", "ALTER TABLE k ADD COLUMN note text", "DROP TABLE gone", &past] {
+    let upsert =
+        "INSERT INTO k SELECT * FROM k ON CONFLICT (id) DO UPDATE SET site = excluded.site";
+    let upsert = client.prepare(upsert).await.unwrap();
+    let anew = "DROP TABLE gone; CREATE TABLE gone (id int)";
+    for sql in ["DELETE FROM k", "ALTER TABLE k ADD COLUMN note text", anew, &past] {
         client.batch_execute(sql).await.unwrap();
     }
-    for refused in [
-        "INSERT INTO gone SELECT id FROM k",
-        "INSERT INTO k SELECT * FROM k ON CONFLICT (id) DO UPDATE SET site = excluded.site",
-    ] {
-        assert_eq!(client.batch_execute(refused).await.map_err(code), Err("55000".into()));
-    }
+    assert_eq!(client.execute(&upsert, &[]).await.map_err(code), Err("55000".into()));
+    assert_eq!(ask(&client, "INSERT INTO gone SELECT id FROM k").await, "55000");
     client.batch_execute("INSERT INTO k (id, site) SELECT id, site FROM k").await.unwrap();
     assert_eq!(
         ask(&client, "RESET read_epoch; SELECT id, site, note IS NULL FROM k").await,
