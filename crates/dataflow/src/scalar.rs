@@ -5,10 +5,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use datafusion::logical_expr::utils::{split_binary, split_binary_owned};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr};
 use datafusion::physical_expr::PhysicalExpr;
+use itertools::Itertools;
 use tidemark_base::{Error, Result, Timestamp, env};
 use tidemark_sql::batch::batch_of;
 
@@ -17,6 +19,9 @@ use crate::batch::joined;
 use crate::bucket::Bucket;
 use crate::choice::Choice;
 use crate::comparison::Comparison;
+
+/// A longer chain of AND or OR is evaluated as a balanced tree.
+const MAX_CHAIN: usize = 64;
 
 /// The input's column at this position.
 pub fn col(position: usize) -> Expr {
@@ -95,7 +100,7 @@ impl Scalar {
             return Err(Error::internal("an expression reads a column that its input lacks"));
         }
         let schema = schema_at(types, reads.iter().copied());
-        let physical = tidemark_sql::physical_expr(expr, &schema, now)?;
+        let physical = tidemark_sql::physical_expr(&balanced(expr)?, &schema, now)?;
         let data_type = physical.data_type(schema.as_arrow()).map_err(tidemark_sql::error)?;
         let bucket = Bucket::of(expr, types).filter(|bucket| types[bucket.column] == data_type);
         let handles_text = handles_text(expr, &schema);
@@ -228,6 +233,23 @@ impl Scalar {
 
 /// Evaluates so many rows from a start, or fails if any of them does.
 type Attempt<'a> = dyn FnMut(usize, usize) -> Result<ArrayRef> + 'a;
+
+/// The same operands in the same order, with each long chain of AND or OR as a balanced tree.
+/// DataFusion finds an operator's type anew for each batch, from all that is below it.
+fn balanced(expr: &Expr) -> Result<Expr> {
+    let balance = |part: Expr| match &part {
+        Expr::BinaryExpr(BinaryExpr { op: op @ (Operator::And | Operator::Or), .. })
+            if split_binary(&part, *op).len() > MAX_CHAIN =>
+        {
+            let op = *op;
+            let operands = split_binary_owned(part, op).into_iter();
+            let tree = operands.tree_reduce(|left, right| binary_expr(left, op, right));
+            Ok(Transformed::yes(tree.expect("a chain has operands")))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    Ok(expr.clone().transform_down(balance).map_err(tidemark_sql::error)?.data)
+}
 
 /// Whether some part of an expression, other than a short constant, is text.
 fn handles_text(expr: &Expr, schema: &DFSchema) -> bool {

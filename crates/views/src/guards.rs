@@ -20,6 +20,10 @@ impl Converter {
         expr: &Expr,
         guard: Option<&Expr>,
     ) -> Result<Expr> {
+        // Searching anew from each link of a long chain would take quadratic time.
+        if !any(expr, may_fail_on_outer_row) {
+            return rewrite(expr, |part| self.part(tree, scope, part));
+        }
         rewrite(expr, |part| match self.guarded_part((tree, scope), part, guard)? {
             None => self.part(tree, scope, part),
             guarded => Ok(guarded),

@@ -141,9 +141,9 @@ async fn the_deepest_sum_and_the_longest_join_are_planned() {
 async fn a_long_join_stops_being_planned_when_it_is_cancelled() {
     let cluster = Cluster::start(&["--nodes", "1"]).await;
     let client = cluster.connect(0).await;
-    let table = format!("CREATE TABLE t ({})", list(8, ", ", |n| format!("c{n} int")));
+    let table = format!("CREATE TABLE t ({})", list(16, ", ", |n| format!("c{n} int")));
     run(&client, &[&table, "SET statement_timeout = '3s'"]).await;
-    let on = |table| list(8, " AND ", |n| format!("t{table}.c{n} = t.c{n}"));
+    let on = |table| list(16, " AND ", |n| format!("t{table}.c{n} = t.c{n}"));
     let joins = list(390, " ", |table| format!("JOIN t t{table} ON {}", on(table)));
     let outcome = rows(&client, &format!("SELECT 1 FROM t {joins}")).await;
     assert!(outcome.map_or_else(|error| code(&error) == "57014", |rows| rows.is_empty()));
