@@ -118,3 +118,18 @@ fn a_view_of_format_1_keeps_its_intervals() {
     let today = plan_view(&catalog, "SELECT interval '1 day 1 day'", None, Zone::UTC);
     assert_eq!(today.unwrap_err().code, Code::INVALID_DATETIME);
 }
+
+#[test]
+fn a_stored_view_keeps_sql_that_a_new_one_may_not_have() {
+    let catalog = catalog("CREATE TABLE t (id int, day date)");
+    let sources = plan_view(&catalog, "SELECT id FROM t", None, Zone::UTC).unwrap().sources;
+    for query in [
+        "SELECT day + '30' AS due FROM t",
+        "SELECT id, pg_typeof(sum(id)) FROM t",
+        "SELECT '1' AS n FROM t GROUP BY ROLLUP (1) UNION ALL SELECT id FROM t",
+    ] {
+        assert!(plan_view(&catalog, query, None, Zone::UTC).is_err(), "{query}");
+        plan_view(&catalog, query, Some(&sources), Zone::UTC).unwrap();
+        plan_view_of_format_1(&catalog, query, Some(&sources), Zone::UTC).unwrap();
+    }
+}

@@ -63,6 +63,7 @@ impl Converter {
             }
             Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
                 let value = self.expr(&mut tree, scope, expr)?;
+                let value = self.drawn_once(&mut tree, value)?;
                 let rows = self.rows_of(&mut tree, scope, subquery)?;
                 let [equal, null_item, null_value] = rows.membership(value);
                 if *negated == inverted {
@@ -104,6 +105,7 @@ impl Converter {
         value: Expr,
         test: &InSubquery,
     ) -> Result<Expr> {
+        let value = self.drawn_once(tree, value)?;
         let rows = self.rows_of(tree, scope, &test.subquery)?;
         self.spend(2 * rows.tree.size())?;
         let [equal, null_item, null_value] =
@@ -111,6 +113,15 @@ impl Converter {
         let unknown = (null_item.or(null_value), self.types.null(&equal)?);
         let is_member = case(vec![(equal, lit(true)), unknown], lit(false));
         Ok(if test.negated { !is_member } else { is_member })
+    }
+
+    /// A tested value that calls `random()` becomes a column, since it is compared many times.
+    fn drawn_once(&mut self, tree: &mut Tree, mut value: Expr) -> Result<Expr> {
+        if value.is_volatile() {
+            let rows = std::mem::replace(tree, Tree::unit());
+            *tree = rows.compute(std::slice::from_mut(&mut value), &mut self.types)?;
+        }
+        Ok(value)
     }
 
     fn mark(&mut self, tree: &mut Tree, rows: Paired) -> Expr {

@@ -1,5 +1,7 @@
 //! The catalog's functions, casts and operators, in plain SQL.
 
+use std::ops::ControlFlow;
+
 use pgwire::api::Type;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::{Kind, Relation};
@@ -113,7 +115,9 @@ impl Expander<'_> {
             ("pg_encoding_to_char", [_]) => "'UTF8'::text".into(),
             ("pg_is_in_recovery", []) => "false".into(),
             ("obj_description" | "col_description" | "shobj_description", [_, ..])
-            | ("pg_get_expr" | "pg_size_pretty", [_, ..]) => "NULL::text".into(),
+            | ("pg_get_expr", [_, ..]) => "NULL::text".into(),
+            ("pg_size_pretty", [size]) if asks_for_size(size) => "NULL::text".into(),
+            ("pg_size_pretty", [_]) => size_pretty(),
             ("pg_get_constraintdef", [_, ..]) => self.of_keys(|_| "PRIMARY KEY".into()),
             ("pg_get_indexdef", [_, _, _]) => {
                 format!("coalesce({}, {})", self.key_column(), self.of_keys(index))
@@ -229,6 +233,31 @@ fn type_oid(name: &str) -> Option<u32> {
         Expr::Cast { data_type, .. } => Some(describe(column_type(&data_type).ok()?).0),
         _ => None,
     })
+}
+
+/// Whether an expression calls a function such as `pg_table_size`. Tools show those sizes as unknown.
+fn asks_for_size(expr: &Expr) -> bool {
+    let find = |part: &Expr| match call_of(part) {
+        Some((name, _)) if name.starts_with("pg_") && name.ends_with("_size") => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(expr, find).is_break()
+}
+
+/// `$1` bytes, in the first unit in which they round to less than 10,240.
+fn size_pretty() -> String {
+    let in_unit = |power: u32, name: &str| {
+        let unit = 1u64 << (10 * power);
+        format!("div($1 + sign($1) * {}, {unit})::text || ' {name}'", unit / 2)
+    };
+    let arms = (1..).zip(["kB", "MB", "GB", "TB"]).map(|(power, name)| {
+        format!(" WHEN abs($1) < {} THEN {}", 20479u64 << (10 * power - 1), in_unit(power, name))
+    });
+    let (arms, rest) = (arms.collect::<String>(), in_unit(5, "PB"));
+    format!("CASE WHEN abs($1) < 10240 THEN $1::text || ' bytes'{arms} ELSE {rest} END")
+        .replace("$1", "CAST($1 AS numeric)")
 }
 
 /// The name of the type `$1` with the modifier `$2`.

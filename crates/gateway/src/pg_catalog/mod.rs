@@ -50,7 +50,9 @@ pub fn expand(
     settings: &Settings,
 ) -> Result<Option<Description>> {
     let Statement::Query(query) = statement else { return Ok(None) };
-    let mut expander = Expander { catalog, settings, has_arrays: true, copied_bytes: 0 };
+    let mut named = NamedQueries::default();
+    let _ = Visit::visit(query, &mut named);
+    let mut expander = Expander { catalog, settings, named, has_arrays: true, copied_bytes: 0 };
     let mut uses_catalog = visit_expressions(query, |expr| match functions::needs_catalog(expr) {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),
@@ -76,9 +78,24 @@ pub fn expand(
     }
 }
 
+/// The names of a statement's WITH queries, which hide the catalog's tables.
+#[derive(Default)]
+struct NamedQueries(Vec<String>);
+
+impl Visitor for NamedQueries {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        let named = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.0.extend(named.map(|it| identifier(&it.alias.name)));
+        ControlFlow::Continue(())
+    }
+}
+
 struct Expander<'a> {
     catalog: &'a Catalog,
     settings: &'a Settings,
+    named: NamedQueries,
     /// Arrays stand in well enough for the catalog's values, but not for those of users' tables.
     has_arrays: bool,
     copied_bytes: usize,
@@ -174,6 +191,7 @@ impl Expander<'_> {
         match schema.as_deref() {
             Some("information_schema") => (!name.starts_with("pg_")).then_some(name),
             Some(_) => name.starts_with("pg_").then_some(name),
+            None if self.named.0.contains(&name) => None,
             None => (name.starts_with("pg_") && self.catalog.find(&name).is_err()).then_some(name),
         }
     }

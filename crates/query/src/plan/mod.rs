@@ -6,6 +6,7 @@
 //! buckets. So each choice rests on sizes that were measured, and no stage waits for a later one.
 
 mod aggregates;
+mod draws;
 mod estimate;
 pub(crate) mod fragment;
 mod held;
@@ -98,6 +99,7 @@ async fn hold_bound(context: &Arc<Context>, bound: LogicalPlan) -> Result<Logica
 fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
     async move {
         let plan = subqueries::remove(context, bound).await?;
+        let plan = draws::pin(plan).map_err(error)?;
         let plan = match aggregates::prepare(plan).map_err(error)? {
             Transformed { data, transformed: false, .. } => data,
             changed => shared::hold_repeated(context, changed.data).await?,
@@ -132,7 +134,7 @@ async fn start(
     purpose: &str,
 ) -> Result<(Arc<Stage>, Rows)> {
     let stage = context.add_stage(format!("on the gateway, {purpose}"), plan);
-    let mut keeps_order = false;
+    let mut keeps_order = computes_in_order(plan, false);
     visit(plan, |node| keeps_order |= Leaf::of_plan(node).is_some_and(|leaf| leaf.is_ordered));
     let rows = match keeps_order {
         _ if context.only_plans() => stream::empty().boxed(),
@@ -140,6 +142,25 @@ async fn start(
         false => context.execute(plan).await?,
     };
     Ok((stage, rows))
+}
+
+/// Whether a plan computes on rows that are already in their final order. Threads that shared that
+/// work would mix them up. `computes` says whether an operator above the plan does.
+pub(crate) fn computes_in_order(plan: &LogicalPlan, computes: bool) -> bool {
+    match plan {
+        LogicalPlan::Sort(_) | LogicalPlan::Values(_) => computes,
+        LogicalPlan::Projection(node) => {
+            let is_column = |expr: &Expr| match expr {
+                Expr::Alias(alias) => alias.expr.try_as_col().is_some(),
+                other => other.try_as_col().is_some(),
+            };
+            computes_in_order(&node.input, computes || !node.expr.iter().all(is_column))
+        }
+        LogicalPlan::Filter(node) => computes_in_order(&node.input, true),
+        LogicalPlan::Limit(node) => computes_in_order(&node.input, computes),
+        LogicalPlan::SubqueryAlias(node) => computes_in_order(&node.input, computes),
+        _ => false,
+    }
 }
 
 fn cut(context: &Arc<Context>, node: LogicalPlan) -> BoxFuture<'_, Result<Part>> {

@@ -213,6 +213,9 @@ impl Task {
             (Method::Apart, _) if count >= lane.partitions * PLANS_PER_THREAD => {
                 lane.partitions * PLANS_PER_THREAD
             }
+            _ if crate::plan::computes_in_order(&self.plan, false) => {
+                return Ok(vec![self.context.execute_serial(&self.bind(units)?).await?]);
+            }
             _ => return self.context.execute_parallel(&self.bind(units)?).await,
         };
         let every = |first| units.iter().copied().skip(first).step_by(plans).collect::<Vec<_>>();

@@ -16,6 +16,7 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::call::{Call, no_function};
 use super::coerce::picked;
+use super::draws::{FOR_GROUPS, FOR_WINDOWS};
 use super::expr::{choose, may_fail};
 use super::scope::Place;
 use super::sums::is_of_sums;
@@ -153,12 +154,19 @@ impl Binder<'_> {
             .filter
             .as_ref()
             .map(|sql| self.predicate(sql, Place { clause: "FILTER", ..inside }));
-        let filter = filter.transpose()?.map(Box::new);
+        let mut filter = filter.transpose()?.map(Box::new);
+        let drawn_for = if over.is_some() { FOR_WINDOWS } else { FOR_GROUPS };
+        if let Some(filter) = &mut filter {
+            self.name_draw(filter, drawn_for);
+        }
         // DataFusion evaluates arguments also for the rows that FILTER rejects.
         for arg in args.iter_mut().filter(|arg| !self.for_view && may_fail(&arg.expr)) {
             if let Some(filter) = filter.as_deref() {
                 *arg = choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
             }
+        }
+        for arg in args.iter_mut().filter(|_| name != "grouping") {
+            self.name_draw(&mut arg.expr, drawn_for);
         }
         let order_by = self.sort_keys(call.order_by, inside)?;
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);

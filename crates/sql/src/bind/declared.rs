@@ -4,38 +4,71 @@
 //! that is made from them must not round the values that it is given later.
 
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use datafusion::sql::sqlparser::ast::Expr as Sql;
 use tidemark_catalog::ColumnType;
 
 use super::{Binder, Rows};
+use crate::column_type;
 
-impl Binder<'_> {
-    /// The `numeric(p,s)` columns that are neither a table's nor of a type that a cast named.
-    pub(super) fn inferred_scales(&self, rows: &Rows) -> Vec<usize> {
-        let is_inferred = |&index: &usize| {
-            let data_type = rows.outputs[index].data_type;
-            matches!(data_type, ColumnType::Numeric { .. })
-                && !self.cast_types.contains(&data_type)
-                && !is_stored(&rows.plan, index)
-        };
-        (0..rows.outputs.len()).filter(is_inferred).collect()
+/// Whether an expression declares a scale. A column's name leaves that to the column.
+pub(super) fn declares_scale(mut sql: &Sql) -> Option<bool> {
+    while let Sql::Nested(inner) = sql {
+        sql = inner;
+    }
+    match sql {
+        Sql::Identifier(_) | Sql::CompoundIdentifier(_) => None,
+        Sql::Cast { data_type, .. } => Some(column_type(data_type).is_ok_and(has_scale)),
+        _ => Some(false),
     }
 }
 
-/// Whether a plan's column is a table's, unchanged.
-#[recursive::recursive]
-fn is_stored(plan: &LogicalPlan, index: usize) -> bool {
-    let source = match plan {
-        LogicalPlan::TableScan(_) => return true,
-        LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-            return plan.inputs().into_iter().all(|input| is_stored(input, index));
+fn has_scale(data_type: ColumnType) -> bool {
+    matches!(data_type, ColumnType::Numeric { .. })
+}
+
+impl Binder<'_> {
+    /// The `numeric(p,s)` columns that are neither a table's nor a cast to that type.
+    pub(super) fn inferred_scales(&self, rows: &Rows) -> Vec<usize> {
+        let is_inferred = |&index: &usize| {
+            has_scale(rows.outputs[index].data_type) && !self.is_declared(&rows.plan, index)
+        };
+        (0..rows.outputs.len()).filter(is_inferred).collect()
+    }
+
+    /// Notes whether a column of a projection, of a scan or of VALUES has a declared scale.
+    pub(super) fn note_scale(&mut self, plan: &LogicalPlan, index: usize, is_declared: bool) {
+        if ColumnType::holding(plan.schema().field(index).data_type()).is_some_and(has_scale) {
+            self.declared.insert(definition(plan, index), is_declared);
         }
-        LogicalPlan::Projection(projection) => projection.expr.get(index).cloned(),
-        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.get(index).cloned(),
-        LogicalPlan::Distinct(Distinct::On(first)) => first.select_expr.get(index).cloned(),
-        _ => Some(plan.schema().qualified_field(index).into()),
-    };
-    let Some(Expr::Column(column)) = source.map(Expr::unalias) else { return false };
-    plan.inputs().into_iter().any(|input| {
-        input.schema().maybe_index_of_column(&column).is_some_and(|index| is_stored(input, index))
-    })
+    }
+
+    #[recursive::recursive]
+    fn is_declared(&self, plan: &LogicalPlan, index: usize) -> bool {
+        let own = definition(plan, index);
+        let noted = self.declared.get(&own).copied();
+        let source = match plan {
+            LogicalPlan::TableScan(_) => return noted.unwrap_or(true),
+            LogicalPlan::Projection(_) | LogicalPlan::Values(_) if let Some(noted) = noted => {
+                return noted;
+            }
+            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
+                return plan.inputs().into_iter().all(|input| self.is_declared(input, index));
+            }
+            LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.get(index).cloned(),
+            LogicalPlan::Distinct(Distinct::On(first)) => first.select_expr.get(index).cloned(),
+            _ => Some(own),
+        };
+        let Some(Expr::Column(column)) = source.map(Expr::unalias) else { return false };
+        plan.inputs().into_iter().any(|input| {
+            let index = input.schema().maybe_index_of_column(&column);
+            index.is_some_and(|index| self.is_declared(input, index))
+        })
+    }
+}
+
+fn definition(plan: &LogicalPlan, index: usize) -> Expr {
+    match plan {
+        LogicalPlan::Projection(projection) => projection.expr[index].clone(),
+        _ => plan.schema().qualified_field(index).into(),
+    }
 }

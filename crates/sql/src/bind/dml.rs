@@ -80,10 +80,12 @@ impl Binder<'_> {
                 let (targets, scope) = (&targets[..values_width(values)?], Scope::default());
                 let mut rows = Vec::new();
                 for written in &values.rows {
-                    let assign = |(sql, &index): (_, &usize)| {
-                        self.assigned(sql, &relation.columns[index], scope.at("VALUES"))
-                    };
-                    rows.push(written.iter().zip(targets).map(assign).collect::<Result<_>>()?);
+                    rows.push(self.assigned(
+                        written.iter(),
+                        targets,
+                        &relation,
+                        scope.at("VALUES"),
+                    )?);
                 }
                 let listed = targets.iter().map(|&index| all[index].clone()).collect();
                 let (source, mut row) = (self.constant_rows(rows, listed)?, nulls);
@@ -96,10 +98,9 @@ impl Binder<'_> {
                 let (targets, scope) = (targets(values_width(values)?)?, Scope::default());
                 let mut rows = vec![nulls; values.rows.len()];
                 for (row, written) in rows.iter_mut().zip(&values.rows) {
-                    for (sql, &index) in written.iter().zip(&targets) {
-                        row[index] =
-                            self.assigned(sql, &relation.columns[index], scope.at("VALUES"))?;
-                    }
+                    let new =
+                        self.assigned(written.iter(), &targets, &relation, scope.at("VALUES"))?;
+                    new.into_iter().zip(&targets).for_each(|(value, &index)| row[index] = value);
                 }
                 self.constant_rows(rows, outputs(&relation))?
             }
@@ -154,16 +155,12 @@ impl Binder<'_> {
             }
         }
         let mut row = targets.old.clone();
-        for (index, sql) in
-            column_indexes(&targets.relation, &names, Code::SYNTAX_ERROR)?.into_iter().zip(values)
-        {
-            refuse(&[(targets.key.contains(&index), "UPDATE of a primary-key column")])?;
-            row[index] = self.assigned(
-                sql,
-                &targets.relation.columns[index],
-                targets.source.1.at("UPDATE"),
-            )?;
-        }
+        let indexes = column_indexes(&targets.relation, &names, Code::SYNTAX_ERROR)?;
+        let sets_key = indexes.iter().any(|index| targets.key.contains(index));
+        refuse(&[(sets_key, "UPDATE of a primary-key column")])?;
+        let new =
+            self.assigned(values, &indexes, &targets.relation, targets.source.1.at("UPDATE"))?;
+        new.into_iter().zip(indexes).for_each(|(value, index)| row[index] = value);
         Ok((Action::Update(targets.relation.clone()), self.once_each(targets, Some(row))?))
     }
 
@@ -257,17 +254,30 @@ impl Binder<'_> {
         })
     }
 
-    /// The value for a column. No column has a default but NULL.
-    fn assigned(&mut self, sql: &Sql, column: &Column, at: Place) -> Result<Expr> {
-        if matches!(sql, Sql::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
-        {
-            return Ok(null_of(column.data_type));
-        }
-        let value = self.expr(sql, at)?;
-        self.assign(value, column)
+    /// The values for some columns of one row. No column has a default but NULL. All are bound
+    /// before a column gives its type to a parameter, which another of them may use too.
+    fn assigned<'s>(
+        &mut self,
+        written: impl IntoIterator<Item = &'s Sql>,
+        indexes: &[usize],
+        relation: &Relation,
+        at: Place,
+    ) -> Result<Vec<Expr>> {
+        let columns = indexes.iter().map(|&index| &relation.columns[index]);
+        let values = written.into_iter().zip(columns.clone()).map(|(sql, column)| match sql {
+            Sql::Identifier(word)
+                if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") =>
+            {
+                Ok(Typed::new(null_of(column.data_type), column.data_type))
+            }
+            sql => self.expr(sql, at),
+        });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        values.into_iter().zip(columns).map(|(value, column)| self.assign(value, column)).collect()
     }
 
     fn assign(&mut self, value: Typed, column: &Column) -> Result<Expr> {
+        self.check_deduced(&value, column.data_type)?;
         if value
             .data_type
             .is_some_and(|from| !can_cast(from, column.data_type, Context::Assignment))

@@ -250,7 +250,6 @@ impl Binder<'_> {
             return self.numeric_of(value, Context::Explicit);
         }
         let to = column_type(to)?;
-        self.cast_types.insert(to);
         Ok(Typed::new(self.cast(value, to, Context::Explicit)?, to))
     }
 

@@ -223,6 +223,10 @@ impl Binder<'_> {
 
     pub(super) fn scan(&mut self, table: &Table, hint: &str) -> Result<Rows> {
         let plan = self.scan_source(table.source.clone(), hint, table.primary_key())?;
+        // A view's columns do not say where their scales come from.
+        if table.relation.as_ref().is_some_and(|relation| relation.is_view()) {
+            (0..table.columns.len()).for_each(|index| self.note_scale(&plan, index, false));
+        }
         let outputs = table.columns.iter().map(|it| Output {
             name: it.name.clone(),
             data_type: it.data_type,

@@ -14,6 +14,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Interval};
 
 use super::coerce::{null_of, picked};
+use super::draws::FOR_GROUPS;
 use super::query::union_all;
 use super::scope::Scope;
 use super::select::{Item, referenced_item};
@@ -38,6 +39,10 @@ impl Grouping {
     /// One group of all rows.
     pub(super) fn global() -> Self {
         Self { keys: Vec::new(), sets: vec![Vec::new()], lifted: Vec::new() }
+    }
+
+    pub(super) fn has_several_sets(&self) -> bool {
+        self.sets.len() > 1
     }
 
     fn index_of(&mut self, key: Typed) -> usize {
@@ -152,6 +157,8 @@ impl Binder<'_> {
         scope: &Scope,
     ) -> Result<LogicalPlan> {
         self.add_dependent_keys(&mut grouping, exprs, scope);
+        let lifted = grouping.lifted.iter_mut().map(|(call, _)| call);
+        let input = self.plan_draws(input, exprs.iter_mut().chain(lifted), FOR_GROUPS)?;
         let keys = grouping.keys.iter().map(|key| key.expr.clone());
         let calls = collect(exprs, |expr| matches!(expr, Expr::AggregateFunction(_)));
         let plain = grouping.sets.len() == 1;

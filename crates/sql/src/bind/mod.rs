@@ -13,6 +13,7 @@ mod chains;
 mod coerce;
 mod declared;
 mod dml;
+mod draws;
 mod expr;
 mod format_1;
 mod from;
@@ -22,6 +23,7 @@ mod logic;
 mod numbers;
 mod operator;
 mod ordering;
+mod parameters;
 mod patterns;
 mod query;
 mod scalar;
@@ -34,7 +36,7 @@ mod sums;
 mod ties;
 mod window;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -138,6 +140,11 @@ pub fn bind(
         ast::Statement::Delete(delete) => binder.delete(delete)?,
         other => return Err(Error::unsupported(excerpt(other))),
     };
+    let has_deduced = binder.parameters != parameter_hints;
+    if has_deduced && binder.mistakes_parameter(&rows.plan) {
+        let deduced = binder.parameters;
+        return bind(statement, tables, &deduced, zone);
+    }
     chains::check_chains(&rows.plan, false)?;
     let (columns, inferred_scales) = (rows.columns(), binder.inferred_scales(&rows));
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
@@ -158,7 +165,13 @@ pub(crate) fn bind_view(
     format_1: bool,
     is_stored: bool,
 ) -> Result<(LogicalPlan, Vec<Column>)> {
-    let rows = Binder { format_1, is_stored, ..Binder::new(tables, true, zone) }.query(query)?;
+    let mut attempt = |is_lax| {
+        Binder { format_1, is_stored, is_lax, ..Binder::new(tables, true, zone) }.query(query)
+    };
+    let rows = match attempt(format_1) {
+        Err(_) if is_stored && !format_1 => attempt(true)?,
+        rows => rows?,
+    };
     if !is_stored {
         chains::check_chains(&rows.plan, true)?;
     }
@@ -174,8 +187,14 @@ struct Binder<'a> {
     format_1: bool,
     /// The view exists, so the limits that are newer than some views do not apply.
     is_stored: bool,
-    /// The types that explicit casts have named.
-    cast_types: HashSet<ColumnType>,
+    /// The view exists, and has SQL that PostgreSQL refuses. That keeps the meaning that it had.
+    is_lax: bool,
+    /// It only looks for the types of parameters, and its plan is thrown away.
+    is_deducing: bool,
+    /// Whether the SELECT at hand calls an aggregate, even one whose value nothing needs.
+    has_aggregates: bool,
+    /// For some numeric columns, by their definitions, whether their scales are declared.
+    declared: HashMap<Expr, bool>,
     zone: Zone,
     zone_with_name: Zone,
     parameters: Vec<Option<ColumnType>>,
@@ -246,7 +265,10 @@ impl<'a> Binder<'a> {
             for_view,
             format_1: false,
             is_stored: false,
-            cast_types: HashSet::new(),
+            is_lax: false,
+            is_deducing: false,
+            has_aggregates: false,
+            declared: HashMap::new(),
             zone: zone.without_name(),
             zone_with_name: zone,
             parameters: Vec::new(),
@@ -305,7 +327,7 @@ impl<'a> Binder<'a> {
 
     /// A second use of a value. Nested uses double, so they are counted.
     fn copy(&mut self, value: &Typed) -> Result<Typed> {
-        if value.expr.is_volatile() {
+        if draws::draws_anew(&value.expr) {
             return Err(Error::unsupported("random() in an expression that evaluates it twice"));
         }
         self.check_weight(std::slice::from_ref(&value.expr))?;

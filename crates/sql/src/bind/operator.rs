@@ -130,6 +130,13 @@ impl Binder<'_> {
     fn time_arithmetic(&mut self, left: Typed, op: Operator, right: Typed) -> Result<Typed> {
         use Operator::{Divide, Minus, Multiply, Plus};
         let missing = no_operator(&left, op, &right);
+        let is_unclear = |date: &Typed, other| date.data_type == Some(Date) && may_be_days(other);
+        if op == Plus && !self.is_lax && (is_unclear(&left, &right) || is_unclear(&right, &left)) {
+            let (left, right) = (left.type_name(), right.type_name());
+            return Err(Code(*b"42725").error(format!(
+                "operator is not unique: {left} + {right}; cast to integer or to interval"
+            )));
+        }
         let guess = |other: &Typed| match op {
             Plus => Interval,
             Minus => other.type_or_text(),
@@ -302,6 +309,12 @@ impl Binder<'_> {
     pub(super) fn widening(&self, expr: Expr) -> Typed {
         self.plain_operator(expr, Text)
     }
+}
+
+/// Whether a value without a type may be a bare number, which as an interval would count seconds.
+fn may_be_days(value: &Typed) -> bool {
+    let is_number = value.constant_text().is_some_and(|text| text.trim().parse::<f64>().is_ok());
+    value.data_type.is_none() && (is_number || value.constant().is_none())
 }
 
 /// Whether an interval is a constant without months or days, and so as long in every zone.

@@ -17,6 +17,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::coerce::wrong_argument;
+use super::declared::declares_scale;
 use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
@@ -39,6 +40,13 @@ pub(super) struct NamedQuery {
     only_plan: OnceCell<LogicalPlan>,
 }
 
+impl NamedQuery {
+    fn unused(&self) -> Rc<Self> {
+        let (name, syntax) = (self.name.clone(), self.syntax.clone());
+        Rc::new(Self { name, syntax, uses: 0.into(), only_plan: OnceCell::new(), ..*self })
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Rows> {
         refuse(&[
@@ -57,6 +65,7 @@ impl Binder<'_> {
             }
             refuse(&[(changes_data(&syntax.query.body), "a WITH query that changes data")])?;
             self.count_relations(1)?;
+            self.deduce_parameters(&syntax.query);
             let (syntax, outer_depth) = (syntax.clone(), self.outer.len());
             self.named_queries.push(Rc::new(NamedQuery {
                 is_shared: mentions.get(&name).is_some_and(|&count| count > 1),
@@ -70,6 +79,23 @@ impl Binder<'_> {
         let rows = self.nested(|binder| binder.ordered_and_limited(query));
         self.named_queries.truncate(visible);
         rows
+    }
+
+    /// A WITH query types its parameters where it is written. An error is left to its uses.
+    fn deduce_parameters(&mut self, query: &ast::Query) {
+        if self.is_deducing || !self.outer.is_empty() || !self.has_open_parameter(query) {
+            return;
+        }
+        let mut trial = Binder {
+            is_deducing: true,
+            parameters: self.parameters.clone(),
+            named_queries: self.named_queries.iter().map(|named| named.unused()).collect(),
+            depth: self.depth,
+            ..Binder::new(&mut *self.tables, self.for_view, self.zone_with_name)
+        };
+        if trial.query(query).is_ok() {
+            self.parameters = trial.parameters;
+        }
     }
 
     /// The rows of the WITH query of that name, if there is one.
@@ -244,7 +270,12 @@ impl Binder<'_> {
                 untyped: None,
             });
         }
-        self.constant_rows(rows, outputs)
+        let rows = self.constant_rows(rows, outputs)?;
+        for index in 0..rows.outputs.len() {
+            let is_cast = values.rows.iter().all(|row| declares_scale(&row[index]) == Some(true));
+            self.note_scale(&rows.plan, index, is_cast);
+        }
+        Ok(rows)
     }
 
     /// Rows of expressions that already have their outputs' types.
@@ -264,10 +295,7 @@ impl Binder<'_> {
         };
         if rows.iter().any(|row| !collect(row, reads).is_empty()) {
             self.count_relations(rows.len())?;
-            let selects = rows
-                .into_iter()
-                .map(|row| self.project(one_row(), row.into_iter().map(|it| ("", it)).collect()));
-            return Ok(Rows { plan: union_all(selects.collect::<Result<_>>()?)?, outputs });
+            return Ok(Rows { plan: self.selected_rows(rows)?, outputs });
         }
         let fields = outputs
             .iter()
@@ -277,6 +305,20 @@ impl Binder<'_> {
             plan: LogicalPlan::Values(Values { schema: Arc::new(schema), values: rows }),
             outputs,
         })
+    }
+
+    /// A union of one SELECT for each row. A union has no order, so the rows are numbered and sorted.
+    fn selected_rows(&mut self, rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
+        let keeps_order = !self.for_view && self.outer.is_empty() && rows.len() > 1;
+        let selects = rows.into_iter().zip(0i64..).map(|(row, number)| {
+            let row = row.into_iter().chain(keeps_order.then(|| lit(number)));
+            self.project(one_row(), row.map(|it| ("", it)).collect())
+        });
+        let all = union_all(selects.collect::<Result<_>>()?)?;
+        let mut columns: Vec<_> = all.schema().iter().map(Expr::from).collect();
+        let Some(number) = columns.pop_if(|_| keeps_order) else { return Ok(all) };
+        let sort = Sort { expr: vec![number.sort(true, false)], input: Arc::new(all), fetch: None };
+        projection(LogicalPlan::Sort(sort), columns)
     }
 
     fn limit(&mut self, plan: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {

@@ -11,10 +11,12 @@ use datafusion::sql::sqlparser::ast::{self, Expr as Sql, SelectItem};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
+use super::declared::declares_scale;
+use super::draws::draw_alike;
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of};
 use super::ordering::{inherit_order, take_order};
-use super::scope::{Place, Scope, ambiguous};
+use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
 use super::window::{check_window_names, sort_key};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, name_parts, refuse};
@@ -27,9 +29,14 @@ const MAX_COLUMNS: usize = 1664;
 pub(super) struct Item {
     pub(super) name: String,
     pub(super) value: Typed,
+    declares_scale: Option<bool>,
 }
 
 impl Item {
+    fn of_column(column: &ScopeColumn) -> Self {
+        Self { name: column.name.clone(), value: column.value.clone(), declares_scale: None }
+    }
+
     pub(super) fn output(&self) -> Output {
         let untyped = self.value.data_type.is_none().then(|| self.value.clone());
         Output { name: self.name.clone(), data_type: self.value.type_or_text(), untyped }
@@ -41,7 +48,9 @@ struct Computed(Vec<Expr>);
 
 impl Computed {
     fn index_of(&mut self, expr: Expr) -> usize {
-        self.0.iter().position(|known| *known == expr).unwrap_or_else(|| {
+        let same = self.0.iter().position(|known| *known == expr);
+        let alike = || self.0.iter().position(|known| draw_alike(known, &expr));
+        same.or_else(alike).unwrap_or_else(|| {
             self.0.push(expr);
             self.0.len() - 1
         })
@@ -61,8 +70,9 @@ impl Binder<'_> {
             check_window_names(&select.named_window)?;
         }
         let of_others = std::mem::take(&mut self.lifted);
+        let others_aggregate = std::mem::take(&mut self.has_aggregates);
         let rows = self.select_here(select, order_by);
-        self.lifted = of_others;
+        (self.lifted, self.has_aggregates) = (of_others, others_aggregate);
         rows
     }
 
@@ -84,11 +94,17 @@ impl Binder<'_> {
             Some((source, list)) => (source, Cow::Owned(list)),
             None => (self.from(&select.from)?, Cow::Borrowed(&select.projection)),
         };
+        let at = Place { allows_aggregates, windows, ..scope.at("SELECT") };
+        // Parameters get their types in PostgreSQL's order: the list, WHERE, HAVING, the rest.
+        // A view has none, and the names in its graph follow from the order of binding.
+        let early_items = (!self.for_view).then(|| self.items(&list, at)).transpose()?;
         if let Some(condition) = &select.selection {
             plan = filter(plan, self.predicate(condition, scope.at("WHERE"))?)?;
         }
-        let at = Place { allows_aggregates, windows, ..scope.at("SELECT") };
-        let mut items = self.items(&list, at)?;
+        let mut items = early_items.map_or_else(|| self.items(&list, at), Ok)?;
+        let in_having = Place { clause: "HAVING", windows: None, ..at };
+        let early_having = select.having.as_ref().filter(|_| !self.for_view);
+        let early_having = early_having.map(|sql| self.predicate(sql, in_having)).transpose()?;
         let grouping = self.grouping(&select.group_by, &mut items, &scope)?;
         let mut computed = Computed(items.iter().map(|item| item.value.expr.clone()).collect());
         let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
@@ -103,9 +119,10 @@ impl Binder<'_> {
         };
         let mut exprs = computed.0;
         if let Some(condition) = &select.having {
-            exprs.push(self.predicate(condition, Place { clause: "HAVING", windows: None, ..at })?);
+            exprs.push(early_having.map_or_else(|| self.predicate(condition, in_having), Ok)?);
         }
         let aggregates = !self.lifted.is_empty()
+            || self.has_aggregates && !self.is_lax
             || !collect(&exprs, |expr| matches!(expr, Expr::AggregateFunction(_))).is_empty();
         let grouping = grouping.or((aggregates || select.having.is_some()).then(Grouping::global));
         let has_windows =
@@ -123,7 +140,15 @@ impl Binder<'_> {
         }
         if let Some(mut grouping) = grouping {
             grouping.lifted = std::mem::take(&mut self.lifted);
+            let pads_keys = grouping.has_several_sets() && !self.is_lax;
             plan = self.plan_groups(plan, grouping, &mut exprs, &scope)?;
+            // A constant that is a key is NULL in some rows, so it is no longer open to any type.
+            for (item, expr) in items.iter_mut().zip(&exprs) {
+                let is_null = item.value.constant().is_some_and(|it| it.is_null());
+                if pads_keys && !is_null && item.value.expr != *expr {
+                    item.value.data_type = Some(item.value.type_or_text());
+                }
+            }
         }
         if let Some(condition) = exprs.pop_if(|_| select.having.is_some()) {
             plan = filter(plan, condition)?;
@@ -157,9 +182,7 @@ impl Binder<'_> {
             return Ok(rows);
         }
         let scope = Scope::of(&rows, None)?;
-        let items =
-            scope.columns.iter().map(|it| Item { name: it.name.clone(), value: it.value.clone() });
-        let items: Vec<_> = items.collect();
+        let items: Vec<_> = scope.columns.iter().map(Item::of_column).collect();
         let mut computed = Computed(items.iter().map(|item| item.value.expr.clone()).collect());
         let order = self.keys(
             order_by.iter().map(|key| &key.expr),
@@ -196,7 +219,17 @@ impl Binder<'_> {
         exprs: Vec<Expr>,
     ) -> Result<LogicalPlan> {
         let names = items.iter().map(|item| item.name.as_str()).chain(std::iter::repeat("order"));
-        self.project(plan, names.zip(exprs).collect())
+        let plan = self.project(plan, names.zip(exprs).collect())?;
+        for (index, item) in items.iter().enumerate() {
+            if let Some(is_declared) = item.declares_scale {
+                self.note_scale(&plan, index, is_declared);
+            }
+        }
+        Ok(plan)
+    }
+
+    fn item(&mut self, sql: &Sql, name: String, at: Place) -> Result<Item> {
+        Ok(Item { name, value: self.expr(sql, at)?, declares_scale: declares_scale(sql) })
     }
 
     fn items(&mut self, list: &[SelectItem], at: Place) -> Result<Vec<Item>> {
@@ -204,11 +237,11 @@ impl Binder<'_> {
         for item in list {
             let (table, options) = match item {
                 SelectItem::UnnamedExpr(sql) => {
-                    items.push(Item { value: self.expr(sql, at)?, name: column_name(sql) });
+                    items.push(self.item(sql, column_name(sql), at)?);
                     continue;
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    items.push(Item { value: self.expr(expr, at)?, name: identifier(alias) });
+                    items.push(self.item(expr, identifier(alias), at)?);
                     continue;
                 }
                 SelectItem::Wildcard(_) if at.scope.columns.is_empty() => {
@@ -228,12 +261,16 @@ impl Binder<'_> {
                 (items.len() > MAX_COLUMNS, "so long a select list"),
             ])?;
             let columns = at.scope.star(table.as_deref())?.into_iter();
-            items.extend(columns.map(|it| Item { name: it.name.clone(), value: it.value.clone() }));
+            items.extend(columns.map(Item::of_column));
         }
         if items.is_empty() {
             // Only EXISTS can use such rows.
             refuse(&[(self.outer.is_empty(), "a SELECT without columns")])?;
-            items.push(Item { name: String::new(), value: Typed::untyped(None) });
+            items.push(Item {
+                name: String::new(),
+                value: Typed::untyped(None),
+                declares_scale: None,
+            });
         }
         if items.len() > MAX_COLUMNS {
             return Err(Code(*b"54011")

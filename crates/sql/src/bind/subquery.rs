@@ -169,6 +169,18 @@ impl Binder<'_> {
         at: Place,
         bind: impl FnOnce(&mut Self, Place) -> Result<Typed>,
     ) -> Result<Typed> {
+        let value = self.lifted_if_outer(at, bind)?;
+        visit(&value.expr, |part| {
+            self.has_aggregates |= matches!(part, Expr::AggregateFunction(_))
+        });
+        Ok(value)
+    }
+
+    fn lifted_if_outer(
+        &mut self,
+        at: Place,
+        bind: impl FnOnce(&mut Self, Place) -> Result<Typed>,
+    ) -> Result<Typed> {
         if self.outer.is_empty() || self.format_1 {
             return bind(self, at);
         }

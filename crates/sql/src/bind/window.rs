@@ -325,6 +325,7 @@ impl Binder<'_> {
         mut plan: LogicalPlan,
         exprs: &mut [Expr],
     ) -> Result<LogicalPlan> {
+        plan = self.plan_draws(plan, exprs.iter_mut(), super::draws::FOR_WINDOWS)?;
         let mut calls = collect(exprs, |expr| matches!(expr, Expr::WindowFunction(_)));
         let mut columns = Vec::new();
         while let Some(Expr::WindowFunction(first)) = calls.first().cloned() {

@@ -115,3 +115,40 @@ async fn parameters_mean_what_constants_do() {
     let found = client.query_typed(times, &typed).await.unwrap();
     assert_eq!(found[0].get::<_, &str>(0), format!("{both}, {both}"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_open_parameter_has_the_type_of_its_first_use() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let table = "CREATE TABLE t (day date, ts timestamptz, id int, name text, r real, d float8)";
+    client.batch_execute(table).await.unwrap();
+    for (sql, expected) in [
+        ("SELECT $1::timestamptz FROM t WHERE day <= $1", Type::TIMESTAMPTZ),
+        ("SELECT count(*) FILTER (WHERE ts <= $1) FROM t WHERE day <= $1", Type::TIMESTAMPTZ),
+        ("SELECT $1::float8 FROM t WHERE r < $1", Type::FLOAT8),
+        ("SELECT 1 FROM t HAVING max(ts) < $1 ORDER BY max(day) < $1", Type::TIMESTAMPTZ),
+        (
+            "WITH w AS (SELECT $1::timestamptz) SELECT 1 FROM (SELECT $1::date) x, w",
+            Type::TIMESTAMPTZ,
+        ),
+        ("INSERT INTO t (ts) SELECT $1::timestamptz FROM t WHERE day <= $1", Type::TIMESTAMPTZ),
+        ("INSERT INTO t (day, ts) VALUES ($1::timestamptz, $1)", Type::TIMESTAMPTZ),
+        ("INSERT INTO t (id) SELECT $1 WHERE NOT EXISTS (SELECT FROM t WHERE id = $1)", Type::INT4),
+    ] {
+        assert_eq!(client.prepare(sql).await.unwrap().params(), [expected], "{sql}");
+    }
+    let shown = client.query_one("SELECT $1 WHERE 7 = $1", &[&7]).await.unwrap();
+    assert_eq!(shown.get::<_, i32>(0), 7);
+    for (sql, expected) in [
+        ("DELETE FROM t WHERE day + $1 < date '2027-02-01'", SqlState::AMBIGUOUS_FUNCTION),
+        ("SELECT $1 + day FROM t", SqlState::AMBIGUOUS_FUNCTION),
+        ("INSERT INTO t (day, ts) VALUES ($1, $1)", SqlState::AMBIGUOUS_PARAMETER),
+        ("INSERT INTO t (day, ts) VALUES ($1, $1::timestamptz)", SqlState::AMBIGUOUS_PARAMETER),
+        ("INSERT INTO t (r, d) VALUES ($1, $1)", SqlState::AMBIGUOUS_PARAMETER),
+        ("INSERT INTO t (id, name) VALUES ($1, 'M' || $1)", SqlState::AMBIGUOUS_PARAMETER),
+        ("INSERT INTO t (ts) SELECT $1 FROM t WHERE day <= $1", SqlState::AMBIGUOUS_PARAMETER),
+        ("UPDATE t SET day = $1, ts = $1", SqlState::AMBIGUOUS_PARAMETER),
+    ] {
+        assert_eq!(client.prepare(sql).await.unwrap_err().code(), Some(&expected), "{sql}");
+    }
+}
