@@ -159,8 +159,10 @@ impl Cluster {
 
     /// The time of day, as most nodes have it.
     pub fn wall_clock(&self) -> Result<Timestamp, Refusal> {
+        let is_alone = self.host.status(GroupId::Meta).is_some_and(|it| it.members.len() == 1);
         self.as_leader(|state, roster| {
-            roster.wall_clock(&state.topology, self.id(), state.epochs.current().pinned_at)
+            let last_pinned = state.epochs.current().pinned_at;
+            roster.wall_clock(&state.topology, self.id(), is_alone, last_pinned)
         })
     }
 

@@ -1,5 +1,6 @@
 //! What a meta leader has heard from the nodes during its term. None of it is logged.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -167,22 +168,27 @@ impl Roster {
 
     /// The time of day, by the clocks that were lately reported. While too few were, it runs on
     /// from the last that was agreed, which is at first `last_pinned`.
+    ///
+    /// A silent node has no say once the cluster has gone on without it: when it is being removed, has
+    /// no replica left, or a recovery has left this node as the meta group's only member (`is_alone`).
     pub fn wall_clock(
         &mut self,
         topology: &Topology,
         me: NodeId,
+        is_alone: bool,
         last_pinned: Timestamp,
     ) -> Timestamp {
         let run_on = |time: Timestamp, since: Instant| {
             Timestamp(time.0.saturating_add(since.elapsed().as_micros() as i64))
         };
         let own = Timestamp::now();
+        let placed = LazyCell::new(|| BTreeSet::from_iter(topology.placement.values().flatten()));
         let clock = |(node, record): (&NodeId, &NodeRecord)| {
             let report = self.reports.get(node).filter(|(at, _)| at.elapsed() < DOWN_AFTER);
             let clock = report.map(|(at, report)| run_on(report.wall_clock, *at));
             let clock = if *node == me { Some(own) } else { clock };
-            // A node that is being removed, and is silent, has no say any more.
-            (clock.is_some() || !record.leaving).then_some(clock)
+            let is_awaited = || !is_alone && !record.leaving && placed.contains(node);
+            (clock.is_some() || is_awaited()).then_some(clock)
         };
         let clocks = Clocks::new(topology.nodes.iter().filter_map(clock));
         let agreed = clocks.nearest(self.agreed.map_or(last_pinned, |(time, at)| run_on(time, at)));
@@ -377,7 +383,7 @@ mod tests {
             roster
                 .hear(NodeId(node), Report { wall_clock: Timestamp(*clock), ..Report::default() });
         }
-        roster.wall_clock(topology, NodeId(1), Timestamp(HOUR / 2)).0
+        roster.wall_clock(topology, NodeId(1), false, Timestamp(HOUR / 2)).0
     }
 
     #[tokio::test(start_paused = true)]
@@ -404,6 +410,21 @@ mod tests {
         tokio::time::advance(DOWN_AFTER).await;
         topology.nodes.values_mut().skip(1).for_each(|record| record.leaving = true);
         assert_eq!(time_of(roster, &topology, 3 * HOUR, &[]), 3 * HOUR);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_the_cluster_went_on_without_do_not_hold_time_back() {
+        let mut topology = listed(6);
+        topology.placement.values_mut().for_each(|nodes| *nodes = [1, 2, 3].map(NodeId).into());
+        assert_eq!(
+            time_of(&mut Roster::new(1, BTreeSet::new()), &topology, HOUR, &[HOUR; 2]),
+            HOUR
+        );
+        for (is_alone, expected) in [(false, HOUR / 2), (true, HOUR)] {
+            let mut roster = Roster::new(1, BTreeSet::new());
+            let time = roster.wall_clock(&listed(3), NodeId(1), is_alone, Timestamp(HOUR / 2));
+            assert_eq!(time, Timestamp(expected));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -39,7 +39,9 @@ async fn a_damaged_replica_does_not_lead_until_it_is_rebuilt() {
         rig.kill(2).await;
         rig.start_with(2, Disk::empty()).await;
         rig.until("handed over", |rig| rig.leaders() == [3]).await;
+        let term = rig.status(3).term;
         rig.until("handed back", |rig| rig.leaders() == [1]).await;
+        assert_eq!(rig.status(1).term, term + 1, "the lead changed hands meanwhile");
         assert!(!rig.lister(1).unwrap().is_rotten());
         rig.until_sound().await;
     }
