@@ -28,3 +28,4 @@ While a failing view is suspended or behind, the row that it fails on is hidden 
 **Tests.** `held_rows_are_hidden_until_a_view_fails_and_leave_only_the_views_that_got_them`, `view_holds.slt`,
 `a_new_view_gets_held_rows_only_under_a_view_that_fails_or_in_an_entry_of_format_2`, and the seeded lives of views, whose model again
 has rows expire under a suspension.
+The first was seen to fail with the list of lacking rows turned off, and with the tiers turned off: a view's sum of 11 came out as -39.
