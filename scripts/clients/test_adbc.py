@@ -1,6 +1,10 @@
+import re
+import time
+from base64 import b64encode
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from decimal import Decimal
+from urllib.parse import urlsplit
 
 import pandas as pd
 import pyarrow as pa
@@ -93,3 +97,26 @@ def test_a_failed_commit_leaves_no_write_outside_a_transaction(cursor: dbapi.Cur
         with pytest.raises(dbapi.Error):
             writer.adbc_ingest("k", pa.table({"id": [2]}), mode="append")
     assert rows(cursor, "SELECT * FROM k") == [(1, 1)]
+
+
+def test_a_transaction_without_a_handshake_ends_with_its_socket(
+    nodes: Cluster, cursor: dbapi.Cursor
+) -> None:
+    cursor.adbc_ingest("t", TABLE)
+    basic = b64encode(f"tidemark:{urlsplit(nodes.url(0)).password}".encode()).decode()
+    login = {"adbc.flight.sql.authorization_header": f"Basic {basic}"}
+    with dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login) as db:
+        writer = db.cursor()
+        [(pid,)] = rows(writer, "SELECT pg_backend_pid()")
+        writer.adbc_ingest("t", TABLE, mode="append")
+        rows(cursor, f"SELECT pg_terminate_backend({pid})")
+        said, deadline = "", time.monotonic() + 120
+        while not re.search("28000|25P01", said):
+            assert time.monotonic() < deadline, said
+            with pytest.raises(dbapi.Error) as refusal, db.cursor() as asker:
+                asker.executescript("SELECT 1")
+            said = str(refusal.value)
+        with pytest.raises(dbapi.Error):
+            writer.adbc_ingest("t", TABLE, mode="append")
+        writer.close()
+    assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(2,)]

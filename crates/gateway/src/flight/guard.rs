@@ -49,12 +49,22 @@ where
         Box::pin(async move {
             let (mut head, body) = request.into_parts();
             let (purpose, body) = find_purpose(head.uri.path(), body).await;
-            match Caller::admit(&head, purpose).await {
-                Ok(Some(peer)) => _ = head.extensions.insert(peer),
-                Ok(None) => {}
+            let peer = match Caller::admit(&head, purpose).await {
+                Ok(peer) => peer,
                 Err(error) => return Ok(status(error).into_http()),
+            };
+            // ADBC's ingest names no transaction, so on a new socket it would be saved at once.
+            // The driver takes a token from any reply, and that is refused there.
+            let lacks_token = peer.as_ref().filter(|it| purpose == Purpose::Begin && !it.has_token);
+            let token = lacks_token.and_then(|it| format!("Bearer {}", it.token()).parse().ok());
+            if let Some(peer) = peer {
+                head.extensions.insert(peer);
             }
-            service.call(http::Request::from_parts(head, body)).await
+            let mut reply = service.call(http::Request::from_parts(head, body)).await?;
+            if let Some(token) = token {
+                reply.headers_mut().insert(http::header::AUTHORIZATION, token);
+            }
+            Ok(reply)
         })
     }
 }

@@ -44,7 +44,7 @@ use crate::accept::Acceptor;
 use crate::batching::Batching;
 use guard::Guarded;
 use receipt::{Receipt, WithReceipts};
-use session::{Call, Outcome, Unfetched};
+use session::{Call, Outcome, Unfetched, name_in};
 use socket::Peer;
 
 /// The longest gRPC message, and so the largest record batch that a client may send.
@@ -292,8 +292,8 @@ impl FlightSqlService for Service {
                 Err(Code::PROTOCOL_VIOLATION.error("a transaction ends by a commit or a rollback"))
             }
             action => {
-                call.end_transaction(&command.transaction_id, action == EndTransaction::Commit)
-                    .await
+                let (commits, name) = (action == EndTransaction::Commit, name_in(&request));
+                call.end_transaction(&command.transaction_id, commits, name).await
             }
         };
         call.pause(outcome)

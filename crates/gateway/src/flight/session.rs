@@ -158,17 +158,15 @@ impl Outcome {
 impl Call {
     /// Starts a call that runs statements. Its `write_id` header, if any, names their write.
     pub fn begin<T>(request: &Request<T>) -> impl Future<Output = Result<Self, Status>> + use<T> {
-        let name = request.metadata().get("write_id").map(|name| name.as_bytes().to_vec());
+        let name = name_in(request);
         let call = Self::resume(request);
         async move {
             let mut call = call.await?;
             if call.transaction().is_open() && call.connection().block() == Block::None {
                 call.connection().begin(Default::default()).map_err(|error| call.fail(error))?;
             }
-            if let Some(name) = name {
-                let named = crate::value::utf8(&name).and_then(|name| call.name_write(name));
-                named.map_err(|error| call.fail(error))?;
-            }
+            let named = name.and_then(|name| name.map_or(Ok(()), |name| call.name_write(&name)));
+            named.map_err(|error| call.fail(error))?;
             Ok(call)
         }
     }
@@ -205,7 +203,12 @@ impl Call {
     }
 
     /// A transaction that is gone has been rolled back, so doing that again succeeds.
-    pub async fn end_transaction(&mut self, id: &Bytes, commits: bool) -> Result<()> {
+    pub async fn end_transaction(
+        &mut self,
+        id: &Bytes,
+        commits: bool,
+        name: Result<Option<String>>,
+    ) -> Result<()> {
         if let Err(error) = self.transaction().check_id(Some(id)) {
             if commits {
                 return Err(error);
@@ -219,13 +222,28 @@ impl Call {
         self.session.transaction = Transaction::Lost;
         self.session.ends += 1;
         let has_failed = self.connection().block() == Block::Failed;
-        self.interrupt.guard(self.session.connection.end_block(commits)).await?;
+        let is_saving = commits && self.connection().block() == Block::Open;
+        let named = if is_saving { self.name_commit(name) } else { Ok(()) };
+        self.interrupt.guard(self.session.connection.end_block(commits && named.is_ok())).await?;
+        named?;
         if commits && has_failed {
             let message = "a statement of the transaction has failed, so it was rolled back";
             return Err(Code::FAILED_TRANSACTION.error(message));
         }
         self.session.transaction = Transaction::None;
         Ok(())
+    }
+
+    /// A commit's header comes too late to name writes, so it must be the name that they have.
+    fn name_commit(&mut self, name: Result<Option<String>>) -> Result<()> {
+        let Some(name) = name?.filter(|name| !name.is_empty()) else { return Ok(()) };
+        self.name_write(&name).map_err(|error| match error.code {
+            Code::ACTIVE_TRANSACTION => error.code.error(
+                "the commit's header write_id is not the name that the transaction wrote under, \
+                 so it was rolled back; with ADBC, set the header before making the cursor",
+            ),
+            _ => error,
+        })
     }
 
     /// Whether the client would notice that gRPC has reconnected, and so lost its block.
@@ -491,6 +509,19 @@ impl Drop for Call {
         }
         self.connection().settle(false);
     }
+}
+
+/// A call's header `write_id`. Of several names none is chosen: an old one would drop the write.
+pub fn name_in<T>(request: &Request<T>) -> Result<Option<String>> {
+    let mut names = request.metadata().get_all("write_id").into_iter();
+    let Some(first) = names.next() else { return Ok(None) };
+    if names.any(|other| other != first) {
+        return Err(Code::INVALID_PARAMETER.error(
+            "the call has several headers write_id, with different names; \
+             ADBC keeps a header's earlier values until it is set to the empty text",
+        ));
+    }
+    crate::value::utf8(first.as_bytes()).map(|name| Some(name.into()))
 }
 
 fn parameter_row(

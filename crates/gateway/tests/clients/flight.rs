@@ -9,8 +9,10 @@ use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
 use arrow_flight::sql::EndTransaction::{Commit, Rollback};
 use arrow_flight::sql::client::FlightSqlServiceClient;
-use arrow_flight::sql::{CommandStatementIngest, ProstMessageExt, SqlInfo};
-use arrow_flight::{FlightDescriptor, FlightInfo};
+use arrow_flight::sql::{
+    ActionBeginTransactionRequest, CommandStatementIngest, ProstMessageExt, SqlInfo,
+};
+use arrow_flight::{Action, FlightDescriptor, FlightInfo};
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::codegen::http::Request;
@@ -474,5 +476,63 @@ async fn a_text_parameter_with_a_nul_is_refused() {
     assert!(refusal.contains("invalid byte sequence"), "{refusal}");
     sql.batch_execute("FLUSH").await.unwrap();
     assert_eq!(ask(&sql, "SELECT count(*) FROM t").await, "0");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_with_two_names_is_refused() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    for (names, is_refused) in [(["p:1", "p:1"], false), (["p:1", "p:2"], true)] {
+        let query = "INSERT INTO t VALUES (1)".into();
+        let command = arrow_flight::sql::CommandStatementQuery { query, transaction_id: None };
+        let mut request =
+            tonic::Request::new(FlightDescriptor::new_cmd(command.as_any().encode_to_vec()));
+        for name in names {
+            request.metadata_mut().append("write_id", name.parse().unwrap());
+        }
+        let error = client.inner_mut().get_flight_info(request).await.err();
+        assert_eq!(error.map(|it| it.message().starts_with("22023")), is_refused.then_some(true));
+    }
+    assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "1");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_under_another_name_than_its_writes_saves_nothing() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let cases = [(1, None, "p:1"), (2, Some("p:2"), "p:2"), (3, Some("p:2"), "p:3")];
+    for (id, of_write, of_commit) in cases {
+        let (mut writer, mut committer) = (client.clone(), client.clone());
+        let transaction = client.begin_transaction().await.unwrap();
+        if let Some(name) = of_write {
+            writer.set_header("write_id", name);
+        }
+        assert_eq!(run(&mut writer, &format!("INSERT INTO t VALUES ({id})")).await, "");
+        committer.set_header("write_id", of_commit);
+        let error = committer.end_transaction(transaction, Commit).await.err();
+        let is_refused = of_write != Some(of_commit);
+        assert_eq!(error.map(|it| it.to_string().contains("25001")), is_refused.then_some(true));
+    }
+    assert!(run(&mut client, "INSERT INTO t VALUES (4)").await.contains("25P02"));
+    assert_eq!(ask(&sql, "FLUSH; SELECT id FROM t").await, "2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_without_a_handshake_is_given_the_token_that_shows_a_reconnect() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let (mut client, mut reconnected) = (connect(&server).await, connect(&server).await);
+    let body = ActionBeginTransactionRequest {}.as_any().encode_to_vec();
+    let reply = client.inner_mut().do_action(Action::new("BeginTransaction", body)).await.unwrap();
+    let header = reply.metadata().get("authorization").unwrap().to_str().unwrap();
+    for client in [&mut client, &mut reconnected] {
+        client.set_token(header.strip_prefix("Bearer ").unwrap().into());
+    }
+    assert_eq!(ingest(&mut client, "p:1", vec![ids(&[Some(1)])]).await, Ok(1));
+    let refusal = ingest(&mut reconnected, "p:1", vec![ids(&[Some(2)])]).await.unwrap_err();
+    assert!(refusal.contains("28000"), "{refusal}");
+    assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "0");
     server.stop().await;
 }
