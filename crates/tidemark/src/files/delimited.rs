@@ -159,6 +159,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
         {
             continue;
         }
+        check_quotes(record, &targets).with_context(at)?;
         read_row(record, &targets, &mut spelling, source).with_context(at)?;
         width.check(record.len(), options.skip_extra_columns).with_context(at)?;
         source.end_row(record.line)?;
@@ -209,6 +210,21 @@ fn is_row(choice: Option<EmptyRows>, table: &Table) -> anyhow::Result<bool> {
     }
 }
 
+/// A quote that its writer meant as text would be dropped, or join all the lines up to the next one.
+fn check_quotes(record: &Record, targets: &[Target]) -> anyhow::Result<()> {
+    for (index, field) in record.fields().enumerate().filter(|(_, it)| it.has_stray_quote) {
+        let joins_lines = field.bytes.iter().any(|byte| matches!(byte, b'\r' | b'\n'));
+        ensure!(
+            !joins_lines && targets.get(index) == Some(&Target::Skipped),
+            "field {} begins with a quote that is closed {}in the middle of its text; \
+             put the whole value in quotes, and double each quote inside it",
+            index + 1,
+            if joins_lines { "on a later line, " } else { "" }
+        );
+    }
+    Ok(())
+}
+
 fn read_row(
     record: &Record,
     targets: &[Target],
@@ -217,7 +233,7 @@ fn read_row(
 ) -> anyhow::Result<()> {
     let named = Width::of(targets).named;
     ensure!(record.len() >= named, "there are only {} of {named} fields", record.len());
-    for (index, Field { bytes, is_quoted }) in record.fields().enumerate() {
+    for (index, Field { bytes, is_quoted, .. }) in record.fields().enumerate() {
         let place = match targets.get(index).unwrap_or(&Target::Unnamed) {
             Target::Column(place) => *place,
             Target::Unnamed if !bytes.trim_ascii().is_empty() => {

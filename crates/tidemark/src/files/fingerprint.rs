@@ -1,4 +1,7 @@
 //! What tells a file's rows from those of earlier loads: the same, more of them, or some of them.
+//!
+//! Rows are hashed twice: as they are spelled, which every load has recorded, and by their values,
+//! which are the same in any format. A load is recognised by either.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -20,24 +23,35 @@ const FIRST_ROWS: i64 = 32;
 const UNSEEN_REPEATS: f64 = 4.0;
 /// A file is an edition of another if it has this many times more of its rows than chance gives.
 const BEYOND_CHANCE: f64 = 2.0;
+/// Before the word of a sample that is the digest of the rows' values.
+const VALUES_DIGEST: char = '~';
+/// Before each word of the sample of their values.
+const VALUES_WORD: char = '%';
 
 #[derive(Default)]
 pub struct Fingerprint {
     pub rows: i64,
     digest: Xxh3,
-    /// The smallest hashes of its rows, which are the same whatever the rows' order, and how many
-    /// rows have each.
-    sample: BTreeMap<u64, u64>,
+    /// The smallest hashes of its rows, which are the same whatever the rows' order.
+    sample: BTreeMap<u64, Seen>,
     /// For the length of each earlier load, and any up to [`FIRST_ROWS`], the digest of as many of these rows.
     beginnings: BTreeMap<i64, Option<String>>,
     /// Whether the first rows all differ. Rows that repeat may be alike by chance.
     opens_distinctly: bool,
-    /// Whether each row in the earlier loads' samples is among these.
-    sampled: HashMap<u64, bool>,
+    /// Where each row in the earlier loads' samples first is among these, counted from 1.
+    sampled: HashMap<u64, Option<i64>>,
     /// The last load from the same path, with its large sample.
     last: Option<Record>,
     /// The hash of the file itself, as a word of a sample that is no row's.
     of_bytes: String,
+    /// The same for the rows' values. That one has none.
+    of_values: Option<Box<Self>>,
+}
+
+/// The rows that have one hash.
+struct Seen {
+    first_row: i64,
+    count: u64,
 }
 
 impl Fingerprint {
@@ -55,15 +69,29 @@ impl Fingerprint {
 
     /// One of the same file that has no rows yet, and compares them with these loads.
     pub fn anew(self, earlier: &[Record], last: Option<Record>) -> Self {
-        let lengths = earlier.iter().map(|record| record.rows_in_file).chain(1..=FIRST_ROWS);
-        let beginnings = lengths.map(|rows| (rows, None)).collect();
-        let sampled = earlier.iter().chain(&last).flat_map(sample_of).map(|hash| (hash, false));
-        let (sampled, of_bytes) = (sampled.collect(), self.of_bytes);
-        Self { beginnings, sampled, last, of_bytes, ..Self::default() }
+        let by_values: Vec<_> = earlier.iter().filter_map(by_values).collect();
+        let of_values = Some(Box::new(Self::against(&by_values, None)));
+        Self { of_bytes: self.of_bytes, of_values, ..Self::against(earlier, last) }
     }
 
-    /// Takes a line of COPY's text. Its last NULLs do not count, as a table can gain columns.
-    pub fn add(&mut self, line: &[u8]) {
+    fn against(earlier: &[Record], last: Option<Record>) -> Self {
+        let lengths = earlier.iter().map(|record| record.rows_in_file).chain(1..=FIRST_ROWS);
+        let beginnings = lengths.map(|rows| (rows, None)).collect();
+        let sampled = earlier.iter().chain(&last).flat_map(sample_of).map(|hash| (hash, None));
+        let sampled = sampled.collect();
+        Self { beginnings, sampled, last, ..Self::default() }
+    }
+
+    /// Takes a line of COPY's text, and the same with one spelling for each value.
+    pub fn add(&mut self, line: &[u8], values: &[u8]) {
+        self.add_line(line);
+        if let Some(of_values) = &mut self.of_values {
+            of_values.add_line(values);
+        }
+    }
+
+    /// Its last NULLs do not count, as a table can gain columns.
+    fn add_line(&mut self, line: &[u8]) {
         let mut row = line.strip_suffix(b"\n").unwrap_or(line);
         while let Some(shorter) = row.strip_suffix(b"\t\\N") {
             row = shorter;
@@ -75,12 +103,12 @@ impl Fingerprint {
             self.beginnings.insert(self.rows, Some(self.digest()));
         }
         let hash = xxh3_64(row);
-        if let Some(is_here) = self.sampled.get_mut(&hash) {
-            *is_here = true;
+        if let Some(first_row) = self.sampled.get_mut(&hash) {
+            first_row.get_or_insert(self.rows);
         }
         let largest = || self.sample.last_key_value().map(|(largest, _)| *largest);
         if self.sample.len() < LARGE_SAMPLE_ROWS || Some(hash) <= largest() {
-            *self.sample.entry(hash).or_default() += 1;
+            self.sample.entry(hash).or_insert(Seen { first_row: self.rows, count: 0 }).count += 1;
             if self.sample.len() > LARGE_SAMPLE_ROWS {
                 self.sample.pop_last();
             }
@@ -93,8 +121,23 @@ impl Fingerprint {
     }
 
     pub fn sample(&self) -> String {
-        let (hashes, opening) = (self.hashes(SAMPLE_ROWS), self.opening());
-        [&hashes].into_iter().chain(&opening).chain([&self.of_bytes]).join(" ")
+        let mut words: Vec<_> = self.words().collect();
+        if let Some(of_values) = &self.of_values {
+            words.push(format!("{VALUES_DIGEST}{}", of_values.digest()));
+            words.extend(of_values.words().map(|word| format!("{VALUES_WORD}{word}")));
+        }
+        words.iter().chain([&self.of_bytes]).join(" ")
+    }
+
+    fn words(&self) -> impl Iterator<Item = String> {
+        self.hashes(SAMPLE_ROWS).chain(self.opening())
+    }
+
+    /// Whether a test holds for the values of these rows and of a load's, if that has recorded them.
+    fn values_pass(&self, earlier: &Record, test: impl Fn(&Self, &Record) -> bool) -> bool {
+        self.of_values
+            .as_ref()
+            .is_some_and(|own| by_values(earlier).is_some_and(|it| test(own, &it)))
     }
 
     /// The digest of the first rows, as a word of a sample that is no row's.
@@ -113,6 +156,7 @@ impl Fingerprint {
         earlier.rows_in_file < self.rows
             && !self.beginnings.contains_key(&earlier.rows_in_file)
             && self.opens_as(earlier) != Some(false)
+            || self.values_pass(earlier, Self::has_missed)
     }
 
     /// Release 0.1.0 read some values in another way, and kept no hash of the file to show that.
@@ -127,26 +171,33 @@ impl Fingerprint {
 
     /// Absent if the usual one has every row.
     pub fn large_sample(&self) -> Option<String> {
-        (self.sample.len() > SAMPLE_ROWS).then(|| self.hashes(LARGE_SAMPLE_ROWS))
+        (self.sample.len() > SAMPLE_ROWS).then(|| self.hashes(LARGE_SAMPLE_ROWS).join(" "))
     }
 
-    fn hashes(&self, count: usize) -> String {
-        self.sample.keys().take(count).map(|hash| format!("{hash:x}")).join(" ")
+    fn hashes(&self, count: usize) -> impl Iterator<Item = String> {
+        self.sample.keys().take(count).map(|hash| format!("{hash:x}"))
+    }
+
+    pub fn is_same_as(&self, earlier: &Record) -> bool {
+        earlier.rows_in_file == self.rows
+            && (earlier.digest == self.digest() || self.values_pass(earlier, Self::is_same_as))
     }
 
     pub fn begins_with(&self, earlier: &Record) -> bool {
         self.beginnings
             .get(&earlier.rows_in_file)
             .is_some_and(|it| *it == Some(earlier.digest.clone()))
+            || self.values_pass(earlier, Self::begins_with)
     }
 
     /// Whether these have too many of an earlier load's rows for that to be chance.
     ///
     /// Any row of the same source is among these about as often as one of these has a twin.
     pub fn is_edition_of(&self, earlier: &Record) -> bool {
-        let (distinct, rows) = (self.sample.len() as f64, self.sample.values().sum::<u64>() as f64);
+        let rows = self.sample.values().map(|it| it.count).sum::<u64>() as f64;
+        let distinct = self.sample.len() as f64;
         let chance = 2.0 * (rows - distinct + UNSEEN_REPEATS) / rows;
-        let found = sample_of(earlier).filter(|hash| self.has(*hash)).count();
+        let found = sample_of(earlier).filter_map(|hash| self.first_row(hash)).count();
         // A full sample has all the load's hashes up to its largest. Any other has them all.
         let largest = sample_of(earlier).nth(SAMPLE_ROWS - 1).unwrap_or(u64::MAX);
         let own = self.sample.range(..=largest).take(SAMPLE_ROWS).count();
@@ -154,6 +205,7 @@ impl Fingerprint {
         let shared = found as f64 / sample_of(earlier).count().min(own).max(found) as f64;
         found > 1 && (shared > BEYOND_CHANCE * chance || shared > 0.5 && distinct > rows / 2.0)
             || self.has_opening_of(earlier)
+            || self.values_pass(earlier, Self::is_edition_of)
     }
 
     fn has_opening_of(&self, earlier: &Record) -> bool {
@@ -161,15 +213,30 @@ impl Fingerprint {
     }
 
     pub fn shares_rows_with(&self, earlier: &Record) -> bool {
-        let last = self.last.as_ref().filter(|last| last.digest == earlier.digest);
-        sample_of(last.unwrap_or(earlier)).any(|hash| self.has(hash))
+        self.adds_rows_of(earlier, 0)
             || self.has_opening_of(earlier)
+            || self.values_pass(earlier, Self::has_opening_of)
+    }
+
+    /// Whether any of a load's rows is among these, but not among the first `rows`.
+    pub fn adds_rows_of(&self, earlier: &Record, rows: i64) -> bool {
+        let last = self.last.as_ref().filter(|last| last.digest == earlier.digest);
+        sample_of(last.unwrap_or(earlier)).any(|hash| self.first_row(hash) > Some(rows))
+            || self.values_pass(earlier, |own, earlier| own.adds_rows_of(earlier, rows))
     }
 
     /// Of a load that began after these rows were read, only the two samples can be compared.
-    fn has(&self, hash: u64) -> bool {
-        self.sampled.get(&hash) == Some(&true) || self.sample.contains_key(&hash)
+    fn first_row(&self, hash: u64) -> Option<i64> {
+        let own = || self.sample.get(&hash).map(|it| it.first_row);
+        self.sampled.get(&hash).copied().flatten().or_else(own)
     }
+}
+
+/// A load as the fingerprint of its values sees it.
+fn by_values(record: &Record) -> Option<Record> {
+    let marked = |mark: char| record.sample.split(' ').filter_map(move |it| it.strip_prefix(mark));
+    let digest = marked(VALUES_DIGEST).next()?.into();
+    Some(Record { digest, sample: marked(VALUES_WORD).join(" "), file: String::new(), ..*record })
 }
 
 fn sample_of(record: &Record) -> impl Iterator<Item = u64> {

@@ -5,14 +5,16 @@ use super::ledger::{Opening, Record};
 
 pub enum Start {
     New,
-    /// These rows, of which so many are saved.
-    Known(i64),
+    /// These rows, which the load with this digest counts, and of which so many are saved.
+    Known(String, i64),
     /// The file has grown, and so many of its first rows are saved.
     Grown(i64),
     /// The file has none of the rows that it had, or the table keeps only one row for each key.
     Changed,
     /// The file has some of the rows that it had, of which so many are saved.
     Edited(i64),
+    /// Behind the rows of one load it has those of another, which came from this path.
+    Joined(String),
     /// The file is as it was, and so many of its rows are saved, but with other values.
     Reread(i64),
     /// So many rows from its path were saved by a release that read files in another way.
@@ -34,7 +36,7 @@ pub fn again(new: &Record, earlier: Vec<Record>) -> Decision {
 
 /// Rows with a primary key cannot count twice, so the earlier loads matter only to the report.
 pub fn of_keyed(print: &Fingerprint, new: &Record, earlier: Vec<Record>) -> Decision {
-    if earlier.iter().any(|it| it.digest == new.digest) {
+    if earlier.iter().any(|it| print.is_same_as(it)) {
         return (None, Start::New);
     }
     let has_changed = earlier.iter().any(|it| is_related(print, new, it));
@@ -44,35 +46,41 @@ pub fn of_keyed(print: &Fingerprint, new: &Record, earlier: Vec<Record>) -> Deci
 pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decision {
     let holder = |record| holder(record, &all);
     let saved = |record| holder(record).rows_saved.min(record.rows_in_file);
-    let begins = |it: &&Record| it.digest == new.digest || print.begins_with(it);
+    let begins = |it: &&Record| print.is_same_as(it) || print.begins_with(it);
     let is_renewed = all.iter().filter(begins).any(|it| !it.is_retired());
     let earlier = || all.iter().filter(|it| !(is_renewed && it.is_retired()));
-    if let Some(own) = earlier().find(|it| it.digest == new.digest) {
-        return (None, Start::Known(saved(own)));
+    let same = earlier().filter(|it| print.is_same_as(it));
+    if let Some(own) = same.max_by_key(|it| (it.digest == new.digest, saved(it))) {
+        return (None, Start::Known(own.digest.clone(), saved(own)));
     }
     if earlier().any(|it| print.has_missed(it)) {
         return (None, Start::Overtaken);
     }
     let base = earlier().filter(begins).max_by_key(|it| it.rows_in_file);
     let unfinished = base.filter(|it| saved(it) < it.rows_in_file);
-    let (mut edited, mut dropped) = (None, Vec::new());
+    let (mut edited, mut joined, mut dropped) = (None, None, Vec::new());
     for other in earlier().filter(|it| !begins(it)) {
         // It has taken over rows of this file, and has yet to save some.
         let is_rival = unfinished.is_some_and(|it| holder(it).digest == holder(other).digest);
         let overlaps = is_rival || is_related(print, new, other) && print.shares_rows_with(other);
-        // A shorter one that is no beginning was accepted before the base was.
-        let is_later = base.is_none_or(|base| other.rows_in_file > base.rows_in_file);
+        // What a shorter one shares with the base has been accepted, and is not loaded again.
+        let base_rows = base.map_or(0, |it| it.rows_in_file);
+        let is_later = other.rows_in_file > base_rows;
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
             0 if overlaps || print.has_bytes_of(other) => dropped.push(other.digest.clone()),
             0 => {}
             rows if print.has_bytes_of(other) => return (None, Start::Reread(rows)),
             rows if overlaps && is_later => edited = edited.max(Some(rows)),
+            _ if overlaps && print.adds_rows_of(other, base_rows) => joined = Some(other),
             _ => {}
         }
     }
     if let Some(rows) = edited {
         return (None, Start::Edited(rows));
+    }
+    if let Some(other) = joined {
+        return (None, Start::Joined(other.file.clone()));
     }
     if let Some(base) = base {
         // The new load takes over whatever the old one has left.

@@ -6,6 +6,7 @@ use tidemark_sql::value::{ColumnReader, ColumnWriter, Format};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::table::{Column, Kind, Table};
+use super::values::shorten;
 
 pub struct Keys<'a> {
     table: &'a Table,
@@ -29,9 +30,7 @@ impl<'a> Keys<'a> {
                 self.key.extend_from_slice(text.as_bytes());
             }
             if column.kind == Kind::Fraction {
-                let shortest = shortest(&self.key[start..]).to_vec();
-                self.key.truncate(start);
-                self.key.extend(shortest);
+                shorten(&mut self.key, start);
             }
             self.key.extend_from_slice(b"\0");
         }
@@ -48,15 +47,4 @@ fn put_as_stored(column: &Column, text: &str, zone: Zone, out: &mut BytesMut) ->
     let mut reader = ColumnReader::new(column.data_type?, zone);
     reader.push_text(text.as_bytes()).ok()?;
     ColumnWriter::new(&reader.finish(), Format::Text, Zone::UTC).ok()?.put(0, out).ok()
-}
-
-/// One spelling for numbers that are equal, such as `1.50` and `1.5`, or `-0` and `0`.
-fn shortest(mut number: &[u8]) -> &[u8] {
-    if number.contains(&b'.') && !number.contains(&b'e') {
-        while let Some(shorter) = number.strip_suffix(b"0") {
-            number = shorter;
-        }
-        number = number.strip_suffix(b".").unwrap_or(number);
-    }
-    if number == b"-0" { b"0" } else { number }
 }

@@ -15,7 +15,6 @@ use futures::SinkExt;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::explain;
 use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
@@ -23,6 +22,7 @@ use super::progress::Progress;
 use super::session::{Server, Session};
 use super::source::{self, Chunk, Findings, Options, Pass};
 use super::table::Table;
+use super::{explain, values};
 use crate::process::{say, warn};
 
 #[derive(clap::Args)]
@@ -81,7 +81,7 @@ impl Load<'_> {
             return Ok("no rows".into());
         }
         let (digest, sample, rows_in_file) = (print.digest(), print.sample(), print.rows);
-        let new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
+        let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
         let table = &self.table.name;
         let (before, remark) = loop {
             let decide = |earlier| match (again, self.table.is_keyed) {
@@ -94,10 +94,7 @@ impl Load<'_> {
                 Start::Overtaken => {
                     let (earlier, last) = self.earlier_loads(&new.file)?;
                     print = print.anew(&earlier, last);
-                    self.read_checked(&chunks, async |chunk| {
-                        chunk.rows().for_each(|row| print.add(row));
-                        Ok(())
-                    })?;
+                    self.read_checked(&chunks, async |chunk| self.add_rows(&chunk, &mut print))?;
                     continue;
                 }
                 Start::Incomparable(saved) => bail!(
@@ -108,11 +105,15 @@ impl Load<'_> {
                     "it has been edited since {saved} of its rows were loaded into {table}, and some \
                  of them would be there twice. Nothing is loaded; delete them and say --again"
                 ),
+                Start::Joined(other) => bail!(
+                    "it joins the rows of several earlier loads into {table}, and those from {other} \
+                 would be there twice. Nothing is loaded; put the new rows in a file of their own"
+                ),
                 Start::Reread(saved) => bail!(
                     "{saved} of its rows were loaded into {table} with other flags or columns, and would \
                  be there twice. Nothing is loaded; delete them and say --again"
                 ),
-                Start::Known(saved) if saved == rows_in_file => {
+                Start::Known(_, saved) if saved == rows_in_file => {
                     return Ok(format!(
                         "these {saved} rows are in {table} already, unless they have been deleted or \
                      have expired; --again adds them again"
@@ -122,7 +123,10 @@ impl Load<'_> {
                 Start::Changed => {
                     (0, "; the file has changed, and the rows that it had before stay")
                 }
-                Start::Known(saved) => (saved, ""),
+                Start::Known(digest, saved) => {
+                    new.digest = digest;
+                    (saved, "")
+                }
                 Start::Grown(saved) => (saved, "; the file has grown"),
             };
         };
@@ -163,11 +167,16 @@ impl Load<'_> {
         source::read(self.path, self.table, self.options, pass, &progress, take)
     }
 
+    fn add_rows(&self, chunk: &Chunk, print: &mut Fingerprint) -> anyhow::Result<()> {
+        let add = |line: &[u8], values: &[u8]| print.add(line, values);
+        values::for_each_row(chunk, self.table, self.options.zone()?, add)
+    }
+
     /// Returns the length and the hash of each chunk, and how many rows later ones replace.
     fn check(&self, print: &mut Fingerprint) -> anyhow::Result<(Vec<(usize, u128)>, i64)> {
         let mut chunks = Vec::new();
         let Findings { notes, replaced_rows } = self.read(Pass::Checking, async |chunk| {
-            chunk.rows().for_each(|row| print.add(row));
+            self.add_rows(&chunk, print)?;
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
             self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
             if let Err(error) = self.copy(chunk.data.into()).await.map_err(explain) {

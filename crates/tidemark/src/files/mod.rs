@@ -9,6 +9,7 @@
 //! | `local_times` | times that clocks repeat or skip |
 //! | `keys` | rows that replace one another |
 //! | `spelling` | numbers and dates as spreadsheets write them |
+//! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
 //! | `ledger`, `fingerprint`, `history` | what has been loaded, and whether a file has those rows |
 //! | `session`, `table` | the connection, and the table that is loaded |
@@ -31,6 +32,7 @@ mod session;
 mod source;
 mod spelling;
 mod table;
+mod values;
 
 use std::path::Path;
 

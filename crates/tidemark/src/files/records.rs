@@ -10,14 +10,40 @@ pub struct Record {
     /// The line on which it starts.
     pub line: u64,
     bytes: Vec<u8>,
-    /// Where each field ends, and whether it was quoted.
-    ends: Vec<(usize, bool)>,
+    /// Where each field ends, and how it was quoted.
+    ends: Vec<(usize, Quotes)>,
+}
+
+/// How far a field has got with its quotes. The parser takes any text behind the closing one.
+#[derive(Clone, Copy, PartialEq)]
+enum Quotes {
+    None,
+    Open,
+    /// Unless another follows at once.
+    Closed,
+    /// Spaces follow the closing one.
+    Padded,
+    Stray,
+}
+
+impl Quotes {
+    fn after(self, byte: u8, delimiter: u8) -> Self {
+        match (self, byte) {
+            (Self::Open, b'"') => Self::Closed,
+            (Self::None | Self::Open | Self::Stray, _) => self,
+            (Self::Closed, b'"') => Self::Open,
+            _ if byte == delimiter || byte.is_ascii_whitespace() => Self::Padded,
+            _ => Self::Stray,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
 pub struct Field<'a> {
     pub bytes: &'a [u8],
     pub is_quoted: bool,
+    /// Text follows its closing quote, so its quotes may be part of the text.
+    pub has_stray_quote: bool,
 }
 
 impl Record {
@@ -27,9 +53,10 @@ impl Record {
 
     pub fn fields(&self) -> impl Iterator<Item = Field<'_>> {
         let mut start = 0;
-        self.ends.iter().map(move |&(end, is_quoted)| Field {
+        self.ends.iter().map(move |&(end, quotes)| Field {
             bytes: &self.bytes[std::mem::replace(&mut start, end)..end],
-            is_quoted,
+            is_quoted: quotes != Quotes::None,
+            has_stray_quote: quotes == Quotes::Stray,
         })
     }
 
@@ -41,6 +68,7 @@ impl Record {
 pub struct Records<R> {
     input: BufReader<R>,
     parser: Reader,
+    delimiter: u8,
     output: Box<[u8; 4096]>,
     pub record: Record,
     /// Whether a space behind a delimiter belongs to it.
@@ -55,6 +83,7 @@ impl<R: Read> Records<R> {
         Self {
             input: BufReader::with_capacity(64 << 10, text),
             parser: ReaderBuilder::new().delimiter(delimiter).build(),
+            delimiter,
             output: Box::new([0; _]),
             record: Record::default(),
             is_spaced: false,
@@ -91,7 +120,7 @@ impl<R: Read> Records<R> {
             Some(&end @ (b'\r' | b'\n')) => {
                 self.is_after_cr = end == b'\r';
                 self.input.consume(1);
-                self.record.ends.push((0, false));
+                self.record.ends.push((0, Quotes::None));
             }
             Some(_) => while !self.read_field()? {},
         }
@@ -105,12 +134,15 @@ impl<R: Read> Records<R> {
         let had_space = is_spaced && self.input.fill_buf()?.starts_with(b" ");
         self.input.consume(had_space.into());
         let is_quoted = self.input.fill_buf()?.starts_with(b"\"");
+        // The first quote opens it, as the second of a pair does.
+        let mut quotes = if is_quoted { Quotes::Closed } else { Quotes::None };
         loop {
             // The last line may lack its end. Only an open quote takes this one as text.
             let buffered = self.input.fill_buf()?;
             let is_at_end = buffered.is_empty();
             let input = if is_at_end { b"\n" } else { buffered };
             let (result, read, written) = self.parser.read_field(input, &mut self.output[..]);
+            quotes = input[..read].iter().fold(quotes, |it, byte| it.after(*byte, self.delimiter));
             self.is_after_cr = input[..read].ends_with(b"\r");
             self.input.consume(if is_at_end { 0 } else { read });
             self.record.bytes.extend_from_slice(&self.output[..written]);
@@ -119,7 +151,7 @@ impl<R: Read> Records<R> {
                 if is_spaced && !had_space && self.record.bytes.get(start) == Some(&b' ') {
                     self.record.bytes.remove(start);
                 }
-                self.record.ends.push((self.record.bytes.len(), is_quoted));
+                self.record.ends.push((self.record.bytes.len(), quotes));
                 return Ok(record_end);
             }
             if is_at_end {

@@ -76,6 +76,10 @@ fn is_compressed(path: &Path) -> bool {
 }
 
 impl Options {
+    pub fn zone(&self) -> anyhow::Result<Zone> {
+        Zone::parse_setting(&self.time_zone).context("--time-zone is not known")
+    }
+
     /// What a place in this file is counted in.
     pub fn unit_of(&self, path: &Path) -> &'static str {
         if self.format_of(path) == Format::Parquet { "row" } else { "line" }
@@ -155,7 +159,7 @@ pub fn read(
         take(chunk)
     };
     let cells = vec![Default::default(); table.columns.len()];
-    let zone = Zone::parse_setting(&options.time_zone).context("--time-zone is not known")?;
+    let zone = options.zone()?;
     let zoned = |at: &usize| table.columns[*at].data_type == Some(ColumnType::TimestampTz);
     let follow = |at| Some((at, LocalTimes::new(zone, options.clock_change)?));
     let mut source = Source {

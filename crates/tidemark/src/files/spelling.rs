@@ -83,7 +83,8 @@ impl Spelling {
                 Cow::Owned(number) => whole(&number).to_owned().into(),
             },
             Kind::Date => self.date(value)?,
-            Kind::Text | Kind::Other => value.into(),
+            Kind::Interval if value.contains([',', '.']) => self.interval(value)?.into(),
+            Kind::Text | Kind::Interval | Kind::Other => value.into(),
         })
     }
 
@@ -128,6 +129,42 @@ impl Spelling {
         };
         self.decimal = Some(mark);
         Ok(number.into())
+    }
+
+    /// Rewrites the numbers in `1,5 h` and `0:00:01,5`, whose comma the server takes for a space.
+    /// A decimal point is SQL's own spelling, and says nothing of the file's mark.
+    fn interval(&mut self, value: &str) -> anyhow::Result<String> {
+        let is_numeral = |c: char| c.is_ascii_digit() || matches!(c, ',' | '.');
+        let (mut plain, mut rest) = (String::new(), value);
+        while let Some(start) = rest.find(is_numeral) {
+            // The comma of `1 day,2 h` follows a word.
+            let parts_words =
+                rest[start..].starts_with(',') && rest[..start].ends_with(char::is_alphabetic);
+            let (before, from) = rest.split_at(start + usize::from(parts_words));
+            let (run, after) = from.split_at(from.find(|c| !is_numeral(c)).unwrap_or(from.len()));
+            let number = run.trim_end_matches(',');
+            plain += before;
+            if before.ends_with(':') {
+                plain += &number.replace(',', ".");
+            } else if number.contains(',') {
+                let number = self.number(number)?;
+                ensure!(!number.contains(','), "{value:?} has a comma between its digits");
+                plain += &number;
+            } else {
+                let may_be_thousands = self.decimal == Some(DecimalMark::Comma)
+                    && number.contains('.')
+                    && read_number(number, DecimalMark::Comma).is_some();
+                ensure!(
+                    !may_be_thousands,
+                    "{value:?} can be read in two ways in a file with decimal commas; \
+                     write it without the point"
+                );
+                plain += number;
+            }
+            plain += &run[number.len()..];
+            rest = after;
+        }
+        Ok(plain + rest)
     }
 
     /// Puts the year first in `31.01.2027`, `31/01/2027` and `1-31-2027`, and keeps any time.

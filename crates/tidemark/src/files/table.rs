@@ -32,6 +32,7 @@ pub enum Kind {
     Fraction,
     /// With or without a time.
     Date,
+    Interval,
     Other,
 }
 
@@ -159,6 +160,7 @@ impl Kind {
             Type::INT2 | Type::INT4 | Type::INT8 => Self::Integer,
             Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => Self::Fraction,
             Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => Self::Date,
+            Type::INTERVAL => Self::Interval,
             _ => Self::Other,
         }
     }

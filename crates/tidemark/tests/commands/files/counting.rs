@@ -210,3 +210,100 @@ async fn a_file_that_the_first_release_may_have_read_otherwise_is_not_added_agai
     assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("release 0.1.0 loaded 1 rows"));
     assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
 }
+
+#[tokio::test]
+async fn a_file_that_joins_earlier_ones_adds_none_of_them_again() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let steps = [
+        ("january.csv", 0..310, "", "310 rows loaded", "310"),
+        ("february.csv", 310..590, "", "280 rows loaded", "590"),
+        ("quarter.csv", 0..900, "", "february.csv would be there twice", "590"),
+        // What a shorter load shares with the beginning does not keep a file from growing.
+        ("part.csv", 1100..1200, "", "100 rows loaded", "690"),
+        ("whole.csv", 1000..1300, "--again", "300 rows loaded", "990"),
+        ("whole.csv", 1000..1310, "", "the file has grown", "1000"),
+    ];
+    for (name, range, flag, expected, count) in steps {
+        desk.write(name, format!("n{}", range.map(|n| format!("\n{n}")).collect::<String>()));
+        let arguments: Vec<_> =
+            ["load", "t", name].into_iter().chain(flag.split_whitespace()).collect();
+        let (Ok(said) | Err(said)) = desk.run(&arguments);
+        assert!(said.contains(expected), "{said}");
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, [count]);
+    }
+}
+
+#[tokio::test]
+async fn rows_are_known_in_any_format() {
+    let columns = "n int, at timestamptz, is_even boolean, kw real, share numeric, note text";
+    let desk = Desk::start(&format!("CREATE TABLE t ({columns})")).await;
+    let steps = [
+        ("a.csv", "1, 100", "100 rows loaded", "100"),
+        ("a.parquet", "1, 100", "are in t already", "100"),
+        ("a.jsonl", "1, 100", "are in t already", "100"),
+        ("edited.parquet", "20, 120", "it has been edited", "100"),
+        ("grown.parquet", "1, 110", "10 rows loaded into t, and 100 by another run", "110"),
+        ("next.jsonl", "111, 200", "90 rows loaded", "200"),
+    ];
+    for (name, range, expected, count) in steps {
+        let query = format!(
+            "SELECT n, to_timestamp(1800000000 + n) AS at, n % 2 = 0 AS is_even, n::real AS kw, \
+             n / 8.0 AS share, NULL::text AS note FROM generate_series({range}) n ORDER BY 1"
+        );
+        desk.run(&["export", &query, name]).unwrap();
+        let (Ok(said) | Err(said)) = desk.run(&["load", "t", name]);
+        assert!(said.contains(expected), "{name}: {said}");
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, [count]);
+    }
+}
+
+#[tokio::test]
+async fn a_load_is_still_known_by_the_digest_of_its_spelling() {
+    let desk = Desk::start("CREATE TABLE t (at timestamp)").await;
+    desk.write("t.csv", "at\n2027-01-01T12:00\n");
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    let digest = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(b"2027-01-01T12:00\n"));
+    assert_eq!(desk.rows("SELECT digest FROM tidemark_loads").await, [digest]);
+    // As a release that recorded no values left it.
+    desk.rows("UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [~%][^ ]*', '', 'g')")
+        .await;
+    desk.write("t.csv", "at\n2027-01-01T12:00\n2027-01-01T13:00\n");
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("the file has grown"));
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["2"]);
+}
+
+#[tokio::test]
+async fn a_quote_or_a_comma_that_would_change_a_value_is_read_or_refused() {
+    let desk = Desk::start("CREATE TABLE t (note text, span interval)").await;
+    let cases: [(&str, &str, Result<&str, &str>); _] = [
+        ("note\n\"hums\nfine\n5\" pipe\n", "", Err("line 2: field 1 begins with a quote that is")),
+        ("note\n\"A\" phase\n", "", Err("closed in the middle of its text")),
+        ("note\n\"A\" \"B\"\n", "", Err("closed in the middle of its text")),
+        ("note\n\"say \\\"hi\\\"\"\n", "", Err("closed in the middle of its text")),
+        ("note,x\na,\"b\nc,5\" d\n", "--skip-extra-columns", Err("closed on a later line")),
+        ("note,x\na,\"b\" c\n", "--skip-extra-columns", Ok("a")),
+        ("\"Big\" title\nnote\n5\" pipe\n", "", Ok("5\" pipe")),
+        ("note,span\r\n\"\"\"a\"\"\nb\",\"1 h\" \r\n", "", Ok("\"a\"\nb 01:00:00")),
+        ("note;span\na;1,5 h\nb;0,25 h\n", "--decimal=comma", Ok("a 01:30:00|b 00:15:00")),
+        ("note;span\na;1,5 h\nb;0:00:12,500\n", "", Ok("a 01:30:00|b 00:00:12.5")),
+        ("note;span\na;1 day, 0:00:01.500\n", "--decimal=comma", Ok("a 1 day 00:00:01.5")),
+        ("note;span\na;1 day,2 h\nb;1.5 h\n", "", Ok("a 1 day 02:00:00|b 01:30:00")),
+        ("note;span\na;1,500 h\n", "--decimal=point", Ok("a 1500:00:00")),
+        ("note;span\na;1,500 h\n", "", Err("can be read in two ways")),
+        ("note;span\na;1.500 h\n", "--decimal=comma", Err("can be read in two ways")),
+        ("note;span\na;1,5 h\n", "--decimal=point", Err("another decimal mark")),
+    ];
+    for (content, flags, expected) in cases {
+        desk.write("t.csv", content);
+        let arguments = ["load", "t", "t.csv"].into_iter().chain(flags.split_whitespace());
+        let outcome = desk.run(&arguments.collect::<Vec<_>>());
+        let sql = "SELECT note || coalesce(' ' || span::text, '') FROM t ORDER BY 1";
+        let rows = desk.rows(sql).await.join("|");
+        match (outcome, expected) {
+            (Ok(_), Ok(values)) => assert_eq!(rows, values),
+            (Err(said), Err(cause)) => assert!(said.contains(cause) && rows.is_empty(), "{said}"),
+            other => panic!("{content:?}: {other:?}"),
+        }
+        desk.rows("TRUNCATE t").await;
+    }
+}

@@ -119,6 +119,19 @@ async fn an_interrupted_load_is_remembered_when_a_longer_copy_takes_over() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_load_is_finished_from_a_file_that_spells_its_values_otherwise() {
+    let desk = Desk::start(CREATE).await;
+    desk.write_numbers("t.csv", 20, 500_000);
+    let plain = std::fs::read_to_string(desk.cluster.dir.path().join("t.csv")).unwrap();
+    desk.write("padded.csv", plain.trim_end().replace('\n', "\n0"));
+    desk.stall(LOAD, BEGIN, 3).await.interrupt().await;
+    let said = desk.run(&["load", "t", "padded.csv"]).unwrap();
+    assert!(said.contains("3 rows loaded into t, and 17 by another run"), "{said}");
+    assert!(desk.run(LOAD).unwrap().contains("are in t already"));
+    assert_eq!(desk.sizes().await, "20 20");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_load_saves_nothing_into_a_table_that_was_emptied_meanwhile() {
     let desk = Desk::start(CREATE).await;
     desk.write_numbers("t.csv", 10, 0);

@@ -1,0 +1,81 @@
+//! Rows with one spelling for each value, whatever the format and the habits of their file.
+
+use bytes::BytesMut;
+use tidemark_catalog::ColumnType;
+use tidemark_sql::Zone;
+use tidemark_sql::value::{ColumnReader, ColumnWriter, Format};
+
+use super::source::Chunk;
+use super::table::{Column, Kind, Table};
+
+/// So many rows are converted at a time.
+const BATCH_ROWS: usize = 1024;
+
+/// Hands `take` each of a chunk's lines, and the same line as the server would write it in UTC.
+pub fn for_each_row(
+    chunk: &Chunk,
+    table: &Table,
+    zone: Zone,
+    mut take: impl FnMut(&[u8], &[u8]),
+) -> anyhow::Result<()> {
+    let reader = |column: &Column| {
+        let unscaled = (column.kind == Kind::Fraction).then_some(ColumnType::AnyNumeric);
+        Some(ColumnReader::new(column.data_type.or(unscaled)?, zone))
+    };
+    let mut line = BytesMut::new();
+    for rows in chunk.rows().collect::<Vec<_>>().chunks(BATCH_ROWS) {
+        let mut readers: Vec<_> = table.columns.iter().map(reader).collect();
+        for row in rows {
+            for (cell, reader) in cells(row).zip(&mut readers) {
+                // What cannot be read keeps its spelling, as text does.
+                if let Some(reader) = reader
+                    && (cell == br"\N" || reader.push_text(cell).is_err())
+                {
+                    reader.push_null();
+                }
+            }
+        }
+        let arrays: Vec<_> = readers.into_iter().map(|it| Some(it?.finish())).collect();
+        let writers = arrays.iter().map(|array| {
+            array.as_ref().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC)).transpose()
+        });
+        let writers = writers.collect::<Result<Vec<_>, _>>()?;
+        for (index, row) in rows.iter().enumerate() {
+            line.clear();
+            for ((cell, writer), column) in cells(row).zip(&writers).zip(&table.columns) {
+                let start = line.len();
+                match writer.as_ref().filter(|it| !it.is_null(index)) {
+                    Some(writer) => writer.put(index, &mut line)?,
+                    None => line.extend_from_slice(cell),
+                }
+                if column.kind == Kind::Fraction {
+                    shorten(&mut line, start);
+                }
+                line.extend_from_slice(b"\t");
+            }
+            take(row, &line[..line.len().saturating_sub(1)]);
+        }
+    }
+    Ok(())
+}
+
+fn cells(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    row.strip_suffix(b"\n").unwrap_or(row).split(|byte| *byte == b'\t')
+}
+
+/// Gives the number from `start` on one spelling with those that are equal, such as `1.50` and
+/// `1.5`, or `-0` and `0`.
+pub fn shorten(text: &mut BytesMut, start: usize) {
+    let mut number = &text[start..];
+    if number.contains(&b'.') && !number.contains(&b'e') {
+        while let Some(shorter) = number.strip_suffix(b"0") {
+            number = shorter;
+        }
+        number = number.strip_suffix(b".").unwrap_or(number);
+    }
+    let (is_minus_zero, end) = (number == b"-0", start + number.len());
+    text.truncate(if is_minus_zero { start } else { end });
+    if is_minus_zero {
+        text.extend_from_slice(b"0");
+    }
+}
