@@ -9,12 +9,13 @@ another connection was truncating something else, the rollup lacked those rows, 
 leaves out expired rows.
 
 **Fix.** A view that reads only what its own block creates needs no fill. Its cohort serves from the epoch of the
-commit, and takes the write as new rows. Any other new view is filled after the commit, so a block that also writes
-expired rows into a stream which that view names is refused with `0A000`, before anything is sent.
+commit, and takes the write as new rows. Any other new view is filled after the commit, but
+[starts at it](rows_that_expire_in_a_block_are_lost.md).
+
+**Failed attempt.** For those other views, the first fix refused a block that wrote expired rows. That missed rows
+which expired later, and trusted the gateway's clock.
 
 **Not taken.** Waiting until a fill can start: a fill that starts over loses the rows all the same. Refusing every
 such block: this is how one migrates.
-
-**Cost.** A block that creates a view of an older table, and backfills expired rows for it, must be two.
 
 **Test.** `a_blocks_view_of_its_own_table_is_served_at_once_though_another_fill_runs`, and `view_blocks.slt`.

@@ -105,6 +105,7 @@ impl Catalog {
         while self.fail_lossy_statements(&views, expired) {
             views = self.gather(expired);
         }
+        let mut views = &views - &self.latecomers(&views);
         let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
         let filling = Filling { since, truncates };
         if views.is_empty() {
@@ -134,6 +135,20 @@ impl Catalog {
         let id = self.add_cohort(views, filling);
         self.cohorts.entry(id).and_modify(|it| (it.omits, it.holds) = (omits, holds));
         Some(id)
+    }
+
+    /// Those of a fill's views that wait for the next one, since they are newer than a transaction's
+    /// view in it and would get the rows that have expired since that one's start.
+    fn latecomers(&self, views: &BTreeSet<RelationId>) -> BTreeSet<RelationId> {
+        let Some(start) = self.earliest_start(views.iter().copied()) else { return [].into() };
+        let is_late = |id: &RelationId| {
+            matches!(self.unfilled.get(id), Some(Purpose::Create { replaces: None, .. }))
+                && self.starts.get(id) != Some(&start)
+        };
+        let (late, others): (BTreeSet<_>, _) = views.iter().copied().partition(is_late);
+        let related =
+            &self.with_sources(late.iter().copied()) | &self.with_dependents(late.clone());
+        if related.is_disjoint(&others) { late } else { [].into() }
     }
 
     /// Suspends the views that wait for new state and cannot be planned, since they would fail the

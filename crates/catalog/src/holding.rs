@@ -5,6 +5,9 @@
 //! while one of them fails, is behind, suspended or being filled. They are *shown*, to queries,
 //! corrections and new views, only while one fails. Then the views with a retention that it reads
 //! also pass on every change.
+//!
+//! A transaction's view *starts* at the commit, however late its fill does. Its streams are held from
+//! then on, and it goes without only the rows that had been saved, and had expired, before that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -75,10 +78,37 @@ impl Catalog {
         self.expiring_under(self.failing(errors)).contains(&stream)
     }
 
-    /// Has a cohort that has just begun go without the held rows that are not shown.
+    /// Has the views that were created since the version `before` start at a transaction's commit.
+    pub fn start_views(&mut self, before: &Self, start: Omission) {
+        let (start, created) = (Arc::new(start), self.unfilled.iter());
+        let created = created.filter(|(id, purpose)| {
+            purpose.statement().is_some() && !before.unfilled.contains_key(id)
+        });
+        self.starts.extend(created.map(|(id, _)| (*id, start.clone())));
+    }
+
+    pub(crate) fn earliest_start(
+        &self,
+        views: impl Iterator<Item = RelationId>,
+    ) -> Option<Arc<Omission>> {
+        let starts = views.filter_map(|id| self.starts.get(&id));
+        starts.min_by_key(|it| (it.expired_at, &it.ends)).cloned()
+    }
+
+    /// Has a cohort that has just begun go without the held rows that are not shown, but for those
+    /// that were held after its views' start.
     pub fn omit_hidden_rows(&mut self, cohort: CohortId, errors: &Errors) {
         let shown = self.expiring_under(self.failing(errors));
-        self.cohorts.entry(cohort).and_modify(|it| it.holds.retain(|id, _| shown.contains(id)));
+        let start = self.earliest_start(self.members(cohort));
+        let Some(cohort) = self.cohorts.get_mut(&cohort) else { return };
+        cohort.holds.retain(|id, omitted| match &start {
+            _ if shown.contains(id) => true,
+            Some(start) if omitted.is_within(start) => {
+                *omitted = start.clone();
+                true
+            }
+            _ => false,
+        });
     }
 
     /// The rows of a stream that a cohort was filled without.
@@ -99,9 +129,11 @@ impl Catalog {
         })
     }
 
-    /// The streams that have no hold, under views that are being filled and so report no errors yet.
+    /// The streams that have no hold, under views that have started or are being filled, and so
+    /// report no errors yet.
     pub fn missing_holds_for_fills(&self) -> BTreeSet<RelationId> {
-        let mut streams = self.unheld_under(self.views_in_fills());
+        let mut streams =
+            self.unheld_under(self.views_in_fills().chain(self.starts.keys().copied()));
         streams.retain(|id| self.relations[id].is_stream());
         streams
     }

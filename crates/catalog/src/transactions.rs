@@ -162,7 +162,7 @@ impl Catalog {
 
     /// Whether a transaction's view reads only what that transaction creates. It then needs no fill,
     /// and takes the transaction's write in the epoch of the commit.
-    pub fn starts_empty(&self, view: RelationId, is_created: impl Fn(&RelationId) -> bool) -> bool {
+    fn starts_empty(&self, view: RelationId, is_created: impl Fn(&RelationId) -> bool) -> bool {
         self.with_sources([view]).iter().all(is_created)
     }
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, Timestamp};
-use tidemark_catalog::{Change, Kind, Relation, SUSPENDED, ViewReport};
+use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt};
+use tidemark_catalog::{
+    Change, Definitions, Kind, Relation, SUSPENDED, TransactionStep, ViewReport,
+};
 
 use crate::*;
 
@@ -484,4 +486,54 @@ fn a_new_view_gets_held_rows_only_under_a_view_that_fails_or_in_an_entry_of_form
         assert!(script.is_held());
         assert_eq!(catalog.cohorts[&cohort].holds.contains_key(&TABLE), gets_them);
     }
+}
+
+impl Script {
+    /// Commits a block that creates a view and writes an expired row.
+    fn commit_block(&mut self) -> RelationId {
+        let (creates, patience) = (1, Duration::from_secs(60));
+        self.alter(Change::Transaction(TransactionStep::Begin { creates, patience }));
+        let (&block, open) = self.state.catalog().transactions.open.first_key_value().unwrap();
+        let id = RelationId(open.ids.start);
+        let kind = Kind::View { query: String::new(), sources: [("t".into(), TABLE)].into() };
+        let changes = vec![Change::Create(Relation { id, ..Relation::new("own", vec![], kind) })];
+        let definitions = Definitions { changes, ..Definitions::default() };
+        self.alter(Change::Transaction(TransactionStep::Prepare(block, definitions)));
+        let mut commit = self.begin();
+        let position = Position(commit.pins[0].end.0 + 1);
+        commit.due.push((block, WriteAt { region: REGION, position }));
+        self.commit(commit).unwrap();
+        let mut trial = self.begin();
+        write(&mut trial, 1, Timestamp(0));
+        self.commit(trial).unwrap();
+        id
+    }
+}
+
+#[test]
+fn a_blocks_view_starts_at_the_commit_however_late_and_often_its_fill_begins() {
+    let mut script = Script::new(1_000_000);
+    let began = Timestamp(script.now.0 + script.live_us);
+    let own = script.commit_block();
+    assert!(script.is_held());
+    let later = script.create("later");
+    let omission = |script: &Script, view| {
+        let catalog = script.state.catalog();
+        let mut cohorts = catalog.fillings().map(|(id, _)| id);
+        let cohort = cohorts.find(|id| catalog.members(*id).any(|it| it == view)).unwrap();
+        catalog.omission(cohort, TABLE).map(|it| (it.expired_at, it.ends[0].0)).unwrap()
+    };
+    for _ in 0..2 {
+        script.now.0 += 2 * HOUR_US;
+        script.epoch();
+        assert_eq!(omission(&script, own), (began, 1_000_000));
+        let now = script.now;
+        script.epoch();
+        assert_eq!(omission(&script, later), (now, 1_000_001));
+        let cohorts: Vec<_> = script.state.catalog().fillings().map(|(id, _)| id).collect();
+        script.state.amend(|catalog, _| cohorts.iter().for_each(|id| catalog.abandon_fill(*id)));
+    }
+    script.settle();
+    script.epoch();
+    assert!(script.state.catalog().unfilled.is_empty() && !script.is_held());
 }

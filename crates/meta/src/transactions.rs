@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, CohortId, RelationId, Result, Timestamp, WriteAt};
-use tidemark_catalog::{Catalog, TransactionId, aborted};
+use tidemark_catalog::{Catalog, Omission, TransactionId, aborted};
 
 use crate::views::Views;
 use crate::{Commit, MetaState, RelationStats};
@@ -94,7 +94,11 @@ impl MetaState {
             return Err(aborted());
         }
         let expired = self.expired(now);
-        self.adopt(self.catalog().successor().with_changes_of(transaction, &expired)?);
+        let mut next = self.catalog().successor().with_changes_of(transaction, &expired)?;
+        if !self.replays_before(3) {
+            next.start_views(&catalog, Omission { expired_at: now, ends: last.ends.clone() });
+        }
+        self.adopt(next);
         self.views.await_quiet(last.clock);
         Ok(())
     }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Change, Relation};
+use tidemark_catalog::{Catalog, Change};
 use tidemark_sql::refusal;
 
-use super::draft::{Draft, is_provisional};
+use super::draft::Draft;
 use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
@@ -23,7 +23,6 @@ impl Connection {
         self.check_removals(&draft, &catalog)?;
         let (own, before) = (draft.clone(), catalog.clone());
         let after = offload(move || Ok(own.repeated(&before, None)?.over(before))).await?;
-        self.check_late_rows(&after)?;
         for (table, privilege) in self.transaction.needed_privileges() {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
@@ -63,26 +62,6 @@ impl Connection {
             node.await_view(view).await?;
         }
         Ok(())
-    }
-
-    /// A view that is filled after the commit starts from the rows that have not expired, so those
-    /// that came expired would be nowhere.
-    fn check_late_rows(&self, after: &Catalog) -> Result<()> {
-        let Some(unsaved) = &self.transaction.unsaved else { return Ok(()) };
-        let misses_rows = |view: &&Arc<Relation>| {
-            is_provisional(view.id)
-                && view.sources().iter().any(|source| unsaved.late.contains(source))
-                && !after.starts_empty(view.id, |id| is_provisional(*id))
-        };
-        let Some(view) = after.live().find(misses_rows) else { return Ok(()) };
-        Err(refusal(
-            format!(
-                "a transaction that writes rows which have already expired, and creates the view \
-                 {} over them and over a table that exists",
-                view.name
-            ),
-            "COMMIT the view first",
-        ))
     }
 
     fn check_removals(&self, draft: &Draft, catalog: &Arc<Catalog>) -> Result<()> {

@@ -14,13 +14,13 @@ use super::Notice;
 pub struct LateRows(BTreeMap<String, usize>);
 
 impl LateRows {
-    /// Takes rows that are inserted into a table, and says whether any is late.
-    pub fn count(&mut self, table: &Relation, rows: &RecordBatch) -> Result<bool> {
-        let late = Cutoff::count_expired(table, rows, Timestamp::now())?;
+    /// Takes rows that are inserted into a table. `now` is an epoch's, as the node's clock may be wrong.
+    pub fn count(&mut self, table: &Relation, rows: &RecordBatch, now: Timestamp) -> Result<()> {
+        let late = Cutoff::count_expired(table, rows, now)?;
         if late > 0 {
             *self.0.entry(table.name.clone()).or_default() += late;
         }
-        Ok(late > 0)
+        Ok(())
     }
 
     pub fn warnings(self) -> impl Iterator<Item = Notice> {

@@ -34,8 +34,6 @@ pub struct Unsaved {
     pub tables: BTreeMap<RelationId, bool>,
     pub bindings: Bindings,
     pub deletions: Deletions,
-    /// The streams of which it has rows that had expired when they came.
-    pub late: BTreeSet<RelationId>,
     pub memory: Reservation,
     run: Option<(Target, Vec<RecordBatch>)>,
     drafted: Vec<(Target, RecordBatch)>,
@@ -67,7 +65,6 @@ pub struct Mark {
     tables: BTreeMap<RelationId, bool>,
     bindings: Bindings,
     deletions: Deletions,
-    late: BTreeSet<RelationId>,
     drafted: usize,
     keys: usize,
     unlisted: BTreeSet<RelationId>,
@@ -76,13 +73,12 @@ pub struct Mark {
 impl Unsaved {
     pub fn new(memory: Reservation) -> Self {
         let (builder, rehearsal, run, drafted) = Default::default();
-        let (tables, bindings, deletions, late, keys, unlisted) = Default::default();
+        let (tables, bindings, deletions, keys, unlisted) = Default::default();
         Self {
             builder,
             tables,
             bindings,
             deletions,
-            late,
             memory,
             run,
             drafted,
@@ -228,7 +224,6 @@ impl Unsaved {
             tables: self.tables.clone(),
             bindings: self.bindings.clone(),
             deletions: self.deletions.clone(),
-            late: self.late.clone(),
             drafted: self.drafted.len(),
             keys: self.keys.len(),
             unlisted: self.unlisted.clone(),
@@ -241,7 +236,7 @@ impl Unsaved {
         self.rehearsal.rewind(mark.rehearsal);
         self.drafted.truncate(mark.drafted);
         self.keys.retain(|_, number| *number < mark.keys);
-        (self.unlisted, self.bindings, self.late) = (mark.unlisted, mark.bindings, mark.late);
+        (self.unlisted, self.bindings) = (mark.unlisted, mark.bindings);
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
         Ok(())
     }

@@ -103,13 +103,13 @@ impl Connection {
         if count == 0 {
             return Ok(0);
         }
-        let mut is_late = false;
         if target.op == Op::Insert {
             self.shared.node.check_room_for_segments()?;
-            is_late = self.late_rows.count(&target.table, &rows)?;
+            if let Some((_, pinned_at)) = self.shared.node.known_epoch() {
+                self.late_rows.count(&target.table, &rows, pinned_at)?;
+            }
         }
         let (bytes, mut unsaved) = (size_bytes(&rows), self.take_unsaved());
-        unsaved.late.extend(is_late.then_some(target.table.id));
         unsaved
             .make_room(&self.shared, RESERVED_PER_BYTE * bytes + RESERVED_PER_ROW * rows.num_rows())
             .await;
