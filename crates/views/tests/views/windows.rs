@@ -53,16 +53,20 @@ const OTHERS: [&str; 4] = [
     "SELECT id, 100 / (sum(n) OVER (PARTITION BY k ORDER BY id) - 50) AS a FROM w",
 ];
 
-fn with_windows(seed: u64) -> World {
-    let mut world = World::new(seed);
-    let table = "CREATE TABLE w (id int PRIMARY KEY, k int, n int, f double precision, x text)";
-    world.create_table(schema::tables(table).remove(0));
+fn queries() -> impl Iterator<Item = String> {
     let windows = WINDOWS.iter().map(|(calls, window)| {
         let calls = calls.split("; ").enumerate().map(|(at, it)| format!("{it} OVER o AS c{at}"));
         let calls = calls.collect::<Vec<_>>().join(", ");
         format!("SELECT id, {calls} FROM w WINDOW o AS (PARTITION BY k {window})")
     });
-    for (number, query) in windows.chain(OTHERS.map(String::from)).enumerate() {
+    windows.chain(OTHERS.map(String::from))
+}
+
+fn with_views(seed: u64, queries: impl IntoIterator<Item = String>) -> World {
+    let mut world = World::new(seed);
+    let table = "CREATE TABLE w (id int PRIMARY KEY, k int, n int, f double precision, x text)";
+    world.create_table(schema::tables(table).remove(0));
+    for (number, query) in queries.into_iter().enumerate() {
         world.create_view(&format!("v{number}"), &query);
     }
     world
@@ -92,7 +96,7 @@ fn change(world: &mut World, random: &mut fastrand::Rng) {
 #[test]
 fn windows_are_right_however_their_partitions_are_cut_and_sliced() {
     for seed in crate::seeds(1) {
-        let (mut world, mut random) = (with_windows(seed), fastrand::Rng::with_seed(seed));
+        let (mut world, mut random) = (with_views(seed, queries()), fastrand::Rng::with_seed(seed));
         // At first there are no blocks, as in format 1.
         for round in 0..24 {
             let window_block_rows = if round < 4 { 1000 } else { random.usize(1..6) };
@@ -107,9 +111,10 @@ fn windows_are_right_however_their_partitions_are_cut_and_sliced() {
     }
 }
 
-#[test]
-fn what_blocks_carry_is_stored_as_in_format_2() {
-    let mut world = with_windows(0);
+/// The sum of the hashes of what some views' blocks carry, in cohorts of this layout.
+fn digest_of_blocks(queries: impl IntoIterator<Item = String>, layout: u32) -> u64 {
+    let mut world = with_views(0, queries);
+    world.engine.catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = layout);
     world.engine.limits.window_block_rows = 2;
     let row = |id: i32| vec![id.into(), 1.into(), id.into(), 0.5.into(), "x".into()];
     world.insert("w", (0..8).map(row).collect());
@@ -118,11 +123,22 @@ fn what_blocks_carry_is_stored_as_in_format_2() {
     let (_, partitions) = world.engine.state();
     let all = partitions.iter().flat_map(|state| &state.arrangements);
     let entries = all.filter(|(id, _)| id.0 % 8 == 1).flat_map(|(_, entries)| entries.values());
-    let digest = entries.fold(0u64, |sum, value| sum.wrapping_add(stable_hash(value)));
-    assert_eq!(
-        digest, 11_287_391_487_265_402_203,
-        "an aggregate's state has another form; docs/format.md says what to do"
-    );
+    entries.fold(0u64, |sum, value| sum.wrapping_add(stable_hash(value)))
+}
+
+const ANOTHER_FORM: &str = "an aggregate's state has another form; docs/format.md says what to do";
+
+/// Format 2's graphs measure a RANGE in the key's own type. Today only layout 1 is planned so.
+#[test]
+fn what_blocks_carry_is_stored_as_in_format_2() {
+    let (ranges, others): (Vec<_>, _) = queries().partition(|query| query.contains("RANGE"));
+    let digest = digest_of_blocks(ranges, 1).wrapping_add(digest_of_blocks(others, 2));
+    assert_eq!(digest, 10_457_787_947_454_768_550, "{ANOTHER_FORM}");
+}
+
+#[test]
+fn what_blocks_carry_is_stored_as_in_format_3() {
+    assert_eq!(digest_of_blocks(queries(), 3), 11_287_391_487_265_402_203, "{ANOTHER_FORM}");
 }
 
 #[test]
