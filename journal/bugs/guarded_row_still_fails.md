@@ -9,7 +9,8 @@
 every outer row.
 
 **Fix.** Any call can fail (`short_circuit.rs`). What a subquery behind an AND, OR or CASE computes from the outer row
-is computed from NULL where the row is decided (`views/src/guards.rs`).
+is computed from NULL where the row is decided (`views/src/guards.rs`), unless
+[that NULL could fail](guard_invents_a_null_that_fails.md).
 
 **Failed attempt.** The guards first applied to any part of an outer join's condition, whose subqueries are joined to
 one side. The generated statements then failed on missing columns. Now an OR or CASE goes to one side whole. One that

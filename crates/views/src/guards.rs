@@ -1,11 +1,16 @@
 //! Subqueries behind an AND, an OR or a CASE.
 //!
 //! A subquery's join sees every outer row, even one that an earlier operand has decided. So what the
-//! subquery takes from such a row, and could fail on, is replaced by NULL.
+//! subquery takes from such a row, and could fail on, is replaced by NULL. That is done only
+//! where the NULL itself can fail nothing.
 
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::Column;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::InSubquery;
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, Subquery, binary_expr, lit};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Expr, JoinType, LogicalPlan, Operator, Subquery, binary_expr, lit,
+};
 use tidemark_base::Result;
 
 use crate::convert::{Converter, Scope, rewrite};
@@ -104,6 +109,7 @@ impl Converter {
         if let Some(subquery) = subquery_of(part).filter(|it| computes_with_outer_row(it)) {
             for outer in &subquery.outer_ref_columns {
                 if let Expr::OuterReferenceColumn(_, column) = outer
+                    && bears_null(joined_part(part, subquery), column, true)
                     && let Some(value) = inner.value_mut(column)
                 {
                     *value = self.only_if(guard, value.clone())?;
@@ -168,4 +174,73 @@ fn may_fail_on_outer_row(expr: &Expr) -> bool {
     let computes_value = |test: &InSubquery| any(&test.expr, computes) && !uses_now(&test.expr);
     matches!(expr, Expr::InSubquery(test) if computes_value(test))
         || subquery_of(expr).is_some_and(computes_with_outer_row)
+}
+
+/// What the subquery's join computes. A scalar's value is worked out from its totals afterwards, and
+/// only for the rows that need it.
+fn joined_part<'a>(part: &Expr, subquery: &'a Subquery) -> &'a LogicalPlan {
+    match (part, &*subquery.subquery) {
+        (Expr::ScalarSubquery(_), LogicalPlan::Projection(it)) if matches!(&*it.input, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty()) => {
+            &it.input
+        }
+        (_, whole) => whole,
+    }
+}
+
+/// Whether a NULL for an outer column only takes rows away, or gives values that nothing computes with.
+/// `is_last` says that nothing computes with this plan's values.
+fn bears_null(plan: &LogicalPlan, column: &Column, is_last: bool) -> bool {
+    let mut is_used = false;
+    let _never_fails = plan.apply(|node| {
+        is_used |= node.expressions().iter().any(|expr| uses_outer(expr, column));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    if !is_used {
+        return true;
+    }
+    let own = plan.expressions();
+    let terms = || own.iter().flat_map(split_conjunction);
+    let is_unused = !terms().any(|expr| uses_outer(expr, column));
+    let passes_on = terms().all(|expr| passes_null_on(expr, column));
+    let (bears, is_still_last) = match plan {
+        LogicalPlan::Filter(_) => (passes_on, false),
+        LogicalPlan::Join(join) => (passes_on && join.join_type == JoinType::Inner, false),
+        LogicalPlan::Aggregate(_) => (is_last && passes_on, false),
+        LogicalPlan::Limit(_) => (is_last && is_unused, true),
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Union(_) => {
+            (is_unused || is_last && passes_on, is_last && !terms().any(|it| any(it, computes)))
+        }
+        _ => (false, false),
+    };
+    bears && plan.inputs().into_iter().all(|input| bears_null(input, column, is_still_last))
+}
+
+/// A correlated subquery within is taken to use every outer column.
+fn uses_outer(expr: &Expr, column: &Column) -> bool {
+    any(expr, |part| match part {
+        Expr::OuterReferenceColumn(_, outer) => outer == column,
+        _ => subquery_of(part).is_some_and(|it| !it.outer_ref_columns.is_empty()),
+    })
+}
+
+/// Whether nothing on the way from an outer column to the result makes a value of its NULL.
+fn passes_null_on(expr: &Expr, column: &Column) -> bool {
+    !any(expr, |part| {
+        let is_strict = match part {
+            Expr::BinaryExpr(binary) => binary.op.returns_null_on_null(),
+            Expr::ScalarFunction(call) => call.func.inner().is_strict(),
+            Expr::OuterReferenceColumn(..)
+            | Expr::AggregateFunction(_)
+            | Expr::Alias(_)
+            | Expr::Cast(_)
+            | Expr::Like(_)
+            | Expr::Negative(_)
+            | Expr::Not(_) => true,
+            _ => false,
+        };
+        !is_strict && uses_outer(part, column)
+    })
 }

@@ -23,6 +23,10 @@ const FIRST_ROWS: i64 = 32;
 const UNSEEN_REPEATS: f64 = 4.0;
 /// A file is an edition of another if it has this many times more of its rows than chance gives.
 const BEYOND_CHANCE: f64 = 2.0;
+/// Shared rows are put down to chance if it would give them more often than this.
+const UNLIKELY: f64 = 0.001;
+/// Before the word of a sample that is the share of the rows that have a twin.
+const TWINS: char = '*';
 /// Before the word of a sample that is the digest of the rows' values.
 const VALUES_DIGEST: char = '~';
 /// Before each word of the sample of their values.
@@ -130,7 +134,14 @@ impl Fingerprint {
     }
 
     fn words(&self) -> impl Iterator<Item = String> {
-        self.hashes(SAMPLE_ROWS).chain(self.opening())
+        let (rows, distinct) = self.sampled_rows();
+        let twins = format!("{TWINS}{:.4}", (2.0 * (rows - distinct) / rows).min(1.0));
+        self.hashes(SAMPLE_ROWS).chain(self.opening()).chain([twins])
+    }
+
+    /// How many rows the sample stands for, and how many different ones.
+    fn sampled_rows(&self) -> (f64, f64) {
+        (self.sample.values().map(|it| it.count).sum::<u64>() as f64, self.sample.len() as f64)
     }
 
     /// Whether a test holds for the values of these rows and of a load's, if that has recorded them.
@@ -194,15 +205,19 @@ impl Fingerprint {
     ///
     /// Any row of the same source is among these about as often as one of these has a twin.
     pub fn is_edition_of(&self, earlier: &Record) -> bool {
-        let rows = self.sample.values().map(|it| it.count).sum::<u64>() as f64;
-        let distinct = self.sample.len() as f64;
+        let (rows, distinct) = self.sampled_rows();
         let chance = 2.0 * (rows - distinct + UNSEEN_REPEATS) / rows;
         let found = sample_of(earlier).filter_map(|hash| self.first_row(hash)).count();
         // A full sample has all the load's hashes up to its largest. Any other has them all.
         let largest = sample_of(earlier).nth(SAMPLE_ROWS - 1).unwrap_or(u64::MAX);
         let own = self.sample.range(..=largest).take(SAMPLE_ROWS).count();
-        // As a share of the smaller of the two.
-        let shared = found as f64 / sample_of(earlier).count().min(own).max(found) as f64;
+        // As a share of the smaller of the two, unless the load's rows repeat so much that it would
+        // have those of any shorter file.
+        let (theirs, twins) = (sample_of(earlier).count(), twins_of(earlier));
+        let is_telling = twins.powi(found as i32) < UNLIKELY
+            && found as f64 > BEYOND_CHANCE * twins * own as f64;
+        let shared =
+            found as f64 / if is_telling { theirs.min(own).max(found) } else { theirs } as f64;
         found > 1 && (shared > BEYOND_CHANCE * chance || shared > 0.5 && distinct > rows / 2.0)
             || self.has_opening_of(earlier)
             || self.values_pass(earlier, Self::is_edition_of)
@@ -237,6 +252,11 @@ fn by_values(record: &Record) -> Option<Record> {
     let marked = |mark: char| record.sample.split(' ').filter_map(move |it| it.strip_prefix(mark));
     let digest = marked(VALUES_DIGEST).next()?.into();
     Some(Record { digest, sample: marked(VALUES_WORD).join(" "), file: String::new(), ..*record })
+}
+
+/// Any row of a load that does not say may have a twin.
+fn twins_of(record: &Record) -> f64 {
+    record.sample.split(' ').find_map(|it| it.strip_prefix(TWINS)?.parse().ok()).unwrap_or(1.0)
 }
 
 fn sample_of(record: &Record) -> impl Iterator<Item = u64> {

@@ -183,6 +183,18 @@ async fn an_edition_is_known_however_short_it_or_the_earlier_file_is() {
 }
 
 #[tokio::test]
+async fn a_short_file_is_new_though_a_long_one_of_repeating_rows_has_them_all() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let short = (0..12).map(|day| (day * 50..(day + 1) * 50).rev().collect());
+    for (day, rows) in [Vec::from_iter(0..5000)].into_iter().chain(short).enumerate() {
+        let (name, rows) = (format!("{day}.csv"), rows.iter().map(|n| format!("\n{}", n % 600)));
+        desk.write(&name, format!("n{}", rows.collect::<String>()));
+        desk.run(&["load", "t", &name]).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["5600"]);
+}
+
+#[tokio::test]
 async fn a_file_that_was_cut_and_loaded_again_can_grow() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
     let load = |range: std::ops::Range<i32>, flags: &[&str]| {
