@@ -7,8 +7,9 @@ import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
 const WRITE = /^(INSERT|UPDATE|DELETE) /;
-/** From such a statement on, definitions too wait for the end of the transaction. */
-const BLOCK = /^(BEGIN|START|DROP|TRUNCATE)/;
+const BEGIN = /^(BEGIN|START)/;
+/** If such a statement removes anything, the definitions from there on wait for the commit. */
+const REMOVAL = /^(DROP (TABLE|MATERIALIZED|VIEW|OWNED)|TRUNCATE)/;
 const CANCEL_AGAIN_MS = 200;
 
 const text = h("textarea", { "aria-label": "SQL", spellcheck: "false", rows: 9 });
@@ -59,15 +60,17 @@ function shown(result) {
  * @param {import("./session.js").Answer} answer
  */
 function settled({ results, error }) {
+  if (!error) return results;
   const tags = results.map(({ tag }) => tag);
-  const open = error
-    ? tags.findLastIndex((tag) => /^(COMMIT|ROLLBACK$)/.test(tag)) + 1
-    : tags.length;
-  const fate = error?.code === "40003" ? "may yet be saved" : "rolled back, and not saved";
+  const open = tags.lastIndexOf("COMMIT") + 1;
+  const fate = error.code === "40003" ? "may yet be saved" : "rolled back, and not saved";
   return results.map((result, at) => {
-    const isInBlock = tags.slice(open, at + 1).some((tag) => BLOCK.test(tag));
-    const isUndone = at >= open && (isInBlock || WRITE.test(result.tag));
-    return isUndone ? { ...result, tag: `${result.tag}: ${fate}` } : result;
+    const since = tags.slice(open, at + 1);
+    const isInBlock = BEGIN.test(since.findLast((it) => BEGIN.test(it) || it === "ROLLBACK") ?? "");
+    if (at < open || result.tag === "ROLLBACK") return result;
+    if (isInBlock || WRITE.test(result.tag)) return { ...result, tag: `${result.tag}: ${fate}` };
+    const isInDoubt = since.some((tag) => BEGIN.test(tag) || REMOVAL.test(tag));
+    return isInDoubt ? { ...result, tag: `${result.tag}: may have been rolled back` } : result;
   });
 }
 

@@ -241,6 +241,19 @@ test("rows that an error took back are not reported as saved", async (context) =
   assert.deepEqual((await post(page, "FLUSH; SELECT max(n) FROM once")).results[1].rows, [["3"]]);
 });
 
+test("definitions that an error leaves are not reported as rolled back", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE ROLE brief");
+  await run(
+    page,
+    "DROP ROLE brief; DROP TABLE IF EXISTS absent; CREATE TABLE kept (n int); SELECT 1 / 0",
+  );
+  assert.equal(await page.getByText("DROP ROLE", { exact: true }).count(), 1);
+  assert.equal(await page.getByText("not saved").count(), 0);
+  await run(page, "BEGIN; INSERT INTO kept VALUES (1); SAVEPOINT a; ROLLBACK TO a; SELECT 1 / 0");
+  await page.getByText("INSERT 0 1: rolled back").waitFor();
+});
+
 test("a result that the answer's size cut says so", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   await run(page, "SELECT repeat(' ', 3000000) FROM generate_series(1, 3); SELECT 1");

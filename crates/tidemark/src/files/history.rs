@@ -47,11 +47,18 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     let holder = |record| holder(record, &all);
     let saved = |record| holder(record).rows_saved.min(record.rows_in_file);
     let begins = |it: &&Record| print.is_same_as(it) || print.begins_with(it);
-    let is_renewed = all.iter().filter(begins).any(|it| !it.is_retired());
-    let earlier = || all.iter().filter(|it| !(is_renewed && it.is_retired()));
+    // A retired load is forgotten only by a file that goes on from what took its path's place.
+    let renewals: Vec<_> = all.iter().filter(begins).filter(|it| !it.is_retired()).collect();
+    let is_outdone =
+        |it: &&Record| it.is_retired() && renewals.iter().any(|new| new.file == it.file);
+    let earlier = || all.iter().filter(|it| !is_outdone(it));
     let same = earlier().filter(|it| print.is_same_as(it));
     if let Some(own) = same.max_by_key(|it| (it.digest == new.digest, saved(it))) {
         return (None, Start::Known(own.digest.clone(), saved(own)));
+    }
+    // Nothing says whether all of that load's rows were deleted, or just those that were loaded again.
+    if let Some(old) = all.iter().find(|it| print.is_same_as(it) && saved(it) > 0) {
+        return (None, Start::Edited(saved(old)));
     }
     if earlier().any(|it| print.has_missed(it)) {
         return (None, Start::Overtaken);

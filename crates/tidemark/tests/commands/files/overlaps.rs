@@ -191,3 +191,23 @@ async fn a_truncate_that_runs_as_a_delete_does_not_forget_rows_that_it_has_misse
     }
     assert_eq!(desk.sizes().await, "0 0");
 }
+
+#[tokio::test]
+async fn a_load_that_another_overtook_with_again_is_not_added_twice() {
+    let desk = Desk::start("CREATE TABLE t (n int); CREATE TABLE u (n int)").await;
+    let load = |table, name: &str, range: std::ops::Range<i32>, flags: &[&str]| {
+        desk.write(name, format!("n{}", range.map(|n| format!("\n{n}")).collect::<String>()));
+        desk.run(&[&["load", table, name], flags].concat())
+    };
+    load("t", "monday.csv", 0..50, &[]).unwrap();
+    load("t", "current.csv", 0..100, &[]).unwrap();
+    load("t", "current.csv", 200..300, &["--again"]).unwrap();
+    load("t", "archive.csv", 0..100, &[]).unwrap();
+    assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["200 200"]);
+
+    load("u", "rows.csv", 0..100, &[]).unwrap();
+    desk.rows("DELETE FROM u WHERE n < 50").await;
+    load("u", "rows.csv", 0..50, &["--again"]).unwrap();
+    assert!(load("u", "rows.csv", 0..100, &[]).unwrap_err().contains("would be there twice"));
+    assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM u").await, ["100 100"]);
+}
