@@ -14,7 +14,7 @@ description and the rows are then both of that epoch.
 **Wrong guesses.** Announcing replacements to all nodes would only narrow the race. Holding the epoch with `SELECT
 current_epoch()` would not wait for a view that is catching up, as the query itself does.
 
-**Cost.** The query is planned once more. `SHOW` is no query, and can no longer be exported.
+**Cost.** The query is planned once more.
 
 **Test.** `an_export_has_the_columns_of_the_epoch_that_its_rows_are_from` in
 `tidemark/tests/commands/files/overlaps.rs`.

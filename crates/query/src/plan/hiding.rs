@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 };
 use tidemark_catalog::ColumnType;
 use tidemark_sql::{
-    has_varying_list, is_measured, may_be_cut, measured, opaque, short_circuit, with_varying_lists,
+    has_varying_list, is_measured, mark_if_cut, measured, opaque, short_circuit, with_varying_lists,
 };
 
 /// More rows than any query has, with room to add an offset.
@@ -199,15 +199,32 @@ fn unused_name(mut name: String, columns: &DFSchema) -> String {
     name
 }
 
+/// Marks the RANGE frames whose NULL keys DataFusion would get wrong, for [`measure_ranges`]. This
+/// comes before a plan is cut into stages, after which any column passes for one that may be NULL.
+pub(crate) fn mark_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let marked = plan.transform_up_with_subqueries(|node| {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        let (names, schema) = (NamePreserver::new(&node), window.input.schema().clone());
+        let mark = |mut part| {
+            let Expr::WindowFunction(call) = &mut part else { return Ok(Transformed::no(part)) };
+            let is_marked = mark_if_cut(call, &schema)?;
+            Ok(Transformed::new_transformed(part, is_marked))
+        };
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(mark)?.update_data(|expr| name.restore(expr)))
+        })
+    });
+    Ok(marked?.data)
+}
+
 /// Takes the RANGE frames that DataFusion would get wrong out of its hands.
 pub(crate) fn measure_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
     let measured = plan.transform_up(|node| {
         let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
         let (names, schema) = (NamePreserver::new(&node), window.input.schema().clone());
         let measure = |part| match part {
-            Expr::WindowFunction(call)
-                if is_measured(&call.params.window_frame) || may_be_cut(&call, &schema) =>
-            {
+            Expr::WindowFunction(call) if is_measured(&call.params.window_frame) => {
                 Ok(Transformed::yes(measured(&call, &schema)?.into()))
             }
             other => Ok(Transformed::no(other)),

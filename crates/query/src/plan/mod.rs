@@ -107,6 +107,7 @@ fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Resul
         let plan = inlining::fence_heavy_columns(plan);
         let optimized = context.lane().optimize(plan.map_err(error)?)?;
         let optimized = rules::with_null_safe_keys(optimized).map_err(error)?;
+        let optimized = hiding::mark_ranges(optimized).map_err(error)?;
         let ordered = order::reorder(optimized, context.snapshot().ok()).map_err(error)?;
         let plan = match ordered.transformed {
             true => context.lane().drop_unused_columns(ordered.data)?,

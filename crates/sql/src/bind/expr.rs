@@ -189,7 +189,7 @@ impl Binder<'_> {
             }
             Sql::InList { expr, list, negated } => {
                 let (value, list) = (self.expr(expr, at)?, self.exprs(list, at)?);
-                (self.in_values(value, list, *negated)?, false)
+                (self.in_values(value, list, *negated, at.scope)?, false)
             }
             Sql::Exists { subquery, negated } => {
                 let subquery = as_subquery(self.subquery(subquery, at)?.plan);

@@ -6,6 +6,8 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, UnaryOperator};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
+use super::scope::Scope;
+use super::subquery::{outer_column, references_in};
 use super::{Binder, Typed};
 use crate::Zone;
 use crate::functions::{Arithmetic, Kernel, cast_scalar};
@@ -212,9 +214,13 @@ impl Binder<'_> {
         mut value: Typed,
         mut list: Vec<Typed>,
         negated: bool,
+        scope: &Scope,
     ) -> Result<Typed> {
-        let mut constants: Vec<_> =
-            list.iter_mut().filter(|item| !item.expr.any_column_refs()).collect();
+        let reads_row = |item: &Expr| {
+            let mut outer = references_in(item).into_iter().filter_map(outer_column);
+            item.any_column_refs() || outer.any(|column| scope.has(column))
+        };
+        let mut constants: Vec<_> = list.iter_mut().filter(|item| !reads_row(&item.expr)).collect();
         if constants.len() > 1
             && let Some(common) = self.give_one_type(&mut constants, value.data_type)?
         {

@@ -217,19 +217,25 @@ impl Binder<'_> {
             return Ok(None);
         };
         let parameters = &parameters[..args.len().clamp(required, parameters.len())];
-        let Some(mut args) = self.arguments(args, parameters)? else { return Ok(None) };
-        if name == "right" && !self.format_1 && !args[1].is_volatile() {
-            // PostgreSQL drops nothing for the one count that has no opposite.
-            let count = self.copy(&Typed::new(args[1].clone(), Int))?;
-            let is_least = self.compare(count, Operator::Eq, Typed::new(lit(i32::MIN), Int))?;
-            args[1] = choose(vec![is_least.expr], vec![lit(i32::MAX), args[1].clone()], Int).expr;
-        }
+        let Some(args) = self.arguments(args, parameters)? else { return Ok(None) };
         let widened = args.into_iter().zip(parameters).map(|(arg, &parameter)| {
             let wide = if parameter == Int { BigInt } else { parameter };
             Ok((self.convert(Typed::new(arg, parameter), wide)?, wide))
         });
-        let widened = widened.collect::<Result<_>>()?;
+        let mut widened = widened.collect::<Result<Vec<_>>>()?;
+        if name == "right" && !self.format_1 {
+            widened[1].0 = self.count_from_right(Typed::new(widened[1].0.clone(), BigInt))?;
+        }
         self.call_borrowed(function, widened, returns).map(Some)
+    }
+
+    /// PostgreSQL's `right` drops nothing for the one count that has no opposite. This turns -2^31
+    /// into 2^31 and keeps any other. It names the count once, since calls may nest in it.
+    fn count_from_right(&mut self, count: Typed) -> Result<Expr> {
+        let power = |bits: u32| Typed::new(lit(1i64 << bits), BigInt);
+        let distance = self.arithmetic(power(31), Operator::Minus, count)?;
+        let wrapped = self.arithmetic(distance, Operator::Modulo, power(32))?;
+        Ok(self.arithmetic(power(31), Operator::Minus, wrapped)?.expr)
     }
 
     /// `to_char`.

@@ -57,7 +57,7 @@ pub use ordered_set::{counted_set, ordered_set};
 pub(crate) use patterns::Search;
 pub use percentile::{interpolate, percentile_cont};
 pub(crate) use ranges::in_zone;
-pub use ranges::{is_measured, may_be_cut, measured};
+pub use ranges::{is_measured, mark_if_cut, measured};
 pub use ranking::ranking;
 pub use repeats::reserve_repeats;
 pub use running::running_text;

@@ -51,13 +51,29 @@ pub fn is_measured(frame: &WindowFrame) -> bool {
 
 /// Whether DataFusion would cut a frame of NULL keys at the end of a batch. It takes one that ends
 /// before its row for complete, and may turn one around that starts after its row.
-pub fn may_be_cut(call: &WindowFunction, schema: &DFSchema) -> bool {
+fn may_be_cut(call: &WindowFunction, schema: &DFSchema) -> bool {
     let frame = &call.params.window_frame;
     let is_apart = matches!(frame.start_bound, WindowFrameBound::Following(_))
         || matches!(frame.end_bound, WindowFrameBound::Preceding(_));
     frame.units == WindowFrameUnits::Range
         && is_apart
         && call.params.order_by.iter().any(|key| key.expr.nullable(schema).unwrap_or(true))
+}
+
+/// Marks the offsets of a frame that DataFusion may cut, and says whether it has.
+pub fn mark_if_cut(call: &mut WindowFunction, schema: &DFSchema) -> Result<bool> {
+    if is_measured(&call.params.window_frame) || !may_be_cut(call, schema) {
+        return Ok(false);
+    }
+    let frame = &mut call.params.window_frame;
+    for bound in [&mut frame.start_bound, &mut frame.end_bound] {
+        if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
+            && !offset.is_null()
+        {
+            *offset = in_zone(offset, Zone::UTC)?;
+        }
+    }
+    Ok(true)
 }
 
 /// The same call over a RANGE frame, with the frames found here.

@@ -18,6 +18,7 @@ use tempfile::NamedTempFile;
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
 use tidemark_sql::value::ColumnReader;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Column, SimpleQueryMessage, SimpleQueryRow};
 
@@ -79,8 +80,14 @@ pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
 /// a cursor chooses the epoch as running the query would, and computes no row.
 async fn hold_epoch(client: &Client, query: &str) -> anyhow::Result<()> {
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await.map_err(explain)?;
-    client.execute(&format!("DECLARE export CURSOR FOR {query}"), &[]).await.map_err(explain)?;
-    client.batch_execute("CLOSE export").await.map_err(explain)
+    let next = match client.execute(&format!("DECLARE export CURSOR FOR {query}"), &[]).await {
+        Ok(_) => "CLOSE export",
+        // Only a query can have a cursor. Any other statement runs by itself, and reports its own
+        // mistakes.
+        Err(error) if error.code() == Some(&SqlState::SYNTAX_ERROR) => "ROLLBACK",
+        Err(error) => return Err(explain(error)),
+    };
+    client.batch_execute(next).await.map_err(explain)
 }
 
 struct Rows<'a> {

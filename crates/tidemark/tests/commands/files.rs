@@ -262,3 +262,18 @@ async fn a_load_by_folder_finds_a_node_that_is_up() {
     desk.run(&["load", "t", "t.csv", "--dir", ".", "--skip-extra-columns"]).unwrap();
     assert_eq!(desk.rows("SELECT n FROM t").await, ["7"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_that_cannot_have_a_cursor_are_exported() {
+    let desk = Desk::start("CREATE TABLE t (line text)").await;
+    for sql in ["SHOW TIME ZONE", "EXPLAIN SELECT 1"] {
+        desk.run(&["export", sql, "t.parquet"]).unwrap();
+        assert!(fs::read(desk.cluster.dir.path().join("t.parquet")).unwrap().ends_with(b"PAR1"));
+    }
+    desk.run(&["export", "SHOW search_path", "t.jsonl"]).unwrap();
+    let shown = fs::read_to_string(desk.cluster.dir.path().join("t.jsonl")).unwrap();
+    let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
+    assert_eq!(shown["search_path"], desk.rows("SHOW search_path").await[0]);
+    let mistake = desk.run(&["export", "SELEC 1", "t.parquet"]).unwrap_err();
+    assert!(mistake.contains("syntax error"), "{mistake}");
+}

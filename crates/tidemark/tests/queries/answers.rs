@@ -152,3 +152,21 @@ async fn an_open_parameter_has_the_type_of_its_first_use() {
         assert_eq!(client.prepare(sql).await.unwrap_err().code(), Some(&expected), "{sql}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_range_over_keys_that_cannot_be_null_needs_no_memory_for_all_rows() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE big (id int NOT NULL, v int, note text)").await.unwrap();
+    for first in (1..400_000).step_by(10_000) {
+        let insert = format!(
+            "INSERT INTO big SELECT i, i % 100, repeat(md5(i::text), 12)
+             FROM generate_series({first}, {first} + 9999) i"
+        );
+        client.batch_execute(&insert).await.unwrap();
+    }
+    client.batch_execute("FLUSH").await.unwrap();
+    let sql = "SELECT max(s), length(max(note)) FROM (SELECT note,
+        sum(v) OVER (ORDER BY id RANGE BETWEEN 5 PRECEDING AND 1 PRECEDING) s FROM big) x";
+    assert_eq!(rows(&client, sql).await.unwrap(), ["485 384"]);
+}
