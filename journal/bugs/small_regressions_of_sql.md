@@ -16,3 +16,5 @@ once. Where the cursor is refused as a syntax error, `export` ends its transacti
 
 **Test.** The end of `query_corners.slt`, whose last answers were worked out from PostgreSQL's rules, and
 `statements_that_cannot_have_a_cursor_are_exported` in `tidemark/tests/commands/files.rs`.
+
+**Still open.** The same test's fourth case, a `CASE` with a subquery under a view's `FILTER`, is a known issue. No fix has been tried.
