@@ -217,3 +217,19 @@ async fn no_value_is_replaced_split_or_moved_to_another_column() {
         desk.rows("TRUNCATE t").await;
     }
 }
+
+#[tokio::test]
+async fn a_page_of_parquet_that_fails_its_checksum_is_refused() {
+    let desk = Desk::start("CREATE TABLE t (n bigint)").await;
+    // From pyarrow's `write_table(..., write_page_checksum=True)`. Our library writes no checksums.
+    let sound = include_bytes!("checksummed.parquet");
+    let mut damaged = sound.to_vec();
+    let value = sound.windows(8).position(|it| it == 1_111_111i64.to_le_bytes()).unwrap();
+    damaged[value] = 0;
+    desk.write("damaged.parquet", damaged);
+    desk.write("sound.parquet", sound);
+    let said = desk.run(&["load", "t", "damaged.parquet"]).unwrap_err();
+    assert!(said.contains("checksum"), "{said}");
+    desk.run(&["load", "t", "sound.parquet"]).unwrap();
+    assert_eq!(desk.rows("TABLE t").await, ["1111111"]);
+}
