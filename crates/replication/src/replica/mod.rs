@@ -50,6 +50,8 @@ use crate::{Extent, Member, Status};
 const MAX_INFLIGHT_APPENDS: usize = 64;
 /// A replica that has at most this many committed entries left to apply is caught up.
 const CAUGHT_UP_ENTRIES: u64 = 256;
+/// It stays so for this long without a leader, as every handover has a moment with none.
+const HANDOVER_TICKS: u32 = 10;
 
 pub(crate) struct Replica {
     group: GroupId,
@@ -67,6 +69,8 @@ pub(crate) struct Replica {
     /// The last term in which it has led since it opened.
     led_term: u64,
     election: Election,
+    /// Since it last knew a leader.
+    leaderless_ticks: u32,
     proposals: VecDeque<Proposal>,
     proposed_bytes: usize,
     /// How far every member's log reaches, as a leader last said.
@@ -134,6 +138,7 @@ impl Replica {
             leader: None,
             led_term: 0,
             election: Election::default(),
+            leaderless_ticks: u32::MAX,
             proposals: VecDeque::new(),
             proposed_bytes: 0,
             floor: 0,
@@ -211,7 +216,7 @@ impl Replica {
     pub fn is_caught_up(&self) -> bool {
         !self.life.on_probation
             && self.health().applies()
-            && self.known_leader().is_some()
+            && (self.known_leader().is_some() || self.leaderless_ticks <= HANDOVER_TICKS)
             && self.committed() - self.applied() <= CAUGHT_UP_ENTRIES
             && (self.membership.has_full_vote(self.id) || !self.target.contains(&self.id.node))
     }
@@ -280,6 +285,8 @@ impl Replica {
     /// Returns whether the replica should be advanced.
     pub fn tick(&mut self, context: &mut Context) -> bool {
         self.expire_proposals(context);
+        self.leaderless_ticks =
+            self.known_leader().map_or(self.leaderless_ticks.saturating_add(1), |_| 0);
         if self.applied() < self.committed().min(self.raft().raft_log.persisted) {
             context.caught_up_ticks = 0;
         }

@@ -4,6 +4,8 @@ mod damage;
 mod rejoining;
 mod rig;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join_all;
 use rig::{Disk, GROUP, Rig, address, pass};
@@ -139,6 +141,25 @@ async fn a_draining_node_hands_over_and_gets_it_back() {
     assert_eq!(rig.leaders(), [2]);
     rig.hosts[&1].drain(false);
     rig.until("handed back", |rig| rig.leaders() == [1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_stay_caught_up_through_a_handover_but_not_without_a_leader() {
+    let mut rig = Rig::found(3).await;
+    // The heir's election then lasts for more than a tick.
+    rig.kill(2).await;
+    rig.start_with(2, Disk::syncing_in(Duration::from_millis(150))).await;
+    let all_are_caught_up = |rig: &Rig| rig.hosts.values().all(|host| host.is_caught_up());
+    rig.until("caught up", all_are_caught_up).await;
+    pass(10.0).await;
+    rig.hosts[&1].drain(true);
+    rig.until("handed over", |rig| {
+        assert!(all_are_caught_up(rig));
+        rig.leaders() == [2]
+    })
+    .await;
+    rig.isolate(3);
+    assert!(rig.until("it says so", |rig| !rig.hosts[&3].is_caught_up()).await < 3.0);
 }
 
 #[tokio::test(start_paused = true)]

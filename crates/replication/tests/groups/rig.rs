@@ -99,8 +99,12 @@ pub struct Disk {
 
 impl Disk {
     pub fn empty() -> Self {
+        Self::syncing_in(Duration::from_millis(4))
+    }
+
+    pub fn syncing_in(time: Duration) -> Self {
         let limits = Limits { retained_bytes: 256, proposed_bytes: 1 << 20, ..Limits::default() };
-        Self { log: MemoryLog::new(limits, Duration::from_millis(4)), machines: <_>::default() }
+        Self { log: MemoryLog::new(limits, time), machines: <_>::default() }
     }
 
     /// What a power cut would leave.
