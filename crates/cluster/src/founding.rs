@@ -3,6 +3,9 @@
 //! The node that is asked first reserves every node that it can find. That fails if any of them
 //! belongs to a cluster or is reserved by another founder, so a node whose disk was emptied can
 //! never found a second cluster beside its own. It then enlists them all.
+//!
+//! An emptied node may know of no other, as when it is the only seed. But its cluster keeps looking
+//! for it, so a founder listens for that first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -17,15 +20,18 @@ use tidemark_base::{ClusterId, Code, Error, Result, SLOTS, env};
 use tidemark_meta::{NodeRecord, Topology};
 use tidemark_net::Net;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::joining::{Admission, Hello, Welcome};
-use crate::requests;
+use crate::{Config, requests};
 
 /// A founder that falls silent keeps its nodes for this long.
 const RESERVED_FOR: Duration = Duration::from_secs(20);
 /// A waiting node that has not asked for this long is taken to be gone.
 const WAITING_FOR: Duration = Duration::from_secs(5);
+/// A node founds a cluster only once it has run for this long. Its peers, if it had any, dial it
+/// several times a second, and a meta leader calls on it every second.
+const LISTENING_FOR: Duration = Duration::from_secs(3);
 const SEEDS_ASKED: usize = 4;
 /// Each is sent the whole topology.
 const ENLISTED_AT_ONCE: usize = 128;
@@ -42,6 +48,8 @@ pub struct Found {
     pub partitions: Option<u32>,
     /// Refuses with `NOT_READY` until this many nodes have found each other.
     pub nodes: Option<usize>,
+    /// The caller has just chosen the nodes' addresses and secret, so no cluster can miss them.
+    pub is_private: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +62,8 @@ struct Reserved {
     node: NodeRecord,
     /// Its seeds, then the nodes that have it as theirs.
     acquaintances: Vec<String>,
+    /// The cluster that its log is from, if it has lost only its identity.
+    cluster: Option<ClusterId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +92,8 @@ pub(crate) struct Lobby {
     net: Net,
     me: NodeRecord,
     seeds: Vec<String>,
+    logged_cluster: Option<ClusterId>,
+    opened: Instant,
     state: Mutex<LobbyState>,
     enlisted: mpsc::Sender<Admission>,
 }
@@ -89,8 +101,8 @@ pub(crate) struct Lobby {
 #[derive(Default)]
 struct LobbyState {
     waiting: BTreeMap<String, Instant>,
-    /// The last member of a cluster that called.
-    member: Option<String>,
+    /// The last member of a cluster that called, and when.
+    member: Option<(String, Instant)>,
     reserved: Option<(String, Instant)>,
     left: bool,
 }
@@ -102,14 +114,18 @@ impl LobbyState {
 }
 
 impl Lobby {
-    pub fn open(
-        net: Net,
-        me: NodeRecord,
-        seeds: Vec<String>,
-    ) -> (Arc<Self>, mpsc::Receiver<Admission>) {
+    pub fn open(config: &Config, me: NodeRecord) -> (Arc<Self>, mpsc::Receiver<Admission>) {
         let (enlisted, admissions) = mpsc::channel(1);
-        let lobby =
-            Arc::new(Self { net: net.clone(), me, seeds, state: Mutex::default(), enlisted });
+        let net = &config.net;
+        let lobby = Arc::new(Self {
+            net: net.clone(),
+            me,
+            seeds: config.seeds.clone(),
+            logged_cluster: config.log.cluster(),
+            opened: Instant::now(),
+            state: Mutex::default(),
+            enlisted,
+        });
         net.serve_with(&lobby, |lobby, _, hello| {
             lobby.note(hello);
             ready(Ok(None))
@@ -124,7 +140,7 @@ impl Lobby {
         let mut state = self.state.lock();
         match hello {
             Hello::Newcomer { node, .. } => _ = state.waiting.insert(node.address, Instant::now()),
-            Hello::Member { address, .. } => state.member = Some(address),
+            Hello::Member { address, .. } => state.member = Some((address, Instant::now())),
         }
     }
 
@@ -132,7 +148,9 @@ impl Lobby {
     pub fn seeds(&self, is_overdue: bool) -> Vec<String> {
         let (first, rest) = self.seeds.split_at(self.seeds.len().min(SEEDS_ASKED));
         let drawn = rest.get(env::random() as usize % rest.len().max(1)).filter(|_| is_overdue);
-        first.iter().chain(drawn).chain(&self.state.lock().member).cloned().collect()
+        let member = self.state.lock().member.clone().map(|(address, _)| address);
+        let callers = member.into_iter().chain(self.net.seeker(WAITING_FOR));
+        first.iter().chain(drawn).cloned().chain(callers).collect()
     }
 
     /// Whether a founder may be about to enlist this node.
@@ -152,13 +170,18 @@ impl Lobby {
         if state.left {
             return Err(already_founded());
         }
+        let member = state.member.clone().filter(|(_, at)| at.elapsed() < WAITING_FOR);
+        if let Some(member) = self.net.seeker(WAITING_FOR).or(member.map(|it| it.0)) {
+            let (founded, me) = (already_founded().message, &self.me.address);
+            return Err(Code::WRONG_STATE.error(format!("{founded}: its node {member} calls {me}")));
+        }
         if let Some(other) = state.founder().filter(|other| **other != founder) {
             return Err(Code::NOT_READY.error(format!("{other} is founding the cluster")));
         }
         state.reserved = Some((founder, Instant::now()));
         state.waiting.retain(|_, at| at.elapsed() < WAITING_FOR);
         let acquaintances = self.seeds.iter().chain(state.waiting.keys()).cloned().collect();
-        Ok(Reserved { node: self.me.clone(), acquaintances })
+        Ok(Reserved { node: self.me.clone(), acquaintances, cluster: self.logged_cluster })
     }
 
     async fn enlist(self: Arc<Self>, Enlist { founder, welcome }: Enlist) -> Result<()> {
@@ -186,16 +209,27 @@ impl Lobby {
                 return Err(Code::INVALID_PARAMETER.error(format!("{name} must be 1 to {max}")));
             }
         }
-        let nodes = self.reserve_all().await?;
+        if !request.is_private {
+            sleep_until(self.opened + LISTENING_FOR).await;
+        }
+        let (nodes, logged): (Vec<_>, Vec<_>) = self.reserve_all().await?.into_iter().unzip();
         if let Some(wanted) = request.nodes.filter(|wanted| nodes.len() < *wanted) {
             let message = format!("only {} of {wanted} nodes are running", nodes.len());
             return Err(Code::NOT_READY.error(message));
         }
+        // Folders that have all lost just their identities go on as the cluster that they were.
+        if let Some(odd) = logged.iter().position(|cluster| *cluster != logged[0]) {
+            let (first, odd) = (&nodes[0].address, &nodes[odd].address);
+            return Err(Code::WRONG_STATE.error(format!(
+                "the folders of {first} and {odd} are not of one cluster; found it on empty folders"
+            )));
+        }
+        let cluster = logged[0].unwrap_or_else(|| ClusterId(env::random()));
         let groups = (nodes.len() as u32 * GROUPS_PER_NODE).max(MIN_DEFAULT_GROUPS);
         let regions = request.regions.unwrap_or(groups);
         let partitions = request.partitions.unwrap_or(groups.min(MAX_DEFAULT_PARTITIONS));
         let topology = Arc::new(Topology::found(nodes, regions, partitions));
-        let welcome = Welcome { cluster: ClusterId(env::random()), topology: topology.clone() };
+        let welcome = Welcome { cluster, topology: topology.clone() };
         let enlist = || Enlist { founder: self.me.address.clone(), welcome: welcome.clone() };
         let calls: Vec<_> = topology
             .nodes
@@ -207,7 +241,7 @@ impl Lobby {
     }
 
     /// Reserves this node's seeds, in order, then itself and whoever any of them knows.
-    async fn reserve_all(&self) -> Result<Vec<NodeRecord>> {
+    async fn reserve_all(&self) -> Result<Vec<(NodeRecord, Option<ClusterId>)>> {
         let mut next: Vec<_> = self.seeds.iter().chain([&self.me.address]).cloned().collect();
         let (mut asked, mut nodes) = (BTreeSet::new(), Vec::new());
         while !next.is_empty() {
@@ -216,10 +250,10 @@ impl Lobby {
             let calls = next.iter().map(|address| self.net.call_address(address, reserve()));
             let answers = try_join_all(calls).await?;
             next.clear();
-            for Reserved { node, acquaintances } in answers {
+            for Reserved { node, acquaintances, cluster } in answers {
                 next.extend(acquaintances);
-                if !nodes.contains(&node) {
-                    nodes.push(node);
+                if nodes.iter().all(|(known, _)| *known != node) {
+                    nodes.push((node, cluster));
                 }
             }
         }

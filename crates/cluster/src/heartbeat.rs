@@ -42,6 +42,8 @@ pub struct Known {
     /// The groups that this node should have.
     placed: Arc<[GroupId]>,
     heard_at: Option<Instant>,
+    /// When this node last saw another leave the topology.
+    removal_at: Option<Instant>,
     settling_reports: u32,
     offset: ClockOffset,
 }
@@ -57,7 +59,8 @@ fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
 impl Known {
     pub(crate) fn new(topology: Arc<Topology>, node: NodeId) -> Self {
         let (placed, (news, offset)) = (placed_on(node, &topology), Default::default());
-        Self { topology, news, current: None, placed, heard_at: None, settling_reports: 0, offset }
+        let (current, heard_at, removal_at) = (None, None, None);
+        Self { topology, news, current, placed, heard_at, removal_at, settling_reports: 0, offset }
     }
 
     pub(crate) fn is_in_touch(&self) -> bool {
@@ -176,9 +179,19 @@ impl Cluster {
     pub fn is_caught_up(&self) -> bool {
         let known = self.known.borrow().clone();
         known.is_in_touch()
+            && !self.is_removed()
             && known.settling_reports == 0
             && self.host.is_caught_up()
             && known.placed.iter().all(|group| self.host.status(*group).is_some())
+    }
+
+    pub fn is_removed(&self) -> bool {
+        !self.known.borrow().topology.nodes.contains_key(&self.id())
+    }
+
+    /// When this node last learned that one was removed. That one may still have been running.
+    pub fn last_removal(&self) -> Option<Instant> {
+        self.known.borrow().removal_at
     }
 
     /// The state of every node and group, as the meta leader has heard it.
@@ -332,6 +345,9 @@ impl Cluster {
             let is_newer = topology.version > known.topology.version;
             if is_newer {
                 introduce_peers(&self.net, topology);
+                if known.topology.nodes.keys().any(|node| !topology.nodes.contains_key(node)) {
+                    known.removal_at = Some(Instant::now());
+                }
                 (known.topology, known.placed) = (topology.clone(), placed_on(self.id(), topology));
             }
             is_newer

@@ -17,14 +17,15 @@ use tidemark_net::Net;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::founding::{Lobby, refuse_founding};
-use crate::{Cluster, Config, requests};
+use crate::founding::Lobby;
+use crate::{Cluster, Config, Known, requests};
 
 /// A waiting node asks ever less often, for hundreds may be asking the same seeds.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A node that is still waiting after this long says so, once.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
+const CALLED_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -70,7 +71,7 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
     if let Some(admission) = recall(config, &me)? {
         return Ok(admission);
     }
-    let (lobby, mut enlisted) = Lobby::open(config.net.clone(), me.clone(), config.seeds.clone());
+    let (lobby, mut enlisted) = Lobby::open(config, me.clone());
     let asking = async {
         let started = Instant::now();
         let mut complain_at = Some(started + COMPLAIN_AFTER);
@@ -80,12 +81,18 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
                 config.net.call_address(seed, Hello::Newcomer { node: me.clone(), is_reserved })
             };
             let answers = join_all(seeds.iter().map(|seed| hello(seed.as_str()))).await;
-            if complain_at.take_if(|at| *at <= Instant::now()).is_some() {
-                tracing::warn!(?seeds, "waiting for a node that belongs to a cluster");
+            let welcomes = Vec::from_iter(answers.into_iter().filter_map(|it| it.ok().flatten()));
+            let are_agreed = welcomes.iter().all(|it| it.cluster == welcomes[0].cluster);
+            match complain_at.take_if(|at| *at <= Instant::now()) {
+                Some(_) if are_agreed => {
+                    tracing::warn!(?seeds, "waiting for a node that belongs to a cluster");
+                }
+                Some(_) => tracing::error!(?seeds, "these nodes belong to different clusters"),
+                None => {}
             }
-            let welcomes = answers.into_iter().filter_map(|answer| answer.ok().flatten());
             // A founder waits to be enlisted, for only that lets it create its groups.
-            if let Some(welcome) = welcomes.max_by_key(|welcome| welcome.topology.version)
+            if are_agreed
+                && let Some(welcome) = welcomes.into_iter().max_by_key(|it| it.topology.version)
                 && let Some(admission) = welcome.admit(&me.address)
                 && lobby.leave()
             {
@@ -149,8 +156,22 @@ impl Cluster {
         }
     }
 
+    /// Has the topology follow the zone that this node was started with.
+    pub(crate) async fn keep_in_zone(self: Arc<Self>, zone: String) {
+        let is_elsewhere = |known: &Known| {
+            let listed = known.topology.nodes.get(&self.id());
+            known.is_in_touch() && listed.is_some_and(|node| node.zone != zone)
+        };
+        while self.known().wait_for(is_elsewhere).await.is_ok() {
+            match self.command(&Command::Rezone(self.id(), zone.clone())).await {
+                Ok(_) => tracing::info!(zone, "this node has changed its zone"),
+                Err(error) => tracing::warn!(%error, "cannot change this node's zone yet"),
+            }
+            tokio::time::sleep(LONGEST_PAUSE).await;
+        }
+    }
+
     pub(crate) fn serve_newcomers(self: &Arc<Self>) {
-        refuse_founding(&self.net);
         self.net.serve_with(self, |cluster, _, hello| cluster.welcome(hello));
     }
 
@@ -184,11 +205,13 @@ impl Cluster {
         self.net.call_address(address, Hello::Member { address: own, topology_version }).await
     }
 
-    /// Calls on one of the nodes that are down, in case it is running but knows no live seed.
+    /// Calls on some of the nodes that are down, in case they are running but know no live seed.
     pub(crate) fn call_on_the_missing(self: &Arc<Self>) {
         let (news, topology) = (self.news(), self.topology());
-        let missing = news.down.iter().nth(env::random() as usize % news.down.len().max(1));
-        if let Some(node) = missing.and_then(|id| topology.nodes.get(id)) {
+        let missing =
+            news.down.iter().cycle().skip(env::random() as usize % news.down.len().max(1));
+        let missing = missing.take(CALLED_AT_ONCE.min(news.down.len()));
+        for node in missing.filter_map(|id| topology.nodes.get(id)) {
             let (cluster, address) = (self.clone(), node.address.clone());
             tokio::spawn(async move { cluster.greet(&address).await.is_ok() });
         }

@@ -8,6 +8,7 @@
 mod clocks;
 mod draining;
 mod fills;
+mod folder;
 mod founding;
 mod healer;
 mod heartbeat;
@@ -37,7 +38,7 @@ pub use draining::LIMPING_RESTS_FOR;
 pub use founding::Found;
 pub use heartbeat::{Horizon, Known, News};
 pub use leader::{LONGEST_HOLD, Leader, Urgency};
-pub use lookup::{Committed, Need};
+pub use lookup::{Committed, Need, REMOVED};
 pub use replicas::Tenant;
 pub use roster::{GroupOverview, NodeOverview, NodeState, Outlook, Overview};
 pub use routing::Unanswered;
@@ -106,9 +107,13 @@ impl Cluster {
     /// Waits until this node is part of a founded cluster, and starts its replicas and services.
     pub async fn join(config: Config) -> Result<Arc<Self>> {
         let record = NodeRecord::new(config.net.address(), &config.zone);
+        folder::serve_pedigree(&config);
         let admission = joining::admission(&config, record).await?;
         let (identity, topology) = (admission.identity, admission.topology);
-        let Config { net, seeds, log, tenant, identity: shelf, meta, .. } = config;
+        let Config { net, mut seeds, log, tenant, identity: shelf, meta, .. } = config;
+        founding::refuse_founding(&net);
+        folder::check_cluster(&*log, identity.cluster)?;
+        let outgrown = folder::find_outgrown(&net, &*log, identity, &topology, &mut seeds).await;
         net.set_identity(identity.cluster, identity.node);
         joining::introduce_peers(&net, &topology);
         // Older releases refuse a folder by its identity, so that is the first thing written in
@@ -116,13 +121,16 @@ impl Cluster {
         let is_founder = admission.founding.is_some();
         if !is_founder {
             joining::save(shelf.clone(), identity, topology.clone()).await?;
+            folder::name_cluster(&*log, identity.cluster).await?;
         }
 
         let replicas = Arc::new(Replicas::new(meta, tenant));
         // Ids rise, and the topology forgets a node only once no group has it.
         let was_removed = |node| node < identity.node && !topology.nodes.contains_key(&node);
         Host::clear_removed(&*log, replicas.clone(), was_removed).await?;
-        let host = Host::open(net.clone(), log, replicas.clone(), config.scratch_dir).await?;
+        Host::clear_outgrown(&*log, replicas.clone(), &outgrown).await?;
+        let host =
+            Host::open(net.clone(), log.clone(), replicas.clone(), config.scratch_dir).await?;
         if is_founder {
             let mine =
                 topology.placement.iter().filter(|(_, nodes)| nodes.contains(&identity.node));
@@ -149,6 +157,7 @@ impl Cluster {
         });
         if is_founder {
             cluster.remember(topology).await?;
+            folder::name_cluster(&*log, identity.cluster).await?;
         }
         cluster.serve_proposals();
         cluster.serve_routing();
@@ -162,6 +171,7 @@ impl Cluster {
         tokio::spawn(cluster.clone().keep_reporting());
         tokio::spawn(cluster.clone().keep_following());
         tokio::spawn(cluster.clone().keep_healing());
+        tokio::spawn(cluster.clone().keep_in_zone(config.zone));
         tokio::spawn(cluster.replicas.clone().keep_saving_meta());
         if let Some(founded) = admission.founding {
             // The founder may have given up waiting.

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CatalogVersion, Code, Epoch, Error, GroupId, RelationId, Result, WriteAt};
+use tidemark_base::{
+    CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, WriteAt,
+};
 use tidemark_catalog::Catalog;
 use tidemark_meta::{EpochRecord, MetaState, RelationStats, Setting, Settings};
 use tidemark_replication::Refusal;
@@ -27,6 +29,9 @@ const CACHED_RECORDS: usize = 8;
 const PINS_PER_PAGE: usize = 1 << 20;
 /// An epoch that has failed this often in a row, for a cause that no retry cures, is stuck.
 const STUCK_AFTER_ATTEMPTS: u32 = 3;
+
+/// What a node tells its clients once the topology no longer lists it.
+pub const REMOVED: &str = "this node has been removed from the cluster; use another";
 
 /// A committed epoch with its catalog. The cluster keeps it readable while this lives.
 #[derive(Debug)]
@@ -138,7 +143,8 @@ impl Cluster {
         let ask = async {
             // The leader spares itself a call, unless it is about to learn that it has been deposed.
             if self.meta_term().is_ok()
-                && let Ok(Ok(confirmed)) = timeout(OWN_PATIENCE, self.confirm_as_leader()).await
+                && let Ok(Ok(confirmed)) =
+                    timeout(OWN_PATIENCE, self.confirm_as_leader(self.id())).await
             {
                 return Ok(confirmed);
             }
@@ -147,16 +153,20 @@ impl Cluster {
         self.lookups.confirmations.share(ask).await
     }
 
-    async fn confirm_as_leader(&self) -> Result<Confirmed, Refusal> {
+    /// A node that is not listed is told of no change, and nobody keeps an epoch for it.
+    async fn confirm_as_leader(&self, asker: NodeId) -> Result<Confirmed, Refusal> {
         self.host.read_index(GroupId::Meta).await?;
         self.read_as_leader(|state| {
+            if !state.topology.nodes.contains_key(&asker) {
+                return Err(Refusal::Busy(Code::NOT_READY.error(REMOVED)));
+            }
             let history = state.settings.get(Setting::EpochHistory);
-            Confirmed {
+            Ok(Confirmed {
                 current: state.epochs.current().epoch,
                 oldest_in_history: state.epochs.current_within(history),
                 settings: state.settings,
-            }
-        })
+            })
+        })?
     }
 
     /// An epoch no older than any that was committed before this call.
@@ -313,7 +323,9 @@ impl Cluster {
     }
 
     pub(crate) fn serve_lookups(self: &Arc<Self>) {
-        self.answer(|cluster, _, _: Confirm| async move { cluster.confirm_as_leader().await });
+        self.answer(
+            |cluster, from, _: Confirm| async move { cluster.confirm_as_leader(from).await },
+        );
         self.answer(|cluster, _, need: Need| async move {
             Ok(cluster.wait_as_leader(need).await?.ok_or_else(|| cluster.leader.trouble()))
         });

@@ -104,5 +104,8 @@ pub async fn outlast(node: &Node) {
     let last_end = Instant::now() + TERM + MARGIN;
     if !announce(node, TERM).await {
         sleep_until(last_end).await;
+    } else if let Some(removal) = node.last_removal() {
+        // A removed node is not told, and gets no lease. It may have had one.
+        sleep_until(last_end.min(removal + TERM + MARGIN)).await;
     }
 }

@@ -55,6 +55,8 @@ pub enum Command {
     /// Some bytes of a command that is too large for one entry.
     Piece(Piece),
     Recover(Recover),
+    /// A node has been started with another zone.
+    Rezone(NodeId, String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +169,9 @@ impl MetaState {
             }
             Command::Join(node) => {
                 self.reshape().join(node);
+            }
+            Command::Rezone(node, zone) => {
+                self.reshape().nodes.entry(node).and_modify(|node| node.zone = zone);
             }
             Command::Remove(node) => self.reshape().start_leaving(node)?,
             Command::Place { version, groups, forget } if version == self.topology.version => {

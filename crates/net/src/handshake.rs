@@ -65,6 +65,7 @@ pub async fn accept(router: &Router, stream: &mut Stream) -> Result<Hello> {
     send(stream, &challenge.0).await?;
     let proof: Bytes = receive(stream).await?;
     let verdict = verify(router, "dialer", &hello, challenge, &proof)
+        .inspect(|()| hello.wanted.iter().for_each(|_| router.note_seeker(&hello.address)))
         .and_then(|()| hello.check(router.identity()))
         .map(|()| prove(router, "listener", &hello, challenge));
     send(stream, &verdict).await?;

@@ -116,6 +116,12 @@ impl Net {
         self.router().identity().map_or(NodeId(0), |(_, node)| node)
     }
 
+    /// While this node has no identity: the address of one that has the secret, and has lately
+    /// looked here for a member of its cluster.
+    pub fn seeker(&self, within: std::time::Duration) -> Option<String> {
+        self.router().seeker(within)
+    }
+
     /// Says where a peer listens. An unknown peer's address is also learned when it connects.
     pub fn set_peer(&self, node: NodeId, address: &str) {
         self.router().set_peer(node, address);

@@ -64,6 +64,8 @@ pub struct Router {
 #[derive(Default)]
 struct Routes {
     identity: Option<(ClusterId, NodeId)>,
+    /// Who last dialed a node at this address while it had no identity, and when.
+    seeker: Option<(String, Instant)>,
     peers: BTreeMap<NodeId, String>,
     links: BTreeMap<(Target, Lane), Arc<Link>>,
     /// The Raft connections that peers with lower ids have dialed.
@@ -122,6 +124,17 @@ impl Router {
             routes.links.clear();
             routes.shared.clear();
         }
+    }
+
+    pub fn note_seeker(&self, address: &str) {
+        if !address.is_empty() && self.identity().is_none() {
+            self.routes.write().seeker = Some((address.to_owned(), Instant::now()));
+        }
+    }
+
+    pub fn seeker(&self, within: Duration) -> Option<String> {
+        let seeker = self.routes.read().seeker.clone();
+        seeker.filter(|(_, at)| at.elapsed() < within).map(|(address, _)| address)
     }
 
     pub fn set_peer(&self, node: NodeId, address: &str) {

@@ -60,7 +60,7 @@ pub use reads::{Placement, Snapshot};
 pub use recovery::{Recovery, recover};
 pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
-pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD};
+pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, REMOVED};
 pub use tidemark_meta::Setting;
 pub use transactions::OpenTransaction;
 pub use turns::{Renewal, Turn};
@@ -330,6 +330,11 @@ impl Node {
         let Ok(cluster) = self.cluster() else { return Vec::new() };
         let news = cluster.news();
         cluster.topology().nodes.keys().copied().filter(|node| !news.down.contains(node)).collect()
+    }
+
+    /// When this node last learned that one was removed.
+    pub fn last_removal(&self) -> Option<tokio::time::Instant> {
+        self.cluster().ok()?.last_removal()
     }
 
     /// Reports that reading a local replica gave `CORRUPTED`, so that it is rebuilt.

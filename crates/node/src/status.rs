@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Epoch, GroupId, NodeId, Result, Timestamp};
+use tidemark_base::{Code, Epoch, GroupId, NodeId, Result, Timestamp};
 use tidemark_catalog::Catalog;
-use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, requests};
+use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, REMOVED, requests};
 use tidemark_meta::{EpochRecord, Topology};
 use tidemark_net::Net;
 
@@ -65,6 +65,9 @@ pub async fn status(address: &str, secret: &[u8]) -> Result<Status> {
 impl Node {
     pub async fn status(&self) -> Result<Status> {
         let cluster = self.cluster()?;
+        if cluster.is_removed() {
+            return Err(Code::NOT_READY.error(REMOVED));
+        }
         let asked = async { tokio::try_join!(cluster.overview(), cluster.current()) };
         let (overview, current) = match tokio::time::timeout(META_PATIENCE, asked).await {
             Ok(Ok((overview, current))) => (overview, Some(current)),

@@ -40,7 +40,7 @@ async fn start() -> (tempfile::TempDir, Vec<Arc<Node>>) {
         nodes.push(start_node(dir.path().join(n.to_string()), &nodes).await);
     }
     let founder = nodes[2].net().address();
-    found(founder, SECRET, Founding::default()).await.unwrap();
+    found(founder, SECRET, Founding { is_private: true, ..Founding::default() }).await.unwrap();
     let again = found(founder, SECRET, Founding::default()).await;
     assert_eq!(again.unwrap_err().code, Code::WRONG_STATE);
     futures::future::join_all(nodes.iter().map(|node| node.joined())).await;
@@ -139,7 +139,8 @@ async fn a_write_bound_to_a_dropped_table_is_refused() {
 async fn a_node_that_grows_a_cluster_to_three_is_ready_only_with_a_copy_of_everything() {
     let dir = tempfile::tempdir().unwrap();
     let mut nodes = vec![start_node(dir.path().join("0"), &[]).await];
-    let founding = Founding { regions: Some(4), partitions: Some(2), nodes: None };
+    let founding =
+        Founding { regions: Some(4), partitions: Some(2), nodes: None, is_private: true };
     found(nodes[0].net().address(), SECRET, founding).await.unwrap();
     for n in 1..3 {
         let node = start_node(dir.path().join(n.to_string()), &nodes).await;

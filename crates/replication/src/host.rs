@@ -120,6 +120,26 @@ impl Host {
         Ok(())
     }
 
+    /// Empties the replicas that a [`Pedigree`](crate::Pedigree) has shown to be old copies. Call
+    /// this before the host opens.
+    pub async fn clear_outgrown(
+        log: &dyn Log,
+        machines: Arc<dyn Machines>,
+        groups: &BTreeSet<GroupId>,
+    ) -> Result<()> {
+        for Stored { group, record, .. } in log.stored() {
+            if groups.contains(&group)
+                && let Ok(record @ Record { is_removed: false, .. }) = codec::decode(&record)
+            {
+                let wipe = Write { wipes: true, ..record.emptied().to_write(group) };
+                log.write(Arc::new(vec![wipe])).await?;
+                let machines = machines.clone();
+                env::blocking(move || machines.set_aside(group)).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes this node's replicas of new groups, and passes over the groups that it is not in.
     /// Each group's first node is its preferred leader, and its first election takes all its nodes.
     ///

@@ -22,7 +22,7 @@ use crate::{Health, Machines, Revival};
 
 /// How far a forced membership jumps ahead, past any term or generation that only the lost
 /// replicas knew of.
-const FORCED_LEAP: u32 = 1 << 16;
+pub(crate) const FORCED_LEAP: u32 = 1 << 16;
 /// Empty entries in one write of padding.
 const PADDING_ENTRIES: u64 = 65_536;
 

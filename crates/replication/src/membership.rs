@@ -94,6 +94,11 @@ impl Membership {
         self.members().eq([id])
     }
 
+    /// Whether `id` needs nobody's word to lead and to commit.
+    pub fn is_sole_voter(&self, id: ReplicaId) -> bool {
+        self.all_voters().eq([id])
+    }
+
     /// Whether `id` has left for good. One of a later generation may just not be known here yet.
     pub fn has_removed(&self, id: ReplicaId) -> bool {
         id.generation <= self.generation && !self.members().any(|member| member == id)

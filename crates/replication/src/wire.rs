@@ -92,8 +92,10 @@ pub(crate) enum Body {
         commit: u64,
     },
     /// Asks whether the sender still leads. `releases` ends the probation of the life it names.
+    /// `began` is the position of the term's first entry.
     Heartbeat {
         round: u64,
+        began: u64,
         commit: u64,
         floor: u64,
         releases: Option<u64>,
@@ -120,6 +122,8 @@ pub(crate) enum Body {
     Hail,
     /// The receiver has left the group for good.
     Removed,
+    /// The sender takes no part, because a leader's log lacks what is committed in its own.
+    Disputed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,7 +172,7 @@ impl Envelope {
     /// Whether the library can take this without tripping one of its assertions.
     fn is_well_formed(&self, sender: NodeId) -> bool {
         let is_body_valid = match &self.body {
-            Body::Hail | Body::Removed => true,
+            Body::Hail | Body::Removed | Body::Disputed => true,
             _ if self.term == 0 => false,
             Body::Append { previous, entries, .. } => {
                 let terms = entries.iter().map(|entry| entry.term);

@@ -71,8 +71,12 @@ pub fn parse_regions() -> clap::builder::RangedI64ValueParser<u32> {
 
 pub async fn init(args: InitArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
-    let founding =
-        Founding { regions: args.regions, partitions: args.partitions, nodes: args.nodes };
+    let founding = Founding {
+        regions: args.regions,
+        partitions: args.partitions,
+        nodes: args.nodes,
+        is_private: false,
+    };
     // Only one node is asked: two founders would reserve nodes against each other.
     found(&addresses[0], &secret, founding, INIT_PATIENCE).await?;
     say("founded the cluster");

@@ -41,7 +41,7 @@ impl Server {
             secret: secret.clone(),
         };
         let node = Node::start(config, tokio::runtime::Handle::current()).await.unwrap();
-        let founding = Founding { regions: Some(2), ..Founding::default() };
+        let founding = Founding { regions: Some(2), is_private: true, ..Founding::default() };
         tidemark_node::found(node.net().address(), &secret, founding).await.unwrap();
         node.joined().await;
         let [sql, http, flight] = [ANY_PORT; 3].map(String::from);

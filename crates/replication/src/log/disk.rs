@@ -22,7 +22,9 @@ use parking_lot::{Mutex, RwLock};
 use raft::eraftpb::Entry;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
-use tidemark_base::{Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
+use tidemark_base::{
+    ClusterId, Code, Error, GroupId, PartitionId, RegionId, Result, codec, env, fs,
+};
 
 use super::cache::PageCache;
 use super::reserve::Reserve;
@@ -47,7 +49,8 @@ const SEARCH_EVERY: Duration = Duration::from_secs(30);
 const SLACK_BYTES: u64 = 1 << 30;
 const RECORD_KEY: &[u8] = b"record";
 const SYNCED_KEY: &[u8] = b"synced";
-/// The engine's id under which probes and markers are written. It is no group's.
+const CLUSTER_KEY: &[u8] = b"cluster";
+/// The engine's id under which probes, markers and the cluster's id are written. It is no group's.
 const PROBE_ID: u64 = 0;
 
 #[derive(Clone)]
@@ -441,6 +444,20 @@ impl Log for DiskLog {
             })
         };
         engine.raft_groups().into_iter().filter_map(describe).collect()
+    }
+
+    fn cluster(&self) -> Option<ClusterId> {
+        codec::decode(&self.inner.engine.get(PROBE_ID, CLUSTER_KEY)?).ok()
+    }
+
+    fn set_cluster(&self, cluster: ClusterId) -> BoxFuture<'static, Result<()>> {
+        self.run(move |inner| {
+            let mut batch = LogBatch::default();
+            batch
+                .put(PROBE_ID, CLUSTER_KEY.into(), codec::encode(&cluster).into())
+                .map_err(error)?;
+            inner.engine.write(&mut batch, true).map(drop).map_err(error)
+        })
     }
 
     fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>> {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
-use tidemark_base::{Code, GroupId, Result, env};
+use tidemark_base::{ClusterId, Code, GroupId, Result, env};
 
 use super::{Limits, Log, Space, Stored, Write};
 
@@ -26,6 +26,7 @@ pub struct MemoryLog(Arc<Mutex<Disk>>);
 #[derive(Clone, Default)]
 struct Disk {
     groups: BTreeMap<GroupId, Group>,
+    cluster: Option<ClusterId>,
     limits: Limits,
     max_latency: Duration,
     is_hung: bool,
@@ -114,6 +115,15 @@ impl Log for MemoryLog {
             positions: held.positions(),
         };
         self.0.lock().groups.iter().map(describe).collect()
+    }
+
+    fn cluster(&self) -> Option<ClusterId> {
+        self.0.lock().cluster
+    }
+
+    fn set_cluster(&self, cluster: ClusterId) -> BoxFuture<'static, Result<()>> {
+        self.0.lock().cluster = Some(cluster);
+        Box::pin(std::future::ready(Ok(())))
     }
 
     fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>> {

@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 pub use memory::MemoryLog;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Error, GroupId, Result};
+use tidemark_base::{ClusterId, Error, GroupId, Result};
 
 pub trait Log: Send + Sync + 'static {
     /// The sizes that suit this log.
@@ -26,6 +26,11 @@ pub trait Log: Send + Sync + 'static {
 
     /// What is stored for each group. It does not touch the disk.
     fn stored(&self) -> Vec<Stored>;
+
+    /// The cluster whose replicas these are, if that has been saved. It does not touch the disk.
+    fn cluster(&self) -> Option<ClusterId>;
+
+    fn set_cluster(&self, cluster: ClusterId) -> BoxFuture<'static, Result<()>>;
 
     /// Saves the writes in order, all or none, with one sync. It syncs even if there are none.
     /// Only one runs at a time. After `DISK_FULL` it may be tried again.

@@ -7,9 +7,12 @@
 //! Granted votes are held back from the library until the rule of probation is met. Even a
 //! unanimous vote fails if most voters are empty, since all that saved some write may be among them.
 
+mod dispute;
+
 use raft::StateRole;
 use tidemark_base::env;
 
+use self::dispute::Dispute;
 use super::Replica;
 use crate::context::Context;
 use crate::links::{DEAD_TICKS, DISK_STUCK_TICKS};
@@ -53,6 +56,7 @@ pub(super) struct Election {
     grants: Vec<Grant>,
     /// A count has found most voters empty, since this replica began to wait.
     has_lost_majority: bool,
+    pub dispute: Dispute,
 }
 
 struct Grant {
@@ -126,6 +130,7 @@ impl Replica {
     }
 
     pub(super) fn tick_follower(&mut self, context: &mut Context) -> bool {
+        self.election.dispute.end_if(|node| !context.links.is_alive(node));
         if let Some(leader) = self.known_leader() {
             self.election.countdown = None;
             self.election.quiet_ticks += 1;
@@ -159,6 +164,7 @@ impl Replica {
         self.election.grants.clear();
         let log = &self.raft().raft_log;
         if self.membership.is_voter(self.id)
+            && self.may_campaign()
             && log.persisted == log.last_index()
             && context.links.own.unsynced_ticks < DISK_STUCK_TICKS
         {
@@ -279,6 +285,9 @@ impl Replica {
                 format!("node {}'s replica is damaged, and no other has all its log", leader.node)
             };
             return self.working_leader().is_none().then(why);
+        }
+        if let Some(why) = self.election.dispute.describe() {
+            return Some(why);
         }
         if !self.membership.is_voter(self.id) {
             let state = if self.last_position() == 0 { "is empty" } else { "has no vote" };

@@ -41,6 +41,8 @@ const RECENT_TICKS: u32 = 5;
 pub(super) struct Leader {
     pub followers: Vec<Follower>,
     pub age_ticks: u32,
+    /// The position of its term's first entry.
+    began: u64,
     /// When the handover under way began.
     pub handover_began: u32,
     /// The last round that has begun, and the last that something waits for.
@@ -158,8 +160,8 @@ impl Replica {
         // What its machine has saved was committed, and a leader's log has all of that. Otherwise it
         // could not vouch for the checkpoint that an empty voter needs before anything can commit.
         self.node.raft.raft_log.commit_to(self.machine_opened_at);
-        let recent_commits = [self.last_position(); 2];
-        self.leader = Some(Leader { recent_commits, ..Leader::default() });
+        let began = self.last_position();
+        self.leader = Some(Leader { began, recent_commits: [began; 2], ..Leader::default() });
         self.pace = Pace::Prompt;
         self.update_followers(context);
     }
@@ -201,6 +203,7 @@ impl Replica {
     }
 
     pub(super) fn forget_follower(&mut self, node: NodeId) {
+        self.election.dispute.end_if(|rival| rival == node);
         let last_position = self.last_position();
         let id = self.membership.members().find(|id| id.node == node);
         if let Some((follower, progress)) = id.and_then(|id| self.follower_mut(id)) {
@@ -353,7 +356,8 @@ impl Replica {
         }
         for index in 0..leader.followers.len() {
             let Some(leader) = &self.leader else { return };
-            let (round, is_released) = (leader.round, self.may_release(&leader.followers[index]));
+            let (round, began) = (leader.round, leader.began);
+            let is_released = self.may_release(&leader.followers[index]);
             let Some(follower) = self.leader.as_mut().map(|it| &mut it.followers[index]) else {
                 return;
             };
@@ -366,7 +370,7 @@ impl Replica {
             {
                 let (to, releases) = (follower.id, follower.life.filter(|_| is_released));
                 let (commit, floor) = (self.committed(), self.floor);
-                self.send(to, Body::Heartbeat { round, commit, floor, releases }, context);
+                self.send(to, Body::Heartbeat { round, began, commit, floor, releases }, context);
             }
         }
     }

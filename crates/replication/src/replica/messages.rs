@@ -25,7 +25,7 @@ impl Replica {
         if self.membership.has_removed(from) {
             return self.send(from, Body::Removed, context);
         }
-        if !self.note_sender(&envelope) {
+        if !self.note_sender(&envelope) || self.disputes(&envelope, context) {
             return;
         }
         match envelope.body {
@@ -59,7 +59,7 @@ impl Replica {
             return;
         }
         let (floor, heartbeat) = match &mut envelope.body {
-            Body::Heartbeat { round, commit, floor, releases } => {
+            Body::Heartbeat { round, commit, floor, releases, .. } => {
                 // The library would trust the leader's idea of this log, and panic if it is
                 // shorter. But a log that ends in the leader's term is a prefix of the leader's.
                 let is_prefix = self.raft().raft_log.last_term() == term;
@@ -137,7 +137,7 @@ impl Replica {
                 if is_trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
             }
             Body::TakeOver => MsgTimeoutNow,
-            Body::Hail | Body::Removed => return,
+            Body::Hail | Body::Removed | Body::Disputed => return,
         };
         self.node.raft.step(m).expect("the library refuses only proposals");
     }

@@ -1,7 +1,7 @@
 //! A node that comes back.
 
-use tidemark_base::{Code, Position};
-use tidemark_replication::Log;
+use tidemark_base::{ClusterId, Code, NodeId, Position};
+use tidemark_replication::{Host, Limits, Log, MemoryLog, Pedigree};
 
 use crate::rig::{Disk, GROUP, Rig, pass};
 
@@ -252,4 +252,126 @@ async fn a_deposed_leader_does_not_trust_what_it_alone_wrote() {
         host.extent(GROUP).await.map(|it| (it.last, it.trusted)),
         Some((saved.next(), saved))
     );
+}
+
+fn waits_for(rig: &Rig, node: u32, why: &str) -> bool {
+    rig.status(node).waiting.is_some_and(|said| said.contains(why))
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_old_disks_stop_when_they_meet_what_they_have_lost() {
+    for (rival_writes, elections, keeps_first) in
+        [(0, 0, true), (30, 0, false), (30, 1, true), (0, 1, false)]
+    {
+        let mut rig = Rig::found(3).await;
+        rig.kill(3).await;
+        rig.until("demoted", |rig| rig.voters(1) == [1, 2] && rig.voters(2) == [1, 2]).await;
+        pass(1.0).await;
+        let (copies, shared) = ([1, 2].map(|node| rig.disks[&node].copy()), rig.saved.clone());
+        rig.start(3).await;
+        rig.write(5).await;
+        rig.settle().await;
+        // Both histories then have the same term.
+        for _ in 0..elections {
+            rig.hosts[&1].drain(true);
+            rig.until("handed over", |rig| rig.leaders() == [2]).await;
+            rig.write(5).await;
+            rig.settle().await;
+        }
+        for node in 1..=3 {
+            rig.kill(node).await;
+        }
+        let first = std::mem::replace(&mut rig.saved, shared);
+        for (node, copy) in (1..).zip(copies) {
+            rig.start_with(node, copy).await;
+        }
+        rig.leader().await;
+        rig.write(rival_writes).await;
+        rig.start(3).await;
+        let is_stopped = |rig: &Rig| (1..=3).all(|node| waits_for(rig, node, "two histories"));
+        rig.until("stopped", is_stopped).await;
+        for _ in 0..200 {
+            pass(0.1).await;
+            assert_eq!(rig.leaders(), []);
+        }
+
+        for &node in if keeps_first { &[1, 2][..] } else { &[3] } {
+            rig.kill(node).await;
+            rig.start_with(node, Disk::empty()).await;
+        }
+        if keeps_first {
+            rig.saved = first;
+            rig.hosts[&3].accept_risk(GROUP, Position(0)).await.unwrap();
+        }
+        rig.set_target(&[1, 2, 3]);
+        rig.write(1).await;
+        rig.until("whole", |rig| rig.voters(3) == [1, 2, 3]).await;
+        rig.settle().await;
+    }
+}
+
+/// A group of one that has grown to three and lost its first node, and an older copy of that.
+async fn outgrow_node_1() -> (Rig, Disk) {
+    let mut rig = Rig::found(1).await;
+    let copy = rig.disks[&1].copy();
+    for node in [2, 3] {
+        rig.start_with(node, Disk::empty()).await;
+    }
+    rig.set_target(&[1, 2, 3]);
+    rig.until("grown", |rig| rig.voters(3) == [1, 2, 3]).await;
+    rig.write(3).await;
+    rig.settle().await;
+    rig.kill(1).await;
+    rig.leader().await;
+    (rig, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_that_was_outgrown_stops_at_first_contact_and_the_others_go_on() {
+    let (mut rig, copy) = outgrow_node_1().await;
+    rig.isolate(1);
+    rig.start_with(1, copy).await;
+    rig.until("forked", |rig| rig.status(1).leads).await;
+    rig.hosts[&1].propose(GROUP, vec!["forked".into()]).await.unwrap();
+    rig.network.heal();
+    rig.until("stopped", |rig| waits_for(rig, 1, "before its cluster grew")).await;
+    pass(10.0).await;
+    assert!(!rig.status(1).leads);
+    assert_eq!(rig.lister(1).unwrap().entries().last().unwrap(), "forked");
+    rig.write(1).await;
+
+    rig.kill(1).await;
+    let disk = rig.disks[&1].copy();
+    let own = Pedigree::of_sole_voters(&disk.log, NodeId(1));
+    rig.disks[&2].log.set_cluster(ClusterId(7)).await.unwrap();
+    let other = Pedigree::of(&rig.disks[&2].log);
+    assert_eq!(own.outgrown_by(&other, ClusterId(8)).count(), 0);
+    let outgrown = own.outgrown_by(&other, ClusterId(7)).collect();
+    Host::clear_outgrown(&disk.log, disk.machines.clone(), &outgrown).await.unwrap();
+    rig.start_with(1, disk).await;
+    rig.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_node_that_fetches_its_log_again_does_not_lead_alone_halfway() {
+    let mut rig = Rig::found(1).await;
+    rig.write(200).await;
+    // Followers of this leader get one entry at a time.
+    let slow = Limits { append_bytes: 1, read_bytes: 1, ..Limits::default() };
+    for node in [2, 3] {
+        let log = MemoryLog::new(slow, std::time::Duration::from_millis(4));
+        rig.start_with(node, Disk { log, ..Disk::empty() }).await;
+    }
+    rig.set_target(&[1, 2, 3]);
+    rig.until("grown", |rig| rig.voters(3) == [1, 2, 3]).await;
+    rig.settle().await;
+    rig.kill(1).await;
+    rig.leader().await;
+    rig.start_with(1, Disk::empty()).await;
+    rig.until("halfway", |rig| rig.voters(1) == [1]).await;
+    rig.isolate(1);
+    pass(20.0).await;
+    assert_eq!((rig.voters(1), rig.status(1).leads), (vec![1], false));
+    rig.network.heal();
+    rig.settle().await;
 }

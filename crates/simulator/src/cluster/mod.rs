@@ -70,7 +70,7 @@ impl Nodes {
 
     async fn found(self, net: Net, nodes: usize) {
         let (regions, partitions) = (Some(self.regions), Some(self.partitions));
-        let found = Found { regions, partitions, nodes: Some(nodes) };
+        let found = Found { regions, partitions, nodes: Some(nodes), is_private: true };
         while net.call_address(net.address(), found.clone()).await.is_err() {
             sleep(Duration::from_millis(50)).await;
         }
@@ -206,8 +206,13 @@ impl Scenario for Nodes {
 
     fn complaint(&self) -> Option<String> {
         let shared = self.shared.lock();
-        let is_ready =
-            |node: &Option<Arc<Cluster>>| node.as_ref().is_some_and(|it| it.is_caught_up());
+        // A node that was removed has given up its replicas, and asks for no clients.
+        let is_ready = |node: &Option<Arc<Cluster>>| {
+            node.as_ref().is_some_and(|it| match it.is_removed() {
+                true => it.host().is_caught_up() && !it.is_caught_up(),
+                false => it.is_caught_up(),
+            })
+        };
         // A flush reads every region, and waits for an epoch.
         let unserved = ["writes", "flushes"].into_iter().find(|kind| !shared.served.contains(kind));
         let unready = shared.clusters.iter().position(|node| !is_ready(node));

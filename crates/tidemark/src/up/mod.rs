@@ -100,6 +100,7 @@ async fn start(layout: &mut Layout, fleet: &RefCell<Fleet>) -> anyhow::Result<()
             regions: layout.regions,
             partitions: layout.partitions,
             nodes: Some(nodes.len()),
+            is_private: true,
         };
         match admin::found(&addresses[0], &secret, founding, FOUNDING_PATIENCE).await {
             // An earlier run was stopped between founding and noting it.
@@ -110,22 +111,32 @@ async fn start(layout: &mut Layout, fleet: &RefCell<Fleet>) -> anyhow::Result<()
         layout.save()?;
     }
     // Together, so that one epoch serves every node's `FLUSH`.
+    let removed = &RefCell::new(Vec::new());
     let answers = nodes.iter().map(|node| {
-        let is_gone = || !fleet.borrow().is_running(node.id - 1);
-        wait_until(async move || if is_gone() { Ok(()) } else { try_sql(node).await })
+        wait_until(async move || {
+            let is_running = fleet.borrow().is_running(node.id - 1);
+            if is_running && !try_sql(node).await? {
+                warn(format_args!("node {} has been removed from the cluster", node.id));
+                removed.borrow_mut().push(node.id);
+            }
+            Ok(())
+        })
     });
     futures::future::join_all(answers).await;
+    let serving = || {
+        Vec::from_iter(running(fleet).into_iter().filter(|it| !removed.borrow().contains(&it.id)))
+    };
     // A replica that is still catching up does not count, so a node may not be lost yet.
     let is_healthy = async || {
         let status = admin::ask_status(&addresses, &secret).await?;
         let up = status.nodes.iter().filter(|node| node.state == "up").count();
-        ensure!(up >= running(fleet).len(), "only {up} of {} nodes have caught up", nodes.len());
+        ensure!(up >= serving().len(), "only {up} of {} nodes have caught up", nodes.len());
         Ok(())
     };
     let _ = timeout(HEALTH_PATIENCE, wait_until(is_healthy)).await;
 
     layout.publish(&nodes)?;
-    let running = running(fleet);
+    let running = serving();
     say(format_args!("ready {}", running.first().context("every node has exited")?.psql));
     for Listed { id, pid, psql, http, log, .. } in &running {
         say(format_args!("node {id}: process {pid}, {psql}, {http}, {log}"));
@@ -146,14 +157,22 @@ async fn wait_until(check: impl AsyncFn() -> anyhow::Result<()>) {
 }
 
 /// `FLUSH` needs the meta group, every region and a whole epoch, so it shows that all of them work.
-async fn try_sql(node: &Listed) -> anyhow::Result<()> {
+/// Returns false if the node has been removed.
+async fn try_sql(node: &Listed) -> anyhow::Result<bool> {
     let flush = async {
         let (client, connection) =
             tokio_postgres::connect(&node.sql, tokio_postgres::NoTls).await?;
         tokio::spawn(connection);
-        client.batch_execute("FLUSH").await
+        client.batch_execute("FLUSH").await.map(|()| true)
     };
     let answer = timeout(PROGRESS_INTERVAL, flush).await;
-    let answer = answer.map_err(anyhow::Error::from).and_then(|answer| Ok(answer?));
+    let answer = answer.map_err(anyhow::Error::from).and_then(|answer| match answer {
+        Err::<_, tokio_postgres::Error>(error)
+            if error.as_db_error().is_some_and(|it| it.message() == tidemark_node::REMOVED) =>
+        {
+            Ok(false)
+        }
+        answer => Ok(answer?),
+    });
     answer.with_context(|| format!("node {} does not answer SQL", node.id))
 }

@@ -1,0 +1,126 @@
+//! What a node checks before it believes its folder: that the log is of this cluster, and that a
+//! replica which needs no other's vote is not a copy from before its group grew.
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{ClusterId, Code, GroupId, Result};
+use tidemark_meta::Topology;
+use tidemark_net::Net;
+use tidemark_replication::{Log, Pedigree};
+use tokio::time::{sleep, timeout};
+
+use crate::joining::Identity;
+use crate::{Config, requests};
+
+/// Fellow replicas that the folder knows nothing of dial this node several times in this while.
+const LISTENING_FOR: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const ASKED_OF_EACH_KIND: usize = 8;
+/// In rounds of asking.
+const COMPLAIN_EVERY: u32 = 10;
+
+/// Is answered by any node, with its own address, whether or not it has joined.
+#[derive(Serialize, Deserialize)]
+struct FetchPedigree;
+
+requests! {
+    FetchPedigree => (String, Pedigree), 304, Control;
+}
+
+pub(crate) fn serve_pedigree(config: &Config) {
+    // The log must close with its host, and the network may outlive that.
+    let (address, log) = (config.net.address().to_owned(), Arc::downgrade(&config.log));
+    config.net.serve(move |_, FetchPedigree| {
+        let answer = log.upgrade().map(|log| (address.clone(), Pedigree::of(&*log)));
+        ready(answer.ok_or_else(|| Code::SHUTTING_DOWN.error("this node is stopping")))
+    });
+}
+
+pub(crate) fn check_cluster(log: &dyn Log, cluster: ClusterId) -> Result<()> {
+    match log.cluster().filter(|logged| *logged != cluster) {
+        None => Ok(()),
+        Some(logged) => Err(Code::WRONG_STATE.error(format!(
+            "this folder holds data of cluster {logged}, but the node is to be in cluster \
+             {cluster}; start it on an empty folder, or correct its --join"
+        ))),
+    }
+}
+
+/// A log is named once the identity is saved, so a founding that was cut short leaves no name.
+pub(crate) async fn name_cluster(log: &dyn Log, cluster: ClusterId) -> Result<()> {
+    if log.cluster().is_some() {
+        return Ok(());
+    }
+    match log.set_cluster(cluster).await {
+        // The next start tries again.
+        Err(error) if error.code == Code::DISK_FULL => Ok(()),
+        saved => saved,
+    }
+}
+
+/// The groups that this node would lead alone, though others know that they have grown since.
+/// Those others are added to the seeds.
+///
+/// Seeds other than this node are a sign of growth, so one of them must answer. After a recovery
+/// they are expected to be gone.
+pub(crate) async fn find_outgrown(
+    net: &Net,
+    log: &dyn Log,
+    identity: Identity,
+    topology: &Topology,
+    seeds: &mut Vec<String>,
+) -> BTreeSet<GroupId> {
+    let (own, mut outgrown) = (Pedigree::of_sole_voters(log, identity.node), BTreeSet::new());
+    if own.groups().next().is_none() {
+        return outgrown;
+    }
+    let is_other = |address: &&String| *address != net.address();
+    let fellows = BTreeSet::from_iter(own.groups().flat_map(|group| topology.replicas(group)));
+    let fellows = fellows.into_iter().filter_map(|id| Some(&topology.nodes.get(id)?.address));
+    let fellows = Vec::from_iter(fellows.filter(is_other).take(ASKED_OF_EACH_KIND).cloned());
+    let mut awaited = Vec::from_iter(seeds.iter().filter(is_other).cloned());
+    for round in 0.. {
+        sleep(LISTENING_FOR).await;
+        let known = awaited.iter().take(ASKED_OF_EACH_KIND).chain(&fellows).cloned();
+        let asked = BTreeSet::from_iter(known.chain(net.seeker(ANSWER_WITHIN)));
+        let ask = |name: String| async move {
+            let answer = timeout(ANSWER_WITHIN, net.call_address(&name, FetchPedigree)).await;
+            Some((name, answer.ok()?.ok()?))
+        };
+        let mut is_answered = false;
+        for (name, (address, other)) in
+            join_all(asked.into_iter().map(ask)).await.into_iter().flatten()
+        {
+            // A seed may be another name of this node.
+            awaited.retain(|seed| *seed != name);
+            is_answered |= address != net.address();
+            let groups = Vec::from_iter(own.outgrown_by(&other, identity.cluster));
+            seeds.extend(Some(name).filter(|_| !groups.is_empty()));
+            outgrown.extend(groups);
+        }
+        if is_answered || awaited.is_empty() || own.is_revived() {
+            break;
+        }
+        if round % COMPLAIN_EVERY == 0 {
+            tracing::warn!(
+                ?awaited,
+                "this folder is of a cluster of one node, and may be an old copy; waiting for \
+                 another node of --join, or for a start without them"
+            );
+        }
+        awaited.rotate_left(1);
+    }
+    if !outgrown.is_empty() {
+        let groups = outgrown.len();
+        tracing::error!(
+            groups,
+            "this folder is from before its cluster grew, and is fetched again"
+        );
+    }
+    outgrown
+}

@@ -1,0 +1,172 @@
+//! Nodes that start on a folder which is empty, old, another cluster's or retired.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+
+use crate::harness::{Cluster, connect, eventually, rows};
+
+const ALL: [usize; 3] = [0, 1, 2];
+
+fn set_flag(cluster: &mut Cluster, index: usize, flag: &str, value: &str) {
+    let argv = &mut cluster.nodes[index].argv;
+    match argv.iter().position(|word| word == flag) {
+        Some(at) => argv[at + 1] = value.into(),
+        None => argv.extend([flag.into(), value.into()]),
+    }
+}
+
+fn copy_of(cluster: &Cluster, index: usize) -> PathBuf {
+    let copy = cluster.dir.path().join("copy");
+    let status = Command::new("cp").arg("-a").arg(&cluster.nodes[index].dir).arg(&copy).status();
+    assert!(status.unwrap().success());
+    copy
+}
+
+/// Starts a node that is not running on another folder, or an empty one.
+fn start_on(cluster: &mut Cluster, index: usize, folder: Option<&Path>) {
+    let dir = &cluster.nodes[index].dir;
+    fs::remove_dir_all(dir).unwrap();
+    folder.inspect(|folder| fs::rename(folder, dir).unwrap());
+    cluster.restart(index);
+}
+
+async fn await_log(cluster: &Cluster, index: usize, words: &str) {
+    let log = || fs::read_to_string(&cluster.nodes[index].log).unwrap();
+    eventually(words, async || log().contains(words).then_some(())).await;
+}
+
+async fn run(cluster: &Cluster, index: usize, sql: &str) -> Vec<String> {
+    let is_ready = async || (cluster.nodes[index].get("/readyz").await == Some(200)).then_some(());
+    eventually("the node is ready", is_ready).await;
+    rows(&cluster.connect(index).await, sql).await.unwrap()
+}
+
+fn init(cluster: &Cluster) -> Result<(), String> {
+    let output = cluster.command(&["init", "--regions", "2", "--partitions", "1"]);
+    let said = String::from_utf8(output.stderr).unwrap();
+    output.status.success().then_some(()).ok_or(said)
+}
+
+const CREATE: &str = "CREATE TABLE t (x int); INSERT INTO t VALUES (1)";
+const READ: &str = "FLUSH; SELECT x FROM t ORDER BY x";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn init_on_an_emptied_only_seed_founds_no_second_cluster() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 1, CREATE).await;
+    cluster.kill(&[0]).await;
+    let own = cluster.nodes[0].address.clone();
+    set_flag(&mut cluster, 0, "--join", &own);
+    start_on(&mut cluster, 0, None);
+    assert!(init(&cluster).unwrap_err().contains("already founded"));
+    assert_eq!(run(&cluster, 0, READ).await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_without_its_identity_serves_only_its_own_cluster() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 0, CREATE).await;
+    cluster.kill(&ALL).await;
+    fs::remove_file(cluster.nodes[2].dir.join("identity")).unwrap();
+    let foreign = copy_of(&cluster, 2);
+    start_on(&mut cluster, 0, None);
+    start_on(&mut cluster, 1, None);
+    cluster.restart(2);
+    assert!(init(&cluster).unwrap_err().contains("not of one cluster"));
+
+    cluster.kill(&ALL).await;
+    ALL.into_iter().for_each(|index| start_on(&mut cluster, index, None));
+    init(&cluster).unwrap();
+    run(&cluster, 2, "CREATE TABLE t (x int); INSERT INTO t VALUES (2)").await;
+    cluster.await_ready().await;
+    cluster.kill(&[2]).await;
+    fs::remove_file(cluster.nodes[2].dir.join("identity")).unwrap();
+    cluster.restart(2);
+    assert_eq!(run(&cluster, 2, READ).await, ["2"]);
+
+    cluster.kill(&[2]).await;
+    start_on(&mut cluster, 2, Some(&foreign));
+    await_log(&cluster, 2, "this folder holds data of cluster").await;
+    cluster.await_exit(2).await;
+    assert!(!cluster.nodes[2].dir.join("identity").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_from_a_cluster_of_one_catches_up_with_the_cluster_that_has_grown() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.kill(&ALL).await;
+    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.address.clone()));
+    set_flag(&mut cluster, 0, "--join", &addresses[0]);
+    start_on(&mut cluster, 0, None);
+    init(&cluster).unwrap();
+    run(&cluster, 0, CREATE).await;
+    cluster.kill(&[0]).await;
+    let copy = copy_of(&cluster, 0);
+    // Alone, it has nobody to ask for its identity, and goes on after another `init`.
+    fs::remove_file(cluster.nodes[0].dir.join("identity")).unwrap();
+    cluster.restart(0);
+    init(&cluster).unwrap();
+    start_on(&mut cluster, 1, None);
+    start_on(&mut cluster, 2, None);
+    cluster.await_ready().await;
+    run(&cluster, 1, "INSERT INTO t VALUES (2)").await;
+
+    cluster.kill(&[0]).await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    set_flag(&mut cluster, 0, "--join", &addresses.join(","));
+    start_on(&mut cluster, 0, Some(&copy));
+    await_log(&cluster, 0, "may be an old copy").await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    run(&cluster, 0, "INSERT INTO t VALUES (3)").await;
+    for index in ALL {
+        assert_eq!(run(&cluster, index, READ).await, ["1", "2", "3"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_node_honours_a_revoke_and_turns_clients_away() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "4", "--regions", "4", "--partitions", "4"]).await;
+    run(&cluster, 1, CREATE).await;
+    run(&cluster, 1, "CREATE ROLE app LOGIN PASSWORD 'a-password'; GRANT INSERT ON t TO app").await;
+    let url = cluster.nodes[0].url_for("app", "a-password");
+    let (app, insert) = (connect(&url).await.unwrap(), "INSERT INTO t VALUES (2)");
+    run(&cluster, 1, "ALTER SYSTEM REMOVE NODE 1").await;
+    let client = cluster.connect(1).await;
+    eventually("the node is removed", async || {
+        // This keeps its lease fresh.
+        _ = app.batch_execute(insert).await;
+        (rows(&client, "SELECT count(*) FROM system.nodes").await.ok()? == ["3"]).then_some(())
+    })
+    .await;
+    client.batch_execute("REVOKE INSERT ON t FROM app").await.unwrap();
+    let refusal = app.batch_execute(insert).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "57P03");
+    let is_unready = async || (cluster.nodes[0].get("/readyz").await == Some(503)).then_some(());
+    eventually("the node is not ready", is_unready).await;
+    assert_eq!(cluster.status().await["node_id"], 2);
+
+    drop((app, client));
+    cluster.stop(Signal::SIGINT);
+    cluster.reopen().await;
+    assert!(cluster.output().contains("node 1 has been removed"));
+    assert_eq!(connect(&url).await.unwrap_err().code().unwrap().code(), "57P03");
+    assert_eq!(cluster.nodes[0].get("/readyz").await, Some(503));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_changes_a_nodes_zone() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.kill(&[2]).await;
+    set_flag(&mut cluster, 2, "--zone", "cellar");
+    cluster.restart(2);
+    let (client, sql) =
+        (cluster.connect(0).await, "SELECT node_id FROM system.nodes WHERE zone = 'cellar'");
+    eventually("the zone changes", async || {
+        (rows(&client, sql).await.ok()? == ["3"]).then_some(())
+    })
+    .await;
+}
