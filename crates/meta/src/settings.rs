@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Result};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -75,9 +75,12 @@ impl Setting {
         }
     }
 
-    fn out_of_range(self) -> Error {
+    pub fn check(self, value: Duration) -> Result<()> {
+        if self.range().contains(&value) || self.word_for(value).is_some() {
+            return Ok(());
+        }
         let (name, (low, high)) = (self.name(), self.range().into_inner());
-        Code::INVALID_PARAMETER.error(format!("{name} must be between {low:?} and {high:?}"))
+        Err(Code::INVALID_PARAMETER.error(format!("{name} must be between {low:?} and {high:?}")))
     }
 }
 
@@ -129,9 +132,7 @@ impl Settings {
     }
 
     pub(crate) fn set(&mut self, setting: Setting, value: Duration) -> Result<()> {
-        if !setting.range().contains(&value) && setting.word_for(value).is_none() {
-            return Err(setting.out_of_range());
-        }
+        setting.check(value)?;
         self.0[setting as usize] = value;
         Ok(())
     }

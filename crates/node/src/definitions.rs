@@ -274,7 +274,12 @@ impl Node {
     }
 
     pub async fn set_setting(&self, setting: Setting, value: Duration) -> Result<()> {
-        self.cluster()?.command(&Command::Set(setting, value)).await.map(drop)
+        setting.check(value)?;
+        let set = async { self.cluster()?.command(&Command::Set(setting, value)).await.map(drop) };
+        match setting {
+            Setting::WriteIdRetention => self.change_name_retention(value, set).await,
+            _ => set.await,
+        }
     }
 
     pub async fn setting(&self, setting: Setting) -> Result<Duration> {

@@ -14,7 +14,8 @@ use tidemark_cluster::{Need, Subject, Trace, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
 use tidemark_storage::{
-    Bindings, Header, Outcome, Token, Write, find_name_entry, producer_of, rechecked_entry,
+    Bindings, Header, NAME_SLACK, Outcome, Token, Write, find_name_entry, lower_retention_entry,
+    producer_of, raise_retention_entry, rechecked_entry,
 };
 use tokio::time::{Instant, sleep};
 
@@ -134,7 +135,26 @@ impl Node {
     ) -> Result<Saved> {
         let region = self.region_of(name.as_deref().map_or(connection_producer, producer_of))?;
         let retention = self.cluster()?.news().settings.get(Setting::WriteIdRetention);
-        self.save_for(region, write, name, connection_producer, retention).await
+        self.save_for(region, write, name, connection_producer, retention + NAME_SLACK).await
+    }
+
+    /// Brings the names that are already saved under a new `write_id_retention`, which `set` stores.
+    pub(crate) async fn change_name_retention(
+        &self,
+        new: Duration,
+        set: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let old = self.setting(Setting::WriteIdRetention).await?;
+        let (kept, now) = (new + NAME_SLACK, self.log_time()?);
+        if new > old {
+            self.tell_regions(raise_retention_entry(kept, now)).await?;
+        }
+        set.await?;
+        if new < old {
+            // A region that misses this only keeps its names for longer.
+            _ = self.tell_regions(lower_retention_entry(kept, now)).await;
+        }
+        Ok(())
     }
 
     /// Saves a write without a name.
@@ -234,8 +254,12 @@ impl Node {
         self.cluster().map(|_| RegionId::home_of(producer, self.regions()))
     }
 
-    /// Names expire by the cluster's own clock, which no node's wall clock can move.
+    /// Names expire by the cluster's own clock, which no node's wall clock can move. For them it has
+    /// not started until a restore ends, as no client could send a write again before.
     pub(crate) fn log_time(&self) -> Result<Timestamp> {
+        if self.known_catalog().is_restoring() {
+            return Ok(Timestamp(0));
+        }
         Ok(Timestamp(self.cluster()?.clock()?.as_micros() as i64))
     }
 

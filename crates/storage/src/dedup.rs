@@ -4,6 +4,9 @@
 //! generations instead of copying them, and expiry costs nothing per name. Names that outgrow their
 //! memory are in files, each with the time at which its generation expires. Time comes only from the
 //! log, so every replica forgets the same things at the same entry.
+//!
+//! A name does not say when it was saved. So a raised retention *stays* the expiry of all names, for
+//! as long as the newest of them must now last.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,6 +28,9 @@ const WATCHED_BYTES: usize = 96;
 const GENERATIONS: u64 = 8;
 /// The most that one entry moves the clock, and so the most that a jump of a clock can take.
 const MAX_STEP: Duration = Duration::from_secs(60);
+/// What a name is kept beyond its retention. Its time counts from before its write is sent, and may
+/// lose a [`MAX_STEP`] while the region is stalled. Its client may wait a minute more for an epoch.
+pub const NAME_SLACK: Duration = Duration::from_secs(180);
 /// After this long with every entry behind the latest time seen, that time is taken to be wrong.
 const MAX_STALL: Duration = Duration::from_secs(600);
 /// Longer than a backup may take to find its epoch.
@@ -48,9 +54,22 @@ pub struct Dedup {
     revoked: BTreeMap<String, Tables>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     revoked_until_us: u64,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    stay: Option<Stay>,
     /// The manifest lists them.
     #[serde(skip)]
     pub(crate) files: Vec<Arc<NameFile>>,
+}
+
+/// A time in which no name expires.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Stay {
+    /// The names that had expired when it began stay so, as some replicas have deleted them.
+    from_us: u64,
+    until_us: u64,
+    /// The least that a new name gets, as its gateway may not have heard of the raise.
+    retention: Duration,
+    raised_at: Timestamp,
 }
 
 /// The positions of the newest names. A backup must have none whose write is after its epoch, as
@@ -71,6 +90,9 @@ pub struct NamesThrough {
     /// The names to leave out, by stem.
     later: Map<String, Vec<(Option<u64>, Tables)>>,
     now_us: u64,
+    expired_before_us: u64,
+    /// The least time that any has left.
+    stayed_for: Duration,
     /// Those of the writes that the epoch has accepted, and the region has not settled.
     pub(crate) unsettled: Vec<SavedNames>,
 }
@@ -84,13 +106,16 @@ impl NamesThrough {
 
     /// Blocks.
     pub fn visit(&self, mut visit: impl FnMut(SavedNames) -> Result<()>) -> Result<()> {
+        let mut visit = |names: SavedNames| {
+            visit(SavedNames { retention: names.retention.max(self.stayed_for), ..names })
+        };
         for (expires_us, names) in self.in_memory.iter().flat_map(|generations| &generations.0) {
             let left = Duration::from_micros(expires_us.saturating_sub(self.now_us));
             names.list(left).try_for_each(|names| self.visit_earlier(names, &mut visit))?;
         }
         for record in self.files.iter().flat_map(|file| file.records()) {
             let record = record?;
-            if record.expires_us >= self.now_us {
+            if record.expires_us >= self.expired_before_us {
                 self.visit_earlier(record.into_names(self.now_us), &mut visit)?;
             }
         }
@@ -144,12 +169,14 @@ impl Dedup {
     pub fn advance(&mut self, logged_at: Timestamp) {
         self.clock.advance(logged_at);
         let now_us = self.now_us();
-        self.names.expire(now_us);
-        self.frozen.expire(now_us);
-        self.files.retain(|file| file.info.expires_us >= now_us);
+        self.stay.take_if(|stay| stay.until_us < now_us);
+        let expired_before_us = self.expired_before_us();
+        self.names.expire(expired_before_us);
+        self.frozen.expire(expired_before_us);
+        self.files.retain(|file| file.info.expires_us >= expired_before_us);
         self.old_tokens.expire(now_us);
         self.tokens.expire(now_us);
-        if self.revoked_until_us < now_us {
+        if self.revoked_until_us < expired_before_us {
             self.revoked.clear();
         }
         self.watch.take_if(|watch| watch.until_us < now_us);
@@ -157,6 +184,37 @@ impl Dedup {
 
     pub fn now_us(&self) -> u64 {
         self.clock.elapsed_us
+    }
+
+    /// A name whose time ends before this is gone. It never goes back.
+    pub fn expired_before_us(&self) -> u64 {
+        self.stay.map_or(self.now_us(), |stay| stay.from_us)
+    }
+
+    /// Keeps every name for at least this long from now.
+    pub fn raise_retention(&mut self, retention: Duration, logged_at: Timestamp) {
+        self.advance(logged_at);
+        let (from_us, until_us) = (self.now_us(), self.now_us() + micros(retention));
+        let stay =
+            self.stay.get_or_insert(Stay { from_us, until_us, retention, raised_at: logged_at });
+        stay.until_us = stay.until_us.max(until_us);
+        stay.retention = stay.retention.max(retention);
+        stay.raised_at = stay.raised_at.max(logged_at);
+    }
+
+    /// Cuts a stay short, unless that is of a later raise.
+    pub fn lower_retention(&mut self, retention: Duration, logged_at: Timestamp) {
+        self.advance(logged_at);
+        let until_us = self.now_us() + micros(retention);
+        if let Some(stay) = self.stay.as_mut().filter(|stay| stay.raised_at <= logged_at) {
+            stay.until_us = stay.until_us.min(until_us);
+            stay.retention = stay.retention.min(retention);
+        }
+    }
+
+    /// How long a new name is kept, given what its gateway asks for.
+    pub fn retention_for(&self, asked: Duration) -> Duration {
+        self.stay.map_or(asked, |stay| stay.retention.max(asked))
     }
 
     /// What the files have of a name. It is read first, so that a failure changes nothing.
@@ -172,7 +230,7 @@ impl Dedup {
         }
         let in_memory = self.names.iter().chain(self.frozen.iter());
         let mut found: Vec<_> = in_memory.flat_map(|it| it.find(name)).map(Tables::from).collect();
-        let kept = filed.into_iter().filter(|record| record.expires_us >= self.now_us());
+        let kept = filed.into_iter().filter(|record| record.expires_us >= self.expired_before_us());
         found.extend(kept.map(|record| record.tables));
         found
     }
@@ -189,7 +247,7 @@ impl Dedup {
 
     /// Frees a saved name, wherever it is kept.
     pub fn revoke_name(&mut self, name: String, tables: Tables, retention: Duration) {
-        let longest_us = 2 * retention.as_micros().min(1 << 60) as u64;
+        let longest_us = 2 * micros(retention);
         self.revoked_until_us = self.revoked_until_us.max(self.now_us() + longest_us);
         self.revoked.insert(name, tables);
     }
@@ -222,7 +280,18 @@ impl Dedup {
         }
         later.values_mut().for_each(|own| own.sort());
         let (in_memory, files) = ([self.names.clone(), self.frozen.clone()], self.files.clone());
-        Some(NamesThrough { in_memory, files, later, now_us: self.now_us(), unsettled: Vec::new() })
+        let (now_us, expired_before_us) = (self.now_us(), self.expired_before_us());
+        let stayed_for = Duration::from_micros(self.stay.map_or(0, |stay| stay.until_us - now_us));
+        let unsettled = Vec::new();
+        Some(NamesThrough {
+            in_memory,
+            files,
+            later,
+            now_us,
+            expired_before_us,
+            stayed_for,
+            unsettled,
+        })
     }
 
     /// Gives up the older half of a large watch. A backup finds its epoch among the newest names.
@@ -285,6 +354,11 @@ impl Dedup {
     }
 }
 
+/// Small enough to add to a time.
+fn micros(retention: Duration) -> u64 {
+    retention.as_micros().min(1 << 60) as u64
+}
+
 /// Time that has surely passed, from many gateways' readings of the cluster's clock.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Clock {
@@ -311,7 +385,7 @@ struct Generations<T>(BTreeMap<u64, Arc<T>>);
 impl<T: Clone + Default> Generations<T> {
     /// The generation for something that must outlive `retention`.
     fn lasting(&mut self, now_us: u64, retention: Duration) -> &mut T {
-        let retention_us = retention.as_micros().min(1 << 60) as u64;
+        let retention_us = micros(retention);
         let span_us = (retention_us / GENERATIONS).max(1);
         // One whole span of slack covers clocks that differ or jump.
         let expires_us = (now_us + retention_us + span_us).next_multiple_of(span_us);

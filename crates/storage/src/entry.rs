@@ -34,6 +34,8 @@ pub(crate) enum Entry {
     AdoptNames { names: Vec<SavedNames>, logged_at: Timestamp },
     Halt { recovery: u64, whole_through: Option<Position> },
     Rewind(Rewind),
+    RaiseRetention { to: Duration, logged_at: Timestamp },
+    LowerRetention { to: Duration, logged_at: Timestamp },
 }
 
 impl Entry {
@@ -157,6 +159,16 @@ pub fn watch_names_entry() -> Bytes {
 /// Saves names from a backup.
 pub fn adopt_names_entry(names: Vec<SavedNames>, logged_at: Timestamp) -> Bytes {
     Entry::AdoptNames { names, logged_at }.seal(&[])
+}
+
+/// Keeps the names that the region has for at least this long from now.
+pub fn raise_retention_entry(to: Duration, logged_at: Timestamp) -> Bytes {
+    Entry::RaiseRetention { to, logged_at }.seal(&[])
+}
+
+/// Takes back what earlier raises have given the names beyond this long from now.
+pub fn lower_retention_entry(to: Duration, logged_at: Timestamp) -> Bytes {
+    Entry::LowerRetention { to, logged_at }.seal(&[])
 }
 
 /// Has the region stand still for a recovery. A log that was cut short says how far it is whole.

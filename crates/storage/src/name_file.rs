@@ -136,7 +136,7 @@ impl NameFile {
     }
 
     /// Writes the names of several files as one, without those that have expired.
-    pub fn merge(dir: &Path, files: &[impl AsRef<Self>], now_us: u64) -> Result<Self> {
+    pub fn merge(dir: &Path, files: &[impl AsRef<Self>], expired_before_us: u64) -> Result<Self> {
         let files = files.iter().map(AsRef::as_ref);
         let count = files.clone().map(|file| file.info.records).sum();
         // An error sorts first, so that it is met at once.
@@ -144,7 +144,7 @@ impl NameFile {
             |record: Result<NameRecord>| (record.as_ref().ok().map(NameRecord::hash), record);
         let merged = files.map(|file| file.records().map(keyed)).kmerge_by(|a, b| a.0 < b.0);
         let records = merged.map(|(_, record)| record);
-        Self::write(dir, count, records.filter_ok(|record| record.expires_us >= now_us))
+        Self::write(dir, count, records.filter_ok(|record| record.expires_us >= expired_before_us))
     }
 
     /// The records that have the name, in any of the files.

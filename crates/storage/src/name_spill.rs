@@ -44,7 +44,7 @@ impl Region {
         }
         let dedup = &mut contents.tail.dedup;
         let spilling = is_due(dedup.spillable_bytes(), &self.budget).then(|| dedup.freeze());
-        let (mut files, now_us) = (dedup.files.clone(), dedup.now_us());
+        let (mut files, expired_before_us) = (dedup.files.clone(), dedup.expired_before_us());
         drop(contents);
 
         let has_spilled = spilling.is_some();
@@ -58,7 +58,7 @@ impl Region {
             contents.account();
         }
         while has_spilled && let Some(inputs) = pick_merge(&files) {
-            let merged = NameFile::merge(&self.dir, &inputs, now_us)?;
+            let merged = NameFile::merge(&self.dir, &inputs, expired_before_us)?;
             merged.load_filter(&self.budget)?;
             files.retain(|file| !inputs.iter().any(|input| Arc::ptr_eq(input, file)));
             files.push(Arc::new(merged));

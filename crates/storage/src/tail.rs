@@ -214,6 +214,12 @@ impl Tail {
                 self.dedup.advance(logged_at);
                 names.into_iter().for_each(|names| self.dedup.adopt(names));
             }
+            Ok((Entry::RaiseRetention { to, logged_at }, _)) => {
+                self.dedup.raise_retention(to, logged_at)
+            }
+            Ok((Entry::LowerRetention { to, logged_at }, _)) => {
+                self.dedup.lower_retention(to, logged_at)
+            }
             Err(error) => return Outcome::encode(&Err(error)),
         }
         Bytes::new()
@@ -256,7 +262,7 @@ impl Tail {
         }
         let hash = |name| tidemark_base::stable_hash(crate::producer_of(name).as_bytes()) as u32;
         let producer = header.name.as_deref().map(hash);
-        let name = header.name.map(|name| (name, header.name_retention));
+        let name = header.name.map(|name| (name, self.dedup.retention_for(header.name_retention)));
         if guarded {
             self.unsettled_tables.extend(name.is_some().then_some((position, header.tables)));
             self.unsettled.insert(position, name);

@@ -27,6 +27,8 @@ pub enum AccessChange {
         options: RoleOptions,
         groups: Vec<RoleName>,
         decoy_key: [u8; 32],
+        #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+        names_writes_by_id: bool,
     },
     AlterRole(RoleName, RoleOptions),
     DropRoles {
@@ -122,8 +124,9 @@ impl Catalog {
         let (rights, access) = (self.rights(author)?, Access::clone(&self.access));
         let mut edit = Edit { catalog: self, author, rights, access };
         match change {
-            AccessChange::CreateRole { name, options, groups, decoy_key } => {
-                let role = edit.create_role(name, options)?;
+            AccessChange::CreateRole { name, options, groups, decoy_key, names_writes_by_id } => {
+                let role = edit
+                    .create_role(Role { name, names_writes_by_id, ..Role::default() }, options)?;
                 edit.access.decoy_key.get_or_insert(decoy_key);
                 edit.set_membership(&groups, role, true)?;
             }
@@ -170,19 +173,19 @@ impl Edit<'_> {
         Ok(role)
     }
 
-    fn create_role(&mut self, name: String, options: RoleOptions) -> Result<RoleId> {
+    fn create_role(&mut self, mut role: Role, options: RoleOptions) -> Result<RoleId> {
+        let name = &role.name;
         self.rights.check_administrator("create a role")?;
-        if name.starts_with("pg_") || ["public", "none"].contains(&&*name) {
+        if name.starts_with("pg_") || ["public", "none"].contains(&&**name) {
             return Err(RESERVED_NAME.error(format!("role name \"{name}\" is reserved")));
         }
-        if self.access.find(&name).is_ok() {
+        if self.access.find(name).is_ok() {
             return Err(DUPLICATE_OBJECT.error(format!("role \"{name}\" already exists")));
         }
         if self.access.roles.len() >= BUILT_IN.len() + MAX_ROLES {
             let message = format!("a cluster has at most {MAX_ROLES} roles");
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
-        let mut role = Role { name, ..Role::default() };
         options.apply(&mut role);
         self.access.last_role.0 += 1;
         self.access.roles.insert(self.access.last_role, role);

@@ -43,17 +43,28 @@ const BUILT_IN: [&str; 4] = ["tidemark", "public", "pg_read_all_data", "pg_write
 pub struct User {
     pub role: RoleId,
     pub name: Arc<str>,
+    /// As in [`Role`].
+    pub names_writes_by_id: bool,
 }
 
 impl User {
     pub const TIDEMARK_NAME: &str = BUILT_IN[0];
 
     pub fn tidemark() -> Self {
-        Self { role: RoleId::TIDEMARK, name: Self::TIDEMARK_NAME.into() }
+        Self { role: RoleId::TIDEMARK, name: Self::TIDEMARK_NAME.into(), names_writes_by_id: false }
     }
 
     pub fn is_tidemark(&self) -> bool {
         self.role == RoleId::TIDEMARK
+    }
+
+    /// What sets its writes' names apart from every other role's. Those of `tidemark` are bare.
+    pub fn write_scope(&self) -> Option<String> {
+        (!self.is_tidemark()).then(|| match self.names_writes_by_id {
+            // No role's name has a colon.
+            true => format!(":{}", self.role.0),
+            false => self.name.to_string(),
+        })
     }
 }
 
@@ -82,6 +93,9 @@ pub struct Role {
     /// The settings that its connections start with.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub settings: BTreeMap<String, String>,
+    /// Whether its writes' names are under its id. A role of format 2 has them under its name.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub names_writes_by_id: bool,
 }
 
 /// What SCRAM-SHA-256 keeps of a password. It can check a login, but not make one.

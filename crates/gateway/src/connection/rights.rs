@@ -145,9 +145,9 @@ impl Connection {
     /// Each role has names of its own, so that none can suppress another's write by using its name.
     pub(super) fn write_name(&self) -> Option<String> {
         let name = self.settings.write_id.as_ref()?;
-        Some(match self.user.is_tidemark() {
-            true => name.clone(),
-            false => tidemark_storage::scoped_name(&self.user.name, name),
+        Some(match self.user.write_scope() {
+            Some(scope) => tidemark_storage::scoped_name(&scope, name),
+            None => name.clone(),
         })
     }
 

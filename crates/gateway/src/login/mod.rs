@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use ring::hmac;
 use ring::rand::SystemRandom;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::access::{RoleId, User, Verifier};
+use tidemark_catalog::access::{Role, RoleId, User, Verifier};
 use tokio::sync::Semaphore;
 
 use crate::Shared;
@@ -91,8 +91,10 @@ impl Shared {
         }
         let decoy = scram::decoy(&catalog.access.decoy_key.unwrap_or_default(), name);
         let found = catalog.access.find(name).ok().filter(|(_, role)| role.can_login);
-        Ok(match found.and_then(|(id, role)| Some((id, role.verifier.clone()?))) {
-            Some((role, own)) => Challenge::Password(own, Some(User { role, name: name.into() })),
+        Ok(match found.and_then(|(id, role)| Some((id, role, role.verifier.clone()?))) {
+            Some((role, &Role { names_writes_by_id, .. }, own)) => {
+                Challenge::Password(own, Some(User { role, name: name.into(), names_writes_by_id }))
+            }
             None => Challenge::Password(decoy, None),
         })
     }

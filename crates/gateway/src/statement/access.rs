@@ -125,7 +125,13 @@ fn create_role(
     }
     let (mut options, groups) = role_options(lexer, password)?;
     options.can_login.get_or_insert(is_user);
-    Ok(AccessChange::CreateRole { name: check_name(name)?, options, groups, decoy_key: [0; 32] })
+    Ok(AccessChange::CreateRole {
+        name: check_name(name)?,
+        options,
+        groups,
+        decoy_key: [0; 32],
+        names_writes_by_id: true,
+    })
 }
 
 fn alter_role(lexer: &mut Lexer, password: &mut Option<Password>) -> Result<AccessChange> {

@@ -1,6 +1,6 @@
 //! The names of the writes that a backup has, so that none is saved again after a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,9 @@ use itertools::Itertools;
 use tidemark_base::{Error, GroupId, RegionId, RelationId, Result};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::Unanswered;
-use tidemark_storage::{NamesThrough, SavedNames, adopt_names_entry};
+use tidemark_storage::{
+    NAME_SLACK, NamesThrough, SavedNames, adopt_names_entry, drop_tables_entry,
+};
 
 use crate::Node;
 
@@ -75,14 +77,21 @@ impl Node {
     /// Gives each name to the region that its producer has in this cluster. A repeat does no harm.
     pub(super) async fn adopt_names(&self, names: Vec<SavedNames>) -> Result<()> {
         let mut by_region = BTreeMap::<RegionId, Vec<_>>::new();
-        for names in names {
+        for mut names in names {
+            // The first write after the restore moves the region's clock by a whole step.
+            names.retention += NAME_SLACK;
             by_region.entry(self.region_of(names.producer())?).or_default().push(names);
         }
+        let (catalog, now) = (self.known_catalog(), self.log_time()?);
         for (region, names) in by_region {
-            let now = self.log_time()?;
+            // A name ends with the last of its tables, so the region must know which are gone.
+            let tables = names.iter().flat_map(|names| names.tables.iter().copied());
+            let dropped: BTreeSet<_> = tables.filter(|id| catalog.was_dropped(*id)).collect();
+            let dropped =
+                (!dropped.is_empty()).then(|| drop_tables_entry(&Vec::from_iter(dropped)));
             let entries =
                 names.chunks(NAMES_AT_ONCE).map(|some| adopt_names_entry(some.into(), now));
-            let entries = entries.collect_vec();
+            let entries = dropped.into_iter().chain(entries).collect_vec();
             let logged = self.cluster()?.propose(GroupId::Region(region), &entries).await;
             logged.map_err(Unanswered::of_write)?;
         }

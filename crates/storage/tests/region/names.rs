@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tidemark_base::Code;
-use tidemark_storage::{SavedNames, watch_names_entry};
+use tidemark_storage::{
+    SavedNames, lower_retention_entry, raise_retention_entry, watch_names_entry,
+};
 
 use super::*;
 
@@ -137,4 +139,44 @@ fn a_token_is_kept_while_it_is_open_and_refused_afterwards() {
     assert_eq!(send(2, 1), Ok(Outcome::Saved(Position(1))));
     assert_eq!(send(1, 1), Err(Code::RETRY));
     assert_eq!(replica.ids(), [0, 0, 0]);
+}
+
+#[test]
+fn a_raised_retention_keeps_the_names_that_are_saved_and_brings_back_none() {
+    let minutes = |count: i64| Timestamp(count * 60_000_000);
+    let mut replica = Replica::small();
+    // Files then have names that have expired, beside some that have not.
+    assert!((0..2000).all(|index| replica.takes(&name(index), 1)));
+    assert!((1..=40).all(|minute| replica.takes(&format!("clock:{minute}"), minute * 60)));
+    assert!((2000..4000).all(|index| replica.takes(&name(index), 2400)));
+    assert!((41..=80).all(|minute| replica.takes(&format!("clock:{minute}"), minute * 60)));
+    replica.apply(raise_retention_entry(10 * HOUR, minutes(80)));
+    replica.apply(lower_retention_entry(HOUR, minutes(79)));
+    assert!((0..2000).all(|index| replica.takes(&name(index), 4800)));
+
+    // These come from a gateway that knows only the old retention, and make files merge.
+    assert!((81..=600).all(|minute| replica.takes(&format!("clock:{minute}"), minute * 60)));
+    assert!((4000..8000).all(|index| replica.takes(&name(index), 36_000)));
+    replica.restart();
+    assert!((0..8000).step_by(3).all(|index| !replica.takes(&name(index), 36_000)));
+
+    replica.apply(watch_names_entry());
+    let lasts = |names: SavedNames| {
+        assert!(names.retention >= HOUR + HOUR / 3, "{names:?}");
+        Ok(())
+    };
+    replica.region.names(&Cut::through(replica.applied())).unwrap().visit(lasts).unwrap();
+
+    assert!((601..=760).all(|minute| replica.takes(&format!("clock:{minute}"), minute * 60)));
+    assert!(replica.takes(&name(2000), 45_600) && !replica.takes(&name(4000), 45_600));
+}
+
+#[test]
+fn a_lowered_retention_ends_what_a_raise_has_added() {
+    let mut replica = Replica::small();
+    assert!(replica.takes("p:1", 1));
+    replica.apply(raise_retention_entry(1000 * HOUR, Timestamp(2_000_000)));
+    replica.apply(lower_retention_entry(2 * HOUR, Timestamp(3_000_000)));
+    assert!((1..=120).all(|minute| !replica.takes("p:1", minute * 60)));
+    assert!(replica.takes("p:1", 121 * 60));
 }

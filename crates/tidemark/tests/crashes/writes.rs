@@ -1,5 +1,7 @@
 //! A transaction is one step, on a node that has missed a definition too, and a name is kept.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::SinkExt;
 use nix::sys::signal::Signal;
@@ -124,4 +126,29 @@ async fn a_write_in_doubt_is_not_sent_again_without_its_name() {
     eventually("it is saved", async || ask(&client, again).await.is_empty().then_some(())).await;
     assert_eq!(ask(&client, "INSERT INTO t VALUES (2)").await, "");
     assert_eq!(ask(&client, "SELECT n FROM t ORDER BY n").await, "0;1;2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_takes_longer_than_the_retention_keeps_its_name() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    for sql in ["CREATE TABLE t (n int)", "ALTER SYSTEM SET write_id_retention = '1s'", "FLUSH"] {
+        assert_eq!(ask(&client, sql).await, "");
+    }
+    // A node hears of a setting with its next heartbeat.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let signal = |signal| cluster.nodes[1..].iter().for_each(|node| node.signal(signal));
+    let save = async || {
+        let write = "SET write_id = 'meter:1'; INSERT INTO t VALUES (1)";
+        eventually("it is saved", async || ask(&client, write).await.is_empty().then_some(())).await
+    };
+    signal(Signal::SIGSTOP);
+    let stall = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        signal(Signal::SIGCONT);
+    };
+    tokio::join!(save(), stall);
+    save().await;
+    let count = async || rows(&client, "FLUSH; SELECT count(*) FROM t").await.ok();
+    assert_eq!(eventually("it is read", count).await, ["1"]);
 }

@@ -8,6 +8,8 @@ use std::path::Path;
 use std::process::{Child, Output};
 
 use nix::sys::signal::Signal;
+use parquet::file::reader::SerializedFileReader;
+use parquet::record::RowAccessor;
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -260,4 +262,57 @@ async fn a_backup_has_the_names_of_exactly_its_writes() {
     let all = ["later", "other", "p:1", "p:2", "p:3", "q:01"];
     write(&client, &all).await;
     assert_eq!(rows(&client, "SELECT name FROM t ORDER BY name").await.unwrap(), all);
+}
+
+/// How many microseconds a producer's names have left, by a new backup.
+fn time_left(cluster: &Cluster, producer: &str) -> u64 {
+    let place = TempDir::new().unwrap();
+    succeeds(cluster.command(&["backup", text(place.path())]));
+    let open = |path| SerializedFileReader::new(fs::File::open(path).unwrap()).unwrap();
+    let names = files(&place.path().join("names"), "parquet").into_iter().flat_map(open);
+    let own = names.map(Result::unwrap).filter(|row| row.get_string(0).unwrap() == producer);
+    own.map(|row| row.get_ulong(4).unwrap()).min().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_name_follows_a_raised_retention_and_loses_no_time_in_a_restore() {
+    const DAY_US: u64 = 86_400_000_000;
+    let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let client = cluster.connect(0).await;
+    run(&client, ["CREATE TABLE t (n int)", "SET write_id = 'p:1'; INSERT INTO t VALUES (1)"])
+        .await;
+    run(&client, ["ALTER SYSTEM SET write_id_retention = '10 days'"]).await;
+    assert!(time_left(&cluster, "p") >= 10 * DAY_US);
+    run(&client, ["ALTER SYSTEM SET write_id_retention = '1 day'"]).await;
+    assert!((DAY_US..2 * DAY_US).contains(&time_left(&cluster, "p")));
+    succeeds(cluster.command(&["backup", text(place.path())]));
+
+    // No two restores take the same time, to the microsecond.
+    let restore = async || {
+        let restored = Cluster::start(&["--nodes", "1", "--regions", "1"]).await;
+        succeeds(restored.command(&["restore", text(place.path())]));
+        time_left(&restored, "p")
+    };
+    let left = restore().await;
+    assert!(left >= DAY_US);
+    assert_eq!(restore().await, left);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_ends_with_its_last_table_though_a_restore_came_between_the_drops() {
+    let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let tables = ["a", "b", "c"].map(|name| format!("CREATE TABLE {name} (n int)"));
+    let both = "SET write_id = 'p:1'; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)";
+    let client = cluster.connect(0).await;
+    run(&client, tables).await;
+    run(&client, [both, "DROP TABLE a"]).await;
+    succeeds(cluster.command(&["backup", text(place.path())]));
+
+    let restored = Cluster::start(&["--nodes", "1"]).await;
+    succeeds(restored.command(&["restore", text(place.path())]));
+    let client = restored.connect(0).await;
+    let reuse = "SET write_id = 'p:1'; INSERT INTO c VALUES (7)";
+    assert_eq!(refusal(&client, reuse).await.as_deref(), Some("55000"));
+    run(&client, ["DROP TABLE b", reuse]).await;
+    assert_eq!(rows(&client, "SELECT n FROM c").await.unwrap(), ["7"]);
 }
