@@ -105,7 +105,9 @@ impl Catalog {
         while self.fail_lossy_statements(&views, expired) {
             views = self.gather(expired);
         }
-        let mut views = &views - &self.latecomers(&views);
+        if !expired.is_before_format_3 {
+            views = &views - &self.latecomers(&views);
+        }
         let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
         let filling = Filling { since, truncates };
         if views.is_empty() {
@@ -137,18 +139,24 @@ impl Catalog {
         Some(id)
     }
 
-    /// Those of a fill's views that wait for the next one, since they are newer than a transaction's
-    /// view in it and would get the rows that have expired since that one's start.
+    /// Those of a fill's views that wait for the next one, since a cohort gives all its views the same
+    /// expired rows. Views that are filled again go first, and then new ones in the order of their starts.
     fn latecomers(&self, views: &BTreeSet<RelationId>) -> BTreeSet<RelationId> {
-        let Some(start) = self.earliest_start(views.iter().copied()) else { return [].into() };
-        let is_late = |id: &RelationId| {
+        let is_new = |id: &RelationId| {
             matches!(self.unfilled.get(id), Some(Purpose::Create { replaces: None, .. }))
-                && self.starts.get(id) != Some(&start)
+                || self.starts.contains_key(id)
         };
-        let (late, others): (BTreeSet<_>, _) = views.iter().copied().partition(is_late);
-        let related =
-            &self.with_sources(late.iter().copied()) | &self.with_dependents(late.clone());
-        if related.is_disjoint(&others) { late } else { [].into() }
+        let (mut late, refilled): (BTreeSet<_>, _) = views.iter().copied().partition(is_new);
+        if !late.iter().any(|new| refilled.iter().any(|it| self.differ_on_held_rows(*new, *it))) {
+            let start = self.earliest_start(late.iter().copied());
+            late.retain(|id| self.starts.get(id) != start.as_ref());
+        }
+        // A view without state is filled together with all that wait to read it.
+        let (first, sources) = (views - &late, self.sources_of(&late));
+        let is_stateless = |id: &RelationId| first.contains(id) && self.home(*id).is_none();
+        let is_tied = sources.iter().any(is_stateless)
+            || self.sources_of(&first).iter().any(|id| late.contains(id));
+        if is_tied { [].into() } else { late }
     }
 
     /// Suspends the views that wait for new state and cannot be planned, since they would fail the

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, CohortId, Error, RelationId, Timestamp};
 
-use crate::{Catalog, Omission, Relation, SUSPENDED};
+use crate::{Catalog, Omission, Purpose, Relation, SUSPENDED};
 
 /// An epoch's errors, which include those of the views that have a backlog.
 type Errors = BTreeMap<RelationId, Error>;
@@ -96,19 +96,51 @@ impl Catalog {
     }
 
     /// Has a cohort that has just begun go without the held rows that are not shown, but for those
-    /// that were held after its views' start.
+    /// that were held after its views' start. A view that is filled again gains none either way.
     pub fn omit_hidden_rows(&mut self, cohort: CohortId, errors: &Errors) {
         let shown = self.expiring_under(self.failing(errors));
-        let start = self.earliest_start(self.members(cohort));
-        let Some(cohort) = self.cohorts.get_mut(&cohort) else { return };
-        cohort.holds.retain(|id, omitted| match &start {
-            _ if shown.contains(id) => true,
-            Some(start) if omitted.is_within(start) => {
-                *omitted = start.clone();
-                true
+        let Some(mut holds) = self.cohorts.get(&cohort).map(|it| it.holds.clone()) else { return };
+        holds.retain(|&stream, omitted| {
+            let readers = || self.members(cohort).filter(|view| self.names(*view, stream));
+            match self.earliest_start(readers()) {
+                _ if shown.contains(&stream) => {}
+                Some(start) if omitted.is_within(&start) => *omitted = start,
+                _ => return false,
             }
-            _ => false,
+            for lacked in readers().filter_map(|view| self.held_rows_lacked_by(view, stream)) {
+                if !lacked.is_within(omitted) {
+                    *omitted = lacked.clone();
+                }
+            }
+            true
         });
+        self.cohorts.entry(cohort).and_modify(|it| it.holds = holds);
+    }
+
+    fn names(&self, view: RelationId, source: RelationId) -> bool {
+        self.relations[&view].sources().contains(&source)
+    }
+
+    /// What a served view, or the one whose place a view is to take, went without, if that may
+    /// include rows which the stream's hold keeps.
+    fn held_rows_lacked_by(&self, view: RelationId, stream: RelationId) -> Option<&Arc<Omission>> {
+        let served = self.unfilled.get(&view).and_then(Purpose::replaces).unwrap_or(view);
+        let home = self.home(served).filter(|_| self.names(served, stream))?;
+        let mut lacking = self.lacking_held_rows(&self.relations[&stream]);
+        lacking.find(|(cohort, _)| *cohort == home).map(|(_, omitted)| omitted)
+    }
+
+    /// Whether a new view may be due expired rows that a view which is filled again must not get.
+    pub(crate) fn differ_on_held_rows(&self, new: RelationId, refilled: RelationId) -> bool {
+        self.relations[&new].sources().into_iter().any(|id| {
+            let stream = &self.relations[&id];
+            stream.is_stream()
+                && stream.retention.is_some()
+                && !self.truncating.contains(&id)
+                && self.names(refilled, id)
+                && (self.starts.contains_key(&new)
+                    || self.held_rows_lacked_by(refilled, id).is_some())
+        })
     }
 
     /// The rows of a stream that a cohort was filled without.
@@ -124,7 +156,7 @@ impl Catalog {
     ) -> impl Iterator<Item = (CohortId, &'a Arc<Omission>)> {
         self.cohorts.iter().filter_map(|(&id, cohort)| {
             let (hold, omitted) = (stream.hold.as_ref()?, self.omission(id, stream.id)?);
-            let reads_it = |view| self.relations[view].sources().contains(&stream.id);
+            let reads_it = |view: &RelationId| self.names(*view, stream.id);
             (!omitted.is_within(hold) && cohort.views.iter().any(reads_it)).then_some((id, omitted))
         })
     }

@@ -19,7 +19,7 @@ use tidemark_base::{
     CatalogVersion, Code, CohortId, Error, Position, RelationId, Result, Timestamp, WriteAt,
 };
 
-use crate::{Catalog, Change, Expired, Filling};
+use crate::{Catalog, Change, Expired, Filling, Relation};
 
 /// The version of the catalog in which the transaction began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +38,9 @@ pub struct Definitions {
     pub changes: Vec<Change>,
     /// How many columns the tables that they touch must have in the end.
     pub widths: BTreeMap<RelationId, usize>,
+    /// The keyed tables that the write truncates.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub emptied: BTreeSet<RelationId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -132,7 +135,7 @@ impl Catalog {
     /// This version with all of a transaction's changes but its truncations. Each change finds the
     /// views of the earlier ones live, as its statement did.
     pub fn with_changes_of(&self, transaction: &Transaction, expired: &Expired) -> Result<Self> {
-        let Definitions { changes, widths } = &transaction.definitions;
+        let Definitions { changes, widths, emptied } = &transaction.definitions;
         let (mut next, mut created) = (self.clone(), BTreeMap::new());
         let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
         let mut changes: Vec<_> = changes.iter().filter(|it| it.truncates().is_empty()).collect();
@@ -156,6 +159,13 @@ impl Catalog {
             if table.columns.len() != *width {
                 return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
             }
+        }
+        // These were truncated with no view to fill again, and others may have created one since.
+        let chains = next.chains_of_history(&(emptied - &transaction.truncates().collect()));
+        let reads_chain = |view: &Relation| view.sources().iter().any(|id| chains.contains_key(id));
+        if let Some(view) = next.defined().find(|it| !is_own(&it.id) && reads_chain(it)) {
+            let message = format!("\"{}\" has been created during the TRUNCATE", view.name);
+            return Err(Code::RETRY.error(message));
         }
         Ok(Self { version: self.version, ..next })
     }

@@ -537,3 +537,34 @@ fn a_blocks_view_starts_at_the_commit_however_late_and_often_its_fill_begins() {
     script.epoch();
     assert!(script.state.catalog().unfilled.is_empty() && !script.is_held());
 }
+
+#[test]
+fn a_view_that_is_replaced_beside_a_blocks_view_does_not_share_its_start() {
+    let mut script = Script::new(1_000_000);
+    let began = Timestamp(script.now.0 + script.live_us);
+    let own = script.commit_block();
+    script.now.0 += 2 * HOUR_US;
+    let (view, now) = (Relation::clone(script.state.catalog().find("old").unwrap()), script.now);
+    script.alter(Change::Redefine { view, same_as: None, forgets_expired: true });
+    let replacement = script.state.catalog().find_pending("old").unwrap().id;
+    script.settle();
+    let catalog = script.state.catalog();
+    let omitted_at =
+        |view| catalog.omission(catalog.home(view).unwrap(), TABLE).unwrap().expired_at;
+    assert_eq!([own, replacement].map(omitted_at), [began, now]);
+}
+
+#[test]
+fn a_merge_during_a_failure_gets_no_held_rows() {
+    let mut script = Script::new(1_000_000);
+    let view = script.create("new");
+    script.settle();
+    while !script.state.catalog().is_filling() {
+        script.epoch_with(view, Code::DIVISION_BY_ZERO);
+    }
+    let catalog = script.state.catalog();
+    let (merge, _) = catalog.fillings().next().unwrap();
+    assert!(
+        script.is_held() && catalog.is_merge(merge) && catalog.cohorts[&merge].holds.is_empty()
+    );
+}

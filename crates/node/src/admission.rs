@@ -25,7 +25,8 @@ pub(crate) fn stop_before_due(
 }
 
 /// The parcels that reject a write, if its transaction was aborted, if it would empty a column that
-/// its statement did not know, or if it is part of a load that a truncation has overtaken.
+/// its statement did not know, if it truncates a table that has since gained views to fill again, or if
+/// it is part of a load that a truncation has overtaken.
 pub(crate) fn rejection(
     Planned { step, catalog }: &Planned,
     at: WriteAt,
@@ -35,6 +36,10 @@ pub(crate) fn rejection(
         Op::Commit(id) => catalog.admission(id, at) != Admission::Take,
         Op::Upsert { .. } => {
             catalog.get(part.table).is_ok_and(|it| part.width() < it.columns.len())
+        }
+        // The meta group checks this for a transaction with definitions.
+        Op::Truncate if write.transaction().is_none() => {
+            !catalog.chains_of_history(&[part.table].into()).is_empty()
         }
         _ => false,
     };

@@ -27,8 +27,9 @@ impl Cutoff {
     /// The rows that a snapshot's table does not show.
     pub fn at(stream: &Relation, snapshot: &Snapshot) -> Option<Self> {
         let errors = &snapshot.record().view_errors;
-        let hold =
-            stream.hold.as_ref().filter(|_| snapshot.catalog.shows_held_rows(stream.id, errors));
+        let is_shown =
+            || snapshot.shows_held_rows || snapshot.catalog.shows_held_rows(stream.id, errors);
+        let hold = stream.hold.as_ref().filter(|_| is_shown());
         Self::under(stream, hold, snapshot.pinned_at)
     }
 

@@ -29,13 +29,22 @@ pub struct Snapshot {
     pub epoch: Epoch,
     pub pinned_at: Timestamp,
     pub catalog: Arc<Catalog>,
+    /// Whether its streams show the rows that holds keep, though no view fails.
+    pub shows_held_rows: bool,
     committed: Arc<Committed>,
 }
 
 impl Snapshot {
     pub(crate) fn of(committed: Arc<Committed>) -> Arc<Self> {
         let (epoch, pinned_at) = (committed.record.epoch, committed.record.pinned_at);
-        Arc::new(Self { epoch, pinned_at, catalog: committed.catalog.clone(), committed })
+        let catalog = committed.catalog.clone();
+        Arc::new(Self { epoch, pinned_at, catalog, shows_held_rows: false, committed })
+    }
+
+    /// The same epoch as a `TRUNCATE` reads it, with every row that a later one could show.
+    pub fn with_held_rows(&self) -> Arc<Self> {
+        let (catalog, committed) = (self.catalog.clone(), self.committed.clone());
+        Arc::new(Self { catalog, shows_held_rows: true, committed, ..*self })
     }
 
     pub fn view_error(&self, view: RelationId) -> Option<&Error> {

@@ -23,6 +23,9 @@ impl Connection {
         self.check_removals(&draft, &catalog)?;
         let (own, before) = (draft.clone(), catalog.clone());
         let after = offload(move || Ok(own.repeated(&before, None)?.over(before))).await?;
+        if let Some(unsaved) = &mut self.transaction.unsaved {
+            unsaved.truncated.retain(|id, _| !draft.touches(*id) || after.get(*id).is_ok());
+        }
         for (table, privilege) in self.transaction.needed_privileges() {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
@@ -43,7 +46,7 @@ impl Connection {
             for table in unsaved.place_drafted(&after, first_id)? {
                 after.rights(role)?.check(&table, Privilege::Insert)?;
             }
-            Ok((draft.definitions(), unsaved, after))
+            Ok((draft.definitions(unsaved.truncated.keys().copied().collect()), unsaved, after))
         })
         .await?;
         let changes_access = definitions.changes.iter().any(|it| matches!(it, Change::Access(..)));

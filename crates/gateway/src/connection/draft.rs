@@ -3,7 +3,7 @@
 //! Each is checked against the catalog as the earlier ones leave it, and the block's statements are
 //! bound against that. A rollback has nothing to undo. The commit checks them all again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{Code, RelationId, Result, env};
@@ -158,12 +158,13 @@ impl Draft {
         self.changes.iter().filter(|change| matches!(***change, Change::Create(_))).count() as u32
     }
 
-    /// What the catalog is asked to do.
-    pub fn definitions(&self) -> Definitions {
+    /// What the catalog is asked to do, beside a write that empties these keyed tables.
+    pub fn definitions(&self, emptied: BTreeSet<RelationId>) -> Definitions {
         let tables = self.relations.values().filter(|it| !it.dropped && !it.is_view());
         Definitions {
             changes: self.changes.iter().map(|change| Change::clone(change)).collect(),
             widths: tables.map(|table| (table.id, table.columns.len())).collect(),
+            emptied,
         }
     }
 }

@@ -7,14 +7,12 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray, new_null_array};
-use futures::TryStreamExt;
 use tidemark_base::{Epoch, Error, RelationId, Result};
 use tidemark_catalog::access::load_id;
 use tidemark_catalog::{Op, Relation};
 
 use super::Connection;
 use super::unsaved::Target;
-use crate::statement;
 
 /// The loads into some streams, at one epoch.
 pub struct Loads {
@@ -27,7 +25,7 @@ pub struct Loads {
 impl Connection {
     /// It takes no right, as the client sees nothing of them.
     pub(super) async fn read_loads(&self, streams: &[RelationId]) -> Result<Option<Loads>> {
-        let (engine, snapshot) = (&self.shared.engine, self.shared.node.snapshot(&[]).await?);
+        let snapshot = self.shared.node.snapshot(&[]).await?;
         let (catalog, read_at) = (snapshot.catalog.clone(), snapshot.epoch);
         let ledger = catalog.live().find(|it| it.is_sound_load_ledger());
         let Some(ledger) = ledger.filter(|it| !self.transaction.draft.touches(it.id)) else {
@@ -37,12 +35,8 @@ impl Connection {
         let ids: Vec<_> = streams.map(|it| load_id(it.oid(), it.truncations)).collect();
         let sql =
             format!("SELECT * FROM {} WHERE table_id IN ('{}')", ledger.name, ids.join("','"));
-        let query = statement::parse(&sql)?.remove(0).query().cloned();
-        let query = query.ok_or_else(|| Error::internal("a query has no plan"))?;
-        let settings = tidemark_query::Settings { time_zone: None };
-        let plan = engine.prepare(&catalog, query, &[], &settings, self.session().clone())?;
-        let rows = engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot));
-        Ok(Some(Loads { ledger: ledger.clone(), read_at, ids, records: rows.try_collect().await? }))
+        let records = self.read_for_server(&sql, snapshot).await?;
+        Ok(Some(Loads { ledger: ledger.clone(), read_at, ids, records }))
     }
 
     pub(super) fn forget_loads(&mut self, loads: Loads) -> Result<()> {

@@ -4,27 +4,31 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tidemark_base::{Code, RelationId, Result};
-use tidemark_catalog::{Catalog, Kind};
+use tidemark_catalog::{Catalog, Kind, Relation};
+use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan};
 use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
 
 use super::Connection;
-use crate::statement::Statement;
+use crate::statement::{Statement, quote};
+
+fn refusal<T>(what: &str, how: &str) -> Result<T> {
+    Err(Code::NOT_SUPPORTED.error(format!(
+        "reading {what} after {how} in the same transaction is not supported; COMMIT first"
+    )))
+}
 
 impl Connection {
+    /// Returns the tables under the statement that the transaction has truncated without finding a
+    /// row. It may read them [while they are empty](Self::check_empty).
     pub(super) fn check_needs_no_own_rows(
         &self,
         statement: &Statement,
         plan: &Plan,
         catalog: Arc<Catalog>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Arc<Relation>>> {
         let (unsaved, draft) = (self.transaction.unsaved.as_ref(), &self.transaction.draft);
-        let refusal = |what: &str, how: &str| {
-            Err(Code::NOT_SUPPORTED.error(format!(
-                "reading {what} after {how} in the same transaction is not supported; COMMIT first"
-            )))
-        };
         if plan.lists_catalog && !draft.is_empty() {
             return refusal("this list of tables", "a definition");
         }
@@ -33,11 +37,11 @@ impl Connection {
             reached.push(table.id);
         }
         if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (catalog, newest) = (draft.over(catalog), self.shared.node.known_catalog());
-        for relation in catalog.with_sources(reached).iter().rev().map(|id| &catalog.relations[id])
-        {
+        let (reached, mut truncated) = (catalog.with_sources(reached), Vec::new());
+        for relation in reached.iter().rev().map(|id| &catalog.relations[id]) {
             let name = format!("\"{}\"", relation.name);
             if draft.touches(relation.id) {
                 return refusal(&name, "creating, altering or truncating it");
@@ -47,15 +51,33 @@ impl Connection {
             {
                 return refusal(&name, "writing it");
             }
+            if unsaved.is_some_and(|unsaved| unsaved.truncated.contains_key(&relation.id)) {
+                // A view may have history from an empty table.
+                let chains = catalog.chains_of_history(&[relation.id].into());
+                let mut sources = reached.iter().flat_map(|id| catalog.relations[id].sources());
+                if sources.any(|id| chains.contains_key(&id)) {
+                    return refusal(&name, "truncating it");
+                }
+                truncated.push(relation.clone());
+            }
             // A write goes to what has the name now, which need not be what had it at a held epoch.
             if let Some(unsaved) = unsaved.filter(|_| newest.was_dropped(relation.id))
                 && let Ok(successor) = newest.find(&relation.name)
-                && newest.with_sources([successor.id]).iter().any(|id| unsaved.has_rows_of(*id))
+                && newest.with_sources([successor.id]).iter().any(|id| unsaved.changes(*id))
             {
                 return refusal(&name, "writing it");
             }
         }
-        Ok(())
+        Ok(truncated)
+    }
+
+    /// Fails if a read would find rows that its transaction's `TRUNCATE` is to remove.
+    pub(super) async fn check_empty(&self, table: &Relation, at: &Arc<Snapshot>) -> Result<()> {
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(&table.name));
+        match self.read_for_server(&sql, at.clone()).await?.iter().all(|it| it.num_rows() == 0) {
+            true => Ok(()),
+            false => refusal(&format!("\"{}\"", table.name), "truncating it"),
+        }
     }
 }
 

@@ -6,8 +6,9 @@
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 use super::plain::binds_quickly;
 use super::{Connection, MEMORY_PATIENCE, Output, Settings, lists, offload, show};
 use crate::pg_catalog::{self, Description};
-use crate::statement::Statement;
+use crate::statement::{self, Statement};
 use crate::value::{Zone, utf8};
 
 /// A statement that can be run many times.
@@ -59,6 +60,12 @@ impl Prepared {
             Action::Insert(table) if is_made_from_itself(&plan, table, catalog) => Some(table.id),
             _ => None,
         }
+    }
+
+    /// Whether it stands for the TRUNCATE of a table whose deletion may not take all that it gave views.
+    pub(super) fn needs_refill(&self, catalog: &Catalog) -> bool {
+        let table = self.table_to_correct(catalog).filter(|_| self.is_truncation);
+        table.is_some_and(|table| !catalog.chains_of_history(&[table].into()).is_empty())
     }
 
     /// Whether it is an INSERT into a table that has been dropped or altered since it was bound.
@@ -224,6 +231,20 @@ impl Connection {
         Ok(Output { columns: plan.columns.clone(), rows, tag: None })
     }
 
+    /// Runs a query whose rows no client sees, and which so takes no right.
+    pub(super) async fn read_for_server(
+        &self,
+        sql: &str,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Vec<RecordBatch>> {
+        let query = statement::parse(sql)?.remove(0).query().cloned().ok_or_else(has_no_plan)?;
+        let (engine, settings) =
+            (&self.shared.engine, tidemark_query::Settings { time_zone: None });
+        let plan =
+            engine.prepare(&snapshot.catalog, query, &[], &settings, self.session().clone())?;
+        engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot)).try_collect().await
+    }
+
     pub(super) async fn start(
         &mut self,
         prepared: &Prepared,
@@ -275,8 +296,13 @@ impl Connection {
             }
         }
         let plan = bound.plan;
-        self.check_needs_no_own_rows(&prepared.statement, &plan, catalog)?;
+        let truncated = self.check_needs_no_own_rows(&prepared.statement, &plan, catalog)?;
         self.authorize_plan(prepared, &plan).await?;
+        if let Some(snapshot) = snapshot.as_ref().filter(|_| !prepared.is_truncation) {
+            for table in truncated {
+                Box::pin(self.check_empty(&table, snapshot)).await?;
+            }
+        }
         self.transaction.has_begun = true;
         let rows = self.shared.engine.run(&plan, parameters, snapshot.clone());
         let rows = AssertUnwindSafe(rows).catch_unwind();
@@ -322,7 +348,8 @@ impl Connection {
         }
     }
 
-    /// A TRUNCATE removes every saved row, and so reads past the epoch that its transaction holds.
+    /// A TRUNCATE removes every saved row, and so reads past the epoch that its transaction holds,
+    /// and reads the expired rows that are kept.
     async fn snapshot_for(&mut self, plan: &Plan, is_truncation: bool) -> Result<Arc<Snapshot>> {
         if is_guarded(plan) && self.settings.read_epoch.is_some() {
             let message = "cannot UPDATE or DELETE while read_epoch is set";
@@ -355,7 +382,7 @@ impl Connection {
         if self.transaction.holds_epoch() {
             self.transaction.held.get_or_insert_with(|| snapshot.clone());
         }
-        Ok(snapshot)
+        Ok(if is_truncation { snapshot.with_held_rows() } else { snapshot })
     }
 }
 

@@ -105,8 +105,8 @@ impl Transaction {
 
     /// What the rows that it still holds need.
     pub fn needed_privileges(&self) -> impl Iterator<Item = &(Arc<Relation>, Privilege)> {
-        let has_rows = |id| self.unsaved.as_ref().is_some_and(|unsaved| unsaved.has_rows_of(id));
-        self.used_privileges.iter().filter(move |(table, _)| has_rows(table.id))
+        let changes = |id| self.unsaved.as_ref().is_some_and(|unsaved| unsaved.changes(id));
+        self.used_privileges.iter().filter(move |(table, _)| changes(table.id))
     }
 
     pub fn check_writable(&self) -> Result<()> {

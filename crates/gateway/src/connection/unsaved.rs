@@ -32,6 +32,8 @@ pub struct Unsaved {
     builder: WriteBuilder,
     /// Each table, and whether it is keyed.
     pub tables: BTreeMap<RelationId, bool>,
+    /// The keyed tables that also lose the rows which others save until the commit.
+    pub truncated: BTreeMap<RelationId, Arc<Relation>>,
     pub bindings: Bindings,
     pub deletions: Deletions,
     pub memory: Reservation,
@@ -63,6 +65,7 @@ pub struct Mark {
     builder: WriteMark,
     rehearsal: WriteMark,
     tables: BTreeMap<RelationId, bool>,
+    truncated: BTreeMap<RelationId, Arc<Relation>>,
     bindings: Bindings,
     deletions: Deletions,
     drafted: usize,
@@ -77,6 +80,7 @@ impl Unsaved {
         Self {
             builder,
             tables,
+            truncated: BTreeMap::new(),
             bindings,
             deletions,
             memory,
@@ -103,6 +107,10 @@ impl Unsaved {
 
     pub fn has_rows_of(&self, table: RelationId) -> bool {
         self.tables.contains_key(&table)
+    }
+
+    pub fn changes(&self, table: RelationId) -> bool {
+        self.has_rows_of(table) || self.truncated.contains_key(&table)
     }
 
     /// Whether [`Self::push`] would notice a row of this table that is changed a second time.
@@ -222,6 +230,7 @@ impl Unsaved {
             builder: self.builder.mark(),
             rehearsal: self.rehearsal.mark(),
             tables: self.tables.clone(),
+            truncated: self.truncated.clone(),
             bindings: self.bindings.clone(),
             deletions: self.deletions.clone(),
             drafted: self.drafted.len(),
@@ -237,6 +246,7 @@ impl Unsaved {
         self.drafted.truncate(mark.drafted);
         self.keys.retain(|_, number| *number < mark.keys);
         (self.unlisted, self.bindings) = (mark.unlisted, mark.bindings);
+        self.truncated = mark.truncated;
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
         Ok(())
     }
@@ -267,6 +277,13 @@ impl Unsaved {
     }
 
     pub fn finish(&mut self) -> Result<Write> {
+        for table in std::mem::take(&mut self.truncated).into_values() {
+            let nothing = RecordBatch::new_empty(table.schema());
+            self.push(
+                Target { table, op: Op::Truncate, is_drafted: false, is_by_key: false },
+                nothing,
+            )?;
+        }
         self.end_run()?;
         let mut write = std::mem::take(&mut self.builder).finish();
         write.bindings = std::mem::take(&mut self.bindings);

@@ -153,8 +153,9 @@ impl Connection {
                 Err(error) => error,
             };
             let is_patient = deadline.is_none_or(|deadline| Instant::now() < deadline);
-            let is_outdated = || prepared.is_outdated(&self.shared.node.known_catalog());
-            if error.code != Code::RETRY || !(may_conflict && is_patient || is_outdated()) {
+            let catalog = self.shared.node.known_catalog();
+            let may_succeed = may_conflict && is_patient || prepared.is_outdated(&catalog);
+            if error.code != Code::RETRY || !may_succeed || prepared.needs_refill(&catalog) {
                 return Err(error);
             }
             self.shared.metrics.conflict_retries.add(1);
@@ -203,17 +204,18 @@ impl Connection {
         };
         self.bind_table(table, !table.is_stream());
         let held = self.transaction.held.as_ref().map(|held| held.epoch);
-        if is_past(op, held) {
-            // The held epoch may have rows that others have deleted, and no read must find them.
-            self.transaction.unsaved.iter_mut().for_each(|unsaved| unsaved.note_emptied(table));
+        if let Some(unsaved) = &mut self.transaction.unsaved {
+            // A role sees only its own rows of the ledger, and so deletes only those.
+            if prepared.is_truncation && !table.is_stream() && !table.is_load_ledger() {
+                unsaved.truncated.insert(table.id, table.clone());
+            } else if is_past(op, held) {
+                // The held epoch may have rows that others have deleted, and no read must find them.
+                unsaved.note_emptied(table);
+            }
         }
         let is_correction = matches!(op, Op::Replace { .. } | Op::Delete { .. });
         self.transaction.may_conflict |= is_correction;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
-        // A role sees only its own rows of the ledger, and so deletes only those.
-        if prepared.is_truncation && !table.is_stream() && !table.is_load_ledger() {
-            self.truncate_at_commit(table)?;
-        }
         let mut count = 0;
         let pushed = async {
             while let Some(batch) = rows.try_next().await? {
@@ -232,14 +234,6 @@ impl Connection {
             Box::pin(self.unless_repeat(error)).await?;
         }
         Ok(Reply::Wrote(tag, count))
-    }
-
-    /// Has the write remove the rows that others save until it commits, too.
-    fn truncate_at_commit(&mut self, table: &Arc<Relation>) -> Result<()> {
-        let (target, mut unsaved) = (self.target(table, Op::Truncate), self.take_unsaved());
-        let pushed = unsaved.push(target, RecordBatch::new_empty(table.schema()));
-        self.transaction.unsaved = Some(unsaved);
-        pushed
     }
 
     /// What has become of an INSERT's table since `read_epoch`, whose definitions it is bound by.

@@ -192,6 +192,7 @@ impl Fragment {
             query: context.id,
             class,
             epoch: context.snapshot().map(|snapshot| snapshot.epoch).unwrap_or_default(),
+            shows_held_rows: context.snapshot().is_ok_and(|snapshot| snapshot.shows_held_rows),
             plan: codec::encode(&self.plan)?,
             inputs: self.wire_inputs(units.len() > MAX_DIRECT_TASKS)?,
             method: self.method_for(context, &over),

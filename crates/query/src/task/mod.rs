@@ -51,6 +51,9 @@ pub(crate) struct Job {
     /// Whether the units go evenly to all their replicas, or to as few as hold them.
     pub(crate) spreads: bool,
     pub(crate) trade: Option<Trade>,
+    /// As its gateway's snapshot does.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub(crate) shows_held_rows: bool,
 }
 
 /// What a job's units are.

@@ -78,6 +78,7 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         Over::Buckets { .. } => None,
         _ => Some(engine.node.snapshot_held(job.epoch).await?),
     };
+    let snapshot = snapshot.map(|it| if job.shows_held_rows { it.with_held_rows() } else { it });
     let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
     let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
     let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade)).transpose()?;

@@ -364,14 +364,10 @@ async fn a_hold_that_ends_fails_only_a_correction_that_takes_an_expired_row() {
         let other = cluster.connect(0).await;
         other.batch_execute("BEGIN").await.unwrap();
         assert_eq!(other.execute(&format!("DELETE FROM s WHERE n = {n}"), &[]).await.unwrap(), 1);
-        for sql in [
-            "DROP MATERIALIZED VIEW ratio",
-            "ALTER MATERIALIZED VIEW copy RESUME",
-            "FLUSH",
-            "FLUSH",
-        ] {
-            client.batch_execute(sql).await.unwrap();
-        }
+        // The hold outlasts the failure, and ends with the suspension.
+        client.batch_execute("DROP MATERIALIZED VIEW ratio").await.unwrap();
+        assert_eq!(holds(&cluster).await.len(), 1);
+        client.batch_execute("ALTER MATERIALIZED VIEW copy RESUME").await.unwrap();
         let error = other.batch_execute("COMMIT").await.err();
         assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), refusal);
         client.batch_execute("FLUSH").await.unwrap();
