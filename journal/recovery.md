@@ -8,9 +8,18 @@ group goes back, everything else still refers to the future that it has lost.
 
 ## The rule as built
 
-`recover` halts the meta group and every region, chooses the newest epoch that all survivors cover,
-and has whatever is further on take the rest back.
+`recover` halts the meta group and every region, and finds the *common* epoch, the newest that all
+survivors cover. Each later write then stands or falls by itself. It falls if its entry or one of its
+intents is lost, or if it changed a row that such a write had written.
 
+- **Lost writes are known only by their traces.** No record says what a lost entry touched. But a
+  keyed row carries the epoch that wrote it, so the row that a guarded write read is looked up in that
+  version of its partition. If no standing write explains it, a lost one wrote it. A correction's note
+  names its intents and the writes of its rows.
+- **Keyed tables are made anew from the common epoch**, with the standing writes in the order of their
+  epochs. That drops lost writes' rows, and also mends a partition that lags.
+- **Where the meta group has lost the records**, the order comes from what each write had read, and
+  from the value that the newest version shows.
 - **The halt is a revived group's first new entry.** A revived meta group would otherwise begin an
   attempt at once, under a number that partitions may hold with other contents. A region's halt also
   records where its log ended, which the padding then hides. The plan is logged before any region
@@ -21,8 +30,8 @@ and has whatever is further on take the rest back.
 - **A region takes a write back with a tombstone**, whether or not it has flushed it, for replicas
   differ in that too. Its list of the latest guarded writes is trimmed only by the log, so all free
   the same names.
-- **Guarded writes are not judged again.** They may rest on what a lost write did, or have been
-  rejected by a lost epoch. Writes that only insert are pinned again. In the first draft a gateway that
+- **Guarded writes are not judged again.** Those beyond the newest known epoch may have been rejected
+  by a lost one, and fall. Writes there that only insert are pinned again. In the first draft a gateway that
   still waited for such a write would have seen the next epoch pass it without rejecting it, and
   confirmed it. So the meta group notes where each region was rewound, and has no verdict before that.
 - **Definitions do not go back.** That would undo a `REVOKE`, lose a new table's surviving rows, and
@@ -32,12 +41,20 @@ and has whatever is further on take the rest back.
   A region acts only on records of its own era, which also holds back a node that has not yet heard
   of the recovery, and a replica that has not yet applied it.
 
+## What was dropped
+
+- **Returning everything to the common epoch** was the first rule. It was simple, and lost confirmed
+  writes in which no lost node had a part.
+- **One epoch for each table** was weighed. It needs records of what each entry touched, and one lost
+  update would still take all the table's later ones with it.
+
 ## What it cannot do
 
 - A table is *stuck* if a region has purged what it deleted or has forgotten its guarded writes, if a
-  partition has let the version go, or if a flush has dropped a keyed table's rows. `recover` names
+  partition has let the version go, or if a flush has dropped a keyed table's rows or a correction's
+  note. So is a keyed table whose later rows pass 48 MiB. `recover` names
   it. With many regions, one of them has always just flushed. So a flush that is due only by age leaves
-  the last period's keyed inserts, and what follows them, for the next. One that is due by size does not.
+  the last period's keyed rows and corrections, and what follows them, for the next. One that is due by size does not.
 - Epoch records have no terms. So a deposed leader that has also been restarted cannot tell that its
   last entries were overruled, and counts as covering an epoch that pinned others in their place.
 - A definition is lost if only nodes that have stopped since knew it.
@@ -45,6 +62,5 @@ and has whatever is further on take the rest back.
 ## Cost
 
 Each region keeps up to 256 KiB for its latest guarded writes, in memory and in its checkpoint. A slow
-region with keyed inserts holds up to two minutes of writes in its tail, where it held one. Updates
-and deletions after the chosen epoch are given up even where the survivors have them whole. Every
+region with keyed rows or corrections holds up to two minutes of writes in its tail, where it held one. Every
 recovery ends the history of epochs.

@@ -12,8 +12,9 @@ mod graves;
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Epoch, Position, RegionId, Result, WriteAt};
-use tidemark_catalog::Op;
+use arrow::array::RecordBatch;
+use tidemark_base::{Epoch, Error, Position, RegionId, Result, WriteAt};
+use tidemark_catalog::{Kind, Op, Relation};
 use tidemark_state::{KeyRange, Next};
 
 use self::graves::Graves;
@@ -77,15 +78,35 @@ fn unlisted(stored: &Arrangement, rows: &[Written], max_bytes: usize) -> Result<
 }
 
 /// Splits a stored value into the row's rest and its epoch.
-fn split(value: &[u8]) -> Result<(&[u8], Epoch)> {
+pub fn split(value: &[u8]) -> Result<(&[u8], Epoch)> {
     let (rest, epoch) = value.split_last_chunk().ok_or_else(codec::malformed)?;
     Ok((rest, Epoch(u64::from_le_bytes(*epoch))))
+}
+
+/// The stored value of a row.
+pub fn join(rest: &[u8], epoch: Epoch) -> Vec<u8> {
+    [rest, &epoch.0.to_le_bytes()].concat()
+}
+
+/// The key and the rest of each of some rows of a keyed table, as they are stored.
+pub fn encode_rows(table: &Relation, rows: &RecordBatch) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let Kind::Keyed { primary_key } = &table.kind else {
+        return Err(Error::internal("the table has no primary key"));
+    };
+    let (Table(layout), rows) = (Table::of(table, primary_key), Batch::inserting(rows));
+    let (keys, rests) = (layout.encode_keys(&rows), layout.encode_rest(&rows));
+    Ok(keys.iter().zip(rests.iter()).map(|(key, rest)| (key.to_vec(), rest.to_vec())).collect())
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Table(pub RowLayout);
 
 impl Table {
+    fn of(table: &Relation, keys: &[usize]) -> Self {
+        let types = Vec::from_iter(table.columns.iter().map(|column| column.data_type.arrow()));
+        Self(RowLayout::new(&types, keys))
+    }
+
     /// Sends a write's rows to their keys' owners. `sequence` orders the rows of one write.
     pub fn post(
         &self,

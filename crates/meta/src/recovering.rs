@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Code, Epoch, Error, Position, RegionId, RelationId};
+use tidemark_base::{Attempt, Code, Epoch, Error, Position, RegionId, RelationId, WriteAt};
 use tidemark_catalog::{Catalog, Change};
 
 use crate::{EpochRecord, MetaState, Staged, Topology};
@@ -36,7 +36,7 @@ pub struct Recovering {
 /// How the cluster goes on from what has survived.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecoveryPlan {
-    /// The epoch that every group returns to.
+    /// The newest epoch that every group has whole.
     pub kept: Arc<EpochRecord>,
     /// The newest epoch that any node knows, and its catalog. Definitions and time never go back.
     pub newest: Arc<EpochRecord>,
@@ -46,6 +46,14 @@ pub struct RecoveryPlan {
     pub attempt: Attempt,
     pub ends: Vec<Position>,
     pub staged: Vec<Staged>,
+    /// The verdicts up to `newest` that regions may lack.
+    pub rejected: BTreeSet<WriteAt>,
+    pub enacted: BTreeMap<WriteAt, Epoch>,
+    /// The intents that stay in effect though they were enacted after `kept`.
+    pub spared: BTreeSet<WriteAt>,
+    /// The surviving writes up to `newest` that are taken back, and their tables.
+    pub revoked: BTreeSet<WriteAt>,
+    pub revoked_in: BTreeSet<RelationId>,
     /// The tables that cannot return to `kept`, and stay as each survivor has them.
     pub stuck: BTreeSet<RelationId>,
     /// The tables whose definitions are later than `kept`.

@@ -2,12 +2,15 @@
 //!
 //! 1. The meta group is halted, and then every region. The fullest surviving replica of a stranded
 //!    group becomes its only member, with the halt as its first new entry.
-//! 2. The survivors are compared, and the newest epoch that they all cover is chosen (`plan`).
-//! 3. The partitions and then the regions return to it, and the meta group resumes in a new era.
+//! 2. The survivors are compared, and the writes that cannot stay are found (`plan`).
+//! 3. The partitions and then the regions take those back, and the meta group resumes in a new era.
 //!
 //! Every step is harmless to repeat, so a run that fails anywhere begins again.
 
+mod keyed;
+mod later;
 mod plan;
+mod sifting;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +21,9 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, GroupId, Position, RegionId, RelationId, Result, env};
+use tidemark_base::{
+    Code, Decision, Epoch, GroupId, Position, RegionId, RelationId, Result, WriteAt, env,
+};
 use tidemark_cluster::{Need, requests};
 use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, RecoveryPlan};
 use tidemark_net::Net;
@@ -41,8 +46,10 @@ const SKIPPED_POSITIONS: u64 = 20_000;
 pub struct Recovery {
     /// The groups that now go on from one replica.
     pub groups: BTreeSet<GroupId>,
-    /// The epoch that the cluster has returned to, unless there was nothing to recover from.
+    /// The newest epoch that all survivors have whole, unless there was nothing to recover from.
     pub kept_epoch: Option<Epoch>,
+    /// How many later writes were taken back for resting on what is lost, and their tables.
+    pub revoked: (usize, Vec<String>),
     /// Whether the survivors were seen to lack something, so that the views are being rebuilt.
     pub rebuilds_views: bool,
     /// The views that thereby lose what expired rows gave them.
@@ -87,6 +94,8 @@ impl Node {
     pub(crate) fn serve_recovery(self: &Arc<Self>) {
         self.serve_surveys();
         self.serve_planning();
+        self.serve_later_writes();
+        self.serve_keyed_tables();
         // It goes on if the operator's connection is lost.
         self.net.serve_with(self, |node, _, _: Recover| async move {
             tokio::spawn(node.recover()).await.map_err(tidemark_base::Error::internal)?
@@ -220,6 +229,7 @@ impl Node {
             left.map(|table| table.name.clone()).collect()
         };
         recovery.kept_epoch = Some(plan.kept.epoch);
+        recovery.revoked = (plan.revoked.len(), names(&plan.revoked_in));
         recovery.inconsistent_tables = names(&plan.stuck);
         recovery.redefined_tables = names(&plan.redefined);
         recovery.rebuilds_views = plan.rebuilds_views;
@@ -242,13 +252,20 @@ fn revival(survey: &Survey, group: GroupId, recovery: u64, newest: &EpochRecord)
 }
 
 fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
+    let own = |region| WriteAt { region, position: Position(0) };
+    let own = own(region)..own(RegionId(region.0 + 1));
+    let positions =
+        |all: &BTreeSet<WriteAt>| all.range(own.clone()).map(|at| at.position).collect();
+    let enacted = plan.enacted.range(own.clone()).map(|(at, epoch)| (at.position, *epoch));
     rewind_entry(Rewind {
         recovery,
         region,
         epoch: plan.kept.epoch,
-        end: plan.kept.ends[region.index()],
-        rejected: plan.kept.rejected_in(region),
-        decision: plan.kept.decision(region),
+        end: plan.newest.ends[region.index()],
+        rejected: positions(&plan.rejected),
+        decision: Decision { enacted: enacted.collect(), pinned_at: plan.newest.pinned_at },
+        revoked: positions(&plan.revoked),
+        spared: positions(&plan.spared),
         stuck: plan.stuck.clone(),
         widths: plan.widths.clone(),
         resumes_at: plan.epoch,

@@ -37,11 +37,20 @@ pub fn changed_keys(
     Ok(())
 }
 
-/// The run that turns an arrangement as it is in `from` into what it is in `to`. It reads both whole.
-pub fn difference([from, to]: [&dyn StateRead; 2], arrangement: ArrangementId) -> Result<Run> {
+/// Keys with the values that they are to have, or with none if they are to be absent.
+pub type Overrides = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// The run that turns an arrangement as it is in `from` into what it is in `to`, but for the
+/// `overrides`. It reads both whole.
+pub fn difference(
+    [from, to]: [&dyn StateRead; 2],
+    arrangement: ArrangementId,
+    overrides: Overrides,
+) -> Result<Run> {
     let mut edits = BTreeMap::new();
     visit_unshared([from, to], arrangement, |key, _| drop(edits.insert(key, None)))?;
     visit_unshared([to, from], arrangement, |key, value| drop(edits.insert(key, Some(value))))?;
+    edits.extend(overrides);
     let mut run = RunBuilder::new();
     edits.iter().for_each(|(key, value)| run.push(key, value.as_deref()));
     Ok(run.finish())
@@ -86,7 +95,7 @@ mod tests {
             MemoryState { arrangements: [(id, entries.collect())].into() }
         };
         let (mut from, to) = (state(0..90, 40), state(3..100, 41));
-        let run = difference([&from, &to], id).unwrap();
+        let run = difference([&from, &to], id, Overrides::new()).unwrap();
         assert_eq!(run.len(), 3 + 2 + 10);
         from.apply(&Changes { runs: [(id, run)].into(), ..Changes::default() });
         assert_eq!(from.arrangements, to.arrangements);

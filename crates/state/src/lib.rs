@@ -30,7 +30,7 @@ mod version;
 mod writer;
 
 pub use changes::{Changes, Staged, Staging};
-pub use diff::difference;
+pub use diff::{Overrides, difference};
 pub use ledger::Tip;
 pub use memory::MemoryState;
 pub use order::{compare, same};

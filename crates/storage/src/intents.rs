@@ -42,6 +42,9 @@ pub(crate) struct Tombstone {
     /// No earlier than when that epoch was pinned.
     pub decided_at: Timestamp,
     pub ordinals: Ordinals,
+    /// Where its intent was logged.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    intent: Position,
 }
 
 /// One table's tombstones, by the write of their rows.
@@ -101,30 +104,41 @@ impl Intents {
             .for_each(|(position, logged)| logged.fate.decide(*position, decision));
         let is_decided =
             |_: &_, it: &mut Logged| it.rows.is_some() && !matches!(it.fate, Fate::Open { .. });
-        for (_, Logged { table, rows, fate }) in
+        for (intent, Logged { table, rows, fate }) in
             self.logged.extract_if(.., is_decided).collect::<Vec<_>>()
         {
             if let (Some(rows), Fate::Enacted { epoch, decided_at }) = (rows, fate) {
-                self.bury(table, Arc::unwrap_or_clone(rows), epoch, decided_at);
+                self.bury(table, (intent, Arc::unwrap_or_clone(rows)), epoch, decided_at);
             }
         }
     }
 
-    fn bury(&mut self, table: RelationId, rows: RowSet, epoch: Epoch, decided_at: Timestamp) {
+    fn bury(
+        &mut self,
+        table: RelationId,
+        (intent, rows): (Position, RowSet),
+        epoch: Epoch,
+        decided_at: Timestamp,
+    ) {
         for (at, ordinals) in rows {
             let own = Arc::make_mut(self.tombstones.entry(table).or_default());
-            own.entry(at).or_default().push(Tombstone { epoch, decided_at, ordinals });
+            own.entry(at).or_default().push(Tombstone { epoch, decided_at, ordinals, intent });
         }
     }
 
     /// Hides all that a write added to a table, at every epoch.
     pub fn bury_write(&mut self, table: RelationId, region: RegionId, position: Position) {
-        self.bury(table, [whole(region, position)].into(), Epoch(0), Timestamp(0));
+        self.bury(table, (position, [whole(region, position)].into()), Epoch(0), Timestamp(0));
     }
 
-    /// Leaves in effect only what was enacted by an epoch, whose `decision` this is, and what has
-    /// been decided for the `stuck` streams. No intent stays open.
-    pub fn rewind(&mut self, kept: Epoch, decision: &Decision, stuck: &BTreeSet<RelationId>) {
+    /// Leaves in effect only what was enacted by an epoch, the `spared` intents, and what has been
+    /// decided for the `stuck` streams. No intent stays open.
+    pub fn rewind(
+        &mut self,
+        (kept, spared): (Epoch, &[Position]),
+        decision: &Decision,
+        stuck: &BTreeSet<RelationId>,
+    ) {
         self.decide(decision);
         self.decide(&Decision { enacted: Vec::new(), pinned_at: Timestamp(i64::MAX) });
         let is_undone = |table: RelationId| !stuck.contains(&host_of(table).unwrap_or(table));
@@ -136,7 +150,7 @@ impl Intents {
         self.tombstones.retain(|table, own| {
             if is_undone(*table) {
                 Arc::make_mut(own).retain(|_, own| {
-                    own.retain(|tombstone| tombstone.epoch <= kept);
+                    own.retain(|it| it.epoch <= kept || spared.binary_search(&it.intent).is_ok());
                     !own.is_empty()
                 });
             }

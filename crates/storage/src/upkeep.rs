@@ -120,14 +120,17 @@ impl Region {
         merged.and(purged).map(|()| None)
     }
 
-    /// A flush drops the rows of keyed tables, which a recovery may need to pin again. So one that is
-    /// in no hurry ends before the first insert of such rows in `(earlier, pinned]`.
+    /// A flush drops the rows of keyed tables and the notes of corrections, which a recovery needs. So
+    /// one that is in no hurry ends before the first write with any in `(earlier, pinned]`.
     fn before_keyed_rows(&self, earlier: Position, pinned: Position, tables: &Tables) -> Position {
         let is_keyed =
             |part: &Part| tables.catalog.get(part.table).is_ok_and(|table| !table.is_stream());
         let contents = self.contents.lock();
         let mut recent = contents.tail.writes_through(pinned).filter(|it| it.position > earlier);
-        let first = recent.find(|write| !write.guarded && write.parts.iter().any(is_keyed));
+        let first = recent.find(|write| match write.guarded {
+            true => !write.tables().is_empty(),
+            false => write.parts.iter().any(is_keyed),
+        });
         first.map_or(pinned, |write| Position(write.position.0 - 1))
     }
 

@@ -195,6 +195,7 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let Recovery {
         groups,
         kept_epoch,
+        revoked: (revoked, revoked_in),
         rebuilds_views,
         forgetful_views,
         inconsistent_tables,
@@ -211,7 +212,14 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     }
     if let Some(epoch) = kept_epoch {
         say(format_args!(
-            "the tables go on from epoch {epoch}, with the later inserts that survived"
+            "the tables go on from epoch {epoch}, with the later writes that survived whole"
+        ));
+    }
+    if revoked > 0 {
+        say(format_args!(
+            "{revoked} later writes lost a part, or rest on one that did, and are taken back with \
+             their names; they were to: {}",
+            revoked_in.join(", ")
         ));
     }
     if !inconsistent_tables.is_empty() {

@@ -35,7 +35,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use expiring::Expirer;
 pub(crate) use moving::run as move_strays;
-pub(crate) use reading::read_note;
+pub(crate) use reading::{note_of, read_note};
 pub(crate) use sparing::Spared;
 
 use crate::{Node, Saved, Snapshot};

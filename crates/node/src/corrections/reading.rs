@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use tidemark_base::{CohortId, Parcel, Position, RegionId, RelationId, Result, WriteAt, codec};
 use tidemark_catalog::Op;
-use tidemark_dataflow::correct::{Correction, Objection, report_decided};
+use tidemark_dataflow::correct::{Correction, Note, Objection, report_decided};
 use tidemark_storage::SavedWrite;
 
 use super::{Envelope, Spared, is_as_read};
@@ -50,6 +50,12 @@ pub(crate) fn read_note(
     };
     let threads = (rows / ROWS_PER_THREAD).min(max_threads);
     Ok((correction.read(objection(planned, &envelope), threads)?, spared))
+}
+
+/// The note of a correction or a move.
+pub(crate) fn note_of(write: &SavedWrite) -> Result<Option<Note>> {
+    let note = write.parts.last().and_then(|part| part.note()).filter(|_| write.guarded);
+    note.map(|note| Ok(codec::split::<Envelope>(note)?.0.note)).transpose()
 }
 
 fn objection(Planned { catalog, .. }: &Planned, envelope: &Envelope) -> Option<Objection> {

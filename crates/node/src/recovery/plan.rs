@@ -1,30 +1,37 @@
-//! Choosing the epoch that all groups return to, and returning the keyed tables there.
+//! Choosing what every group keeps, and returning the keyed tables to that.
 //!
-//! A group *covers* an epoch if its log has all that the epoch took from it or gave it. A group that
-//! is further on takes the rest back. A table is *stuck* if some group can no longer do that for it.
-//! It then stays as each survivor has it, and the operator is told.
+//! A group *covers* an epoch if its log has all that the epoch took from it or gave it. The newest
+//! epoch that all cover is the *common* one. Of the later writes, those stay that pass `sifting`. A
+//! table is *stuck* if some group can no longer tell or take back its later changes. It then stays
+//! as each survivor has it, and the operator is told.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Attempt, Code, Epoch, GroupId, PartitionId, Position, RegionId, RelationId, Result, env,
 };
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_cluster::requests;
-use tidemark_dataflow::rows_of_table;
+use tidemark_dataflow::codec::partition_of;
+use tidemark_dataflow::join_keyed_row;
 use tidemark_meta::{EpochRecord, RecoveryPlan, Staged};
-use tidemark_state::{Changes, Store, Tip, difference};
+use tidemark_state::Tip;
 use tidemark_storage::Salvage;
 
+use super::keyed::{Look, TakeBack};
+use super::later::{Later, Span};
+use super::sifting::{Sifted, Sighting, Sightings, questions};
 use super::survey::{Known, Survey};
 use crate::Node;
 use crate::replicas::{Machine, Replica};
 
 /// Epoch records are fetched this many at a time, from the newest back.
-const PAGE_EPOCHS: u64 = 128;
+pub(super) const PAGE_EPOCHS: u64 = 128;
+const LOOKS_AT_ONCE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Examine;
@@ -35,20 +42,8 @@ enum Finding {
     State(PartitionId, Tip, Position),
 }
 
-/// Stages the rows that some keyed tables had in an earlier version, as an attempt like any other.
-/// Fails with `72000` if the replica no longer has that version.
-#[derive(Serialize, Deserialize)]
-struct TakeBack {
-    partition: PartitionId,
-    tables: Vec<RelationId>,
-    base: Attempt,
-    earlier: Attempt,
-    attempt: Attempt,
-}
-
 requests! {
     Examine => Vec<Finding>, 533, Bulk;
-    TakeBack => Staged, 534, Control;
 }
 
 struct Survivors {
@@ -71,6 +66,10 @@ impl Partition {
         version == self.tip.committed || Some(version) == self.tip.pending
     }
 
+    fn has(&self, version: Attempt) -> bool {
+        version <= self.tip.committed || self.can_build_on(version)
+    }
+
     /// An attempt's entries may have been logged again later, in a part of the log that is lost.
     fn staged(&self, version: Attempt) -> Staged {
         Staged { version, position: self.committed }
@@ -86,10 +85,7 @@ impl Survivors {
     }
 
     fn have_versions_of(&self, record: &EpochRecord) -> bool {
-        let has = |(own, staged): (&Partition, &Staged)| {
-            staged.version <= own.tip.committed || own.can_build_on(staged.version)
-        };
-        self.partitions.iter().zip(&record.staged).all(has)
+        self.partitions.iter().zip(&record.staged).all(|(own, staged)| own.has(staged.version))
     }
 
     fn note_named_versions(&mut self, record: &EpochRecord) {
@@ -140,19 +136,9 @@ fn examine(replica: &Replica) -> Option<Finding> {
     }
 }
 
-fn changes_back(store: &Store, request: &TakeBack) -> Result<Changes> {
-    let (base, earlier) = (store.at(request.base)?, store.at(request.earlier)?);
-    let mut changes = Changes::default();
-    for rows in request.tables.iter().copied().map(rows_of_table) {
-        changes.runs.insert(rows, difference([&*base, &*earlier], rows)?);
-    }
-    Ok(changes)
-}
-
 impl Node {
     pub(super) fn serve_planning(self: &Arc<Self>) {
         self.net.serve_with(self, |node, _, _: Examine| node.examine());
-        self.net.serve_with(self, |node, _, request: TakeBack| node.take_back(request));
     }
 
     async fn examine(self: Arc<Self>) -> Result<Vec<Finding>> {
@@ -167,21 +153,6 @@ impl Node {
         let regions = move || Vec::from_iter(replicas.iter().filter_map(|(_, it)| examine(it)));
         findings.extend(env::blocking(regions).await);
         Ok(findings)
-    }
-
-    async fn take_back(self: Arc<Self>, request: TakeBack) -> Result<Staged> {
-        let (TakeBack { partition, attempt, base, .. }, cluster) = (&request, self.cluster()?);
-        let (group, attempt, base) = (GroupId::State(*partition), *attempt, *base);
-        let store = self.replicas.store(*partition)?;
-        let entries = move || changes_back(&store, &request).map(|it| it.entries(attempt, base));
-        let entries = env::blocking(entries).await?;
-        let applied = cluster.propose(group, &entries).await.map_err(|why| why.cause)?;
-        match tidemark_state::Staged::decode(&applied.reply)? {
-            tidemark_state::Staged::Yes => {
-                Ok(Staged { version: attempt, position: applied.position })
-            }
-            refusal => Err(Code::RETRY.error(format!("{group} refused changes: {refusal:?}"))),
-        }
     }
 
     async fn survivors(&self, survey: &Survey) -> Result<Survivors> {
@@ -268,8 +239,21 @@ impl Node {
             replicas().flat_map(|it| &it.flushed_widths).filter_map(narrower).map(|it| it.0),
         );
 
+        let whole_through = survivors.regions.iter().map(|own| own[0].whole_through).collect();
+        let span = Span { common: &kept, current: current.epoch, newest: &newest, whole_through };
+        let later = self.later(survey, &span, (&catalog, &keyed)).await?;
+        stuck.extend(&later.stuck);
+        let returning = &keyed - &stuck;
+        let sightings = match self.look(survey, &survivors, &later, (&span, &returning)).await {
+            Err(error) if error.code == Code::EPOCH_TOO_OLD => {
+                stuck.extend(&keyed);
+                Sightings::new()
+            }
+            sightings => sightings?,
+        };
+
         // A truncation stays, so its rows must not be pinned again, and neither are those among them.
-        let mut ends = survivors.ends_after(&kept);
+        let mut ends = survivors.ends_after(&newest);
         for truncation in tables(&catalog).filter_map(|table| table.truncated.as_ref()) {
             for (end, cut) in ends.iter_mut().zip(&truncation.ends).filter(|it| *it.0 < *it.1) {
                 *end = *cut;
@@ -294,19 +278,41 @@ impl Node {
         let mut staged: Vec<_> = survivors.partitions.iter().zip(&kept.staged).map(base).collect();
         let seen = survivors.partitions.iter().map(|own| own.tip.highest_seen);
         let attempt = seen.fold(newest.attempt, Attempt::max).next_era();
-        let returning = Vec::from_iter(&keyed - &stuck);
-        match self.return_tables(survey, &returning, (&staged, &kept), attempt).await {
-            Ok(returned) => returned.into_iter().for_each(|(id, new)| staged[id.index()] = new),
-            Err(error) if error.code == Code::EPOCH_TOO_OLD => {
-                stuck.extend(&keyed);
-                staged = survivors.partitions.iter().map(|own| own.staged(latest(own))).collect();
+        let sifted = Sifted::of(&later.writes, kept.epoch, &stuck, &sightings);
+        let (returning, count) = (&keyed - &stuck, staged.len() as u32);
+        let take_back = |(partition, (base, earlier)): (u32, (&Staged, &Staged))| TakeBack {
+            partition: PartitionId(partition),
+            base: base.version,
+            earlier: earlier.version,
+            attempt,
+            returning: returning.clone(),
+            emptied: &sifted.emptied & &returning,
+            rows: BTreeMap::new(),
+        };
+        let mut requests =
+            Vec::from_iter((0..).zip(staged.iter().zip(&kept.staged)).map(take_back));
+        for ((table, key), edit) in sifted.last_edits(newest.epoch, &sightings) {
+            let (index, epoch) = (partition_of(key, count).index(), edit.write.epoch);
+            if returning.contains(table)
+                || !survivors.partitions[index].has(later.versions[&epoch][index].version)
+            {
+                let value = edit.rest.map(|rest| join_keyed_row(rest, epoch));
+                requests[index].rows.entry(*table).or_default().insert(key.clone(), value);
             }
-            Err(error) => return Err(error),
         }
-        // Inserts that every partition keeps are not pinned again, or they would undo later updates.
-        if !keyed.is_empty() && keyed.is_subset(&stuck) && survivors.have_versions_of(&newest) {
-            ends.iter_mut().zip(&newest.ends).for_each(|(end, read)| *end = *read.max(end));
+        requests.retain(|request| !request.changes_nothing());
+        let call = |request: TakeBack| async move {
+            let (id, leader) = (request.partition, survey.best(GroupId::State(request.partition)));
+            self.net.call(leader.node, request).await.map(|staged| (id, staged))
+        };
+        for (id, new) in try_join_all(Vec::from_iter(requests.into_iter().map(call))).await? {
+            staged[id.index()] = new;
         }
+        let intents =
+            sifted.standing.iter().flat_map(|it| it.intents.iter().map(|at| (*at, it.epoch)));
+        let spared = BTreeMap::from_iter(intents.filter(|(at, _)| !span.is_lost(at)));
+        let enacted =
+            spared.iter().chain(&later.enacted).map(|(at, epoch)| (*at, *epoch)).collect();
 
         stuck.retain(|table| catalog.get(*table).is_ok());
         let dropped = replicas().flat_map(|it| &it.dropped).filter(|id| catalog.get(**id).is_ok());
@@ -324,6 +330,11 @@ impl Node {
             redefined: redefined(&earlier, &catalog),
             dropped: dropped.copied().collect(),
             rebuilds_views: !is_whole || catalog.is_restoring(),
+            rejected: later.rejected.clone(),
+            enacted,
+            spared: spared.into_keys().collect(),
+            revoked: sifted.fallen.iter().map(|write| write.at).collect(),
+            revoked_in: sifted.fallen.iter().flat_map(|write| &write.tables).copied().collect(),
             kept,
             newest,
             catalog,
@@ -334,24 +345,43 @@ impl Node {
         })
     }
 
-    async fn return_tables(
+    /// Asks the partitions what sifting must know of the `returning` tables. Fails with `72000` if
+    /// one has let the common epoch's version go.
+    async fn look(
         &self,
         survey: &Survey,
-        tables: &[RelationId],
-        (bases, kept): (&[Staged], &EpochRecord),
-        attempt: Attempt,
-    ) -> Result<Vec<(PartitionId, Staged)>> {
-        let mut calls = Vec::new();
-        for ((partition, &Staged { version: base, .. }), staged) in
-            (0..).map(PartitionId).zip(bases).zip(&kept.staged)
-        {
-            if base != staged.version && !tables.is_empty() {
-                let (tables, earlier) = (tables.to_vec(), staged.version);
-                let request = TakeBack { partition, tables, base, earlier, attempt };
-                let call = self.net.call(survey.best(GroupId::State(partition)).node, request);
-                calls.push(async move { call.await.map(|staged| (partition, staged)) });
+        Survivors { partitions, .. }: &Survivors,
+        later: &Later,
+        (span, returning): (&Span<'_>, &BTreeSet<RelationId>),
+    ) -> Result<Sightings> {
+        let mut asked = BTreeMap::<_, Vec<Vec<u8>>>::new();
+        let count = partitions.len().min(span.common.staged.len()) as u32;
+        for partition in (0..count).map(PartitionId) {
+            asked.extend(returning.first().map(|id| ((partition, *id, span.common.epoch), vec![])));
+        }
+        for ((table, key), epoch) in questions(&later.writes, span.newest.epoch) {
+            if returning.contains(table) {
+                asked
+                    .entry((partition_of(key, count), *table, epoch))
+                    .or_default()
+                    .push(key.clone());
             }
         }
-        try_join_all(calls).await
+        let look = |((partition, table, epoch), keys): ((PartitionId, _, Epoch), Vec<Vec<u8>>)| async move {
+            let version = |(_, staged): (_, &Vec<Staged>)| staged[partition.index()].version;
+            let first = later.versions.range(..=epoch).next_back().map(version);
+            let last = later.versions.range(epoch..).next().map(version);
+            let seen = match first.zip(last).filter(|it| partitions[partition.index()].has(it.1)) {
+                Some((first, last)) => {
+                    let look = Look { partition, table, keys: keys.clone(), epoch, first, last };
+                    self.net.call(survey.best(GroupId::State(partition)).node, look).await?
+                }
+                None => vec![Sighting::Unknown; keys.len()],
+            };
+            Result::<_>::Ok(keys.into_iter().map(move |key| ((table, key), epoch)).zip(seen))
+        };
+        let looks = stream::iter(Vec::from_iter(asked.into_iter().map(look)));
+        let answers: Vec<_> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;
+        Ok(answers.into_iter().flatten().collect())
     }
 }

@@ -1,8 +1,8 @@
 //! Taking back what the epochs after a loss of data did, as `recover` tells every region to.
 //!
 //! A region is first *halted*: it takes writes, but no verdict, and neither flushes nor is read. It
-//! is then *rewound* to an epoch. Later guarded writes go with their names, later intents are undone,
-//! and the other writes stay, to be pinned again.
+//! is then *rewound*. The guarded writes that do not stand go with their names, their intents and all
+//! later moves are undone, and the writes that no known epoch has pinned stay, to be pinned again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Decision, Epoch, Position, RegionId, RelationId};
 use tidemark_catalog::Op;
 
-use super::{Size, Tail};
+use super::{SavedWrite, Size, Tail};
 use crate::guests::{IDENTITY_COLUMNS, host_of};
 use crate::names::Tables;
 use crate::region::Region;
@@ -22,15 +22,19 @@ const REVOCABLE_US: u64 = 600_000_000;
 /// and while it and the later ones take no more than this.
 const REVOCABLE_BYTES: usize = 256 << 10;
 
-/// Returns a region to an epoch.
+/// Takes back what cannot stay after a loss of data.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rewind {
     /// As in its halt.
     pub recovery: u64,
     pub region: RegionId,
-    /// These four are from the epoch's record.
+    /// The intents that were enacted after this epoch are undone, unless they are `spared`.
     pub epoch: Epoch,
+    pub spared: Vec<Position>,
+    /// The guarded writes after this position are taken back, and so are the `revoked` ones.
     pub end: Position,
+    pub revoked: Vec<Position>,
+    /// The verdicts up to `end` that the region may lack. All these lists ascend.
     pub rejected: Vec<Position>,
     pub decision: Decision,
     /// The tables whose settled changes stay.
@@ -127,6 +131,14 @@ impl Undo {
     }
 }
 
+impl SavedWrite {
+    /// The tables whose rows it changes.
+    pub fn tables(&self) -> BTreeSet<RelationId> {
+        let has_rows = |part: &&Part| !matches!(part.op, Op::Note | Op::Commit(_) | Op::State);
+        self.parts.iter().filter(has_rows).map(|part| part.table).collect()
+    }
+}
+
 impl Tail {
     /// Notes that a write to a table can no longer be pinned again.
     pub fn finalize(&mut self, table: RelationId, position: Position) {
@@ -139,9 +151,7 @@ impl Tail {
         position: Position,
         name: Option<(String, Tables, Duration)>,
     ) {
-        let parts = &self.writes[self.count_through(position) - 1].parts;
-        let has_rows = |part: &&Part| !matches!(part.op, Op::Note | Op::Commit(_) | Op::State);
-        let tables: BTreeSet<_> = parts.iter().filter(has_rows).map(|part| part.table).collect();
+        let tables = self.writes[self.count_through(position) - 1].tables();
         if tables.is_empty() && name.is_none() {
             return;
         }
@@ -159,7 +169,7 @@ impl Tail {
 
     pub(super) fn rewind(&mut self, rewind: Rewind) {
         let Rewind { recovery, region, epoch, end, resumes_at, .. } = rewind;
-        let Rewind { mut rejected, decision, stuck, widths, .. } = rewind;
+        let Rewind { mut rejected, decision, stuck, widths, spared, revoked, .. } = rewind;
         if !self.undo.is_halted || recovery != self.undo.recovery {
             return;
         }
@@ -167,9 +177,13 @@ impl Tail {
         self.undo.resumed_at = resumes_at;
         rejected.extend(self.unsettled.range(end.next()..).map(|(position, _)| position));
         self.settle(self.applied, &rejected);
-        self.intents.rewind(epoch, &decision, &stuck);
+        self.intents.rewind((epoch, &spared), &decision, &stuck);
 
-        while let Some(write) = self.undo.accepted.pop_back_if(|write| write.position > end) {
+        let goes = |position| position > end || revoked.binary_search(&position).is_ok();
+        let accepted = std::mem::take(&mut self.undo.accepted).into_iter();
+        let (gone, left): (VecDeque<_>, _) = accepted.partition(|write| goes(write.position));
+        self.undo.accepted = left;
+        for write in gone.into_iter().rev() {
             self.undo.accepted_bytes -= write.bytes();
             let (stay, go): (Vec<_>, Vec<_>) =
                 write.tables.into_iter().partition(|table| stuck.contains(table));
@@ -217,6 +231,26 @@ impl Region {
     pub fn is_out_of_step(&self, epoch: Epoch) -> bool {
         let undo = &self.contents.lock().tail.undo;
         undo.is_halted || undo.resumed_at.era() != epoch.era()
+    }
+
+    /// The wanted writes in `(after, through]` that are not flushed, and whether each is settled.
+    pub fn writes_between(
+        &self,
+        after: Position,
+        through: Position,
+        is_wanted: impl Fn(&SavedWrite) -> bool,
+    ) -> Vec<(SavedWrite, bool)> {
+        let tail = &self.contents.lock().tail;
+        let writes = tail.writes_through(through).filter(|it| it.position > after && is_wanted(it));
+        writes.map(|it| (it.clone(), !tail.unsettled.contains_key(&it.position))).collect()
+    }
+
+    /// The tables of the guarded writes in `(after, through]` that are flushed.
+    pub fn flushed_guarded(&self, after: Position, through: Position) -> BTreeSet<RelationId> {
+        let Tail { undo, flushed, .. } = &self.contents.lock().tail;
+        let range = after.next()..=through.min(*flushed);
+        let writes = undo.accepted.iter().filter(|write| range.contains(&write.position));
+        writes.flat_map(|write| &write.tables).copied().collect()
     }
 
     /// Waits for a flush that is under way.

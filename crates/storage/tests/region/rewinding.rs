@@ -84,6 +84,22 @@ fn later_guarded_writes_go_with_their_names_and_later_deletions_are_undone() {
 }
 
 #[test]
+fn only_the_revoked_writes_go_and_spared_deletions_stay() {
+    let mut replica = Replica::new();
+    (0..2).for_each(|id| _ = replica.save(numbered(id..id + 1), None));
+    replica.accept(2..3, "p:1");
+    replica.accept(3..4, "p:2");
+    replica.delete(Position(1), KEPT.next());
+    replica.delete(Position(2), KEPT.next());
+    let (end, revoked, spared) = (replica.applied(), vec![Position(3)], vec![Position(9)]);
+    replica.apply(halt_entry(RECOVERY, None));
+    let rewind = Rewind { recovery: RECOVERY, region: REGION, epoch: KEPT, ..Rewind::default() };
+    replica.apply(rewind_entry(Rewind { end, revoked, spared, ..rewind }));
+    assert_eq!(replica.ids(), [0, 3]);
+    assert_eq!(["p:1", "p:2"].map(|name| replica.has_name(name)), [false, true]);
+}
+
+#[test]
 fn a_halted_region_takes_no_verdict_and_a_late_halt_changes_nothing() {
     let mut replica = Replica::new();
     replica.save(guarded(numbered(0..1)), None);

@@ -1,0 +1,273 @@
+//! Deciding which of the writes after the common epoch stand. It does no I/O.
+//!
+//! A write that survives in its region's log, and that its epoch accepted, stands unless
+//! - one of its intents is lost, so that only some of its rows could be deleted;
+//! - it changed a row that a lost write, or one that does not stand, had written;
+//! - or one of those, or its verdict, can no longer be told.
+//!
+//! The keyed tables are the common epoch's, with the writes that stand in their old order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Epoch, RelationId, WriteAt, stable_hash};
+
+/// A keyed table, and a primary key as it is stored.
+pub(super) type Key = (RelationId, Vec<u8>);
+
+/// A surviving write that is guarded, or has rows of a keyed table.
+pub(super) struct Write {
+    pub at: WriteAt,
+    /// The first surviving record that covers it.
+    pub epoch: Epoch,
+    /// The records before that one are lost, so it may be of one of their epochs.
+    pub is_undated: bool,
+    /// It is guarded, and its verdict or one of its intents is lost.
+    pub is_broken: bool,
+    /// The newest epoch that it read.
+    pub read_at: Epoch,
+    pub tables: BTreeSet<RelationId>,
+    pub intents: Vec<WriteAt>,
+    /// The writes whose rows it deletes from streams.
+    pub claims: BTreeSet<WriteAt>,
+    pub truncates: Vec<RelationId>,
+    pub rows: Vec<Row>,
+}
+
+impl Write {
+    pub fn new(at: WriteAt) -> Self {
+        let (epoch, is_undated, is_broken, read_at) = Default::default();
+        let (tables, intents, claims, truncates, rows) = Default::default();
+        Self { at, epoch, is_undated, is_broken, read_at, tables, intents, claims, truncates, rows }
+    }
+}
+
+pub(super) struct Row {
+    pub key: Key,
+    /// Absent in a delete.
+    pub rest: Option<Vec<u8>>,
+    /// The epoch whose row it rests on, if a lost write may have written that.
+    pub doubted: Option<Epoch>,
+}
+
+/// A row as a partition has stored it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Sighting {
+    /// The partition has lost that version.
+    Unknown,
+    Absent,
+    Row {
+        written_at: Epoch,
+        hash: u64,
+    },
+}
+
+/// What each key was at some epochs.
+pub(super) type Sightings = BTreeMap<(Key, Epoch), Sighting>;
+
+/// What a write that stands has made of a key.
+#[derive(Clone, Copy)]
+pub(super) struct Edit<'a> {
+    pub write: &'a Write,
+    pub rest: Option<&'a [u8]>,
+}
+
+impl Edit<'_> {
+    fn explains(&self, sighting: Sighting) -> bool {
+        match (sighting, self.rest) {
+            (Sighting::Row { hash, .. }, Some(rest)) if self.write.is_undated => {
+                hash == stable_hash(rest)
+            }
+            (Sighting::Row { written_at, .. }, Some(_)) => written_at == self.write.epoch,
+            (sighting, rest) => sighting == Sighting::Absent && rest.is_none(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Sifted<'a> {
+    pub standing: Vec<&'a Write>,
+    pub fallen: Vec<&'a Write>,
+    /// The tables that a write which stands has emptied.
+    pub emptied: BTreeSet<RelationId>,
+    edits: BTreeMap<&'a Key, Vec<Edit<'a>>>,
+}
+
+impl<'a> Sifted<'a> {
+    /// No write falls for the sake of a `stuck` table, since that keeps its part in any case.
+    pub fn of(
+        writes: &'a [Write],
+        common: Epoch,
+        stuck: &BTreeSet<RelationId>,
+        sightings: &Sightings,
+    ) -> Self {
+        // Of two accepted writes of one row, the later has read the epoch of the earlier.
+        let order = |it: &&Write| (it.epoch, it.is_undated.then_some(it.read_at), it.at);
+        let (mut writes, mut sifted) = (Vec::from_iter(writes), Self::default());
+        writes.sort_by_key(order);
+        let mut fallen = BTreeSet::new();
+        for write in writes {
+            let is_sound = |row: &Row| {
+                let Some(read_at) = row.doubted.filter(|_| !stuck.contains(&row.key.0)) else {
+                    return true;
+                };
+                match sightings[&(row.key.clone(), read_at)] {
+                    Sighting::Unknown => false,
+                    Sighting::Absent => true,
+                    Sighting::Row { written_at, .. } if written_at <= common => true,
+                    read => sifted.edits_of(&row.key).iter().rev().any(|it| it.explains(read)),
+                }
+            };
+            let is_whole = !write.is_broken && write.claims.is_disjoint(&fallen);
+            if (is_whole || !write.tables.is_disjoint(stuck)) && write.rows.iter().all(is_sound) {
+                sifted.take(write);
+            } else {
+                fallen.insert(write.at);
+                sifted.fallen.push(write);
+            }
+        }
+        sifted
+    }
+
+    fn edits_of(&self, key: &Key) -> &[Edit<'a>] {
+        self.edits.get(key).map_or(&[], Vec::as_slice)
+    }
+
+    fn take(&mut self, write: &'a Write) {
+        for table in &write.truncates {
+            self.emptied.insert(*table);
+            self.edits.retain(|key, _| key.0 != *table);
+        }
+        for row in &write.rows {
+            let edits = self.edits.entry(&row.key).or_default();
+            edits.push(Edit { write, rest: row.rest.as_deref() });
+        }
+        self.standing.push(write);
+    }
+
+    /// Each key's last edit. Where the order is lost, it is the one that the `newest` epoch shows.
+    pub fn last_edits(
+        &self,
+        newest: Epoch,
+        sightings: &Sightings,
+    ) -> impl Iterator<Item = (&'a Key, Edit<'a>)> {
+        self.edits.iter().map(move |(&key, edits)| {
+            let mut undated = edits.iter().rev().take_while(|it| it.write.is_undated);
+            let shown = sightings.get(&(key.clone(), newest));
+            let shown = shown.and_then(|shown| undated.find(|it| it.explains(*shown)));
+            (key, *shown.unwrap_or(&edits[edits.len() - 1]))
+        })
+    }
+}
+
+/// The sightings that sifting needs.
+pub(super) fn questions(writes: &[Write], newest: Epoch) -> BTreeSet<(&Key, Epoch)> {
+    let (mut questions, mut undated) = (BTreeSet::new(), BTreeSet::new());
+    for write in writes {
+        for row in &write.rows {
+            questions.extend(row.doubted.map(|read_at| (&row.key, read_at)));
+            if write.is_undated && !undated.insert(&row.key) {
+                questions.insert((&row.key, newest));
+            }
+        }
+    }
+    questions
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{Position, RegionId};
+
+    use super::*;
+
+    const TABLE: RelationId = RelationId(1);
+    const COMMON: Epoch = Epoch(10);
+    const NEWEST: Epoch = Epoch(20);
+
+    /// Gives a key the value that is the number of the write's region.
+    fn write(region: u8, epoch: u64, key: u8, read_at: Option<u64>) -> Write {
+        let (doubted, rest) = (read_at.map(Epoch), Some(vec![region]));
+        Write {
+            epoch: Epoch(epoch),
+            read_at: doubted.unwrap_or_default(),
+            tables: [TABLE].into(),
+            rows: vec![Row { key: (TABLE, vec![key]), rest, doubted }],
+            ..Write::new(WriteAt { region: RegionId(region.into()), position: Position(1) })
+        }
+    }
+
+    fn row(written_at: u64, value: u8) -> Sighting {
+        Sighting::Row { written_at: Epoch(written_at), hash: stable_hash(&[value]) }
+    }
+
+    /// The regions of the writes that fall, and each key with its value.
+    fn sift(
+        writes: &[Write],
+        stuck: &[RelationId],
+        seen: &[(u8, u64, Sighting)],
+    ) -> (Vec<u32>, Vec<(u8, u8)>) {
+        let seen = seen.iter().map(|&(key, at, row)| (((TABLE, vec![key]), Epoch(at)), row));
+        let seen = Sightings::from_iter(seen);
+        assert!(questions(writes, NEWEST).into_iter().eq(seen.keys().map(|it| (&it.0, it.1))));
+        let sifted = Sifted::of(writes, COMMON, &stuck.iter().copied().collect(), &seen);
+        let values = sifted.last_edits(NEWEST, &seen);
+        let values = values.map(|(key, edit)| (key.1[0], edit.rest.unwrap()[0]));
+        (sifted.fallen.iter().map(|it| it.at.region.0).collect(), values.collect())
+    }
+
+    #[test]
+    fn only_the_writes_that_rest_on_a_lost_one_fall() {
+        let writes = [
+            write(9, 12, 1, Some(11)),
+            write(8, 14, 1, Some(13)),
+            // A write that is lost has changed this key in epoch 11.
+            write(7, 12, 2, Some(11)),
+            write(6, 14, 2, Some(13)),
+            write(5, 15, 2, None),
+            write(4, 17, 2, Some(16)),
+            write(3, 17, 3, Some(16)),
+        ];
+        let seen = [
+            (1, 11, row(3, 0)),
+            (1, 13, row(12, 9)),
+            (2, 11, row(11, 0)),
+            (2, 13, row(12, 7)),
+            (2, 16, row(15, 5)),
+            (3, 16, Sighting::Unknown),
+        ];
+        assert_eq!(sift(&writes, &[], &seen), (vec![7, 6, 3], vec![(1, 8), (2, 4)]));
+        assert_eq!(sift(&writes, &[TABLE], &seen).0, [0; 0]);
+    }
+
+    #[test]
+    fn a_correction_falls_with_its_intent_and_with_the_write_of_its_rows() {
+        let mut writes = [1, 2, 3].map(|it| write(it, 10 + u64::from(it), it, None));
+        (writes[0].is_broken, writes[1].claims) = (true, [writes[0].at].into());
+        assert_eq!(sift(&writes, &[], &[]), (vec![1, 2], vec![(3, 3)]));
+    }
+
+    #[test]
+    fn a_truncation_takes_only_the_earlier_rows() {
+        let mut writes = [3, 2, 1].map(|it| write(it, 14 - u64::from(it), it, None));
+        writes[1].truncates.push(TABLE);
+        assert_eq!(sift(&writes, &[], &[]).1, [(1, 1), (2, 2)]);
+    }
+
+    #[test]
+    fn writes_whose_records_are_lost_are_ordered_by_what_they_read_and_left() {
+        let writes = [
+            write(1, 20, 1, Some(15)),
+            write(2, 20, 1, Some(12)),
+            write(3, 20, 2, None),
+            write(4, 20, 2, None),
+        ];
+        let writes = writes.map(|write| Write { is_undated: true, ..write });
+        let seen = [
+            (1, 12, row(3, 0)),
+            (1, 15, row(13, 2)),
+            (1, 20, Sighting::Unknown),
+            (2, 20, row(19, 3)),
+        ];
+        assert_eq!(sift(&writes, &[], &seen), (vec![], vec![(1, 1), (2, 3)]));
+    }
+}
