@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, NodeId, Result};
+use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_meta::{MetaState, NodeRecord};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -90,6 +90,10 @@ impl Cluster {
     /// Hands over this node's leaderships, as far as others can take them within `patience`.
     pub async fn hand_over(&self, patience: Duration) -> Result<()> {
         self.change_draining(|draining| draining.is_for_good = true);
+        self.await_handovers(patience).await
+    }
+
+    async fn await_handovers(&self, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
         loop {
             let statuses = self.host.statuses();
@@ -106,7 +110,17 @@ impl Cluster {
 
     pub(crate) fn serve_draining(self: &Arc<Self>) {
         self.net.serve_with(self, |cluster, _, _: Drain| async move {
-            cluster.hand_over(PATIENCE).await
+            // A refusal leaves the node as it was.
+            let drain = async move {
+                cluster.change_draining(|draining| draining.rests += 1);
+                let outcome = cluster.await_handovers(PATIENCE).await;
+                cluster.change_draining(|draining| {
+                    draining.rests -= 1;
+                    draining.is_for_good |= outcome.is_ok();
+                });
+                outcome
+            };
+            tokio::spawn(drain).await.map_err(Error::internal)?
         });
         self.net.serve_with(self, |cluster, _, Rest(period)| {
             tokio::spawn(async move {

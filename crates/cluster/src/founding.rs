@@ -39,7 +39,7 @@ const GROUPS_PER_NODE: u32 = 4;
 const MIN_DEFAULT_GROUPS: u32 = 12;
 /// Owners exchange all to all at every stage, and a view is read from all of them.
 const MAX_DEFAULT_PARTITIONS: u32 = 24;
-const MAX_PARTITIONS: u32 = 48;
+pub const MAX_PARTITIONS: u32 = 48;
 
 /// Asks a node to found a cluster with all the waiting nodes that it can find.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

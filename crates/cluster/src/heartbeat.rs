@@ -88,6 +88,7 @@ pub(crate) struct Report {
     pub draining: bool,
     pub resting: bool,
     pub limping: bool,
+    pub is_short_of_space: bool,
     pub memory_bytes: u64,
     pub wall_clock: Timestamp,
     /// The oldest epoch that a read on this node still needs.
@@ -309,6 +310,7 @@ impl Cluster {
             draining: draining.is_for_good,
             resting: draining.rests > 0,
             limping: self.host.is_limping(),
+            is_short_of_space: self.host.is_short_of_space(),
             memory_bytes: self.replicas.tenant.memory_bytes(),
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),

@@ -35,7 +35,7 @@ use tidemark_replication::{Host, Log};
 use tokio::sync::watch;
 
 pub use draining::LIMPING_RESTS_FOR;
-pub use founding::Found;
+pub use founding::{Found, MAX_PARTITIONS};
 pub use heartbeat::{Horizon, Known, News};
 pub use leader::{LONGEST_HOLD, Leader, Urgency};
 pub use lookup::{Committed, Need, REMOVED};

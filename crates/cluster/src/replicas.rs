@@ -11,6 +11,8 @@ use tidemark_replication::Machines;
 
 const CHECKPOINT_EVERY_ENTRIES: u64 = 256;
 const CHECKPOINT_POLL: Duration = Duration::from_secs(5);
+/// However few the entries. This replaces a checkpoint that has been damaged, in place of a scrub.
+const CHECKPOINT_EVERY_POLLS: u64 = 60;
 
 /// Whatever gives the regions and the state groups their meaning.
 pub trait Tenant: Machines {
@@ -41,9 +43,12 @@ impl Replicas {
     }
 
     pub async fn keep_saving_meta(self: Arc<Self>) {
-        loop {
+        for poll in 1.. {
             tokio::time::sleep(CHECKPOINT_POLL).await;
-            let due = self.meta().filter(|meta| meta.unsaved_entries() >= CHECKPOINT_EVERY_ENTRIES);
+            let due = self.meta().filter(|meta| {
+                meta.unsaved_entries() >= CHECKPOINT_EVERY_ENTRIES
+                    || poll % CHECKPOINT_EVERY_POLLS == 0
+            });
             if let Some(meta) = due
                 && let Err(error) = env::blocking(move || meta.checkpoint()).await
             {
@@ -99,5 +104,34 @@ impl Machines for Replicas {
         if let Err(error) = self.shelf.clear() {
             env::halt(format_args!("cannot delete the meta group's checkpoint: {error}"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Nobody;
+
+    impl Tenant for Nobody {}
+
+    impl Machines for Nobody {
+        fn open(&self, _: GroupId) -> Result<Arc<dyn StateMachine>> {
+            unreachable!("only the meta group is opened")
+        }
+
+        fn destroy(&self, _: GroupId) {}
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_meta_replica_replaces_a_damaged_checkpoint() {
+        env::simulate(<_>::default());
+        let shelf = Shelf::in_memory(None);
+        let replicas = Arc::new(Replicas::new(shelf.clone(), Arc::new(Nobody)));
+        replicas.open(GroupId::Meta).unwrap();
+        shelf.put("damaged".into()).unwrap();
+        assert!(MetaMachine::open(shelf.clone()).is_err());
+        _ = tokio::time::timeout(Duration::from_secs(301), replicas.keep_saving_meta()).await;
+        assert!(MetaMachine::open(shelf).is_ok());
     }
 }

@@ -311,7 +311,19 @@ impl Roster {
         let is_lost = |node: &NodeId| self.silence(*node) >= replace_after.max(self.down_after);
         let unsettled = topology.placement.iter().filter(|(id, placed)| !is_settled(**id, placed));
         let heard_share = 1.0 - (-self.since.elapsed().div_duration_f64(HEAT_FADES_OVER)).exp();
+        let full = self.reports.iter().filter(|(_, (_, report))| report.is_short_of_space);
+        let full = BTreeSet::from_iter(full.map(|(node, _)| *node));
+        let is_starved = |(group, node): &(GroupId, NodeId)| {
+            let is_there = |m: &Member| m.node == *node && m.caught_up;
+            full.contains(node)
+                && !self.is_down(*node)
+                && leaders.get(group).is_some_and(|(.., members)| !members.iter().any(is_there))
+        };
+        let placed =
+            unsettled.clone().flat_map(|(group, nodes)| nodes.iter().map(|it| (*group, *it)));
         Health {
+            starved: placed.filter(is_starved).collect(),
+            full,
             usable: topology.nodes.iter().filter(is_usable).map(|(id, _)| *id).collect(),
             lost: topology.nodes.keys().copied().filter(is_lost).collect(),
             unsettled: unsettled.map(|(group, _)| *group).collect(),

@@ -63,6 +63,8 @@ pub struct Attempt<'a> {
     has_new_cohort: bool,
     /// None if each source reads for itself.
     squads: Option<u32>,
+    /// It pins no rows, so that it needs next to no room.
+    is_empty: bool,
     job: Job,
 }
 
@@ -120,6 +122,7 @@ impl<'a> Attempt<'a> {
         cluster: &'a Cluster,
         suspects: &Suspects,
         laggards: &Laggards,
+        is_empty: bool,
     ) -> Result<Self, Error> {
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
@@ -155,7 +158,7 @@ impl<'a> Attempt<'a> {
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
         let job =
             Job { open, previous, queues: last.queues.clone(), owners, forwards, view_time_limit };
-        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, job })
+        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, is_empty, job })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -284,7 +287,7 @@ impl<'a> Attempt<'a> {
         let mut sources = Vec::new();
         for region in regions {
             let mut nodes = suspects.rank(topology, outlook, GroupId::Region(region));
-            nodes.retain(|node| !readings.failed.contains(node));
+            nodes.retain(|node| !self.is_empty && !readings.failed.contains(node));
             if nodes.is_empty() {
                 self.leave_out(region, readings, readings.cause.clone())?;
             } else {

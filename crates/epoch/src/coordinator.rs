@@ -2,13 +2,16 @@
 //!
 //! Epochs never queue. The next starts a period after the last one started (`pacing`), or at once
 //! if that time has passed.
+//!
+//! Room is made by epochs: those that drop or truncate, and those that let rows expire. So an attempt
+//! that finds the disks full is followed by one that takes in no rows.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_base::{Code, GroupId, NodeId};
+use tidemark_base::{Code, Error, GroupId, NodeId};
 use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,12 +45,15 @@ struct Coordinator<'a> {
     laggards: Laggards,
     pacer: Pacer,
     last_commit: Instant,
+    /// Why the last attempt failed, if that was for want of room and it took in rows.
+    full_disks: Option<Error>,
 }
 
 impl<'a> Coordinator<'a> {
     fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
-        let (suspects, stragglers, laggards, pacer) = Default::default();
-        Self { cluster, term, suspects, stragglers, laggards, pacer, last_commit: Instant::now() }
+        let (suspects, stragglers, laggards, pacer, full_disks) = Default::default();
+        let last_commit = Instant::now();
+        Self { cluster, term, suspects, stragglers, laggards, pacer, last_commit, full_disks }
     }
 
     fn leads(&self) -> bool {
@@ -94,8 +100,9 @@ impl<'a> Coordinator<'a> {
     async fn attempt(&mut self, late_at: Instant) -> Result<Summary, ()> {
         let cluster = self.cluster;
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let (outcome, owners) = match Attempt::begin(cluster, &self.suspects, &self.laggards).await
-        {
+        let full_disks = self.full_disks.take();
+        let begun = Attempt::begin(cluster, &self.suspects, &self.laggards, full_disks.is_some());
+        let (outcome, owners) = match begun.await {
             Ok(attempt) => {
                 let outcome = tokio::select! {
                     biased;
@@ -112,7 +119,10 @@ impl<'a> Coordinator<'a> {
         }
         drop(trace);
         let failure = outcome.as_ref().err().map(|setback| setback.failure.error.clone());
-        self.cluster.leader().conclude(failure);
+        let needs_room = outcome.as_ref().is_err_and(|setback| setback.failure.needs_room);
+        self.full_disks = failure.clone().filter(|_| needs_room && full_disks.is_none());
+        // Those who wait for their rows are still told why.
+        self.cluster.leader().conclude(failure.or(full_disks));
         match outcome {
             Ok((summary, stints)) => {
                 self.laggards.note(&stints);

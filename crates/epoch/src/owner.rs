@@ -187,7 +187,10 @@ impl Participant {
                 proposed = self.cluster.propose(group, &entries) => proposed,
                 failure = self.until_cut_off(group) => return Err(failure),
             };
-            let refused = |why: Error| Code::RETRY.error(format!("cannot stage changes: {why}"));
+            let refused = |why: Error| Failure {
+                needs_room: why.code == Code::DISK_FULL,
+                ..Code::RETRY.error(format!("cannot stage changes: {why}")).into()
+            };
             let applied = proposed.map_err(|why| refused(why.cause))?;
             last = Some((applied.position, applied.reply));
         }

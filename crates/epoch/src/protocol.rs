@@ -113,11 +113,14 @@ pub struct Failure {
     pub unreachable: Option<NodeId>,
     /// It cannot reach the leader of a partition that it owns.
     pub is_cut_off: bool,
+    /// Some disks are full.
+    pub needs_room: bool,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, unreachable: None, is_cut_off: false }
+        let needs_room = error.code == Code::DISK_FULL;
+        Self { error, unreachable: None, is_cut_off: false, needs_room }
     }
 }
 

@@ -45,7 +45,7 @@ use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs
 use tidemark_cluster::Cluster;
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
-use tidemark_replication::{DiskLog, Limits as LogLimits, STOCK_FOLDER};
+use tidemark_replication::{DiskLog, Limits as LogLimits, Reserve, STOCK_FOLDER};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -60,7 +60,7 @@ pub use reads::{Placement, Snapshot};
 pub use recovery::{Recovery, recover};
 pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
-pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, REMOVED};
+pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, MAX_PARTITIONS, REMOVED};
 pub use tidemark_meta::Setting;
 pub use transactions::OpenTransaction;
 pub use turns::{Renewal, Turn};
@@ -164,6 +164,7 @@ impl Node {
         let budgets = Budgets::within(memory_bytes);
         let log = env::blocking(move || DiskLog::open(&log_dir)).await?;
         let log = Arc::new(log.with_limits(LogLimits::for_memory(budgets.shared_bytes)));
+        let reserve = log.reserve_for_deletions();
         let net = Net::bind(&listen, advertise, &secret).await?;
         net.set_raft_runtime(raft);
         let node = Arc::new(Self {
@@ -193,18 +194,21 @@ impl Node {
         node.serve_backups();
         node.serve_exchange_stats();
         let is_member = dir.join(IDENTITY).exists();
-        let mut joining = Box::pin(node.clone().join(tidemark_cluster::Config {
-            net,
-            zone,
-            seeds: join,
-            log,
-            tenant: node.replicas.clone(),
-            identity: Shelf::File(dir.join(IDENTITY)),
-            meta: Shelf::File(dir.join("meta")),
-            scratch_dir: node.scratch_dir.join(ARRIVING),
-            uploads: node.budgets.uploads.clone(),
-            direct_nodes: tidemark_cluster::DIRECT_NODES,
-        }));
+        let mut joining = Box::pin(node.clone().join(
+            reserve,
+            tidemark_cluster::Config {
+                net,
+                zone,
+                seeds: join,
+                log,
+                tenant: node.replicas.clone(),
+                identity: Shelf::File(dir.join(IDENTITY)),
+                meta: Shelf::File(dir.join("meta")),
+                scratch_dir: node.scratch_dir.join(ARRIVING),
+                uploads: node.budgets.uploads.clone(),
+                direct_nodes: tidemark_cluster::DIRECT_NODES,
+            },
+        ));
         // Its first steps are taken here, so that the node can be founded as soon as this returns.
         if futures::poll!(&mut joining).is_pending() {
             tokio::spawn(joining);
@@ -217,7 +221,7 @@ impl Node {
         Ok(node)
     }
 
-    async fn join(self: Arc<Self>, config: tidemark_cluster::Config) {
+    async fn join(self: Arc<Self>, reserve: Reserve, config: tidemark_cluster::Config) {
         let cluster = Cluster::join(config).await.unwrap_or_else(|error| env::halt(error));
         self.cluster.get_or_init(|| cluster.clone());
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
@@ -233,7 +237,7 @@ impl Node {
             tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone())
         });
         repair::start(cluster.clone(), replicas.clone());
-        tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow));
+        tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
         self.phase.send_replace(Phase::Open);
         // The sender lives as long as the cluster does.

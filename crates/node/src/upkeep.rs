@@ -4,10 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
-use tidemark_base::{Attempt, GroupId, Position, Result, Timestamp};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tidemark_base::machine::StateMachine;
+use tidemark_base::{Attempt, Code, GroupId, Position, Result, Timestamp};
 use tidemark_cluster::Cluster;
 use tidemark_meta::EpochRecord;
+use tidemark_replication::Reserve;
 use tidemark_storage::{Flush, Oldest, decide_entry, settle_entry};
 use tokio::time::{Instant, timeout};
 
@@ -27,13 +29,19 @@ const CORES_PER_WORKER: usize = 4;
 /// The remains of one stream take at most one part in this many of the memory that is shared out.
 const REMAINS_ONE_IN: usize = 64;
 
-pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow: Arc<Dataflow>) {
+pub(crate) async fn run(
+    cluster: Arc<Cluster>,
+    replicas: Arc<Replicas>,
+    dataflow: Arc<Dataflow>,
+    reserve: Reserve,
+) {
+    let reserve = Arc::new(RwLock::new(reserve));
     let workers = (num_cores() / CORES_PER_WORKER).min(dataflow.budgets.threads).max(2);
     let remains_bytes = dataflow.budgets.shared_bytes / REMAINS_ONE_IN;
     let expirer = Arc::new(Expirer::new(dataflow.plans.clone(), remains_bytes));
     // Flushes may queue for memory, and view state must not wait behind them to spill.
     let [for_regions, for_state] =
-        [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), workers));
+        [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), reserve.clone(), workers));
     shipping::serve(&cluster, replicas.clone());
     let (mut updates, mut maintained, mut last_epoch) = (cluster.known(), Instant::now(), None);
     let mut listed = dataflow.budgets.segments.charge(0);
@@ -76,6 +84,8 @@ pub(crate) async fn run(cluster: Arc<Cluster>, replicas: Arc<Replicas>, dataflow
 struct Crew {
     cluster: Arc<Cluster>,
     expirer: Arc<Expirer>,
+    /// Workers share the lock, so that none takes the room that one has been lent.
+    reserve: Arc<RwLock<Reserve>>,
     max_workers: usize,
     work: Mutex<Work>,
 }
@@ -91,8 +101,13 @@ struct Work {
 }
 
 impl Crew {
-    fn new(cluster: Arc<Cluster>, expirer: Arc<Expirer>, max_workers: usize) -> Arc<Self> {
-        Arc::new(Self { cluster, expirer, max_workers, work: Mutex::default() })
+    fn new(
+        cluster: Arc<Cluster>,
+        expirer: Arc<Expirer>,
+        reserve: Arc<RwLock<Reserve>>,
+        max_workers: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self { cluster, expirer, reserve, max_workers, work: Mutex::default() })
     }
 
     fn visit(self: &Arc<Self>, replicas: Vec<(GroupId, Replica)>) {
@@ -111,13 +126,30 @@ impl Crew {
         while let Some((group, replica)) = work.waiting.pop_front() {
             let replicas = work.replicas;
             MutexGuard::unlocked(&mut work, move || {
-                if let Err(error) = replica.watch_for_damage(maintain(self, &replica, replicas)) {
+                let maintained = match maintain(self, &replica, replicas) {
+                    Err(error) if error.code == Code::DISK_FULL => {
+                        self.free_room(&replica).and(Err(error))
+                    }
+                    maintained => maintained,
+                };
+                if let Err(error) = replica.watch_for_damage(maintained) {
                     tracing::warn!(%group, %error, "cannot flush or merge");
                 }
             });
             work.taken.remove(&group);
         }
         work.workers -= 1;
+    }
+
+    /// Segments go only after a checkpoint without them, which must not wait for room or a flush.
+    fn free_room(&self, replica: &Replica) -> Result<()> {
+        let is_open = replica.life.is_open.lock();
+        match &replica.machine {
+            Machine::Region(_, region) if *is_open && region.has_files_to_free() => {
+                self.reserve.write().lend(|| region.checkpoint().map(drop))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -128,11 +160,11 @@ pub(crate) fn num_cores() -> usize {
 }
 
 fn maintain(
-    Crew { cluster, expirer, .. }: &Crew,
+    Crew { cluster, expirer, reserve, .. }: &Crew,
     replica: &Replica,
     replicas: usize,
 ) -> Result<()> {
-    let is_open = replica.life.is_open.lock();
+    let (is_open, _shared) = (replica.life.is_open.lock(), reserve.read());
     // Read under the lock, so that a replica never sees an older catalog after a newer one.
     let known = cluster.known().borrow().clone();
     let Some((current, _)) = &known.current else { return Ok(()) };

@@ -24,7 +24,7 @@ use crate::context::Job;
 use crate::core::Core;
 use crate::lifecycle::Lifecycle;
 use crate::links::{DISK_STUCK_TICKS, PROBE_TICKS};
-use crate::log::Log;
+use crate::log::{Log, Space};
 use crate::transfer::Transfers;
 use crate::writer::Writer;
 use crate::{Machines, Status, wire};
@@ -75,6 +75,7 @@ pub(crate) struct Board {
     pub is_caught_up: AtomicBool,
     pub is_disk_stuck: AtomicBool,
     pub is_limping: AtomicBool,
+    pub is_short_of_space: AtomicBool,
     queued_frame_bytes: AtomicUsize,
 }
 
@@ -293,6 +294,7 @@ impl Driver {
             if std::mem::replace(&mut driver.core.context.links.own.space, space) != space {
                 tracing::warn!(?space, "the room on this node's disk has changed");
             }
+            driver.board.is_short_of_space.store(space != Space::Plenty, Relaxed);
             for (group, position, error) in driver.log.take_unreadable() {
                 driver.core.on_unreadable(group, position..position + 1, error);
             }

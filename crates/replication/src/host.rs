@@ -275,6 +275,10 @@ impl Host {
         self.0.board.is_limping.load(Relaxed)
     }
 
+    pub fn is_short_of_space(&self) -> bool {
+        self.0.board.is_short_of_space.load(Relaxed)
+    }
+
     /// The `DISK_FULL` with which this node's replica would refuse a proposal of this size.
     pub async fn full_disks(&self, group: GroupId, bytes: usize) -> Option<Error> {
         let (answer, answered) = oneshot::channel();

@@ -35,7 +35,7 @@ mod writer;
 
 pub use courier::{Courier, Loan};
 pub use host::Host;
-pub use log::{DiskLog, Limits, Log, MemoryLog, Space, Stored, Write};
+pub use log::{DiskLog, Limits, Log, MemoryLog, Reserve, Space, Stored, Write};
 pub use pedigree::Pedigree;
 pub use stock::STOCK_FOLDER;
 pub use tidemark_net::Pace;

@@ -20,6 +20,7 @@ use crate::wire::{Mark, is_membership, new_entry};
 
 /// The most entries that one job reads.
 const READ_ENTRIES: u64 = 16_384;
+const MILESTONE_BYTES: u64 = 16 << 20;
 
 /// Everything about a replica that is stored, but for its entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,8 +105,15 @@ impl Record {
     }
 
     pub fn to_write(&self, group: GroupId) -> Write {
-        let record = codec::encode(self);
-        Write { group, wipes: false, entries: Vec::new(), truncates_through: None, record }
+        let (record, is_only_copy) = (codec::encode(self), self.membership.is_sole_voter(self.id));
+        Write {
+            group,
+            wipes: false,
+            entries: Vec::new(),
+            truncates_through: None,
+            record,
+            is_only_copy,
+        }
     }
 }
 
@@ -119,6 +127,12 @@ pub(crate) struct Shape {
     terms: Vec<Mark>,
     /// The positions of the membership entries that are not applied yet.
     pub changes: Vec<u64>,
+    /// The weight of all the entries that were ever added.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    appended_bytes: u64,
+    /// The last position and `appended_bytes` at a few earlier moments, which outlast a restart.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    milestones: Vec<(u64, u64)>,
 }
 
 impl Shape {
@@ -142,18 +156,25 @@ impl Shape {
         if is_membership(entry) {
             self.changes.push(entry.index);
         }
+        let before = self.appended_bytes / MILESTONE_BYTES;
         self.last = entry.index;
+        self.appended_bytes += weight(entry) as u64;
+        if self.appended_bytes / MILESTONE_BYTES > before {
+            self.milestones.push((self.last, self.appended_bytes));
+        }
     }
 
     pub fn cut_after(&mut self, last: u64) {
         self.terms.retain(|run| run.position <= last);
         self.changes.retain(|&position| position <= last);
+        self.milestones.retain(|&(position, _)| position <= last);
         self.last = last;
     }
 
     fn truncate_through(&mut self, position: u64) {
         self.start = Mark { position, term: self.term(position).expect("it is in the log") };
         self.terms.retain(|run| run.position > position);
+        self.milestones.retain(|&(last, _)| last > position);
     }
 }
 
@@ -189,8 +210,7 @@ pub(crate) struct Store {
     pub unreadable: Vec<u64>,
     /// A read is of one entry, so that a bad one takes no others with it.
     pub reads_singly: bool,
-    appended_bytes: u64,
-    /// The log's last position and `appended_bytes` at earlier moments.
+    /// The shape's milestones, and finer ones since the replica opened.
     sizes: VecDeque<(u64, u64)>,
 }
 
@@ -206,8 +226,9 @@ impl Store {
             missed: Cell::new(None),
             unreadable: Vec::new(),
             reads_singly: false,
-            appended_bytes: 0,
-            sizes: [(record.shape.last, 0)].into(),
+            sizes: (record.shape.milestones.iter().copied())
+                .chain([(record.shape.last, record.shape.appended_bytes)])
+                .collect(),
         }
     }
 
@@ -223,7 +244,6 @@ impl Store {
             self.shape.push(entry);
             self.cache.push_back(entry.clone());
             self.cached_bytes += weight(entry);
-            self.appended_bytes += weight(entry) as u64;
         }
     }
 
@@ -240,11 +260,12 @@ impl Store {
 
     /// The last position that has roughly `bytes` or more of the log after it, or zero.
     pub fn position_before_last(&mut self, bytes: usize) -> u64 {
-        if self.sizes.back().is_none_or(|&(_, then)| then != self.appended_bytes) {
-            self.sizes.push_back((self.shape.last, self.appended_bytes));
+        let Shape { last, appended_bytes, .. } = self.shape;
+        if self.sizes.back().is_none_or(|&(_, then)| then != appended_bytes) {
+            self.sizes.push_back((last, appended_bytes));
         }
         while self.sizes.pop_front_if(|(last, _)| *last < self.shape.start.position).is_some() {}
-        let old = self.sizes.iter().take_while(|size| self.appended_bytes - size.1 > bytes as u64);
+        let old = self.sizes.iter().take_while(|size| appended_bytes - size.1 > bytes as u64);
         old.last().map_or(0, |&(position, _)| position)
     }
 
@@ -321,5 +342,23 @@ impl raft::Storage for Store {
     /// Checkpoints travel outside the library.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_that_a_start_finds_counts_toward_what_is_kept() {
+        let mut record = Record::blank(ReplicaId { node: NodeId(1), generation: 1 }, Vec::new());
+        let (payload, kept_bytes) = (Bytes::from(vec![0; 1 << 20]), 128 << 20);
+        for position in 1..=600 {
+            let mut store = Store::new(&record);
+            store.append(&[new_entry(Mark { position, term: 1 }, false, payload.clone())]);
+            record =
+                codec::decode(&codec::encode(&Record { shape: store.shape, ..record })).unwrap();
+        }
+        assert_eq!(Store::new(&record).position_before_last(kept_bytes), 600 - 128 - 8);
     }
 }

@@ -140,6 +140,7 @@ mod tests {
                 entries: vec![new_entry(Mark::default(), false, vec![0; bytes].into())],
                 truncates_through: None,
                 record: <_>::default(),
+                is_only_copy: false,
             };
             (write, Receipt::Ticket(Ticket(0)))
         };

@@ -18,7 +18,7 @@ fn append(group: GroupId, positions: std::ops::Range<u64>, term: u64, bytes: usi
     let entry =
         |index| Entry { index, term, data: vec![index as u8; bytes].into(), ..<_>::default() };
     let (entries, record) = (positions.map(entry).collect(), Bytes::from(term.to_string()));
-    Write { group, wipes: false, entries, truncates_through: None, record }
+    Write { group, wipes: false, entries, truncates_through: None, record, is_only_copy: false }
 }
 
 fn files_in(dir: &Path) -> Vec<PathBuf> {

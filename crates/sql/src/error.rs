@@ -20,9 +20,7 @@ pub fn error(error: DataFusionError) -> Error {
     }
     match error.find_root() {
         DataFusionError::ArrowError(error, _) => from_arrow(error),
-        DataFusionError::IoError(error) => {
-            std::io::Error::new(error.kind(), error.to_string()).into()
-        }
+        DataFusionError::IoError(error) => from_io(error),
         DataFusionError::ResourcesExhausted(what) => {
             Code::OUT_OF_MEMORY.error(format!("out of memory for the query: {}", first_line(what)))
         }
@@ -45,6 +43,10 @@ pub fn error(error: DataFusionError) -> Error {
     }
 }
 
+fn from_io(error: &std::io::Error) -> Error {
+    std::io::Error::new(error.kind(), error.to_string()).into()
+}
+
 fn from_arrow(error: &ArrowError) -> Error {
     match error {
         ArrowError::DivideByZero => division_by_zero(),
@@ -54,6 +56,7 @@ fn from_arrow(error: &ArrowError) -> Error {
         {
             crate::types::out_of_range(tidemark_catalog::ColumnType::AnyNumeric)
         }
+        ArrowError::IoError(_, error) => from_io(error),
         ArrowError::OffsetOverflowError(_) => Code::LIMIT_EXCEEDED.error("text is too long"),
         ArrowError::ComputeError(what) if what.contains("egular expression") => {
             Code(*b"2201B").error("invalid regular expression")

@@ -18,6 +18,7 @@ use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, Set, co
 use crate::expiry::Expired;
 use crate::file::{Caching, OwnedFile};
 use crate::name_file::{self, NameFile, NameFileInfo};
+use crate::region::Region;
 use crate::segment::{self, Info, Segment};
 use crate::survey::LazySurvey;
 use crate::tail::Tail;
@@ -228,6 +229,15 @@ impl Saved {
             expired: self.segments.expired.clone(),
             names: self.names.iter().map(|names| (names.file.name(), names.info)).collect(),
         })
+    }
+}
+
+impl Region {
+    /// Whether a checkpoint would let segments go, which only the last one still names.
+    pub fn has_files_to_free(&self) -> bool {
+        let bytes = |it: &Segments| it.iter().map(|it| it.info.file_bytes()).sum::<u64>();
+        let disk = self.disk.lock();
+        disk.saved.as_ref().is_some_and(|saved| bytes(&saved.segments) > bytes(&self.segments()))
     }
 }
 

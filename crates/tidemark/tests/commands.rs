@@ -60,6 +60,27 @@ async fn up_stops_its_nodes_and_reopens_the_same_data_on_the_same_ports() {
     assert_eq!(rows(&cluster.connect(0).await, "SELECT * FROM t").await.unwrap(), ["7"]);
 }
 
+#[test]
+fn up_keeps_nothing_of_a_cluster_that_it_cannot_found() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = ["up", "--port", "0", "--partitions", "49", "--dir"];
+    let output = tidemark().args(up).arg(dir.path()).output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("48"));
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_drain_that_is_refused_leaves_the_node_as_it_was() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    let drain = async |id| client.batch_execute(&format!("ALTER SYSTEM DRAIN NODE {id}")).await;
+    drain(1).await.unwrap();
+    drain(2).await.unwrap();
+    assert_eq!(drain(3).await.unwrap_err().code().unwrap().code(), "40001");
+    let draining = "SELECT node_id FROM system.nodes WHERE state = 'draining' ORDER BY 1";
+    assert_eq!(rows(&client, draining).await.unwrap(), ["1", "2"]);
+}
+
 #[tokio::test]
 async fn up_makes_a_password_that_only_its_owner_can_learn() {
     let cluster = Cluster::start(&["--nodes", "1"]).await;

@@ -341,8 +341,19 @@ impl Disk {
 
     /// Takes every free byte, as another program might.
     fn fill(&self) {
-        let mut ballast = File::create(self.0.join("ballast")).unwrap();
+        let ballast = File::options().create(true).append(true).open(self.0.join("ballast"));
+        let mut ballast = ballast.unwrap();
         while ballast.write_all(&[0; 1 << 16]).is_ok() {}
+    }
+
+    fn fill_but_for(&self, mib: u64) {
+        let free_mib = || {
+            let room = nix::sys::statvfs::statvfs(&self.0).unwrap();
+            (room.blocks_available() * room.fragment_size()) >> 20
+        };
+        let ballast = File::options().create(true).append(true).open(self.0.join("ballast"));
+        let (mut ballast, zeros) = (ballast.unwrap(), vec![0; 1 << 20]);
+        while free_mib() > mib && ballast.write_all(&zeros).is_ok() {}
     }
 
     fn free(&self) {
@@ -356,9 +367,7 @@ impl Drop for Disk {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it mounts small disks, which takes root"]
-async fn a_full_disk_refuses_writes_and_recovers() {
+async fn start_on_small_disks() -> (Cluster, Vec<Disk>) {
     let mut cluster = Cluster::start(&["--memory", "512MiB"]).await;
     let mut disks = Vec::new();
     for index in 0..3 {
@@ -367,6 +376,73 @@ async fn a_full_disk_refuses_writes_and_recovers() {
         cluster.restart(index);
         cluster.await_ready().await;
     }
+    (cluster, disks)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
+async fn a_drop_commits_while_saved_rows_wait_for_room() {
+    let (cluster, disks) = start_on_small_disks().await;
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE old (x int)",
+        "CREATE TABLE live (pad text)",
+        "CREATE MATERIALIZED VIEW v AS SELECT pad, count(*) FROM live GROUP BY pad",
+        "ALTER SYSTEM SET epoch_interval = '1min'",
+        "FLUSH",
+        "INSERT INTO live SELECT md5(g::text) FROM generate_series(1, 20000) g",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    disks.iter().for_each(|disk| disk.fill_but_for(6));
+    for node in &cluster.nodes {
+        let is_full = || fs::read_to_string(&node.log).unwrap().contains("space=Exhausted");
+        eventually("the node has no room", async || is_full().then_some(())).await;
+    }
+    let client = cluster.connect(1).await;
+    client.batch_execute("DROP TABLE old").await.unwrap();
+    assert_eq!(code(&client.batch_execute("SELECT * FROM old").await.unwrap_err()), "42P01");
+    disks.iter().for_each(Disk::free);
+    eventually("an epoch has the rows", async || client.batch_execute("FLUSH").await.ok()).await;
+    assert_eq!(rows(&client, "SELECT count(*) FROM v").await.unwrap(), ["20000"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
+async fn a_drop_frees_its_segments_on_disks_without_a_free_byte() {
+    let (cluster, disks) = start_on_small_disks().await;
+    let client = cluster.connect(0).await;
+    let load = "CREATE TABLE old (pad text);
+        INSERT INTO old SELECT md5(g::text) FROM generate_series(1, 20000) g";
+    client.batch_execute(load).await.unwrap();
+    for (node, disk) in cluster.nodes.iter().zip(&disks) {
+        let is_flushed = async || (!segments(&node.dir).is_empty()).then_some(());
+        eventually("the rows are in a segment", is_flushed).await;
+        disk.fill_but_for(DISK_MIB * 3 / 10);
+        let reserve = node.dir.join("log.deletions.reserve");
+        let is_kept = || reserve.metadata().is_ok_and(|it| it.len() >= (DISK_MIB / 40) << 20);
+        eventually("room is kept back", async || is_kept().then_some(())).await;
+    }
+    disks.iter().for_each(Disk::fill);
+    client.batch_execute("DROP TABLE old").await.unwrap();
+    let are_gone = || cluster.nodes.iter().all(|node| segments(&node.dir).is_empty());
+    eventually("the segments are deleted", async || are_gone().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
+async fn a_query_that_spills_on_full_disks_says_so() {
+    let (cluster, disks) = start_on_small_disks().await;
+    disks.iter().for_each(|disk| disk.fill_but_for(6));
+    let sort = "SELECT md5(g::text) FROM generate_series(1, 5000000) g ORDER BY 1 OFFSET 4999999";
+    let refusal = cluster.connect(0).await.batch_execute(sort).await.unwrap_err();
+    assert_eq!(code(&refusal), "53100", "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
+async fn a_full_disk_refuses_writes_and_recovers() {
+    let (cluster, disks) = start_on_small_disks().await;
     let mut noise = Noise::create(&cluster).await;
     noise.write(20, &FAULTS).await;
 

@@ -36,6 +36,10 @@ pub struct Health {
     pub usable: BTreeSet<NodeId>,
     /// Nodes that have been down for so long that their replicas are given up.
     pub lost: BTreeSet<NodeId>,
+    /// Nodes that are short of disk space.
+    pub full: BTreeSet<NodeId>,
+    /// Replicas on those that have not caught up.
+    pub starved: BTreeSet<(GroupId, NodeId)>,
     /// Groups whose members are not yet where the placement has them, or not yet caught up.
     pub unsettled: BTreeSet<GroupId>,
     /// The bytes a second that each region has lately been taking in.
@@ -51,7 +55,8 @@ pub fn improve(topology: &Topology, health: &Health) -> Vec<(GroupId, Vec<NodeId
         let mut stuck = BTreeSet::new();
         for (&group, replicas) in &topology.placement {
             let likeness = (matches!(group, GroupId::Region(_)), planner.weight(group), replicas);
-            if stuck.contains(&likeness)
+            let is_starved = replicas.iter().any(|node| health.starved.contains(&(group, *node)));
+            if stuck.contains(&likeness) && !is_starved
                 || step != Step::Repair && !planner.is_calm(group, replicas)
             {
                 continue;
@@ -161,6 +166,7 @@ impl<'a> Planner<'a> {
         nodes.sort_by_key(|node| self.load(group, *node));
         let total: isize = nodes.iter().map(|node| self.load(group, *node)).sum();
         let (mean, mut seen) = (total / nodes.len().max(1) as isize, BTreeMap::new());
+        nodes.retain(|node| !self.health.full.contains(node));
         nodes.retain(|node| {
             *seen.entry(self.sites.of(*node).zone).and_modify(|n| *n += 1).or_insert(1) <= EMPTIEST
         });
@@ -227,7 +233,10 @@ impl<'a> Planner<'a> {
     /// The best node to stand beside `kept`, unless all the nodes that suit it best are busy.
     fn newcomer(&self, group: GroupId, kept: &[NodeId], old: &[NodeId]) -> Option<NodeId> {
         let candidates = || self.health.usable.iter().copied().filter(|node| !old.contains(node));
-        let unfitness = |node| (self.sites.overlap(kept, node), self.crowds(kept, node));
+        let unfitness = |node| {
+            let is_full = self.health.full.contains(&node);
+            (is_full, self.sites.overlap(kept, node), self.crowds(kept, node))
+        };
         let least = candidates().map(unfitness).min()?;
         let best = candidates().filter(|node| self.is_free(*node) && unfitness(*node) == least);
         // Equals are drawn by lot, or all would go to the first host.
@@ -236,11 +245,12 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Replaces one lost or leaving replica, or adds one that the cluster was too small for.
+    /// Replaces one lost, leaving or starved replica, or adds one that the cluster was too small for.
     fn repair(&self, group: GroupId, replicas: &[NodeId]) -> Option<Vec<NodeId>> {
         let is_gone =
             |node: &&NodeId| self.health.lost.contains(node) || self.topology.nodes[node].leaving;
-        let gone = replicas.iter().find(is_gone);
+        let starved = replicas.iter().find(|node| self.health.starved.contains(&(group, **node)));
+        let gone = replicas.iter().find(is_gone).or(starved);
         if gone.is_none() && (replicas.len() >= REPLICAS || !self.is_calm(group, replicas)) {
             return None;
         }
@@ -250,8 +260,10 @@ impl<'a> Planner<'a> {
         if kept.iter().all(|node| self.health.lost.contains(node)) {
             return None;
         }
-        kept.push(self.newcomer(group, &kept, replicas)?);
-        Some(kept)
+        let new = self.newcomer(group, &kept, replicas)?;
+        kept.push(new);
+        let is_no_better = self.health.full.contains(&new) && gone.is_some_and(|it| !is_gone(&it));
+        (!is_no_better).then_some(kept)
     }
 
     /// Moves one replica to where it spreads the group better, or as well and evens out the load.

@@ -84,6 +84,34 @@ fn a_lost_node_is_replaced_within_its_zone() {
 }
 
 #[test]
+fn replicas_are_rebuilt_on_nodes_that_have_room() {
+    let mut topology = Topology::found((0..5).map(node).collect(), 1, 1);
+    let (group, ids) = (GroupId::Region(RegionId(0)), |ids: &[u32]| {
+        Vec::from_iter(ids.iter().map(|id| NodeId(*id)))
+    });
+    let mut repair = |placed: &[u32], full: &[u32], starved: &[u32]| {
+        topology.placement = [(group, ids(placed))].into();
+        let health = Health {
+            usable: ids(&[1, 2, 4, 5]).into_iter().collect(),
+            lost: [NodeId(3)].into(),
+            full: ids(full).into_iter().collect(),
+            starved: ids(starved).into_iter().map(|node| (group, node)).collect(),
+            unsettled: [group].into(),
+            ..Health::default()
+        };
+        improve(&topology, &health).pop().map(|(_, nodes)| nodes[2].0)
+    };
+    assert_eq!(repair(&[1, 2, 3], &[4], &[]), Some(5));
+    assert_eq!(repair(&[1, 2, 3], &[5], &[]), Some(4));
+    assert!(
+        repair(&[1, 2, 3], &[4, 5], &[]).is_some(),
+        "a node that is short may still have enough"
+    );
+    assert_eq!(repair(&[1, 2, 4], &[4], &[4]), Some(5));
+    assert_eq!(repair(&[1, 2, 4], &[4, 5], &[4]), None);
+}
+
+#[test]
 fn hot_regions_of_one_leader_are_given_to_several() {
     let mut topology = Topology::found([0, 2, 4].map(node).into(), 12, 3);
     let hot = [0, 3, 6].map(|id| GroupId::Region(RegionId(id)));

@@ -8,13 +8,15 @@
 //! batches of their own, but for a few small ones. All that replaces or drops anything goes in one closing batch, with the
 //! sync, so the engine never lets go of old data on the strength of an unsynced write.
 //!
-//! A marker follows each sync, before anything is acknowledged. It is not synced itself, but wherever
-//! it has reached the disk, a bad batch before it is known to be damaged and not just torn.
+//! A marker follows each sync, before anything is acknowledged. Wherever it has reached the disk,
+//! a bad batch before it is known to be damaged and not just torn. It gets a sync of its own only
+//! after a group's only copy: a replica that has fellows is on probation after a restart.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
@@ -22,11 +24,13 @@ use parking_lot::{Mutex, RwLock};
 use raft::eraftpb::Entry;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+use serde::{Deserialize, Serialize};
 use tidemark_base::{
     ClusterId, Code, Error, GroupId, PartitionId, RegionId, Result, codec, env, fs,
 };
 
 use super::cache::PageCache;
+use super::files::Files;
 use super::reserve::Reserve;
 use super::tail::Keys;
 use super::{Limits, Log, Space, Stored, Write, tail};
@@ -50,7 +54,8 @@ const SLACK_BYTES: u64 = 1 << 30;
 const RECORD_KEY: &[u8] = b"record";
 const SYNCED_KEY: &[u8] = b"synced";
 const CLUSTER_KEY: &[u8] = b"cluster";
-/// The engine's id under which probes, markers and the cluster's id are written. It is no group's.
+const EXTENTS_KEY: &[u8] = b"extents";
+/// The engine's id under which all but records and entries is written. It is no group's.
 const PROBE_ID: u64 = 0;
 
 #[derive(Clone)]
@@ -62,11 +67,13 @@ pub struct DiskLog {
 }
 
 struct Inner {
-    engine: Engine,
+    engine: Engine<Files>,
     dir: PathBuf,
     /// Kept for their buffers.
     batches: Mutex<(LogBatch, LogBatch)>,
-    extents: Mutex<BTreeMap<GroupId, VecDeque<Extent>>>,
+    extents: Mutex<Extents>,
+    /// They are saved once in each file, for the next start.
+    extents_saved_in: AtomicU64,
     /// The engine panics if a file goes while an entry in it is read. Readers share this lock, and
     /// a purge holds it alone. Inside is the number of files left by the last rewrite of rewrites.
     purging: RwLock<u64>,
@@ -75,7 +82,10 @@ struct Inner {
     cache: PageCache,
 }
 
+type Extents = BTreeMap<GroupId, VecDeque<Extent>>;
+
 /// A group's entries in one file.
+#[derive(Serialize, Deserialize)]
 struct Extent {
     file: u64,
     last_position: u64,
@@ -121,25 +131,39 @@ impl DiskLog {
             dir,
             batches,
             extents,
+            extents_saved_in: <_>::default(),
             purging,
             unreadable: <_>::default(),
             searched_at: <_>::default(),
             cache: <_>::default(),
         });
         let log = Self { inner, limits: Limits::default(), working: Arc::default() };
-        // Where the entries found here lie is not known, so all count as in the oldest file.
-        let (stored, engine) = (log.stored(), &log.inner.engine);
-        let file = engine.file_span(LogQueue::Append).0;
-        let bytes = (engine.get_used_size() / stored.len().max(1)) as u64;
-        for Stored { group, positions, .. } in stored {
-            if let Some(last_position) = positions.last() {
-                log.inner
-                    .extents
-                    .lock()
-                    .insert(group, [Extent { file, last_position, bytes }].into());
-            }
-        }
+        *log.inner.extents.lock() = log.find_extents();
         Ok(log)
+    }
+
+    /// Entries that are newer than the saved extents count as in the file in which those were saved.
+    fn find_extents(&self) -> Extents {
+        let (engine, stored) = (&self.inner.engine, self.stored());
+        let (first, active) = engine.file_span(LogQueue::Append);
+        let saved = engine.get(PROBE_ID, EXTENTS_KEY).and_then(|it| codec::decode(&it).ok());
+        let (file, mut saved): (u64, Extents) = saved.unwrap_or_default();
+        let file = file.clamp(first, active);
+        let bytes = (active - file + 1) * FILE_BYTES / stored.len().max(1) as u64;
+        let find = |Stored { group, positions, .. }| {
+            let mut extents = saved.remove(&group).unwrap_or_default();
+            extents.retain(|it| it.file >= first && positions.contains(&it.last_position));
+            let is_newer = |last: &u64| extents.back().is_none_or(|it| it.last_position < *last);
+            let newer = positions.last().filter(is_newer);
+            extents.extend(newer.map(|last_position| Extent { file, last_position, bytes }));
+            (group, extents)
+        };
+        stored.into_iter().map(find).collect()
+    }
+
+    /// Room for the checkpoints that let a machine's files go. The log keeps it filled.
+    pub fn reserve_for_deletions(&self) -> Reserve {
+        self.inner.reserve_for_deletions()
     }
 
     pub fn with_limits(self, limits: Limits) -> Self {
@@ -167,7 +191,7 @@ pub(super) fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:016}.raftlog"))
 }
 
-fn open_engine(dir: &Path) -> Result<Engine> {
+fn open_engine(dir: &Path) -> Result<Engine<Files>> {
     fs::create_dir(dir)?;
     tail::settle(dir, Keys { closing: RECORD_KEY, synced: SYNCED_KEY })?;
     let name = dir.to_str().ok_or_else(|| Code::IO_ERROR.error("the log's path is not UTF-8"))?;
@@ -181,13 +205,16 @@ fn open_engine(dir: &Path) -> Result<Engine> {
         recovery_mode: RecoveryMode::AbsoluteConsistency,
         ..Config::default()
     };
-    let engine = env::contain(|| Engine::open(config).map_err(error)).map_err(|error| {
-        // The engine panics at a hole in a group's entries. Its other panics are not about damage.
-        match error.code == Code::INTERNAL && error.message.contains("has a hole") {
-            true => Code::CORRUPTED.error(format!("the log's files do not fit: {error}")),
-            false => error,
-        }
-    })?;
+    let open = || Engine::open_with_file_system(config, Arc::new(Files(dir.into())));
+    let engine =
+        env::contain(|| open().map_err(|failure| read_error(dir, failure))).map_err(|error| {
+            // The engine panics at a hole in a group's entries. Its other panics are not about damage.
+            match error.code == Code::INTERNAL && error.message.contains("has a hole") {
+                true => Code::CORRUPTED.error(format!("the log's files do not fit: {error}")),
+                false => error,
+            }
+        })?;
+    tail::mark_rewrites(dir);
     // The engine syncs the folder for every file but the first of a queue.
     fs::sync_parent(&dir.join("LOCK"))?;
     Ok(engine)
@@ -200,6 +227,13 @@ fn error(error: raft_engine::Error) -> Error {
         TryAgain(message) => Code::DISK_FULL.error(message),
         Full | Other(_) => Code::IO_ERROR.error(format!("the log failed: {error}")),
         _ => Code::CORRUPTED.error(format!("the log is damaged: {error}")),
+    }
+}
+
+fn read_error(dir: &Path, failure: raft_engine::Error) -> Error {
+    match failure {
+        raft_engine::Error::Io(failure) if fs::is_damage(&failure) => fs::read_error(dir, failure),
+        other => error(other),
     }
 }
 
@@ -256,11 +290,19 @@ impl Inner {
             }
             closing.put(id, RECORD_KEY.into(), write.record.to_vec())?;
         }
+        let file = self.engine.file_span(LogQueue::Append).1;
+        if self.extents_saved_in.swap(file, Relaxed) != file {
+            let extents = codec::encode(&(file, &*self.extents.lock()));
+            closing.put(PROBE_ID, EXTENTS_KEY.into(), extents.into())?;
+        }
         self.engine.write(&mut closing, true)?;
-        // The writes are safe without their marker, for which a full disk may have no room.
-        let marked = closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new());
-        if marked.and_then(|()| self.engine.write(&mut closing, false)).is_ok() {
-            *self.batches.lock() = (appends, closing);
+        let must_mark = writes.iter().any(|write| write.is_only_copy && !write.entries.is_empty());
+        closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new())?;
+        match self.engine.write(&mut closing, must_mark) {
+            Ok(_) => *self.batches.lock() = (appends, closing),
+            Err(error) if must_mark => return Err(error),
+            // A full disk may have no room for it.
+            Err(_) => {}
         }
         self.count(writes);
         Ok(())
@@ -308,10 +350,7 @@ impl Inner {
         }
         self.engine
             .fetch_entries_to::<Entries>(id, positions.start, end, Some(max_bytes), &mut entries)
-            .map_err(|failure| match failure {
-                raft_engine::Error::Io(failure) => fs::read_error(&self.dir, failure),
-                other => error(other),
-            })?;
+            .map_err(|failure| read_error(&self.dir, failure))?;
         Ok(entries)
     }
 
@@ -387,6 +426,10 @@ impl Inner {
         Reserve(self.dir.with_extension("reserve"))
     }
 
+    fn reserve_for_deletions(&self) -> Reserve {
+        Reserve(self.dir.with_extension("deletions.reserve"))
+    }
+
     /// Looks for an entry that the purge cannot copy. That reads the whole log, so it rests between.
     fn find_damage(&self) {
         let mut searched_at = self.searched_at.lock();
@@ -403,22 +446,16 @@ impl Inner {
             self.purge(self.room().0);
             Ok(())
         };
-        match env::contain(purge) {
-            // The next sync would succeed without the lost pages, and their originals would go.
-            Err(error) if error.message.contains("sync") => {
-                env::halt(format_args!("the log cannot be synced: {error}"))
-            }
-            Err(error) => {
-                tracing::warn!(%error, "old log files could not be purged");
-                self.find_damage();
-            }
-            Ok(()) => {}
+        if let Err(error) = env::contain(purge) {
+            tracing::warn!(%error, "old log files could not be purged");
+            self.find_damage();
         }
         self.cache.trim(&self.dir, self.engine.file_span(LogQueue::Append));
         let (free_bytes, disk_bytes) = self.room();
         let slack = SLACK_BYTES.min(disk_bytes / 10);
         if (slack * 2..slack * 4).contains(&free_bytes) {
             self.reserve().set_aside(slack / 2);
+            self.reserve_for_deletions().set_aside(slack / 4);
         }
         match slack {
             slack if free_bytes >= slack => Space::Plenty,

@@ -12,6 +12,9 @@ use super::tail;
 
 type Plain = DefaultFileSystem;
 
+#[cfg(test)]
+thread_local!(pub static SYNCS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+
 /// Holds the log's folder.
 pub struct Files(pub PathBuf);
 
@@ -28,6 +31,8 @@ impl<H: Handle> Handle for File<H> {
 
     /// The next sync would succeed without the lost pages, and a purge would then delete their originals.
     fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        SYNCS.set(SYNCS.get() + 1);
         self.0.sync().or_else(|error| env::halt(format_args!("the log cannot be synced: {error}")))
     }
 }

@@ -5,6 +5,7 @@
 
 mod cache;
 mod disk;
+mod files;
 mod memory;
 mod reserve;
 mod tail;
@@ -17,6 +18,7 @@ pub use disk::DiskLog;
 use futures::future::BoxFuture;
 pub use memory::MemoryLog;
 use raft::eraftpb::Entry;
+pub use reserve::Reserve;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ClusterId, Error, GroupId, Result};
 
@@ -80,6 +82,8 @@ pub struct Write {
     /// Drops the entries up to and including this position.
     pub truncates_through: Option<u64>,
     pub record: Bytes,
+    /// No other voter will have these entries, so damage to them must never pass for a torn write.
+    pub is_only_copy: bool,
 }
 
 impl Write {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::Code;
-use tidemark_node::Founding;
+use tidemark_node::{Founding, MAX_PARTITIONS};
 use tokio::time::{Instant, sleep, timeout};
 
 use fleet::Fleet;
@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = admin::parse_regions())]
     regions: Option<u32>,
     /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 24]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PARTITIONS)))]
     partitions: Option<u32>,
     /// The first node's SQL port, or 0 for any free one [default: as before, or 5433]
     #[arg(long, value_name = "P")]

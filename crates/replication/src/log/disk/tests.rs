@@ -49,7 +49,14 @@ impl Model {
         self.start += dropped;
         self.record = term.to_string().into();
         let truncates_through = (dropped > 0).then_some(self.start);
-        Write { group, wipes, entries, truncates_through, record: self.record.clone() }
+        Write {
+            group,
+            wipes,
+            entries,
+            truncates_through,
+            record: self.record.clone(),
+            is_only_copy: false,
+        }
     }
 
     /// Checks a log that has just opened, and wipes it when a replica would.
@@ -59,8 +66,14 @@ impl Model {
             let entries = log.read(group, self.positions(), usize::MAX).unwrap();
             assert!(entries.iter().map(|entry| &entry.term).eq(&self.terms), "{group}");
         } else if !positions.is_empty() {
-            let wipe =
-                Write { group, wipes: true, entries: vec![], truncates_through: None, record };
+            let wipe = Write {
+                group,
+                wipes: true,
+                entries: vec![],
+                truncates_through: None,
+                record,
+                is_only_copy: false,
+            };
             log.write(&[wipe]).unwrap();
         }
     }
@@ -139,6 +152,7 @@ fn young_entries_are_copied_only_when_room_is_short() {
             entries,
             truncates_through,
             record,
+            is_only_copy: false,
         }])
         .unwrap();
     };
@@ -151,4 +165,155 @@ fn young_entries_are_copied_only_when_room_is_short() {
     assert!(log.last_dead_file(short).is_some());
     write(0, 21, 1, Some(20));
     assert_eq!(log.last_dead_file(ample), log.last_dead_file(short));
+}
+
+fn append(log: &Inner, index: usize, at: u64, bytes: usize, truncates_through: Option<u64>) {
+    let entry = Entry { index: at, term: 1, data: vec![at as u8; bytes].into(), ..<_>::default() };
+    let (group, entries, record) = (group(index), vec![entry], Bytes::new());
+    let write =
+        Write { group, wipes: false, entries, truncates_through, record, is_only_copy: false };
+    log.write(&[write]).unwrap();
+}
+
+#[test]
+fn dead_files_go_though_every_start_finds_live_entries() {
+    let dir = tempfile::tempdir().unwrap();
+    for at in 1..=40u64 {
+        let log = DiskLog::open(dir.path()).unwrap().inner;
+        append(&log, 0, at, FILE_BYTES as usize / 2, at.checked_sub(8));
+        log.purge(SLACK_BYTES);
+        let (first, active) = log.engine.file_span(LogQueue::Append);
+        assert!(active - first <= 6, "{first}..={active} at entry {at}");
+    }
+}
+
+fn rewrites_in(dir: &Path) -> Vec<PathBuf> {
+    let paths = dir.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut files =
+        Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "rewrite")));
+    files.sort();
+    files
+}
+
+/// Entries 1 to 3 of one group have been rewritten, each in a batch of its own.
+fn rewritten_log(dir: &Path) -> Arc<Inner> {
+    let log = DiskLog::open(dir).unwrap().inner;
+    for at in 1..=3 {
+        append(&log, 0, at, 40, None);
+        log.engine.purge_manager().must_rewrite_append_queue(None, None);
+    }
+    log
+}
+
+/// Copies a log, spoils it, and gives the first bytes of its entries. `None` if it is set aside.
+fn reopen_spoilt(sound: &Path, spoil: impl FnOnce(&Path)) -> Option<Result<Vec<u8>>> {
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().join("log");
+    std::fs::create_dir(&dir).unwrap();
+    for file in sound.read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+    }
+    spoil(&dir);
+    // Each thread keeps the last batch that it read, whichever engine it was from.
+    let reopen = move || {
+        let log = DiskLog::open(&dir).unwrap();
+        if dir.with_extension("damaged").exists() {
+            return None;
+        }
+        assert_eq!(Vec::from_iter(log.stored().into_iter().map(|it| it.positions.end)), [4]);
+        assert_eq!(log.stored()[0].positions.start, 1);
+        let entries = log.inner.read(group(0), 1..4, usize::MAX);
+        Some(entries.map(|entries| entries.iter().map(|entry| entry.data[0]).collect()))
+    };
+    std::thread::spawn(reopen).join().unwrap()
+}
+
+fn flip(file: &Path, offset: usize) {
+    let mut bytes = std::fs::read(file).unwrap();
+    bytes[offset] ^= 0xff;
+    std::fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn damage_to_rewrites_whose_originals_are_gone_is_never_cut_off() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(rewritten_log(dir.path()));
+    let last = |dir: &Path| rewrites_in(dir).pop().unwrap();
+    for offset in (69..last(dir.path()).metadata().unwrap().len() as usize).step_by(7) {
+        match reopen_spoilt(dir.path(), |dir| flip(&last(dir), offset)) {
+            Some(Ok(entries)) => assert_eq!(entries, [1, 2, 3], "{offset}"),
+            Some(Err(error)) => assert_eq!(error.code, Code::CORRUPTED),
+            None => {}
+        }
+    }
+    assert!(reopen_spoilt(dir.path(), |dir| std::fs::remove_file(last(dir)).unwrap()).is_none());
+}
+
+#[test]
+fn a_power_cut_that_tears_rewrites_in_the_middle_is_no_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap().inner;
+    for at in 1..=3 {
+        append(&log, 0, at, 40, None);
+        // It is stopped before the originals go.
+        log.engine.purge_manager().must_rewrite_append_queue(None, Some(2));
+    }
+    drop(log);
+    let last = |dir: &Path| rewrites_in(dir).pop().unwrap();
+    for offset in (69..last(dir.path()).metadata().unwrap().len() as usize).step_by(7) {
+        let entries = reopen_spoilt(dir.path(), |dir| {
+            let mut bytes = std::fs::read(last(dir)).unwrap();
+            bytes.iter_mut().skip(offset).take(7).for_each(|byte| *byte = 0);
+            std::fs::write(last(dir), bytes).unwrap();
+        });
+        assert_eq!(entries.unwrap().unwrap(), [1, 2, 3], "{offset}");
+    }
+}
+
+#[test]
+fn a_power_cut_in_a_rewrite_of_rewrites_is_no_damage() {
+    let (dir, before) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let log = DiskLog::open(dir.path()).unwrap().inner;
+    // The engine writes these as one atomic group of several batches.
+    (1..=3).for_each(|at| append(&log, 0, at, 140_000, None));
+    log.engine.purge_manager().must_rewrite_append_queue(None, None);
+    drop(log);
+    for file in dir.path().read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), before.path().join(file.file_name())).unwrap();
+    }
+    let log = DiskLog::open(dir.path()).unwrap().inner;
+    log.engine.purge_manager().must_rewrite_rewrite_queue();
+    drop(log);
+    let new = rewrites_in(dir.path());
+    for (count, tears) in (1..=new.len()).flat_map(|count| [(count, false), (count, true)]) {
+        let cut_short = |dir: &Path| {
+            for file in &new[..count] {
+                std::fs::copy(file, dir.join(file.file_name().unwrap())).unwrap();
+            }
+            if tears {
+                flip(&rewrites_in(dir).pop().unwrap(), 100);
+            }
+        };
+        let entries = reopen_spoilt(before.path(), cut_short);
+        assert_eq!(entries.unwrap().unwrap(), [1, 2, 3], "{count} files, torn: {tears}");
+    }
+}
+
+#[test]
+fn the_marker_after_a_sole_voters_entries_is_synced_too() {
+    use crate::log::files::SYNCS;
+    use crate::membership::{Membership, ReplicaId};
+    use crate::store::Record;
+    use tidemark_base::NodeId;
+
+    for (voters, syncs) in [(1, 2), (2, 1), (3, 1)] {
+        let dir = tempfile::tempdir().unwrap();
+        let log = DiskLog::open(dir.path()).unwrap().inner;
+        let mut record = Record::blank(ReplicaId { node: NodeId(1), generation: 1 }, Vec::new());
+        let nodes = Vec::from_iter((1..=voters).map(NodeId));
+        let entries = vec![record.decree(Membership::founding(&nodes))];
+        SYNCS.set(0);
+        log.write(&[Write { entries, ..record.to_write(group(0)) }]).unwrap();
+        assert_eq!(SYNCS.get(), syncs, "{voters} voters");
+    }
 }
