@@ -9,11 +9,9 @@ and views. So did forms with `greatest` and `IS NOT DISTINCT FROM`. 8ad98c4 answ
 is decided. That is harmless only if the NULL stays one.
 
 **Fix.** A column is replaced only if every use passes its NULL on, so that it only takes rows away or gives a value
-that nothing computes with (`bears_null` in `views/src/guards.rs`). Any other column keeps its value.
+that nothing computes with. Any other column keeps its value.
 
-**Cost.** Such a column has no guard, as in 8ad98c4: a bad value in a decided row can still raise an error, as in
-`n = 0 OR EXISTS (... coalesce(10 / n, 0))`. To leave decided rows out of the join altogether would mend both. That was
-not tried.
+**Cost.** Such a column had no guard, until [a later fix](guard_misses_lenient_subquery.md) replaced this rule.
 
 **Test.** The statements on `meters` in `query_guards.slt`. Their answers were worked out by a model, and not taken from
 PostgreSQL.

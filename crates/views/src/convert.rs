@@ -38,6 +38,8 @@ pub struct Query {
 pub struct Scope {
     schema: DFSchemaRef,
     outputs: Vec<Expr>,
+    /// The column that says which rows need the subquery at hand, unless all do.
+    pub is_needed: Option<Expr>,
 }
 
 #[derive(Default)]
@@ -57,12 +59,16 @@ pub struct Converter {
 }
 
 impl Scope {
+    fn new(schema: DFSchemaRef, outputs: Vec<Expr>) -> Self {
+        Self { schema, outputs, is_needed: None }
+    }
+
     fn find(&self, column: &Column) -> Option<Expr> {
         Some(self.outputs[self.schema.maybe_index_of_column(column)?].clone())
     }
 
-    pub fn value_mut(&mut self, column: &Column) -> Option<&mut Expr> {
-        self.outputs.get_mut(self.schema.maybe_index_of_column(column)?)
+    pub fn needed_if(&self, is_needed: Expr) -> Self {
+        Self { is_needed: Some(is_needed), ..self.clone() }
     }
 }
 
@@ -150,7 +156,7 @@ impl Converter {
 
     fn input(&mut self, plan: &LogicalPlan) -> Result<(Tree, Scope)> {
         let Query { tree, outputs } = self.query(plan)?;
-        Ok((tree, Scope { schema: plan.schema().clone(), outputs }))
+        Ok((tree, Scope::new(plan.schema().clone(), outputs)))
     }
 
     /// Translates an expression. Each subquery in it is joined to `tree`.
@@ -240,8 +246,7 @@ impl Converter {
         let mut left = self.query(&node.left)?;
         let (mut right, pairing) = match &*node.right {
             LogicalPlan::Subquery(subquery) => {
-                let scope =
-                    Scope { schema: node.left.schema().clone(), outputs: left.outputs.clone() };
+                let scope = Scope::new(node.left.schema().clone(), left.outputs.clone());
                 self.lateral(&mut left.tree, &scope, subquery)?
             }
             right => (self.query(right)?, Vec::new()),
@@ -254,7 +259,7 @@ impl Converter {
         }
         let schema = node.left.schema().join(node.right.schema()).map_err(tidemark_sql::error)?;
         let outputs = [&left.outputs[..], &right.outputs].concat();
-        let scope = Scope { schema: Arc::new(schema), outputs };
+        let scope = Scope::new(Arc::new(schema), outputs);
         let keys = node.on.iter().cloned().map(|(left, right)| match node.null_equality {
             NullEquality::NullEqualsNothing => left.eq(right),
             NullEquality::NullEqualsNull => same(left, right),
@@ -275,7 +280,7 @@ impl Converter {
             other => return Err(refuse(format!("a {other} join"))),
         };
         let mut sides = [left.tree.clone(), right.tree.clone()];
-        let on = match self.condition(&mut sides, &scope, &on)? {
+        let on = match self.condition((kind, &mut sides), &scope, &on)? {
             Some(on) => {
                 [left.tree, right.tree] = sides;
                 conjuncts(on)
@@ -300,10 +305,10 @@ impl Converter {
     }
 
     /// Translates a join's condition. Each subquery in it is joined to the side that it refers to.
-    /// There is no result if one refers to both.
+    /// There is no result if one refers to both, or waits for a test of the other side.
     fn condition(
         &mut self,
-        sides: &mut [Tree; 2],
+        (kind, sides): (JoinKind, &mut [Tree; 2]),
         scope: &Scope,
         on: &Expr,
     ) -> Result<Option<Expr>> {
@@ -323,9 +328,11 @@ impl Converter {
                 }
             }
             if !is_subquery(part) {
-                // Its guard is of the other side, so its subqueries go without.
                 self.operators = spent;
-                return Ok(None);
+                // A full join cannot be made row by row, so its subqueries go without this guard.
+                if kind == JoinKind::Full {
+                    return Ok(None);
+                }
             }
             is_whole = false;
             Ok(Some(part.clone()))
@@ -386,7 +393,7 @@ impl Converter {
             LogicalPlan::Projection(node) => {
                 self.spend(1)?;
                 let Query { mut tree, outputs } = self.top(&node.input, skip, limit)?;
-                let scope = Scope { schema: node.input.schema().clone(), outputs };
+                let scope = Scope::new(node.input.schema().clone(), outputs);
                 let outputs = self.exprs(&mut tree, &scope, &node.expr)?;
                 return Ok(Query { tree, outputs });
             }
@@ -436,7 +443,7 @@ impl Converter {
         if let Some(value) = cell.as_literal() {
             return Ok(value.clone());
         }
-        let scope = Scope { schema: Arc::new(DFSchema::empty()), outputs: Vec::new() };
+        let scope = Scope::new(Arc::new(DFSchema::empty()), Vec::new());
         let cell = self.expr(&mut Tree::unit(), &scope, cell)?;
         if expr::any(&cell, |part| expr::is_now(part) || matches!(part, Expr::Column(_))) {
             return Err(refuse("VALUES with a value that is not constant"));

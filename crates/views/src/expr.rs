@@ -7,7 +7,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::{Case, ScalarFunction};
 use datafusion::logical_expr::utils::{conjunction, split_binary_owned, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Volatility, binary_expr, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Volatility, binary_expr, cast, lit};
 
 use itertools::Itertools;
 pub use tidemark_dataflow::{col, position_of as as_column};
@@ -118,6 +118,12 @@ pub fn conjuncts(predicate: Expr) -> Vec<Expr> {
 pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
     let branches = branches.into_iter().map(|(when, then)| (when.into(), then.into())).collect();
     Expr::Case(Case::new(None, branches, Some(otherwise.into())))
+}
+
+/// `first AND term`, as one term that no rewrite takes apart.
+pub fn term_after(first: Expr, term: Expr) -> Expr {
+    // DataFusion would turn a CASE of booleans back into an AND.
+    case(vec![(first, cast(term, DataType::Int32))], lit(0)).eq(lit(1))
 }
 
 pub fn or_else(value: Expr, otherwise: Expr) -> Expr {

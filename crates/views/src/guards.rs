@@ -1,21 +1,16 @@
-//! Subqueries behind an AND, an OR or a CASE.
+//! Subqueries behind an AND, an OR, a CASE or an aggregate's FILTER.
 //!
-//! A subquery's join sees every outer row, even one that an earlier operand has decided. So what the
-//! subquery takes from such a row, and could fail on, is replaced by NULL. That is done only
-//! where the NULL itself can fail nothing.
+//! A subquery's join sees every outer row, even one that an earlier operand has decided. So each outer
+//! row says in a column whether it needs the subquery, and whatever can fail there waits for that.
 
-use datafusion::common::Column;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr::InSubquery;
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{
-    BinaryExpr, Case, Expr, JoinType, LogicalPlan, Operator, Subquery, binary_expr, lit,
-};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::expr::{AggregateFunction, InSubquery};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, Subquery, binary_expr, lit};
 use tidemark_base::Result;
 
-use crate::convert::{Converter, Scope, rewrite};
-use crate::expr::{any, case, uses_now};
-use crate::tree::Tree;
+use crate::convert::{Converter, Query, Scope, rewrite};
+use crate::expr::{any, case, may_fail, term_after, uses_now, uses_only};
+use crate::tree::{Ids, Op, Tree};
 
 impl Converter {
     /// Translates an expression that is needed only for the rows that pass `guard`.
@@ -35,10 +30,10 @@ impl Converter {
         })
     }
 
-    /// Whether it is an OR or a CASE that keeps rows from a subquery which could fail on them.
+    /// Whether it is an AND, an OR or a CASE that keeps rows from a subquery which could fail on them.
     pub fn guards_subquery(&self, part: &Expr) -> bool {
-        let is_or = matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Or);
-        let chooses = is_or || matches!(part, Expr::Case(_));
+        let is_logic = matches!(part, Expr::BinaryExpr(it) if it.op.is_logic_operator());
+        let chooses = is_logic || matches!(part, Expr::Case(_));
         chooses && !self.is_format_1 && any(part, may_fail_on_outer_row)
     }
 
@@ -63,6 +58,9 @@ impl Converter {
             }
             (Expr::Case(whole), _) if whole.expr.is_none() && is_risky(part) => {
                 self.guarded_case((tree, scope), whole, guard)?
+            }
+            (Expr::AggregateFunction(_) | Expr::WindowFunction(_), _) if is_risky(part) => {
+                return self.guarded_call((tree, scope), part.clone());
             }
             (_, Some(guard)) if may_fail_on_outer_row(part) => {
                 self.guarded_subquery((tree, scope), part, guard)?
@@ -99,37 +97,132 @@ impl Converter {
         Ok(Expr::Case(Case::new(None, arms, otherwise.transpose()?)))
     }
 
+    /// Translates a call that has a FILTER, whose arguments are needed only for the rows that pass.
+    fn guarded_call(
+        &mut self,
+        (tree, scope): (&mut Tree, &Scope),
+        mut call: Expr,
+    ) -> Result<Option<Expr>> {
+        let (passing, others) = operands(&mut call);
+        let Some((filter, arguments)) = passing else { return Ok(None) };
+        *filter = self.expr(tree, scope, filter)?;
+        let guard = and_then(None, filter.clone().is_true());
+        for argument in arguments {
+            *argument = self.guarded((tree, scope), argument, guard.as_ref())?;
+        }
+        for other in others {
+            *other = self.expr(tree, scope, other)?;
+        }
+        Ok(Some(call))
+    }
+
     fn guarded_subquery(
         &mut self,
         (tree, scope): (&mut Tree, &Scope),
         part: &Expr,
         guard: &Expr,
     ) -> Result<Expr> {
-        let mut inner = scope.clone();
-        if let Some(subquery) = subquery_of(part).filter(|it| computes_with_outer_row(it)) {
-            for outer in &subquery.outer_ref_columns {
-                if let Expr::OuterReferenceColumn(_, column) = outer
-                    && bears_null(joined_part(part, subquery), column, true)
-                    && let Some(value) = inner.value_mut(column)
-                {
-                    *value = self.only_if(guard, value.clone())?;
-                    let rows = std::mem::replace(tree, Tree::unit());
-                    *tree = rows.compute(std::slice::from_mut(value), &mut self.types)?;
-                }
-            }
-        }
+        let mut is_needed = guard.clone();
+        let rows = std::mem::replace(tree, Tree::unit());
+        *tree = rows.compute(std::slice::from_mut(&mut is_needed), &mut self.types)?;
+        let inner = scope.needed_if(is_needed.clone());
         let Expr::InSubquery(test @ InSubquery { expr, .. }) = part else {
             return self.subquery_value(tree, &inner, part);
         };
-        let value = self.guarded((tree, scope), expr, Some(guard))?;
-        let value = self.only_if(guard, value)?;
+        let value = self.guarded((tree, scope), expr, Some(&is_needed))?;
+        let value = self.only_if(&is_needed, value)?;
         self.membership_value(tree, &inner, value, test)
+    }
+
+    /// Keeps a subquery from failing for the outer rows that do not need it.
+    pub fn spare_decided_rows(&self, subquery: &mut Query, is_needed: &Expr) -> Result<()> {
+        self.spare(&mut subquery.tree, is_needed)?;
+        let own = own_columns(&[&subquery.tree]);
+        subquery.outputs.iter_mut().try_for_each(|it| self.spare_value(it, &own, is_needed))
+    }
+
+    fn spare(&self, tree: &mut Tree, is_needed: &Expr) -> Result<()> {
+        if tree.outer_references().is_empty() {
+            return Ok(());
+        }
+        let own = own_columns(&tree.inputs.iter().collect::<Vec<_>>());
+        let mut values = Vec::new();
+        match &mut tree.op {
+            Op::Filter(terms) | Op::Join { on: terms, .. } => {
+                for term in terms.iter_mut().filter(|it| self.depends_on_row(it, &own)) {
+                    match term {
+                        // Each side by itself, so that it stays a key.
+                        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+                            values.extend([&mut **left, &mut **right]);
+                        }
+                        _ => *term = term_after(is_needed.clone(), term.clone()),
+                    }
+                }
+            }
+            op => {
+                for expr in op.exprs_mut() {
+                    if !matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_)) {
+                        values.push(expr);
+                        continue;
+                    }
+                    let (passing, others) = operands(expr);
+                    if let Some((filter, arguments)) = passing {
+                        values.push(filter);
+                        values.extend(arguments);
+                    }
+                    values.extend(others);
+                }
+            }
+        }
+        values.into_iter().try_for_each(|value| self.spare_value(value, &own, is_needed))?;
+        tree.inputs.iter_mut().try_for_each(|input| self.spare(input, is_needed))
+    }
+
+    fn spare_value(&self, value: &mut Expr, own: &Ids, is_needed: &Expr) -> Result<()> {
+        if self.depends_on_row(value, own) {
+            *value = self.only_if(is_needed, value.clone())?;
+        }
+        Ok(())
+    }
+
+    /// Whether it can fail for one outer row and not for another.
+    fn depends_on_row(&self, expr: &Expr, own: &Ids) -> bool {
+        !uses_only(expr, own) && !uses_now(expr) && may_fail(expr, &self.types)
     }
 
     fn only_if(&self, guard: &Expr, value: Expr) -> Result<Expr> {
         let null = self.types.null(&value)?;
         Ok(case(vec![(guard.clone(), value)], null))
     }
+}
+
+/// The columns of these trees that are the same for every outer row.
+fn own_columns(trees: &[&Tree]) -> Ids {
+    let is_shared = trees.iter().all(|tree| tree.outer_references().is_empty());
+    trees.iter().filter(|_| is_shared).flat_map(|tree| tree.columns()).collect()
+}
+
+/// A call's FILTER with what is computed for the rows that pass it, and its other operands.
+type Operands<'a> = (Option<(&'a mut Expr, Vec<&'a mut Expr>)>, Vec<&'a mut Expr>);
+
+fn operands(call: &mut Expr) -> Operands<'_> {
+    let (filter, mut arguments, mut others): (_, Vec<_>, Vec<_>) = match call {
+        Expr::AggregateFunction(AggregateFunction { params: it, .. }) => {
+            let order = it.order_by.iter_mut().map(|key| &mut key.expr);
+            (it.filter.as_deref_mut(), it.args.iter_mut().chain(order).collect(), Vec::new())
+        }
+        Expr::WindowFunction(call) => {
+            let it = &mut call.params;
+            let order = it.order_by.iter_mut().map(|key| &mut key.expr);
+            let window = it.partition_by.iter_mut().chain(order).collect();
+            (it.filter.as_deref_mut(), it.args.iter_mut().collect(), window)
+        }
+        _ => Default::default(),
+    };
+    if filter.is_none() {
+        others.append(&mut arguments);
+    }
+    (filter.map(|filter| (filter, arguments)), others)
 }
 
 /// A guard for fewer rows. A test that cannot be repeated elsewhere guards nothing.
@@ -158,89 +251,20 @@ fn computes(expr: &Expr) -> bool {
     }
 }
 
-fn computes_with_outer_row(subquery: &Subquery) -> bool {
+fn is_correlated_and_computes(subquery: &Subquery) -> bool {
     let mut is_found = false;
     let _never_fails = subquery.subquery.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
-            is_found |= any(expr, |part| computes(part) && part.contains_outer());
+            is_found |= any(expr, computes);
             Ok(TreeNodeRecursion::Continue)
         })
     });
-    is_found
+    is_found && !subquery.outer_ref_columns.is_empty()
 }
 
-/// Whether it is a subquery whose join computes something from the outer row.
+/// Whether it is a subquery whose join computes something for the outer row.
 fn may_fail_on_outer_row(expr: &Expr) -> bool {
     let computes_value = |test: &InSubquery| any(&test.expr, computes) && !uses_now(&test.expr);
     matches!(expr, Expr::InSubquery(test) if computes_value(test))
-        || subquery_of(expr).is_some_and(computes_with_outer_row)
-}
-
-/// What the subquery's join computes. A scalar's value is worked out from its totals afterwards, and
-/// only for the rows that need it.
-fn joined_part<'a>(part: &Expr, subquery: &'a Subquery) -> &'a LogicalPlan {
-    match (part, &*subquery.subquery) {
-        (Expr::ScalarSubquery(_), LogicalPlan::Projection(it)) if matches!(&*it.input, LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty()) => {
-            &it.input
-        }
-        (_, whole) => whole,
-    }
-}
-
-/// Whether a NULL for an outer column only takes rows away, or gives values that nothing computes with.
-/// `is_last` says that nothing computes with this plan's values.
-fn bears_null(plan: &LogicalPlan, column: &Column, is_last: bool) -> bool {
-    let mut is_used = false;
-    let _never_fails = plan.apply(|node| {
-        is_used |= node.expressions().iter().any(|expr| uses_outer(expr, column));
-        Ok(TreeNodeRecursion::Continue)
-    });
-    if !is_used {
-        return true;
-    }
-    let own = plan.expressions();
-    let terms = || own.iter().flat_map(split_conjunction);
-    let is_unused = !terms().any(|expr| uses_outer(expr, column));
-    let passes_on = terms().all(|expr| passes_null_on(expr, column));
-    let (bears, is_still_last) = match plan {
-        LogicalPlan::Filter(_) => (passes_on, false),
-        LogicalPlan::Join(join) => (passes_on && join.join_type == JoinType::Inner, false),
-        LogicalPlan::Aggregate(_) => (is_last && passes_on, false),
-        LogicalPlan::Limit(_) => (is_last && is_unused, true),
-        LogicalPlan::Projection(_)
-        | LogicalPlan::Sort(_)
-        | LogicalPlan::SubqueryAlias(_)
-        | LogicalPlan::Union(_) => {
-            (is_unused || is_last && passes_on, is_last && !terms().any(|it| any(it, computes)))
-        }
-        _ => (false, false),
-    };
-    bears && plan.inputs().into_iter().all(|input| bears_null(input, column, is_still_last))
-}
-
-/// A correlated subquery within is taken to use every outer column.
-fn uses_outer(expr: &Expr, column: &Column) -> bool {
-    any(expr, |part| match part {
-        Expr::OuterReferenceColumn(_, outer) => outer == column,
-        _ => subquery_of(part).is_some_and(|it| !it.outer_ref_columns.is_empty()),
-    })
-}
-
-/// Whether nothing on the way from an outer column to the result makes a value of its NULL.
-fn passes_null_on(expr: &Expr, column: &Column) -> bool {
-    !any(expr, |part| {
-        let is_strict = match part {
-            Expr::BinaryExpr(binary) => binary.op.returns_null_on_null(),
-            Expr::ScalarFunction(call) => call.func.inner().is_strict(),
-            Expr::OuterReferenceColumn(..)
-            | Expr::AggregateFunction(_)
-            | Expr::Alias(_)
-            | Expr::Cast(_)
-            | Expr::Like(_)
-            | Expr::Negative(_)
-            | Expr::Not(_) => true,
-            _ => false,
-        };
-        !is_strict && uses_outer(part, column)
-    })
+        || subquery_of(expr).is_some_and(is_correlated_and_computes)
 }

@@ -10,7 +10,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Subquery, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Subquery, lit};
 use tidemark_base::{Error, Result};
 use tidemark_dataflow::Function;
 
@@ -18,7 +18,7 @@ use crate::calls::{call, count};
 use crate::convert::{Converter, Query, Scope};
 use crate::expr::{
     Bindings, as_column, case, col, comparison, may_fail, never_fails, or_else, same, substitute,
-    substitute_all, uses_any, uses_now, uses_only,
+    substitute_all, term_after, uses_any, uses_now, uses_only,
 };
 use crate::only_row::OnlyRow;
 use crate::pushdown::push_filters;
@@ -168,7 +168,11 @@ impl Converter {
         self.outer.push(scope.clone());
         let query = self.query(&subquery.subquery);
         self.outer.pop();
-        query
+        let mut query = query?;
+        if let Some(is_needed) = &scope.is_needed {
+            self.spare_decided_rows(&mut query, is_needed)?;
+        }
+        Ok(query)
     }
 
     /// The rows of a subquery of which only the existence matters. Its own WHERE becomes the
@@ -297,9 +301,7 @@ impl Converter {
     fn put_after(&self, terms: &mut [Expr], first: &[Expr], is_chosen: impl Fn(&Expr) -> bool) {
         let Some(first) = conjunction(first.iter().cloned()) else { return };
         for term in terms.iter_mut().filter(|it| is_chosen(it) && self.may_fail_unasked(it, true)) {
-            // DataFusion would turn a CASE of booleans back into an AND.
-            let passes = case(vec![(first.clone(), cast(term.clone(), DataType::Int32))], lit(0));
-            *term = passes.eq(lit(1));
+            *term = term_after(first.clone(), term.clone());
         }
     }
 

@@ -21,6 +21,8 @@ use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggregate;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerContext, OptimizerRule};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::CaseExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
@@ -245,8 +247,8 @@ impl PhysicalOptimizerRule for FilterFirst {
         config: &ConfigOptions,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let plan = plan.transform_up(|node| match node.downcast_ref::<NestedLoopJoinExec>() {
-            Some(_) => compute_below(node, config).map(Transformed::yes),
-            None => Ok(Transformed::no(node)),
+            Some(join) if !has_case(join) => compute_below(node, config).map(Transformed::yes),
+            _ => Ok(Transformed::no(node)),
         });
         let pushed = plan?.data.transform_down(|node| {
             let Some(projection) = node.downcast_ref::<ProjectionExec>() else {
@@ -262,6 +264,12 @@ impl PhysicalOptimizerRule for FilterFirst {
         });
         Ok(pushed?.data)
     }
+}
+
+/// An arm of a CASE must not be computed for a row that does not take it.
+fn has_case(join: &NestedLoopJoinExec) -> bool {
+    let is_case = |part: &Arc<dyn PhysicalExpr>| Ok(part.downcast_ref::<CaseExpr>().is_some());
+    join.filter().is_some_and(|filter| filter.expression().exists(is_case).unwrap_or(true))
 }
 
 /// Has what a join's condition computes from one side computed once for each row of that side. Only

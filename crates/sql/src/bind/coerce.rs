@@ -199,6 +199,12 @@ impl Binder<'_> {
 
     /// Gives a value without a type that of its neighbour, less any limit on length or digits.
     pub(super) fn adopt(&mut self, value: Typed, neighbour: ColumnType) -> Result<Typed> {
+        if let (None, Expr::Placeholder(parameter)) = (value.data_type, &value.expr)
+            && let known @ Some(_) = self.parameters[parameter_index(&parameter.id)?]
+        {
+            // An earlier use of it in the same construct has decided.
+            return Ok(Typed::parameter(parameter.id.clone(), known));
+        }
         let is_null = value.constant().is_some_and(ScalarValue::is_null);
         match (value.data_type, neighbour) {
             (Some(_), _) => Ok(value),

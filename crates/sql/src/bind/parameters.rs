@@ -17,7 +17,7 @@ impl Binder<'_> {
         *self.parameters.get(parameter_index(name).ok()?)?
     }
 
-    pub(super) fn has_open_parameter(&self, query: &ast::Query) -> bool {
+    pub(super) fn has_open_parameter(&self, sql: &impl ast::Visit) -> bool {
         let find = |part: &Sql| match part {
             Sql::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. })
                 if self.type_of_parameter(name).is_none() =>
@@ -26,7 +26,7 @@ impl Binder<'_> {
             }
             _ => ControlFlow::Continue(()),
         };
-        ast::visit_expressions(query, find).is_break()
+        ast::visit_expressions(sql, find).is_break()
     }
 
     /// Refuses to save an open parameter that has meanwhile got a type in which it might lose a part.

@@ -24,6 +24,7 @@ use super::grouping::{collect, columns_of};
 use super::scope::Scope;
 use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
+use crate::lower::evaluate_constant;
 use crate::types::{Context, is_number};
 use crate::{error, failing, identifier, ranking};
 
@@ -65,7 +66,9 @@ impl Binder<'_> {
             }
             refuse(&[(changes_data(&syntax.query.body), "a WITH query that changes data")])?;
             self.count_relations(1)?;
-            self.deduce_parameters(&syntax.query);
+            if !self.is_deducing {
+                self.deduce_parameters(&syntax.query);
+            }
             let (syntax, outer_depth) = (syntax.clone(), self.outer.len());
             self.named_queries.push(Rc::new(NamedQuery {
                 is_shared: mentions.get(&name).is_some_and(|&count| count > 1),
@@ -77,19 +80,26 @@ impl Binder<'_> {
             }));
         }
         let rows = self.nested(|binder| binder.ordered_and_limited(query));
-        self.named_queries.truncate(visible);
+        while self.named_queries.len() > visible {
+            // A trial has bound the others. To try those as well would double the work at each level.
+            let unused =
+                self.named_queries.pop().filter(|it| self.is_deducing && it.uses.get() == 0);
+            unused.inspect(|it| self.deduce_parameters(&it.syntax.query));
+        }
         rows
     }
 
     /// A WITH query types its parameters where it is written. An error is left to its uses.
     fn deduce_parameters(&mut self, query: &ast::Query) {
-        if self.is_deducing || !self.outer.is_empty() || !self.has_open_parameter(query) {
+        if !self.has_open_parameter(query) {
             return;
         }
         let mut trial = Binder {
             is_deducing: true,
             parameters: self.parameters.clone(),
             named_queries: self.named_queries.iter().map(|named| named.unused()).collect(),
+            outer: self.outer.clone(),
+            last_name: self.last_name,
             depth: self.depth,
             ..Binder::new(&mut *self.tables, self.for_view, self.zone_with_name)
         };
@@ -403,7 +413,10 @@ impl Binder<'_> {
             Expr::Literal(ScalarValue::Int64(Some(..0)), _) => {
                 Err(Code(if_negative).error(format!("{clause} must not be negative")))
             }
-            count => Ok(count),
+            count => match evaluate_constant(&count) {
+                Err(cause) if matches!(cause.code.as_str(), "22003" | "22012") => Err(cause),
+                _ => Ok(count),
+            },
         }
     }
 }

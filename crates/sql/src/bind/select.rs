@@ -95,7 +95,7 @@ impl Binder<'_> {
             None => (self.from(&select.from)?, Cow::Borrowed(&select.projection)),
         };
         let at = Place { allows_aggregates, windows, ..scope.at("SELECT") };
-        // Parameters get their types in PostgreSQL's order: the list, WHERE, HAVING, the rest.
+        // Parameters get their types in PostgreSQL's order: the list, WHERE, HAVING, ORDER BY, the rest.
         // A view has none, and the names in its graph follow from the order of binding.
         let early_items = (!self.for_view).then(|| self.items(&list, at)).transpose()?;
         if let Some(condition) = &select.selection {
@@ -105,6 +105,12 @@ impl Binder<'_> {
         let in_having = Place { clause: "HAVING", windows: None, ..at };
         let early_having = select.having.as_ref().filter(|_| !self.for_view);
         let early_having = early_having.map(|sql| self.predicate(sql, in_having)).transpose()?;
+        if self.has_open_parameter(&select.group_by) {
+            for key in order_by.iter().map(|key| &key.expr) {
+                // The key is bound again below, where it may name an item.
+                let _is_typed = self.has_open_parameter(key) && self.expr(key, at).is_ok();
+            }
+        }
         let grouping = self.grouping(&select.group_by, &mut items, &scope)?;
         let mut computed = Computed(items.iter().map(|item| item.value.expr.clone()).collect());
         let is_distinct = select.distinct == Some(ast::Distinct::Distinct);

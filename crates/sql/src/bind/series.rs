@@ -210,6 +210,10 @@ impl Binder<'_> {
             };
             measures.push(self.numeric_of(number, crate::types::Context::Implicit)?);
         }
+        let zero = Typed::new(lit(0), Int);
+        if self.compare(measures[2].clone(), Operator::Eq, zero)?.expr == lit(true) {
+            return Err(Code(*b"22023").error("step size cannot equal zero"));
+        }
         let span = self.arithmetic(measures[1].clone(), Operator::Minus, measures[0].clone())?;
         let length = if self.format_1 {
             let steps = self.arithmetic(span, Operator::Divide, measures[2].clone())?;

@@ -19,6 +19,7 @@ use super::{Binder, Rows, Typed, projection, refuse, visit};
 use crate::error;
 
 /// A query, as its subquery sees it.
+#[derive(Clone)]
 pub(super) struct Enclosing {
     pub(super) scope: Scope,
     /// Where in it the subquery stands.

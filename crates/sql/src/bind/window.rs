@@ -294,10 +294,12 @@ impl Binder<'_> {
         refuse(&[(inexact, "RANGE with a fractional offset over integers")])?;
         if let (Numeric { .. }, false) = (to, self.format_1) {
             let rounded = Typed::new(self.cast(value.clone(), to, Context::Assignment)?, to);
+            let overflows = value.constant().is_some() && rounded.constant().is_none();
             let differs = self.compare(value.clone(), Operator::NotEq, rounded)?.expr == lit(true);
             refuse(&[
                 (value.data_type.is_some_and(is_float), "RANGE with a float offset over numerics"),
                 (differs, "RANGE with an offset that has more places than its key"),
+                (overflows, "RANGE with an offset that has more digits than its key"),
             ])?;
         }
         let Expr::Literal(offset, _) = self.cast(value, to, Context::Assignment)? else {

@@ -302,6 +302,15 @@ impl ScalarUDFImpl for Function {
         self.kernel.name()
     }
 
+    /// DataFusion finds a join's keys by their names, so two casts of one value must differ in them.
+    fn schema_name(&self, args: &[Expr]) -> datafusion::error::Result<String> {
+        let args = datafusion::logical_expr::expr::schema_name_from_exprs(args)?;
+        Ok(match self.kernel {
+            Kernel::Cast { .. } => format!("{}({args} AS {})", self.name(), self.returns),
+            _ => format!("{}({args})", self.name()),
+        })
+    }
+
     fn signature(&self) -> &Signature {
         static OF_EPOCH: LazyLock<Signature> =
             LazyLock::new(|| Signature::nullary(Volatility::Stable));

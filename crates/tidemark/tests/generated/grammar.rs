@@ -8,12 +8,14 @@ use fastrand::Rng;
 use itertools::Itertools;
 
 use super::generator::Table;
+use super::parameters::mark;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Type {
+pub enum Type {
     Int,
     Numeric,
     Float,
+    Real,
     Text,
     Bool,
     Time,
@@ -21,8 +23,8 @@ enum Type {
 }
 use Type::*;
 
-const TYPES: [Type; 14] =
-    [Int, Int, Int, Int, Int, Int, Int, Numeric, Float, Text, Text, Bool, Time, Interval];
+const TYPES: [Type; 15] =
+    [Int, Int, Int, Int, Int, Int, Int, Numeric, Float, Real, Text, Text, Bool, Time, Interval];
 
 #[derive(Clone)]
 struct Value {
@@ -50,7 +52,8 @@ pub struct Grammar {
 fn type_of(column: &str) -> Option<Type> {
     Some(match column {
         "int" | "smallint" | "bigint" => Int,
-        "float8" | "real" => Float,
+        "float8" => Float,
+        "real" => Real,
         "text" => Text,
         "boolean" => Bool,
         "timestamptz" => Time,
@@ -70,7 +73,7 @@ fn table_columns(alias: &str, table: &Table) -> Vec<Value> {
     columns(alias, table.columns.iter().map(|column| type_of(column.0)))
 }
 
-fn names(count: usize) -> String {
+pub fn names(count: usize) -> String {
     (0..count).map(|at| format!("c{at}")).join(", ")
 }
 
@@ -114,11 +117,11 @@ impl Grammar {
         statement
     }
 
-    fn one_in(&mut self, times: u8) -> bool {
+    pub fn one_in(&mut self, times: u8) -> bool {
         self.random.u8(..times) == 0
     }
 
-    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
         choices[self.random.usize(..choices.len())].clone()
     }
 
@@ -133,7 +136,7 @@ impl Grammar {
         (0..self.random.usize(1..=most)).map(|_| self.pick(&TYPES)).collect()
     }
 
-    fn order(&mut self, keys: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    pub fn order(&mut self, keys: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
         let directions = ["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
         let mut keys =
             keys.into_iter().map(|key| format!("{key}{}", self.pick(&directions))).collect_vec();
@@ -141,18 +144,32 @@ impl Grammar {
         format!("ORDER BY {}", keys.join(", "))
     }
 
-    /// Fills a template. `{i}`, `{n}`, `{f}`, `{s}`, `{b}`, `{t}` and `{v}` are expressions of each
-    /// type, `{x}` is one of `own`, `#` a small number and `~` a comparison.
-    fn fill(&mut self, templates: &[&str], own: Type, depth: u8) -> String {
+    /// Fills a template. `{i}`, `{n}`, `{f}`, `{r}`, `{s}`, `{b}`, `{t}` and `{v}` are expressions of
+    /// each type, and `{x}` is one of `own`. `?` is a constant of `own` that states no type, and `&` an
+    /// array of those. `#` is a small number and `~` a comparison.
+    pub fn fill(&mut self, templates: &[&str], own: Type, depth: u8) -> String {
         let (mut filled, mut letters) = (String::new(), self.pick(templates).chars());
         while let Some(letter) = letters.next() {
             filled += &match letter {
                 '#' => self.random.u8(1..4).to_string(),
                 '~' => self.pick(&["=", "=", "<>", "<", "<=", ">", ">="]).into(),
+                '?' => {
+                    let text = self.text(own);
+                    mark(self.random.u32(..), text)
+                }
+                '&' => {
+                    let count = self.random.usize(..5);
+                    let items = (0..count).map(|_| self.text(own)).collect_vec();
+                    let quoted = |it: &&str| format!("\"{it}\"").replace("\"NULL\"", "NULL");
+                    mark(
+                        self.random.u32(..),
+                        &format!("{{ {}}}", items.iter().map(quoted).join(",")),
+                    )
+                }
                 '{' => {
-                    let at = letters.next().and_then(|it| "infsbtv".find(it));
+                    let at = letters.next().and_then(|it| "infrsbtv".find(it));
                     letters.next();
-                    let types = [Int, Numeric, Float, Text, Bool, Time, Interval];
+                    let types = [Int, Numeric, Float, Real, Text, Bool, Time, Interval];
                     self.expr(at.map_or(own, |at| types[at]), depth)
                 }
                 letter => letter.into(),
@@ -175,15 +192,32 @@ impl Grammar {
         self.random.choice(values).map(|value| value.sql.clone())
     }
 
+    /// A value as a client would send it. Only extreme floats may make sums inexact.
+    fn text(&mut self, data_type: Type) -> &'static str {
+        let texts: &[&str] = match data_type {
+            _ if self.one_in(8) => &["NULL"],
+            Int => &["0", "1", "2", "3", "-1"],
+            Numeric => &["1.33", "2.660", "0", "1.5"],
+            Float | Real if self.is_extreme => &["0.1", "1.1", "-0", "NaN", "16777217"],
+            Float | Real => &["0", "-0", "0.5", "1", "2.5"],
+            Text => &["", "a", "ab", "é"],
+            Bool => &["t", "f"],
+            Time => &["2024-03-31 01:00Z", "2024-03-31 03:30", "2024-10-27 02:30", "2024-03-10"],
+            Interval => &["1 hour", "1 day", "0"],
+        };
+        self.pick(texts)
+    }
+
     fn constant(&mut self, data_type: Type) -> String {
         let constants: &[&str] = match data_type {
-            Int => &["#", "#", "#", "0", "NULL::int", "(-#)", "#::bigint"],
-            Numeric => &["#.5", "0.0", "#.33", "NULL::numeric(8,2)"],
-            Float => &["#.5::float8", "0::float8", "NULL::float8"],
-            Text => &["'a'::text", "''::text", "'ab'::text", "NULL::text"],
-            Bool => &["true", "true", "false", "NULL::boolean"],
-            Time => &["timestamptz '2024-03-31 01:00Z'", "NULL::timestamptz"],
-            Interval => &["interval '# hours'", "interval '0'", "NULL::interval"],
+            Int => &["#", "#", "#", "0", "NULL::int", "(-#)", "#::bigint", "?::int"],
+            Numeric => &["#.5", "0.0", "#.33", "NULL::numeric(8,2)", "?::numeric"],
+            Float => &["#.5::float8", "0::float8", "NULL::float8", "?::float8"],
+            Real => &["#.5::real", "(-0::real)", "?::real"],
+            Text => &["'a'::text", "''::text", "'ab'::text", "NULL::text", "?::text"],
+            Bool => &["true", "true", "false", "NULL::boolean", "?::boolean"],
+            Time => &["timestamptz '2024-03-31 01:00Z'", "NULL::timestamptz", "?::timestamptz"],
+            Interval => &["interval '# hours'", "interval '0'", "NULL::interval", "?::interval"],
         };
         self.fill(constants, data_type, 0)
     }
@@ -201,6 +235,7 @@ impl Grammar {
                 "CASE WHEN {b} THEN {x} ELSE {x} END",
                 "CASE WHEN {b} THEN {x} END",
                 "coalesce({x}, {x})",
+                "coalesce({x}, ?)",
                 "nullif({x}, {x})",
                 "greatest({x}, {x})",
             ],
@@ -217,11 +252,27 @@ impl Grammar {
             Numeric => {
                 &["{n} + {n}", "{n} * {i}", "{n} - {i}", "round({n}, 1)", "{i} * 0.5", "-{n}"]
             }
-            Float => &["{f} + {f}", "{f} * #", "-{f}", "abs({f})", "({i})::float8"],
+            Float => &[
+                "{f} + {f}",
+                "{f} * #",
+                "-{f}",
+                "abs({f})",
+                "({i})::float8",
+                "{r} * #",
+                "{r} + {i}",
+            ],
+            Real => &["{r} + {r}", "-{r}", "abs({r})", "({i})::real"],
             Text => {
                 &["{s} || {s}", "left({s}, #)", "upper({s})", "({i})::text", "concat({s}, {i})"]
             }
-            Time => &["date_trunc('hour', {t})", "{t} + interval '# hours'", "{t} - {v}"],
+            Time => &[
+                "date_trunc('hour', {t})",
+                "date_trunc('day', {t})",
+                "{t} + interval '# hours'",
+                "{t} - interval '1 day'",
+                "{t} + interval '23 hours'",
+                "{t} - {v}",
+            ],
             Interval => &["{t} - {t}", "{i} % 4 * interval '1 hour'"],
             Bool => {
                 let compared = self.pick(&TYPES);
@@ -237,6 +288,14 @@ impl Grammar {
                     "{x} NOT IN ({x}, {x})",
                     "{x} BETWEEN {x} AND {x}",
                     "{i} ~ {n}",
+                    "{r} ~ {n}",
+                    "{r} ~ {f}",
+                    "{r} IN (0.1, 1.1, #.5, 0)",
+                    "{f} IN (0.1, 1, 2, 0, 2.5)",
+                    "{x} ~ ?",
+                    "{x} IN (?, ?, ?, ?)",
+                    "{x} = ANY (&)",
+                    "{x} <> ALL (&)",
                     "({i}, {x}) ~ ({i}, {x})",
                     "{b} AND {b}",
                     "{b} OR {b}",
@@ -282,7 +341,7 @@ impl Grammar {
     }
 
     /// A query with columns of these types.
-    fn rows(&mut self, types: &[Type]) -> String {
+    pub fn rows(&mut self, types: &[Type]) -> String {
         if self.spends(10) {
             let op = self.pick(&[
                 "UNION",
@@ -302,7 +361,7 @@ impl Grammar {
             self.named.pop();
             return format!("{with} {body}");
         }
-        if self.spends(8) {
+        if self.spends(6) {
             return self.window(types);
         }
         let keys = self.one_in(4).then(|| self.random.usize(..3));
@@ -310,8 +369,13 @@ impl Grammar {
         match self.random.u8(..12) {
             0 => select.replacen("SELECT", "SELECT DISTINCT", 1),
             1 | 2 => {
-                let pages =
-                    ["LIMIT #", "LIMIT # OFFSET 1", "OFFSET #", "FETCH FIRST # ROWS WITH TIES"];
+                let pages = [
+                    "LIMIT #",
+                    "LIMIT # OFFSET 1",
+                    "LIMIT `0:#`",
+                    "OFFSET #",
+                    "FETCH FIRST # ROWS WITH TIES",
+                ];
                 format!("{select} {} {}", self.order(1..=types.len()), self.fill(&pages, Int, 0))
             }
             3 => {
@@ -402,7 +466,7 @@ impl Grammar {
     /// A comparison of a column of the innermost query with one of an enclosing query.
     fn link(&mut self) -> Option<String> {
         let (level, data_type) =
-            (self.levels.len() - 1, self.pick(&[Int, Int, Int, Int, Text, Float, Numeric]));
+            (self.levels.len() - 1, self.pick(&[Int, Int, Int, Int, Text, Float, Real, Numeric]));
         let outer = if self.one_in(4) { self.random.usize(..level) } else { level - 1 };
         let (ours, theirs) = (self.column_at(level, data_type)?, self.column_at(outer, data_type)?);
         let op = self.pick(&["=", "=", "=", "=", "=", "<", ">=", "<>", "IS NOT DISTINCT FROM"]);
@@ -462,11 +526,11 @@ impl Grammar {
     }
 
     /// The functions of `{}` that give a type, for groups and for windows.
-    fn aggregates(&self, data_type: Type) -> &'static [&'static str] {
+    pub fn aggregates(&self, data_type: Type) -> &'static [&'static str] {
         match data_type {
             Int => &["count({})[]", "count({})[]", "(sum({})[])::bigint", "min({})[]", "max({})[]"],
             Numeric => &["sum({})[]", "min({})[]", "round(avg({})[], 2)"],
-            Float if !self.is_extreme => &["sum({})[]", "min({})[]", "max({})[]"],
+            Float | Real if !self.is_extreme => &["sum({})[]", "min({})[]", "max({})[]"],
             Bool => &["bool_and({})[]", "bool_or({})[]"],
             _ => &["min({})[]", "max({})[]"],
         }
@@ -495,52 +559,5 @@ impl Grammar {
             data_type,
             is_local: false,
         })
-    }
-
-    /// A query whose first column is a window function.
-    fn window(&mut self, types: &[Type]) -> String {
-        let own = [types, &[Int]].concat();
-        let (rows, last) = (self.rows(&own), types.len());
-        let partition = self.pick(&[
-            String::new(),
-            format!("PARTITION BY c{last}"),
-            format!("PARTITION BY c{}", last - 1),
-        ]);
-        let total = self.order((0..=last).map(|at| format!("c{at}")));
-        let (calls, order, frames): (&[&str], _, &[&str]) = match self.random.u8(..4) {
-            0 if types[0] == Int => {
-                (&["rank()[]", "dense_rank()[]"], self.order([format!("c{last}")]), &[""])
-            }
-            1 if types[0] == Int => (&["row_number()[]", "ntile(#)[]"], total, &[""]),
-            0 | 1 => {
-                let frames = &[
-                    "",
-                    "RANGE # PRECEDING",
-                    "RANGE BETWEEN CURRENT ROW AND # FOLLOWING",
-                    "GROUPS BETWEEN # PRECEDING AND 1 PRECEDING",
-                ];
-                (self.aggregates(types[0]), self.order([format!("c{last}")]), frames)
-            }
-            2 => (
-                self.aggregates(types[0]),
-                total,
-                &["ROWS # PRECEDING", "ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"],
-            ),
-            _ => {
-                let calls = &[
-                    "lag({})[]",
-                    "lead({}, #)[]",
-                    "first_value({})[]",
-                    "last_value({})[]",
-                    "nth_value({}, #)[]",
-                ];
-                (calls, total, &["", "ROWS BETWEEN # PRECEDING AND # FOLLOWING"])
-            }
-        };
-        let over = format!(" OVER ({partition} {order} {})", self.fill(frames, Int, 0));
-        let call = self.pick(calls).replace("{}", "c0");
-        let call = self.fill(&[&call], Int, 0).replace("[]", &over);
-        let items = [call].into_iter().chain((1..last).map(|at| format!("c{at}"))).join(", ");
-        format!("SELECT {items} FROM ({rows}) z ({})", names(own.len()))
     }
 }

@@ -7,7 +7,10 @@
 mod generator;
 mod grammar;
 mod groups;
+mod joins;
+mod parameters;
 mod statements;
+mod windows;
 
 use fastrand::Rng;
 use generator::{Generator, Table};
@@ -58,9 +61,9 @@ async fn create_table(ours: &Client, postgres: &Client, table: &Table) {
     run(ours, &format!("CREATE {definition} {}", options.unwrap_or_default())).await;
 }
 
-/// Each row as text. Numbers go by their values, as either of two equal ones may stand for both.
-fn row_texts(messages: Vec<SimpleQueryMessage>, types: &[Type]) -> Vec<String> {
-    let cell = |text: Option<&str>, data_type: &Type| match (text, data_type) {
+/// A value as text. A number goes by its value, as either of two equal ones may stand for both.
+fn cell(text: Option<&str>, data_type: &Type) -> String {
+    match (text, data_type) {
         (Some(text), &Type::FLOAT4 | &Type::FLOAT8) => {
             format!("{:?}", text.parse::<f64>().unwrap() + 0.0)
         }
@@ -69,7 +72,10 @@ fn row_texts(messages: Vec<SimpleQueryMessage>, types: &[Type]) -> Vec<String> {
         }
         (Some(text), &Type::TEXT) => format!("{text:?}"),
         _ => text.unwrap_or("NULL").into(),
-    };
+    }
+}
+
+fn row_texts(messages: Vec<SimpleQueryMessage>, types: &[Type]) -> Vec<String> {
     let row = |message| match message {
         SimpleQueryMessage::Row(row) => {
             Some(types.iter().enumerate().map(|(at, it)| cell(row.get(at), it)).join(" "))

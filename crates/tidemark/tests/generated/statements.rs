@@ -1,8 +1,11 @@
 //! Generated queries, UPDATEs and DELETEs, each judged by PostgreSQL. Some queries also become views.
 //!
-//! Rows and types must be equal. Either system may fail on a value that the other never computes,
-//! so a statement that overflows or has a second row for a scalar is only counted, as is a refusal.
-//! Any other error is a fault.
+//! Rows and types must be equal. So must a number's scale and the sign of its zero, unless the
+//! statement picks one of several equal values.
+//!
+//! Either system may fail on a value that the other never computes. So a statement that overflows
+//! on extreme values, or has a second row for a scalar, is only counted, as is a refusal that the manual
+//! lists. Any other error is a fault.
 
 use std::collections::BTreeMap;
 
@@ -13,12 +16,30 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::generator::{self, Generator, Table};
-use super::grammar::Grammar;
-use super::{judge, row_texts, run};
+use super::grammar::{Grammar, names};
+use super::parameters::{Text, with_literals, with_parameters};
+use super::{cell, judge, run};
 use crate::harness::Cluster;
 
 const STATEMENTS_PER_SEED: usize = 100;
 const SEEDS_AT_ONCE: usize = 8;
+const ZONES: [&str; 4] = ["UTC", "Europe/Berlin", "America/New_York", "Asia/Kathmandu"];
+/// With one of these, either of two equal values may stand for both.
+const PICKING: [&str; 13] = [
+    "GROUP BY",
+    "DISTINCT",
+    "UNION ",
+    "INTERSECT",
+    "EXCEPT",
+    "min(",
+    "max(",
+    "LIMIT",
+    "OFFSET",
+    "OVER",
+    "USING",
+    "FETCH",
+    "mode(",
+];
 
 /// The ends of each type's range, and values that are equal without being the same.
 fn extremes(data_type: &str) -> &'static [&'static str] {
@@ -26,8 +47,10 @@ fn extremes(data_type: &str) -> &'static [&'static str] {
         "smallint" => &["32767", "-32768", "-1"],
         "int" => &["2147483647", "-2147483648", "32768", "-1"],
         "bigint" => &["9223372036854775807", "-9223372036854775808", "9007199254740993", "-1"],
-        "float8" => &["NaN", "Infinity", "-Infinity", "-0", "1.7976931348623157e308", "5e-324"],
-        "real" => &["NaN", "Infinity", "-Infinity", "-0", "3.4028235e38"],
+        "float8" => {
+            &["NaN", "Infinity", "-Infinity", "-0", "1.7976931348623157e308", "5e-324", "0.1"]
+        }
+        "real" => &["NaN", "Infinity", "-Infinity", "-0", "3.4028235e38", "0.1", "1.1", "16777216"],
         "numeric(8,2)" => &["999999.99", "-999999.99", "0.01"],
         "numeric(4,1)" => &["999.9", "-999.9"],
         "text" => &[" ", "A", "a ", "\u{10ffff}", "NULL"],
@@ -36,6 +59,20 @@ fn extremes(data_type: &str) -> &'static [&'static str] {
         }
         _ => &[],
     }
+}
+
+/// The limit of the manual's that an error names.
+fn known_refusal(error: &tokio_postgres::Error) -> Option<&'static str> {
+    let error = error.as_db_error().filter(|it| matches!(it.code().code(), "0A000" | "54001"))?;
+    let refusals = [
+        "RANGE with an offset over type numeric",
+        "RANGE with an offset that has more",
+        "a key of grouping sets in two spellings",
+        "a subquery that refers to both sides of a full join",
+        "in a materialized view",
+        "operators",
+    ];
+    refusals.into_iter().find(|refusal| error.message().contains(refusal))
 }
 
 /// How many statements ended in each way, and what went wrong.
@@ -70,23 +107,59 @@ struct Pair {
     findings: Findings,
 }
 
-/// The types of a statement's columns, and its rows or their count.
+#[derive(Default)]
+struct Statement {
+    sql: String,
+    parameters: Vec<Text>,
+    is_ordered: bool,
+    /// Whether numbers must be written alike, and not only be equal.
+    is_exact: bool,
+}
+
+impl Statement {
+    fn new(sql: &str) -> Self {
+        Self { sql: sql.into(), ..Self::default() }
+    }
+
+    fn describe(&self) -> String {
+        let values = self.parameters.iter().map(|it| &it.0).collect_vec();
+        if values.is_empty() { self.sql.clone() } else { format!("{} -- {values:?}", self.sql) }
+    }
+}
+
+/// The types of a statement's parameters and columns, and its rows or their count.
 type Answer = Result<(Vec<Type>, Vec<String>), tokio_postgres::Error>;
 
-async fn answer(client: &Client, sql: &str, is_ordered: bool) -> Answer {
-    let statement = client.prepare(sql).await?;
-    let types = statement.columns().iter().map(|column| column.type_().clone()).collect_vec();
-    let messages = client.simple_query(sql).await?;
-    let mut rows = match messages.last() {
-        Some(SimpleQueryMessage::CommandComplete(count)) if types.is_empty() => {
-            vec![count.to_string()]
-        }
-        _ => row_texts(messages, &types),
+async fn answer(client: &Client, statement: &Statement) -> Answer {
+    let Statement { sql, parameters, is_ordered, is_exact } = statement;
+    let prepared = client.prepare(sql).await?;
+    let types = prepared.columns().iter().map(|column| column.type_().clone()).collect_vec();
+    let values = parameters.iter().map(|value| value as _).collect_vec();
+    let line = |texts: Vec<Option<&str>>| {
+        let cell = |(text, data_type)| cell(text, if *is_exact { &Type::TEXT } else { data_type });
+        texts.into_iter().zip(&types).map(cell).join(" ")
+    };
+    let mut rows = if types.is_empty() {
+        vec![client.execute(&prepared, &values).await?.to_string()]
+    } else if values.is_empty() {
+        let row = |message: &SimpleQueryMessage| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some(line((0..row.len()).map(|it| row.get(it)).collect()))
+            }
+            _ => None,
+        };
+        client.simple_query(sql).await?.iter().filter_map(row).collect()
+    } else {
+        // The driver asks for binary values whenever it sends parameters.
+        let texts = (0..types.len()).map(|at| format!("c{at}::text")).join(", ");
+        let as_text = format!("SELECT {texts} FROM ({sql}) z ({})", names(types.len()));
+        let rows = client.query(&as_text, &values).await?;
+        rows.iter().map(|row| line((0..row.len()).map(|at| row.get(at)).collect())).collect()
     };
     if !is_ordered {
         rows.sort();
     }
-    Ok((types, rows))
+    Ok(([prepared.params(), &types].concat(), rows))
 }
 
 impl Pair {
@@ -97,6 +170,8 @@ impl Pair {
                 Some(extreme) => Some(extreme.to_string()),
                 None => table.value(column, &mut self.random, 1_711_846_800_000_000),
             };
+            let is_float = matches!(table.columns[column].0, "float8" | "real");
+            let value = value.map(|it| if is_float && it == "-3" { "-0".into() } else { it });
             value.map_or("NULL".into(), |text| format!("'{text}'"))
         };
         let rows = (0..count).map(|_| (0..table.columns.len()).map(&mut value).collect_vec());
@@ -116,18 +191,17 @@ impl Pair {
     fn judge(&mut self, sql: &str, ours: Answer, theirs: &Answer) -> bool {
         let code =
             |error: &tokio_postgres::Error| error.code().map_or("lost", |it| it.code()).to_owned();
-        let is_about_data =
-            |error| matches!(&*code(error), "21000" | "22003" | "22008" | "22015" | "23502");
+        let is_about_data = |error| match &*code(error) {
+            "22003" | "22008" | "22015" => self.is_extreme,
+            other => other == "21000",
+        };
         let outcome = match (&ours, theirs) {
             (Ok(ours), Ok(theirs)) if ours == theirs => "equal".into(),
             (_, Err(error)) if ours.as_ref().err().is_none_or(|it| code(it) != "XX000") => {
                 format!("{} in PostgreSQL", code(error))
             }
             (Err(error), _) if is_about_data(error) => format!("{} only here", code(error)),
-            (Err(error), _) if matches!(&*code(error), "0A000" | "54001") => error
-                .as_db_error()
-                .map(|it| it.message().chars().take(100).collect())
-                .unwrap_or_default(),
+            (Err(error), _) if let Some(refusal) = known_refusal(error) => refusal.into(),
             _ => {
                 let show = |answer: &Answer| match answer {
                     Ok((types, rows)) => format!(
@@ -153,44 +227,71 @@ impl Pair {
         is_equal
     }
 
-    async fn query(&mut self, sql: &str, width: usize, is_ordered: bool) {
-        let theirs = answer(&self.postgres, sql, is_ordered).await;
+    /// Every other statement has its marked constants as parameters.
+    fn statement(&mut self, marked: &str) -> Statement {
+        let (sql, parameters) = match self.random.bool() {
+            true => with_parameters(marked),
+            false => (with_literals(marked), Vec::new()),
+        };
+        let is_exact = !PICKING.iter().any(|word| sql.contains(word));
+        Statement { sql, parameters, is_exact, is_ordered: false }
+    }
+
+    async fn query(&mut self, marked: &str, width: usize, is_ordered: bool) {
+        let mut statement = Statement { is_ordered, ..self.statement(marked) };
+        statement.is_exact &= !is_ordered;
+        let theirs = answer(&self.postgres, &statement).await;
         // Rows that PostgreSQL took too long for would take as long here.
         if theirs.as_ref().is_err_and(|error| error.code().is_some_and(|it| it.code() == "57014")) {
             return;
         }
-        let ours = answer(&self.ours, sql, is_ordered).await;
-        if !self.judge(sql, ours, &theirs) || is_ordered || self.random.u8(..10) > 0 {
+        let ours = answer(&self.ours, &statement).await;
+        let can_keep = !is_ordered && statement.parameters.is_empty();
+        if !self.judge(&statement.describe(), ours, &theirs) || !can_keep || self.random.u8(..8) > 0
+        {
             return;
         }
-        let (view, names) =
-            (format!("v{}", self.seed), (0..width).map(|at| format!("c{at}")).join(", "));
+        let (view, names, sql) = (format!("v{}", self.seed), names(width), &statement.sql);
         let create =
             format!("CREATE MATERIALIZED VIEW {view} AS SELECT * FROM ({sql}) z ({names})");
         let kept = match self.ours.batch_execute(&create).await {
-            Ok(()) => answer(&self.ours, &format!("SELECT * FROM {view}"), false).await,
+            Ok(()) => {
+                answer(&self.ours, &Statement { sql: format!("TABLE {view}"), ..statement }).await
+            }
             Err(error) => Err(error),
         };
         self.judge(&create, kept, &theirs);
         run(&self.ours, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}")).await;
     }
 
-    async fn change(&mut self, table: &Table, sql: &str) {
+    async fn change(&mut self, table: &Table, marked: &str) {
+        let statement = self.statement(marked);
+        let sql = &statement.describe();
         run(&self.postgres, "BEGIN").await;
-        let theirs = answer(&self.postgres, sql, false).await;
-        let ours = if theirs.is_ok() { Some(answer(&self.ours, sql, false).await) } else { None };
+        let theirs = answer(&self.postgres, &statement).await;
+        let ours = if theirs.is_ok() { Some(answer(&self.ours, &statement).await) } else { None };
         run(&self.postgres, if matches!(ours, Some(Ok(_))) { "COMMIT" } else { "ROLLBACK" }).await;
         let Some(ours) = ours else { return };
-        self.writes.extend(ours.is_ok().then(|| sql.into()));
+        self.writes.extend(ours.is_ok().then(|| with_literals(marked)));
         let (all, faults) = (format!("SELECT * FROM {}", table.name), self.findings.faults.len());
+        let read = Statement { is_exact: true, ..Statement::new(&all) };
         let (rows, their_rows) =
-            (answer(&self.ours, &all, false).await, answer(&self.postgres, &all, false).await);
+            (answer(&self.ours, &read).await, answer(&self.postgres, &read).await);
+        // Where a statement picked another zero, the tables start anew.
+        let is_alike = rows.as_ref().ok() == their_rows.as_ref().ok();
+        let (rows, their_rows) = match is_alike || statement.is_exact {
+            true => (rows, their_rows),
+            false => {
+                let read = Statement::new(&all);
+                (answer(&self.ours, &read).await, answer(&self.postgres, &read).await)
+            }
+        };
         let is_short = their_rows.as_ref().is_ok_and(|(_, rows)| rows.len() < 4);
         match rows.as_ref().ok() == their_rows.as_ref().ok() {
             true => self.judge(sql, ours, &theirs),
             false => self.judge(&format!("{sql}; {all}"), rows, &their_rows),
         };
-        if is_short || self.findings.faults.len() > faults {
+        if is_short || !is_alike || self.findings.faults.len() > faults {
             self.write(format!("DELETE FROM {}", table.name)).await;
             self.insert(table, 8).await;
         }
@@ -215,6 +316,9 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
         writes: Vec::new(),
         findings: Findings::default(),
     };
+    // Extreme times lie before 1970, where the two systems' zones differ.
+    let zone = if is_extreme { "UTC" } else { ZONES[pair.random.usize(..ZONES.len())] };
+    pair.write(format!("SET TIME ZONE '{zone}'")).await;
     for table in &tables {
         super::create_table(&pair.ours, &pair.postgres, table).await;
         pair.writes.push(format!("CREATE TABLE {} ({})", table.name, table.definition()));
@@ -262,8 +366,9 @@ async fn generated_doubles_match_postgres() {
            FROM (SELECT n, n / 7.001::float8 AS x FROM generate_series(1, 999) n) y) z ORDER BY n",
         calls.join(", ")
     );
-    let (_, found) = answer(&ours, &sql, true).await.unwrap();
-    let (_, expected) = answer(&postgres, &sql, true).await.unwrap();
+    let statement = Statement { is_ordered: true, ..Statement::new(&sql) };
+    let (_, found) = answer(&ours, &statement).await.unwrap();
+    let (_, expected) = answer(&postgres, &statement).await.unwrap();
     found.iter().zip_eq(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
 }
 
@@ -286,8 +391,11 @@ async fn generated_statements_match_postgres() {
     examples.iter().for_each(|(outcome, example)| println!("{outcome}, as in {example}"));
     println!("{outcomes:#?}");
     assert!(!outcomes.contains_key("fault"), "the faults are printed above");
+    let total = outcomes.values().sum::<usize>();
+    assert!(outcomes["equal"] * 10 > total * 9, "too few could be judged");
+    let only_here = outcomes.iter().filter(|(outcome, _)| outcome.ends_with("only here"));
     assert!(
-        outcomes["equal"] * 5 > outcomes.values().sum::<usize>() * 4,
-        "too few could be judged"
+        only_here.map(|(_, count)| count).sum::<usize>() * 50 < total,
+        "too many fail only here"
     );
 }

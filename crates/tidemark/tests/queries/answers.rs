@@ -133,6 +133,11 @@ async fn an_open_parameter_has_the_type_of_its_first_use() {
         ),
         ("INSERT INTO t (ts) SELECT $1::timestamptz FROM t WHERE day <= $1", Type::TIMESTAMPTZ),
         ("INSERT INTO t (day, ts) VALUES ($1::timestamptz, $1)", Type::TIMESTAMPTZ),
+        ("SELECT 1 FROM t GROUP BY day < $1 ORDER BY max(ts) < $1", Type::TIMESTAMPTZ),
+        ("SELECT 1 FROM t WHERE $1 BETWEEN ts AND day", Type::TIMESTAMPTZ),
+        ("SELECT 1 FROM t WHERE $1 BETWEEN d AND id", Type::FLOAT8),
+        ("SELECT (WITH unused AS (SELECT t.r < $1) SELECT 1) FROM t", Type::FLOAT4),
+        ("WITH w AS (WITH w AS (SELECT $1::date) SELECT 1) SELECT 1", Type::DATE),
         ("INSERT INTO t (id) SELECT $1 WHERE NOT EXISTS (SELECT FROM t WHERE id = $1)", Type::INT4),
     ] {
         assert_eq!(client.prepare(sql).await.unwrap().params(), [expected], "{sql}");
