@@ -61,11 +61,7 @@ Only the last of each group was built, so the others have no figures.
   has a queue. A queue for each expression fails when an accumulator needs two, one of them a suspended view's.
 - **Retention.** A view that reads one with a retention gets a change only if its row has not expired,
   so when it arrives matters. Such a source keeps running while it is suspended, which is exact. If it
-  falls behind, its clock stands still, which errs towards keeping a late row. To drop exactly what an
-  unbroken view would, each queued change needs its time of arrival. A net difference has none, and past the
-  first aggregate a late row and one that waited are a single change to their group. Filtering by time on
-  the way into a queue works only where the view's time is a column there and no lasting view shares the
-  task, and not for a dimension's change. Neither was built: what is counted is a saved row, counted once.
+  falls behind, a net difference has no times of arrival. So newer input [waits apart, in order](bugs/known_kw1_backlog_counts_late_change.md).
 - **Corrections** are judged against stored extremes, which must be current. So suspension leaves
   aggregates running, which is also far cheaper than queueing 3 million rows a second. Only a minimum or
   maximum whose own expression is too slow holds corrections up.

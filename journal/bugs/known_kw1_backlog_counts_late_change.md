@@ -1,23 +1,35 @@
-# A reader counts late changes while its source is behind (open)
+# A reader counted late changes while its source was behind
 
 **Found by.** A reading of the docs' known limits, and then an independent test, both by a model.
 
-**How it shows.** A view with a retention has a backlog. One of its rows expires, and a late change to it arrives. Its reader ends with 101,
-where an unbroken one has 1.
+**How it showed.** A view with a retention had a backlog. One of its rows expired, and a late reading or a late price for it arrived. Its reader ended
+with 101, where an unbroken one has 1.
 
-**Cause.** A backlog is a net difference, without times. So that readers miss nothing that came in time, the view's clock stands still until it
-has caught up, and late changes pass too.
+**Cause.** A backlog is a net difference, without times. So that readers missed nothing that came in time, the view's clock stood still until it
+had caught up, and late changes passed too.
 
-**An attempt that failed.** A prototype dropped late rows as they reached the join's gate, by the time of their own epoch. The case above then
-gave 1. But with a late *price* for the expired reading in place of a late reading, the reader still ended with 101, where an unbroken one
-has 1. A price has no time column, and one change of it is late for some readings and in time for others. The prototype was not kept.
+**Fix.** Each task has a time of its own, on which all partitions agree by one letter for each backlog. It stands still while the task's queue has rows, and is
+never after an input's. Input of a later time goes to a log beside the queue. When the queue is empty everywhere, the time moves on and the log's
+first part is queued. The operator that ends a retention goes by its own time. No operator changed, and the queue is what it was.
 
-No filter can mend that. A price that changed just before a reading expired and one that changed just after leave the same queue, and call for
-different answers. So an exact fix must store when each waiting change came, and keep the changes of different times apart.
+Replaying epoch by epoch would never catch up under load. So each logged change has a deadline, the expiry of the first row that it can reach, and the time
+jumps to the first deadline. A price for unbucketed rows has none but its arrival. For those, every other epoch repeats the last one's `now()`.
 
-**Other designs.** None was built.
+A row that cannot be computed must meet its retraction, so a gate whose step has faulted goes back to one net queue.
 
-- Queue by epoch, and replay in order with the clock following. It is exact only if all partitions and gates take the same old epoch at once,
-  so a view would take one epoch for each that it missed, and under load never catch up.
-- Carry a time with each change, through joins and aggregates. It is exact, and changes every operator and every queue's stored form.
-- Let no such view fall behind. One costly change would then hold up all views, and pass the memory limit.
+**Failed attempts.** Dropping late rows at the join's gate mended the late reading, but not the late price, which is late for some readings and in time for others.
+It would also drop the correction of a row on which the view has yet to fail. In the first version of the fix, the clock of a second retention
+stopped that of the first one before it. The comparison with an unbroken view found that.
+
+**Designs not built.** Holding all input at the cohort's sources is exact for every shape, but stops the cohort's other views, and corrections.
+Letting fresh rows overtake late ones breaks unique keys.
+
+**Still open.** Input waits apart only at the gate of an owner's task. A rollup's facts, a stream's rows behind a reader's gate or a slow aggregate,
+and the changes that `now()` makes are taken at once, at the older time. So they can still be counted though late, and none is lost. Holding them would
+delay the views that share the aggregate. `scripts/bugs/open/backlog_counts_late_fact.py` shows the first.
+
+**Cost.** Input that waits is written twice, and thrice for a rollup's dimension. A price that changes a thousand times is joined up to a thousand times. Views
+without a reader of a retention pay one letter for each backlog and partition. None of it was measured.
+
+**Test.** `readers_count_what_they_would_have_without_the_backlog` compares eight shapes with an unbroken engine. Also
+`a_price_counts_if_it_came_before_its_reading_expired_and_not_if_after` and `rows_that_are_far_from_expiring_are_taken_many_epochs_at_a_time`.

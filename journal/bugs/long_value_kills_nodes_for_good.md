@@ -16,7 +16,7 @@ long constant now counts as text too. Nothing stored changes, so views of earlie
 **Wrong turns.** Two designs were dropped before they were built. Stopping each aggregate by itself would queue the row
 a hundred times. Counting copies from the plan alone would suspend twenty views of which one filter passes the row.
 
-**Cost.** Expressions over long texts are evaluated twice in a cohort that could keep over four copies. Views that share
+**Cost.** At first it [suspended views that had worked](long_value_suspends_every_view.md). Expressions over long texts are evaluated twice in a cohort that could keep over four copies. Views that share
 the cohort and the source wait or are suspended together, even those that do not keep the text. Deletions of a stream's
 rows are not held back, nor are the stored rows that fill a view of a keyed table.
 

@@ -18,13 +18,17 @@ pub struct Backlog {
     pub bytes: u64,
     /// When the oldest of its queues was started.
     pub since: Timestamp,
+    /// It is taking changes as of the times of their arrival, which may need an epoch for each time.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub is_in_order: bool,
 }
 
 impl Backlog {
     #[must_use]
     pub fn plus(self, more: Self) -> Self {
         let (rows, bytes) = (self.rows + more.rows, self.bytes + more.bytes);
-        Self { rows, bytes, since: self.since.min(more.since) }
+        let is_in_order = self.is_in_order || more.is_in_order;
+        Self { rows, bytes, since: self.since.min(more.since), is_in_order }
     }
 
     /// What the readers of a view that has one are told.

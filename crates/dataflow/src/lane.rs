@@ -298,7 +298,7 @@ impl Lane {
         let own = self.entry.as_mut().filter(|entry| entry.gate == gate);
         if own.is_some_and(|entry| !std::mem::replace(&mut entry.has_copied, true)) && count == 0 {
             meter.allow_stop(false);
-            count = usize::from(meter.keep(excess_bytes(1)));
+            count = usize::from(meter.keep_copies(excess_bytes(1)));
         }
         let left = Some(&long[count..]).filter(|left| !left.is_empty())?;
         self.queue(step, gate, &rows.take(left), outbox);

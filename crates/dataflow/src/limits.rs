@@ -18,6 +18,8 @@ pub(crate) const ROW_OVERHEAD_BYTES: usize = 32;
 /// What a task makes is held about this many times over, until its epoch is staged: as rows, as
 /// letters, as edits and as log entries.
 pub(crate) const COPIES: usize = 8;
+/// The copies of one long value are few and large, and are held only about so many times over.
+pub(crate) const LONG_COPIES: usize = 3;
 /// More would make the tasks that take it, and staging, hold the epoch up.
 const MAX_BYTES: usize = 16 << 20;
 const MAX_SPOOL_BYTES: usize = 48 << 20;
@@ -43,6 +45,8 @@ pub struct Limits {
     /// A window partition of over twice so many rows is kept in blocks of this size.
     pub window_block_rows: usize,
     pub memory: Budget,
+    /// For the copies of one row's long values, if they do not fit in `memory`.
+    pub spare_memory: Budget,
     /// How much of one vertex's rows a reader's thread sends as they are. Only a huge write has more.
     pub spool_bytes: usize,
     /// A write is huge once it has this much of rows. The rest of it may make as much of groups.
@@ -68,6 +72,7 @@ impl Limits {
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
             write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),
             deferral: DeferralPolicy::within(memory.limit_bytes() / partitions.max(1)),
+            spare_memory: Budget::new("long values", memory.limit_bytes()),
             memory,
             runaway_bytes: 16 << 30,
         }
@@ -99,13 +104,15 @@ pub(crate) struct Allowance {
     overruns: AtomicU32,
     exchanged_bytes: AtomicUsize,
     reserved: Mutex<Reservation>,
+    spare: Mutex<Reservation>,
 }
 
 impl Allowance {
     pub fn new(limits: Limits, witness: Option<Arc<dyn Witness>>) -> Arc<Self> {
         let reserved = Mutex::new(limits.memory.charge(0));
+        let spare = Mutex::new(limits.spare_memory.charge(0));
         let (overruns, exchanged_bytes) = Default::default();
-        Arc::new(Self { limits, witness, overruns, exchanged_bytes, reserved })
+        Arc::new(Self { limits, witness, overruns, exchanged_bytes, reserved, spare })
     }
 
     /// Does the work that a queue is for, in sight of the witness if there is one.
@@ -133,5 +140,11 @@ impl Allowance {
     /// Sets memory aside, until the attempt ends, for rows of this size.
     pub fn reserve(&self, bytes: usize) -> bool {
         self.reserved.lock().try_grow(bytes.saturating_mul(COPIES)).is_ok()
+    }
+
+    /// The same for the copies of one row's long values.
+    pub fn reserve_long(&self, bytes: usize) -> bool {
+        let bytes = bytes.saturating_mul(LONG_COPIES);
+        [&self.reserved, &self.spare].iter().any(|it| it.lock().try_grow(bytes).is_ok())
     }
 }

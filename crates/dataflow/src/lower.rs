@@ -504,7 +504,8 @@ impl<'a> Lowering<'a> {
         };
         let group = Some(rows.layout().keys().to_vec());
         let layout = Layout { group, ..Layout::whole(rows.layout().types().to_vec()) };
-        let state = |id| state_of(self.graph.cohort, id);
+        let cohort = self.graph.cohort;
+        let state = |id| state_of(cohort, id);
         let sides = ((state(facts), Arc::clone(&self.schemas[&facts])), (state(dimension), rows));
         let rollups = Arc::new(Rollups::new(sides.0, sides.1, &members)?);
         let reprobe =
@@ -512,7 +513,8 @@ impl<'a> Lowering<'a> {
         // Its queue is named after the first of these rollups, live or not.
         let first = self.graph.vertices().find_map(of_pair).map_or(ids[0], |(id, _)| id);
         let gate = Gate::new(self.graph.cohort, Name::Vertex(first), reprobe, vec![layout]);
-        self.plan.gates.push(gate);
+        let feeders = vec![state(dimension)];
+        self.plan.gates.push(Gate { feeders, is_looked_into: true, ..gate });
         let inputs = vec![self.tasks[&facts], reprobe];
         let probe = self.push(Work::Probe(Arc::clone(&rollups)), inputs, false);
         let mut merges = Vec::new();
@@ -595,7 +597,8 @@ impl<'a> Lowering<'a> {
         self.ends.insert(view.id, id);
         let layout = Layout::whole(self.graph.rows(output.vertex).types.clone());
         let layouts = vec![Layout { kept: stored.mapper.reads.clone(), ..layout }];
-        self.plan.gates.push(Gate::new(self.graph.cohort, Name::View(view.id), id, layouts));
+        let gate = Gate::new(self.graph.cohort, Name::View(view.id), id, layouts);
+        self.plan.gates.push(Gate { feeders: vec![state], ..gate });
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));

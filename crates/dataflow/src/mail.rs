@@ -50,13 +50,15 @@ pub(crate) enum Port {
     Fatal,
     /// The stripes of deferred rows from which a write deletes.
     Retractions,
-    // The rest belong to corrections.
+    // From here to `Postponed` they belong to corrections.
     Submissions,
     Intents,
     Decided,
     Claims,
     Losses,
     Postponed,
+    /// How far some partition's backlog lets its task's time go.
+    Times,
 }
 
 impl From<Port> for Address {

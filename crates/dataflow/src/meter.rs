@@ -20,9 +20,9 @@ use tidemark_sql::batch::columns_bytes;
 use crate::batch::joined;
 use crate::cpu::Stopwatch;
 use crate::frame::ExprId;
-use crate::limits::{Allowance, COPIES};
+use crate::limits::{Allowance, COPIES, LONG_COPIES};
 use crate::task::TaskId;
-use crate::{Batch, Evaluated, Scalar};
+use crate::{Batch, Evaluated, Limits, Scalar};
 
 /// One value of text can take any time and space. So such an expression starts with a few rows, and
 /// takes more at a time while a stride stays within these bounds.
@@ -287,15 +287,29 @@ impl Meter {
         !self.has_stopped()
     }
 
+    /// The same for the copies that a cohort will make of one row's long values.
+    pub fn keep_copies(&self, bytes: usize) -> bool {
+        if !self.allowance.reserve_long(bytes) && bytes > self.free_bytes() {
+            let Limits { memory, spare_memory, .. } = &self.allowance.limits;
+            let most_bytes = memory.limit_bytes().max(spare_memory.limit_bytes());
+            self.refuse_within(bytes.saturating_mul(LONG_COPIES), most_bytes);
+        }
+        !self.has_stopped()
+    }
+
     /// Stops the work, if it can wait, because there is no memory for `more_bytes`.
     fn refuse(&self, more_bytes: usize) {
+        self.refuse_within(more_bytes, self.allowance.limits.memory.limit_bytes());
+    }
+
+    fn refuse_within(&self, more_bytes: usize, limit_bytes: usize) {
         if !self.can_wait.get() {
             return;
         }
         let mut working = self.working.borrow_mut();
         let needed = working.bytes.saturating_add(working.kept_bytes).saturating_add(more_bytes);
         // Other views take some of the memory in most epochs.
-        if !self.can_stop() && needed > self.allowance.limits.memory.limit_bytes() / 4 * 3 {
+        if !self.can_stop() && needed > limit_bytes / 4 * 3 {
             working.excess_bytes = Some(needed);
         }
         (working.bytes, working.reservation) = (0, None);

@@ -35,6 +35,12 @@ pub trait Operator: Debug + Send + Sync {
         None
     }
 
+    /// An input's column, if a change to a row of it changes only rows that have its value, or NULL,
+    /// in this column of the output.
+    fn carries(&self, _input: usize, _column: usize) -> Option<usize> {
+        None
+    }
+
     /// The columns of an input for which all changes with the same values must come in one slice.
     fn indivisible_by(&self, _input: usize) -> Option<Vec<usize>> {
         None

@@ -17,7 +17,7 @@ use tidemark_catalog::{SUSPENDED, ViewReport};
 use tidemark_state::{Changes, StateRead};
 
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Ledger};
+use crate::backlog::{Clocks, Ledger, Times};
 use crate::correct::{Corrections, Effects};
 use crate::deferral::{Deferring, Resident};
 use crate::intake::take_in;
@@ -82,6 +82,7 @@ impl Owner {
             tally: Tally::new(tasks),
             ledger: Ledger::default(),
             clocks: Clocks::default(),
+            times: Times::default(),
             is_behind: vec![false; tasks],
             rejected: BTreeSet::new(),
             next_stage: 0,
@@ -111,6 +112,7 @@ impl Owner {
             }
             run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
             Clocks::announce(&run.step, &run.overlay, &run.ledger, &mut run.outbox)?;
+            Times::announce(&run.ledger, &mut run.outbox);
             work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
@@ -136,7 +138,7 @@ impl Owner {
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         run.sweep()?;
         let plan = &run.step.plan;
-        run.ledger.save(plan, &run.overlay, run.step.now);
+        run.ledger.save(plan, &run.overlay, &run.times, run.step.now);
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
         let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
         let queues = queues
@@ -154,8 +156,10 @@ impl Owner {
         let internal = run.step.internal(runs.keys());
         runs.extend(transplants);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
+        let discarded = run.clocks.discarded.iter().map(|&id| id..id.next());
+        let dropped = run.step.dropped().into_iter().chain(discarded).collect();
         Ok(Outcome {
-            changes: Changes { internal, runs, dropped: run.step.dropped() },
+            changes: Changes { internal, runs, dropped },
             rejected,
             effects,
             views,
@@ -179,6 +183,7 @@ struct Run {
     tally: Tally,
     ledger: Ledger,
     clocks: Clocks,
+    times: Times,
     /// For each task, whether its flow may be a part of a change that partitions take in slices.
     is_behind: Vec<bool>,
     rejected: BTreeSet<WriteAt>,
@@ -211,7 +216,9 @@ impl Run {
         Corrections::admit(step, *partition, overlay, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
-        self.clocks = Clocks::set(&self.step, &self.overlay, &self.ledger, &mut self.inbox)?;
+        self.times = Times::set(&self.step, &mut self.inbox)?;
+        let backlogs = (&mut self.ledger, &self.times);
+        self.clocks = Clocks::set(&self.step, &self.overlay, backlogs, &mut self.inbox)?;
         let plan = Arc::clone(&self.step.plan);
         for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
             for &task in &plan.gates[stored::from_slice(gate)?].delays {
@@ -273,7 +280,8 @@ impl Run {
         let mendings = std::mem::take(&mut overlay.corrections.sites);
         let shared =
             Mutex::new(Shared { inbox, flows, consumers, tally, mendings, ledger, is_behind });
-        let tasks = Tasks { step, partition: *partition, overlay, rejected, clocks, shared };
+        let (partition, times) = (*partition, &self.times);
+        let tasks = Tasks { step, partition, overlay, rejected, clocks, times, shared };
         step.plan.schedules[stage].run(&mut outboxes, |outbox, id| tasks.run(id, outbox))?;
         overlay.corrections.sites = tasks.shared.into_inner().mendings;
         Ok(outboxes.iter_mut().flat_map(Outbox::take_all).collect())

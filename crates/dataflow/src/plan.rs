@@ -9,7 +9,7 @@ use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Res
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 use tidemark_state::{KeyRange, StateRead, Visit};
 
-use crate::backlog::{Gate, GateId, Gates, Mode, Unplanned};
+use crate::backlog::{Gate, GateId, Gates, Horizon, Mode, Unplanned, horizons};
 use crate::correct::Site;
 use crate::deferral::{Deferral, Deferred, Source};
 use crate::frame::ExprId;
@@ -52,7 +52,7 @@ pub(crate) fn state_of(cohort: CohortId, vertex: VertexId) -> ArrangementId {
 /// What every node computes under one catalog. The default is that of an empty catalog.
 #[derive(Debug, Default)]
 pub struct Plan {
-    graphs: Vec<Arc<Graph>>,
+    pub(crate) graphs: Vec<Arc<Graph>>,
     /// Worked out for the first correction.
     sites: OnceLock<Result<BTreeMap<ArrangementId, Arc<Site>>>>,
     pub(crate) tasks: Vec<Task>,
@@ -94,6 +94,7 @@ pub struct Plan {
     pub(crate) held: BTreeSet<TaskId>,
     /// For each task that ends a view, the tasks under it that let rows expire, if there are any.
     pub(crate) expiring_under: BTreeMap<TaskId, Vec<TaskId>>,
+    pub(crate) horizons: BTreeMap<ArrangementId, Vec<Horizon>>,
     pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Vec<Arc<Deferral>>,
     /// By the first arrangement of each of their targets.
@@ -129,6 +130,7 @@ impl Plan {
         plan.index();
         plan.index_gates(catalog);
         plan.index_expiring();
+        plan.horizons = horizons(&plan);
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.index_deferrals();

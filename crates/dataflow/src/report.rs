@@ -8,7 +8,7 @@ use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 use tidemark_state::KeyRange;
 
 use crate::arrangement::Overlay;
-use crate::backlog::{Ledger, Unplanned};
+use crate::backlog::{Ledger, Mode, Unplanned};
 use crate::import::{Import, exchange_fault};
 use crate::meter::Charge;
 use crate::plan::errors_of;
@@ -191,9 +191,10 @@ fn verify_deferred(
 /// All that waits for some ascending tasks.
 fn backlog_of(tasks: &[TaskId], plan: &Plan, ledger: &Ledger) -> Option<Backlog> {
     let delays = |id| plan.gates[id].delays.iter().any(|task| tasks.binary_search(task).is_ok());
-    let own = ledger.headers.iter().filter(|(id, _)| delays(**id)).map(|(_, header)| {
+    let own = ledger.headers.iter().filter(|(id, _)| delays(**id)).map(|(id, header)| {
         let (rows, bytes) = header.size();
-        Backlog { rows, bytes, since: header.since }
+        let is_in_order = header.has_later() && plan.gates[*id].mode == Mode::Running;
+        Backlog { rows, bytes, since: header.since, is_in_order }
     });
     own.reduce(Backlog::plus)
 }

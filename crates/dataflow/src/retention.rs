@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 use tidemark_catalog::Relation;
@@ -34,13 +35,22 @@ const PAUSES_PER_RETENTION: u32 = 16;
 /// No view needs a row whose time in `column` is older than `retention`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Lifetime {
-    column: usize,
+    pub(crate) column: usize,
     retention: Duration,
 }
 
 impl Lifetime {
     pub(crate) fn of(view: &Relation) -> Option<Self> {
         view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
+    }
+
+    /// For times of this type.
+    pub(crate) fn expiry(self, times: &DataType, now: Timestamp) -> Expiry {
+        Expiry::new(self.column, *times == DataType::Date32, self.retention, now)
+    }
+
+    pub(crate) fn micros(self) -> i64 {
+        self.retention.as_micros().try_into().unwrap_or(i64::MAX)
     }
 }
 
@@ -135,8 +145,7 @@ impl Sweep {
             Store::Rows(_) => true,
             Store::Table(_) | Store::Top(_) => false,
         };
-        let is_date =
-            graph.rows(vertex).types[lifetime.column] == arrow::datatypes::DataType::Date32;
+        let is_date = graph.rows(vertex).types[lifetime.column] == DataType::Date32;
         can_expire.then_some(Self { store, lifetime, is_date, views: Vec::new() })
     }
 
@@ -145,7 +154,7 @@ impl Sweep {
     }
 
     pub fn retention_us(&self) -> i64 {
-        self.lifetime.retention.as_micros().try_into().unwrap_or(i64::MAX)
+        self.lifetime.micros()
     }
 
     /// Deletes what has expired by `clock`, and returns those entries of the vertex's rows.

@@ -11,7 +11,9 @@ use tidemark_catalog::SUSPENDED;
 
 use crate::aggregate::{Audience, Combine, Gathering, Groups, rollup};
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Copiers, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner};
+use crate::backlog::{
+    Clocks, Copiers, Ledger, Parked, Passage, Terms, Times, Untaken, Verdict, combine_at_owner,
+};
 use crate::correct::{Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox, Port};
 use crate::meter::Meter;
@@ -37,6 +39,7 @@ pub(crate) struct Tasks<'a> {
     pub overlay: &'a Overlay,
     pub rejected: &'a BTreeSet<WriteAt>,
     pub clocks: &'a Clocks,
+    pub times: &'a Times,
     pub shared: Mutex<Shared<'a>>,
 }
 
@@ -142,7 +145,7 @@ impl Tasks<'_> {
         let (header, active) = (shared.ledger.headers.remove(&gate_id), shared.ledger.active);
         drop(shared);
         let (mut passage, mut output) =
-            (Passage::new(step, overlay, gate, header), Output::default());
+            (Passage::new((step, self.times), overlay, gate_id, header), Output::default());
         if let Some(flows) = passage.admit(flows, terms, follows_backlog, active)? {
             let outcome = step.allowance.watch(gate.queue, || work(flows, terms, outbox))?;
             match (passage.settle(terms, outcome.as_ref().err().cloned())?, outcome) {
@@ -154,10 +157,10 @@ impl Tasks<'_> {
                 _ => {}
             }
         }
+        let is_behind = passage.is_partial();
         let Passage { header, errors, fault, .. } = passage;
         errors.into_iter().for_each(|(it, weight)| *output.errors.entry(it).or_default() += weight);
         if let Some(header) = header {
-            let is_behind = !header.is_clear(gate, step.now);
             if is_behind && task.stage + 1 < step.stages() {
                 outbox.broadcast(Port::Behind.into(), &[], &stored::to_vec(&id));
             }
@@ -287,12 +290,14 @@ impl Turn<'_, '_> {
             (_, Some(input)) if let Some((mapper, wanted)) = work.mapping() => {
                 input.map(mapper, &wanted, &mut context.errors, Some(context.meter))?
             }
-            // Of the unions, only a source's has a gate.
-            (Work::Union, Some(input)) if let Some(gate) = step.plan.gates.before(self.id) => {
+            // The gate of a source.
+            (Work::Union, Some(input))
+                if let (Some(gate), None) = (step.plan.gates.before(self.id), self.task.site) =>
+            {
                 let (rows, meter) = (input.rows(), context.meter);
                 if let Some((copiers, long)) = Copiers::of(step, &step.plan.gates[gate], rows) {
                     let bytes = copiers.excess_bytes(&rows.take(&long));
-                    _ = if meter.can_stop() { meter.make(bytes) } else { meter.keep(bytes) };
+                    _ = if meter.can_stop() { meter.make(bytes) } else { meter.keep_copies(bytes) };
                 }
                 rows.clone()
             }
@@ -321,6 +326,9 @@ impl Turn<'_, '_> {
                 let rows = |(input, types): (usize, &Vec<_>)| {
                     flow(input).map_or_else(|| Batch::empty(types), |f| f.rows().clone())
                 };
+                if let Some(Flow::Rows(changes)) = flow(0) {
+                    Parked::add((step, context.overlay), self.id, changes, context.expiry_clock)?;
+                }
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?
             }
             (Work::Arrange(rows), Some(input)) => {

@@ -23,6 +23,8 @@ use crate::{Fed, Strays};
 
 /// Epochs are listed for this long, or for the history if that is longer.
 pub(crate) const LISTED_FOR: Duration = Duration::from_secs(11 * 60);
+/// An epoch takes the last one's time only while that is so recent.
+const LONGEST_REPEAT_US: i64 = 5_000_000;
 
 /// A committed epoch: all that a read of it needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -298,6 +300,11 @@ impl Epochs {
     ) -> OpenAttempt {
         self.last_attempt = self.last_attempt.next();
         let current = self.current();
+        // A view that needs an epoch for each time that it has missed gains only if some repeat.
+        let repeats_time = current.epoch.0.is_multiple_of(2)
+            && now.0.saturating_sub(current.pinned_at.0) < LONGEST_REPEAT_US
+            && current.backlogs.values().any(|it| it.is_in_order);
+        let now = if repeats_time { current.pinned_at } else { now };
         let (epoch, pinned_at) = (current.epoch.next(), now.max(current.pinned_at));
         *self.open.insert(OpenAttempt {
             attempt: self.last_attempt,

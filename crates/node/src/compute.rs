@@ -80,6 +80,7 @@ impl Dataflow {
         self.residents.keep_only(job.previous.attempt);
         let limits = Limits {
             longest_step: job.view_time_limit * MAX_SLOW_EPOCHS,
+            spare_memory: self.budgets.corrections.clone(),
             ..Limits::within(self.budgets.changes.clone(), self.owned(&job))
         };
         let planned = compute_off_thread(move || {

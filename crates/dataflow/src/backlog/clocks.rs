@@ -1,17 +1,17 @@
 //! Holding the end of a view's retention still, while changes to its rows wait or a view fails.
 //!
 //! A view that reads one with a retention gets only the changes to unexpired rows. A change that
-//! waited must still count, so that clock stands still, for the operator that applies it and all that
-//! it follows, from the epoch in which one of them gets a backlog until none has any. It also stands
-//! still while a reader fails, so that a correction can reach the row to blame.
+//! waited must still count, so that clock follows the [time](Times) of the operator that applies it,
+//! for that and all that it follows. It stands still while a reader fails, so that a correction can
+//! reach the row to blame.
 //!
 //! For the same reason a stored vertex freezes no more rows while a view that rests on it has an
 //! error, or has a retention and a backlog, which may hold one.
 //!
 //! Every partition is told of those tasks in stage 0, and stores their times alike.
 //!
-//! Invariant: no vertex's clock goes back. A row that thawed would take the retraction of a change
-//! that it has dropped. So each stops at the time that it had in the last epoch.
+//! Invariant: no vertex's clock goes back over a change that it has dropped, or a row that thawed
+//! would take that one's retraction. So each stops at the time that it had in the last epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,16 +19,26 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidemark_base::{ArrangementId, CohortId, Result, Timestamp, codec as stored};
 
-use super::Ledger;
+use super::{Ledger, Parked, Times};
 use crate::arrangement::Overlay;
 use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{cohort_of, errors_of};
 use crate::task::{TaskId, Work};
 use crate::{Edits, Step, errors};
 
-/// The clocks that stand still, by the first arrangement of each vertex.
+const STOPPED: &[u8] = &[];
+/// An operator whose reader has an error. The catalog holds no view for one that is behind.
+const FAILING: &[u8] = &[1];
+/// An operator after which a reader has a backlog.
+const LAGGING: &[u8] = &[2];
+
 #[derive(Default)]
-pub(crate) struct Clocks(BTreeMap<ArrangementId, Timestamp>);
+pub(crate) struct Clocks {
+    /// Those that stand still, by the first arrangement of each vertex.
+    stopped: BTreeMap<ArrangementId, Timestamp>,
+    /// Where changes were [parked](Parked) that are not needed after all.
+    pub discarded: Vec<ArrangementId>,
+}
 
 impl Clocks {
     /// Tells all partitions which clocks must stand still for this one's backlogs and errors.
@@ -47,13 +57,21 @@ impl Clocks {
         let has_any = |tasks: &[TaskId], some: &BTreeSet<TaskId>| {
             some.iter().any(|task| tasks.binary_search(task).is_ok())
         };
-        let behind = plan.expiries.iter().filter(|(_, tasks)| has_any(tasks, &delayed));
-        let mut stopped: BTreeSet<TaskId> = behind.map(|(operator, _)| *operator).collect();
+        let [mut stopped, mut failing, mut lagging]: [BTreeSet<TaskId>; 3] = Default::default();
+        // Its own backlog is of changes that were parked.
+        stopped.extend(plan.expiries.keys().filter(|it| BTreeSet::contains(&delayed, it)));
         for (view, expiring) in &plan.expiring_under {
             let (task, tasks) = (&plan.tasks[*view], &plan.views[view]);
             let expires =
                 matches!(task.work, Work::View { id, .. } if plan.expiring.contains_key(&id));
             let fails = has_any(tasks, &failed);
+            failing.extend(expiring.iter().filter(|it| fails && plan.expiries.contains_key(it)));
+            let is_after = |operator: &&TaskId| {
+                let Some(before) = plan.expiries.get(operator) else { return false };
+                let is_behind = |it: &TaskId| tasks.binary_search(it).is_ok();
+                delayed.iter().any(|it| is_behind(it) && before.binary_search(it).is_err())
+            };
+            lagging.extend(expiring.iter().filter(is_after));
             // The catalog holds a failing view's sources only once that has been served.
             if fails && task.cohort.is_some_and(|cohort| step.takes_over(cohort)) {
                 stopped.extend(expiring);
@@ -61,29 +79,70 @@ impl Clocks {
                 stopped.extend(expiring.iter().filter(|it| !plan.expiries.contains_key(it)));
             }
         }
-        for task in stopped {
-            outbox.broadcast(Port::Delayed.into(), &[], &stored::to_vec(&task));
+        for (key, tasks) in [(STOPPED, stopped), (FAILING, failing), (LAGGING, lagging)] {
+            for task in tasks {
+                outbox.broadcast(Port::Delayed.into(), key, &stored::to_vec(&task));
+            }
         }
         Ok(())
     }
 
-    pub fn set(step: &Step, overlay: &Overlay, ledger: &Ledger, inbox: &mut Inbox) -> Result<Self> {
+    pub fn set(
+        step: &Step,
+        overlay: &Overlay,
+        (ledger, times): (&mut Ledger, &Times),
+        inbox: &mut Inbox,
+    ) -> Result<Self> {
         let (plan, letters) = (&step.plan, inbox.take(Port::Delayed.into()));
-        let stopped = letters.open()?.into_iter().map(|(_, value)| stored::from_slice(value));
-        let (stopped, mut clocks) =
-            (stopped.collect::<Result<BTreeSet<TaskId>>>()?, Self::default());
+        let named = |kind: &[u8]| -> Result<BTreeSet<TaskId>> {
+            let own = letters.open()?.into_iter().filter(|(key, _)| *key == kind);
+            own.map(|(_, task)| stored::from_slice(task)).collect()
+        };
+        let (stopped, failing, lagging) = (named(STOPPED)?, named(FAILING)?, named(LAGGING)?);
+        let (revived, mut clocks) = (ledger.revived.clone(), Self::default());
         // A cohort that was filled, or had no graph, has stood still for longer than the others.
         let last_clock = |cohort: CohortId| {
-            let revived = ledger.revived.get(&cohort).copied();
-            revived.unwrap_or_else(|| step.previous_expiry_clock(cohort))
+            revived.get(&cohort).copied().unwrap_or_else(|| step.previous_expiry_clock(cohort))
         };
         for (operator, tasks) in &plan.expiries {
             let state = plan.tasks[*operator].state;
             let is_stopped = stopped.contains(operator) || plan.held.contains(operator);
-            let times = || [step.previous_now, last_clock(cohort_of(state))];
-            let Some(times) = keep(overlay, state, is_stopped.then(times))? else { continue };
-            for task in tasks.iter().map(|&task| &plan.tasks[task]) {
-                clocks.stop(task.state, times[usize::from(task.cohort == Some(cohort_of(state)))]);
+            let (time, fails) = (times.of(*operator), failing.contains(operator));
+            let (lags, mut parked) = (lagging.contains(operator), Parked::load(overlay, state)?);
+            let mut last = [step.previous_now, last_clock(cohort_of(state))];
+            let has_failed = plan.held.contains(operator) || fails && !lags;
+            let ended = parked.take_if(|_| has_failed || !lags);
+            let rewound = ended.as_ref().filter(|_| has_failed).map(|it| it.since);
+            if let Some((ended, gate)) = ended.zip(plan.gates.before(*operator)) {
+                Parked::save(None, overlay, state);
+                match has_failed {
+                    true => ended.release(step, gate, ledger),
+                    false => clocks.discarded.extend(ended.discard(step, gate)),
+                }
+            }
+            let next = |kept: Option<[Timestamp; 2]>| {
+                last = rewound.or(kept).unwrap_or(last);
+                let was_behind = rewound.or(kept).is_some() || time < step.now;
+                if is_stopped || fails && was_behind {
+                    return Some(last);
+                }
+                let own = time.min(step.expiry_clock(state));
+                (time < step.now).then(|| [last[0].max(time), last[1].max(own)])
+            };
+            let times = keep(overlay, state, next)?;
+            if lags && !is_stopped && parked.is_none() {
+                Parked::save(Some(parked.insert(Parked::new(last))), overlay, state);
+            }
+            // An earlier such operator has the same readers, and a time of its own.
+            let tasks =
+                tasks.iter().filter(|it| *it == operator || !plan.expiries.contains_key(it));
+            for task in tasks.map(|&task| &plan.tasks[task]) {
+                // What comes before the operator must pass on the changes that it parks.
+                let since = parked.as_ref().filter(|_| task.state != state).map(|it| it.since);
+                if let Some(times) = since.or(times) {
+                    let is_own = task.cohort == Some(cohort_of(state));
+                    clocks.stop(task.state, times[usize::from(is_own)]);
+                }
             }
         }
         let stopped: BTreeSet<_> = stopped.into_iter().map(|task| plan.tasks[task].state).collect();
@@ -96,8 +155,10 @@ impl Clocks {
                 let last = if had_graph { previous.sweeps.get(&state) } else { Some(sweep) };
                 last.map_or(i64::MIN, |it| last_clock(cohort).0.saturating_sub(it.retention_us()))
             };
-            if let Some(oldest) = keep(overlay, state, stopped.contains(&state).then(oldest_kept))?
-            {
+            let next = |kept: Option<i64>| {
+                stopped.contains(&state).then(|| kept.unwrap_or_else(oldest_kept))
+            };
+            if let Some(oldest) = keep(overlay, state, next)? {
                 clocks.stop(state, Timestamp(oldest.saturating_add(sweep.retention_us())));
             }
         }
@@ -105,13 +166,13 @@ impl Clocks {
     }
 
     fn stop(&mut self, state: ArrangementId, time: Timestamp) {
-        self.0.entry(state).and_modify(|own| *own = time.min(*own)).or_insert(time);
+        self.stopped.entry(state).and_modify(|own| *own = time.min(*own)).or_insert(time);
     }
 
     /// The time by which a vertex counts retention.
     pub fn of(&self, step: &Step, state: ArrangementId) -> Timestamp {
         let usual = step.expiry_clock(state);
-        self.0.get(&state).map_or(usual, |held| usual.min(*held))
+        self.stopped.get(&state).map_or(usual, |held| usual.min(*held))
     }
 }
 
@@ -128,21 +189,22 @@ fn failed_tasks(step: &Step, overlay: &Overlay) -> Result<BTreeSet<TaskId>> {
     Ok(failed)
 }
 
-/// Where a vertex stands still: the first that was `offered`, of the epochs in a row that offered any.
-fn keep<T: Serialize + DeserializeOwned>(
+/// Where a vertex stands still in this epoch, which `next` makes of where it did in the last.
+fn keep<T: Copy + PartialEq + Serialize + DeserializeOwned>(
     overlay: &Overlay,
     vertex: ArrangementId,
-    offered: Option<T>,
+    next: impl FnOnce(Option<T>) -> Option<T>,
 ) -> Result<Option<T>> {
     let (key, mut held, mut edits) = (vertex.0.to_be_bytes(), None, Edits::default());
     let mut all = overlay.arrangement(ArrangementId(errors_of(cohort_of(vertex)).0 + 2));
     all.get_many(&[&key], |_, value| held = Some(stored::from_slice::<T>(value)))?;
     let held = held.transpose()?;
-    match (&held, &offered) {
-        (None, Some(first)) => edits.put(&key, &stored::to_vec(first)),
-        (Some(_), None) => edits.delete(&key),
-        _ => {}
+    let next = next(held);
+    match &next {
+        _ if next == held => {}
+        Some(time) => edits.put(&key, &stored::to_vec(time)),
+        None => edits.delete(&key),
     }
     all.write(edits);
-    Ok(offered.map(|offered| held.unwrap_or(offered)))
+    Ok(next)
 }

@@ -64,6 +64,7 @@ impl<'a> Copiers<'a> {
         // What this trial reserves is given back at its end.
         let allowance = Allowance::new(limits.clone(), None);
         let (mut flows, mut bytes) = (BTreeMap::<TaskId, Vec<Batch>>::new(), 0usize);
+        let most_bytes = limits.memory.limit_bytes().max(limits.spare_memory.limit_bytes());
         for &id in &self.tasks {
             let (task, meter) = (&all[id], Meter::new(&allowance));
             meter.allow_stop(true);
@@ -101,7 +102,7 @@ impl<'a> Copiers<'a> {
             if passes_rows_on(&task.work) {
                 flows.insert(id, flow);
             }
-            if bytes > limits.memory.limit_bytes() + limits.free_growth * rows.size_bytes() {
+            if bytes > most_bytes + limits.free_growth * rows.size_bytes() {
                 break;
             }
         }

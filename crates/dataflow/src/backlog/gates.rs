@@ -65,8 +65,14 @@ pub(crate) enum Mode {
 pub(crate) struct Gate {
     pub queue: ArrangementId,
     pub task: TaskId,
-    /// One for each of the task's inputs.
+    /// One for each of the task's inputs, or one for all of a union's.
     pub layouts: Vec<Layout>,
+    /// For each of those, under what name the plan has its rows' [horizons](super::horizons).
+    pub feeders: Vec<ArrangementId>,
+    /// Its task's changes pass the end of a view's retention, so it matters when they arrived.
+    pub is_timed: bool,
+    /// Other tasks make up for the rows that wait here.
+    pub is_looked_into: bool,
     /// The part of the task that it holds up, unless that is all of it.
     pub unit: Option<Arc<Unit>>,
     /// The views that rest on these are behind while it has a backlog.
@@ -86,6 +92,9 @@ impl Gate {
             queue: name.queue(cohort),
             task,
             layouts,
+            feeders: vec![name.queue(cohort)],
+            is_timed: false,
+            is_looked_into: false,
             unit: None,
             delays: vec![task],
             is_strict: false,
@@ -152,13 +161,14 @@ impl Gates {
         let feeds_extremes = feeders_of_extremes(tasks);
         for gate in &mut self.all {
             let is_at_readers = tasks[gate.task].stage == READERS;
+            gate.is_timed = timed.contains(&gate.task);
             // These only pass their rows on to other gates.
             let is_exempt = matches!(tasks[gate.task].work, Work::Spool | Work::Union);
             if gate.mode == Mode::Running
                 && !is_exempt
                 && !gate.delays.iter().any(|it| wanted.contains(it))
             {
-                let coasts = is_at_readers || gate.unit.is_some() || timed.contains(&gate.task);
+                let coasts = is_at_readers || gate.unit.is_some() || gate.is_timed;
                 gate.mode = if coasts { Mode::Coasting } else { Mode::Paused };
             }
             let feeds = match (&gate.unit, &tasks[gate.task].work) {

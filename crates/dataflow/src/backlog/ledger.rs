@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, CohortId, Error, Result, Timestamp, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
+use super::later::Later;
 use super::queue::{Extent, Queued, Slice};
-use super::{Gate, GateId, Mode, Name};
+use super::{Gate, GateId, Mode, Name, Times};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::plan::{cohort_of, errors_of};
@@ -38,6 +39,19 @@ pub(crate) struct Header {
     pub(super) started: Option<Started>,
     /// What its slices have made.
     pub(super) made_bytes: u64,
+    /// It is stored after the rest, which is all that format 2 has.
+    #[serde(skip)]
+    pub(super) timing: Timing,
+}
+
+/// What a backlog knows of its [task's time](Times).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Timing {
+    /// That time, while the task has not finished with what had arrived by then.
+    busy_at: Option<Timestamp>,
+    pub later: Later,
+    /// A row could not be computed. All input now joins the queue, so that its retraction meets it.
+    pub is_merged: bool,
 }
 
 /// A slice that an operator has paused in. Its rows are in the arrangement after the queue.
@@ -50,8 +64,19 @@ pub(super) struct Started {
 
 impl Header {
     pub fn new(since: Timestamp, ran_at: Option<Timestamp>) -> Self {
-        let (waiting, cursor, started, made_bytes) = Default::default();
-        Self { since, ran_at, waiting, cursor, slice_rows: FIRST_SLICE_ROWS, started, made_bytes }
+        let ((waiting, cursor, started, made_bytes, timing), slice_rows) =
+            (Default::default(), FIRST_SLICE_ROWS);
+        Self { since, ran_at, waiting, cursor, slice_rows, started, made_bytes, timing }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (header, rest) = stored::split::<Self>(bytes)?;
+        // Rows of format 2 may have arrived at any time.
+        let timing = match rest {
+            [] => Timing { busy_at: Some(Timestamp(0)), ..Timing::default() },
+            _ => stored::from_slice(rest)?,
+        };
+        Ok(Self { timing, ..header })
     }
 
     /// For a task that has no clock, and that so many new rows were too much for.
@@ -64,13 +89,26 @@ impl Header {
     /// The rows that wait, and their size.
     pub fn size(&self) -> (u64, u64) {
         let started = self.started.as_ref().map_or_else(Extent::default, |it| it.rows);
-        (self.waiting.rows + started.rows, self.waiting.bytes + started.bytes)
+        let all = [self.waiting, started, self.timing.later.size];
+        (all.iter().map(|it| it.rows).sum(), all.iter().map(|it| it.bytes).sum())
     }
 
-    pub fn is_clear(&self, gate: &Gate, now: Timestamp) -> bool {
-        self.waiting.rows == 0
-            && self.started.is_none()
-            && (!gate.follows_clock || self.ran_at == Some(now))
+    /// Whether its task has work left of the input that had arrived by `due`.
+    pub fn is_busy(&self, gate: &Gate, due: Timestamp, now: Timestamp) -> bool {
+        self.waiting.rows > 0
+            || self.started.is_some()
+            || self.timing.later.has_any_of(due)
+            || gate.follows_clock && self.ran_at != Some(now)
+    }
+
+    /// Whether some input waits for its task's time to move.
+    pub fn has_later(&self) -> bool {
+        !self.timing.later.is_empty()
+    }
+
+    /// How far its task's time may go in the next epoch.
+    pub(super) fn latest_time(&self) -> Timestamp {
+        self.timing.busy_at.or(self.timing.later.deadline).unwrap_or(Timestamp(i64::MAX))
     }
 
     pub fn enqueue(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {
@@ -132,7 +170,7 @@ impl Ledger {
     pub fn load(plan: &Plan, overlay: &Overlay) -> Result<Self> {
         let decode = |key: &[u8], value: &[u8]| {
             let queue = u64::from_be_bytes(key.try_into().map_err(|_| codec::malformed())?);
-            Ok((ArrangementId(queue), stored::from_slice::<Header>(value)?))
+            Ok((ArrangementId(queue), Header::decode(value)?))
         };
         let mut found = Vec::new();
         for &cohort in &plan.cohorts {
@@ -159,14 +197,24 @@ impl Ledger {
     }
 
     /// Stores the headers that have changed, and forgets those of the gates that have caught up.
-    pub fn save(&mut self, plan: &Plan, overlay: &Overlay, now: Timestamp) {
-        self.headers.retain(|&id, header| !header.is_clear(&plan.gates[id], now));
+    pub fn save(&mut self, plan: &Plan, overlay: &Overlay, times: &Times, now: Timestamp) {
+        self.headers.retain(|&id, header| {
+            let gate = &plan.gates[id];
+            let is_busy = header.is_busy(gate, times.due(id, gate), now);
+            // The time of a unit's task is that of the units which are not behind.
+            let earlier = header.timing.busy_at.filter(|_| gate.unit.is_some());
+            header.timing.busy_at =
+                is_busy.then(|| earlier.unwrap_or(now).min(times.of(gate.task)));
+            header.timing.is_merged |= times.is_merged(id);
+            is_busy || header.has_later()
+        });
         let mut edits = BTreeMap::<CohortId, Edits>::new();
         for (&id, header) in &self.headers {
             let queue = plan.gates[id].queue;
             if self.stored.remove(&queue).as_ref() != Some(header) {
                 let edits = edits.entry(cohort_of(queue)).or_default();
-                edits.put(&queue.0.to_be_bytes(), &stored::to_vec(header));
+                let value = stored::append(stored::to_vec(header), &header.timing);
+                edits.put(&queue.0.to_be_bytes(), &value);
             }
         }
         for queue in std::mem::take(&mut self.stored).into_keys() {

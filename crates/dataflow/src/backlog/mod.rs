@@ -20,7 +20,8 @@
 //! 2. Partitions go at their own pace, so what follows a backlog may have two rows for a unique key.
 //!    A *strict* task, which relies on such keys, only queues until all that it follows has caught up.
 //! 3. A retraction at a reader joins the queue if its row may still be in there.
-//! 4. No row of a view expires, in it or for its readers, while changes to it wait ([`Clocks`]).
+//! 4. No row expires in a view while changes to it wait ([`Clocks`]). For its readers, rows expire
+//!    as the view catches up, between the changes that came in time and the others ([`Times`]).
 //! 5. A correction is judged against current extremes: it waits while their gates have a backlog. It
 //!    also waits for the queues that do not cancel single rows.
 
@@ -28,10 +29,14 @@ mod clocks;
 mod combining;
 mod copies;
 mod gates;
+mod horizons;
+mod later;
 mod ledger;
 mod packed;
+mod parked;
 mod passage;
 mod queue;
+mod times;
 mod units;
 mod unplanned;
 
@@ -39,9 +44,12 @@ pub(crate) use clocks::Clocks;
 pub(crate) use combining::{Combining, combine_at_owner};
 pub(crate) use copies::{Copiers, LONG_VALUE_BYTES};
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
+pub(crate) use horizons::{Horizon, horizons};
 pub(crate) use ledger::{Header, Ledger};
+pub(crate) use parked::Parked;
 pub(crate) use passage::{Passage, Terms, Untaken, Verdict};
 pub use queue::SliceOrder;
 pub(crate) use queue::{Layout, Queued};
+pub(crate) use times::Times;
 pub(crate) use units::{Unit, units_of};
 pub(crate) use unplanned::Unplanned;

@@ -1,16 +1,18 @@
 //! One epoch at the gate of an owner's task: what the task is given, and what is left to wait.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Error, Result, Timestamp};
 use tidemark_catalog::SUSPENDED;
 
+use super::later::sum_of;
 use super::ledger::Started;
 use super::queue::{Extent, Slice};
-use super::{Gate, Header, Mode, Queued};
+use super::{Gate, GateId, Header, Mode, Queued, Times};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
-use crate::task::{Flow, Flows};
+use crate::task::{Flow, Flows, Work};
 use crate::{Batch, ByteRows, Errors, Step};
 
 /// Under what conditions a task runs.
@@ -40,6 +42,9 @@ pub(crate) struct Passage<'a> {
     step: &'a Step,
     overlay: &'a Overlay,
     gate: &'a Gate,
+    times: &'a Times,
+    /// Input that arrived after this time waits apart.
+    due: Timestamp,
     pub header: Option<Header>,
     /// Raised by the groups that were queued as rows.
     pub errors: Errors,
@@ -50,12 +55,18 @@ pub(crate) struct Passage<'a> {
 
 impl<'a> Passage<'a> {
     pub fn new(
-        step: &'a Step,
+        (step, times): (&'a Step, &'a Times),
         overlay: &'a Overlay,
-        gate: &'a Gate,
+        id: GateId,
         header: Option<Header>,
     ) -> Self {
-        Self { step, overlay, gate, header, errors: Errors::new(), fault: None, given: None }
+        let (gate, (errors, fault, given)) = (&step.plan.gates[id], Default::default());
+        Self { step, overlay, gate, times, due: times.due(id, gate), header, errors, fault, given }
+    }
+
+    /// Whether the task has given only a part of what its input so far makes.
+    pub fn is_partial(&self) -> bool {
+        self.header.as_ref().is_some_and(|it| it.is_busy(self.gate, self.due, self.step.now))
     }
 
     /// Takes the epoch's input, and gives what the task is to run on, if it is to run.
@@ -68,12 +79,14 @@ impl<'a> Passage<'a> {
         active: u32,
     ) -> Result<Option<Flows>> {
         let Self { step, overlay, gate, .. } = *self;
-        let flows = match step.released_at(gate) {
+        let mut flows = match step.released_at(gate) {
             Some(table) => {
                 vec![Some(Arc::new(Flow::Rows(table.all_rows(&overlay.arrangement(table.state))?)))]
             }
             None => flows,
         };
+        let whole = flows.clone();
+        self.set_aside(&mut flows, terms)?;
         let must_wait = gate.is_strict && follows_backlog;
         if self.header.is_none() && step.mode(gate) != Mode::Paused && !must_wait {
             flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
@@ -82,10 +95,19 @@ impl<'a> Passage<'a> {
             return Ok(Some(flows));
         }
         terms.meter = Meter::for_slice(&step.allowance, active);
-        flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
+        whole.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
         let queued = self.encode(&flows)?;
         let header = self.header.get_or_insert_with(|| Header::new(step.now, terms.previous_now));
         header.enqueue(overlay, gate, &queued)?;
+        header.timing.is_merged |= gate.is_timed && step.mode(gate) == Mode::Paused;
+        let later = &mut header.timing.later;
+        if later.has_any_of(self.due) {
+            let bytes = terms.meter.room_for_slice(later.size.memory_bytes());
+            let arrived = later.take((overlay, gate), self.due, bytes)?;
+            header.enqueue(overlay, gate, &arrived)?;
+        }
+        // A retraction may be in the queue before its row.
+        let must_wait = must_wait || header.timing.later.has_any_of(self.due);
         terms.previous_now = header.ran_at;
         let given = match &header.started {
             _ if step.mode(gate) != Mode::Running => return Ok(None),
@@ -109,6 +131,29 @@ impl<'a> Passage<'a> {
         gate.layouts.iter().enumerate().map(decode).collect::<Result<_>>().map(Some)
     }
 
+    /// Takes out the input that arrived after the task's time, and stores it.
+    fn set_aside(&mut self, flows: &mut Flows, terms: &Terms) -> Result<()> {
+        let Self { step, overlay, gate, times, due, .. } = *self;
+        for (input, flow) in flows.iter_mut().enumerate() {
+            let arrival = times.arrival(gate.task, step.plan.tasks[gate.task].inputs[input]);
+            let Some(place) = self.place_of(input).filter(|_| arrival > due) else { continue };
+            let Some(flow) = flow.take() else { continue };
+            let (rows, mut queued) = (self.rows_of(place, &flow)?, Queued::default());
+            gate.layouts[place].encode(place, &rows, &mut queued);
+            let mut deadline = None;
+            for horizon in step.plan.horizons.get(&gate.feeders[place]).into_iter().flatten() {
+                // The rows of groups have only the columns that the task reads.
+                let is_there = |column| gate.layouts[place].kept.contains(&column);
+                let own = horizon.deadline((&*rows, is_there), arrival)?;
+                deadline = Some(own.min(deadline.unwrap_or(own)));
+            }
+            let new = || Header::new(step.now, terms.previous_now);
+            let later = &mut self.header.get_or_insert_with(new).timing.later;
+            later.add((overlay, gate), [arrival, deadline.unwrap_or(arrival)], &queued)?;
+        }
+        Ok(())
+    }
+
     /// Takes note of how the task's run on what was admitted has ended.
     pub fn settle(&mut self, terms: &mut Terms, fault: Option<Error>) -> Result<Verdict> {
         let Self { step, overlay, gate, .. } = *self;
@@ -123,6 +168,7 @@ impl<'a> Passage<'a> {
         };
         self.fault = fault;
         let header = self.header.get_or_insert_with(|| Header::new(step.now, terms.previous_now));
+        header.timing.is_merged |= self.fault.is_some();
         if is_undone {
             match given {
                 Some(Given::New(_)) => header.start_small(queued.len()),
@@ -156,29 +202,33 @@ impl<'a> Passage<'a> {
         if header.made_bytes > step.allowance.limits.runaway_bytes {
             let mib = std::mem::take(&mut header.made_bytes) >> 20;
             let why = format!("catching up has made {mib} MiB of changes in one partition");
-            self.fault = Some(SUSPENDED.error(why));
+            (self.fault, header.timing.is_merged) = (Some(SUSPENDED.error(why)), true);
         }
         Ok(Verdict::Kept)
     }
 
+    /// Which of the gate's layouts an input's rows have, if the task takes them.
+    fn place_of(&self, input: usize) -> Option<usize> {
+        let is_union = matches!(self.step.plan.tasks[self.gate.task].work, Work::Union);
+        if is_union { Some(0) } else { (input < self.gate.layouts.len()).then_some(input) }
+    }
+
     /// Groups wait as the rows that they stand for.
+    fn rows_of<'f>(&mut self, place: usize, flow: &'f Flow) -> Result<Cow<'f, Batch>> {
+        let Flow::Groups(groups) = flow else { return Ok(Cow::Borrowed(flow.rows())) };
+        let kept = &self.gate.layouts[place].kept;
+        groups.raise(kept, &mut self.errors)?;
+        let versions = groups.rows_that_differ(kept, &[]);
+        let weights = versions.iter().copied().map(crate::aggregate::groups::weight).collect();
+        Ok(Cow::Owned(Batch { columns: groups.columns(kept, &versions)?, weights }))
+    }
+
     fn encode(&mut self, flows: &Flows) -> Result<Queued> {
         let mut queued = Queued::default();
-        for (input, (layout, flow)) in self.gate.layouts.iter().zip(flows).enumerate() {
-            match flow.as_deref() {
-                Some(Flow::Groups(groups)) => {
-                    groups.raise(&layout.kept, &mut self.errors)?;
-                    let versions = groups.rows_that_differ(&layout.kept, &[]);
-                    let weights = versions.iter().copied().map(crate::aggregate::groups::weight);
-                    let columns = groups.columns(&layout.kept, &versions)?;
-                    layout.encode(
-                        input,
-                        &Batch { columns, weights: weights.collect() },
-                        &mut queued,
-                    );
-                }
-                Some(flow) => layout.encode(input, flow.rows(), &mut queued),
-                None => {}
+        for (input, flow) in flows.iter().enumerate() {
+            if let Some((place, flow)) = self.place_of(input).zip(flow.as_deref()) {
+                let rows = self.rows_of(place, flow)?;
+                self.gate.layouts[place].encode(place, &rows, &mut queued);
             }
         }
         Ok(queued)
@@ -199,14 +249,16 @@ pub(crate) struct Untaken<'a> {
 impl Untaken<'_> {
     /// Gives `take` all of its rows, started or not, some at a time.
     pub fn for_each_chunk(&self, take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
-        [self.gate.queue, started_rows(self.gate)]
+        [self.gate.queue, started_rows(self.gate), sum_of(self.gate)]
             .into_iter()
             .try_for_each(|queue| self.gate.layouts[0].for_each_chunk((self.overlay, queue), take))
     }
 
     /// The rows of these groups that wait.
     pub fn waiting(&self, groups: &ByteRows) -> Result<Batch> {
-        self.gate.layouts[0].rows_of(&self.overlay.arrangement(self.gate.queue), groups)
+        let layout = &self.gate.layouts[0];
+        let rows = |queue| layout.rows_of(&self.overlay.arrangement(queue), groups);
+        Ok(Batch::concat(&layout.types, vec![rows(self.gate.queue)?, rows(sum_of(self.gate))?]))
     }
 
     /// The same for the rows that it has paused in, with its bookmark.

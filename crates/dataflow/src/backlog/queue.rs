@@ -241,6 +241,10 @@ impl Queued {
         self.weights.push(weight);
     }
 
+    pub fn negate(&mut self) {
+        self.weights.iter_mut().for_each(|weight| *weight = -*weight);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8], i64)> {
         let entries = self.keys.iter().zip(self.long_rows.iter()).zip(&self.weights);
         entries.map(|((key, long_row), &weight)| (key, long_row, weight))

@@ -33,6 +33,10 @@ impl Operator for Unexpired {
         Ok(changes)
     }
 
+    fn carries(&self, _: usize, column: usize) -> Option<usize> {
+        Some(column)
+    }
+
     fn lifetime(&self) -> Option<Lifetime> {
         Lifetime::of(&self.0)
     }

@@ -157,10 +157,12 @@ impl Node {
             let omitted_through = omitted.map(|it| it.oldest_kept - 1);
             let omission =
                 Cutoff::of_cohort(&snapshot.catalog, scan.inquiry.cohort(), &source.stream);
-            // A hold lets a correction reach time buckets that the summaries have dropped.
-            let is_bucketed = keys.iter().any(|key| Some(key.column) == source.stream.time_column);
-            let hold = source.stream.hold.as_ref().filter(|_| is_bucketed);
-            let dropped = hold.and(source.expiry).map(|expiry| expiry.oldest_kept - 1);
+            // A hold lets a correction reach time buckets that the summaries have dropped, which are
+            // only those that have expired whole.
+            let buckets = keys.iter().filter(|key| Some(key.column) == source.stream.time_column);
+            let spread = source.stream.hold.as_ref().and(buckets.map(|key| key.spread).min());
+            let dropped = source.expiry.zip(spread);
+            let dropped = dropped.map(|(it, spread)| it.oldest_kept.saturating_sub(1 + spread));
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
                 let (all, Remains { summary, gap }) =

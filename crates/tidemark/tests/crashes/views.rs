@@ -248,7 +248,9 @@ async fn a_deleted_extreme_gives_way_to_one_that_has_left_the_disk() {
         CREATE MATERIALIZED VIEW most AS SELECT k, max(n) FROM s GROUP BY k;
         CREATE MATERIALIZED VIEW top AS SELECT n FROM s ORDER BY n DESC LIMIT 3;
         CREATE MATERIALIZED VIEW weekly AS
-          SELECT date_bin('1000 weeks', ts, '2020-01-01'), max(n) FROM s GROUP BY 1";
+          SELECT date_bin('1000 weeks', ts, '2020-01-01'), max(n) FROM s GROUP BY 1;
+        CREATE MATERIALIZED VIEW best AS SELECT DISTINCT ON (1)
+          date_bin('1000 weeks', ts, '2020-01-01'), n FROM s ORDER BY 1, n DESC";
     for statement in setup.split(';') {
         client.batch_execute(statement).await.unwrap();
     }
@@ -278,6 +280,18 @@ async fn a_deleted_extreme_gives_way_to_one_that_has_left_the_disk() {
     let all =
         "SELECT max, (SELECT sum(n) FROM top), (SELECT max FROM weekly) FROM most WHERE k = 0";
     assert_eq!(rows(&client, all).await.unwrap(), ["30000 70000 30000"]);
+
+    // A hold makes no gap in a time bucket of which only a part has expired.
+    for sql in [
+        "ALTER MATERIALIZED VIEW most SUSPEND",
+        "INSERT INTO s VALUES (now(), 0, 88888)",
+        "FLUSH",
+        "DELETE FROM s WHERE n = 88888",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(holds(&cluster).await.len(), 1);
+    assert_eq!(rows(&client, "SELECT n FROM best").await.unwrap(), ["30000"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -530,7 +530,7 @@ fn a_long_value_that_views_would_copy_past_their_memory_suspends_them_until_ther
             }
             world.engine.commit(SECOND);
             world.engine.limits = with_memory(16);
-            world.insert(table, vec![note(1, "x".repeat(200_000)), note(2, "short".into())]);
+            world.insert(table, vec![note(1, "x".repeat(300_000)), note(2, "short".into())]);
             append(&mut world, [(1, 1)]);
             (0..4).for_each(|_| commit_within(&mut world, 2 << 20));
             let error = world.engine.rows("copy_1").unwrap_err();
@@ -607,5 +607,28 @@ fn an_expression_that_never_ends_is_given_up_and_its_row_kept() {
         world.engine.limits = Limits::default();
         world.catch_up_and_check();
         assert_eq!(world.show("slow"), "text");
+    }
+}
+
+#[test]
+fn one_rows_copies_of_a_long_value_are_charged_what_they_take_and_may_use_spare_memory() {
+    for (table, length, spare_mib) in [("events", 150_000, 16), ("events", 400_000, 32)]
+        .into_iter()
+        .flat_map(|case| [case, ("notes", case.1, case.2)])
+    {
+        let mut world = with_notes();
+        world.create_view("total", &format!("SELECT count(*) AS n FROM {table}"));
+        for n in 2..14 {
+            let query =
+                format!("SELECT site % {n} AS g, max(note), min(note) FROM {table} GROUP BY 1");
+            world.create_view(&format!("by_{n}"), &query);
+        }
+        world.engine.commit(SECOND);
+        let spare_memory = Budget::new("spare", spare_mib << 20);
+        world.engine.limits = Limits { spare_memory, ..with_memory(16) };
+        world.insert(table, vec![note(1, "z".repeat(length))]);
+        (0..4).for_each(|_| world.engine.commit(SECOND));
+        assert_eq!(world.show("total"), "1", "{table}, {length}");
+        world.check();
     }
 }

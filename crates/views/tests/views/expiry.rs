@@ -14,16 +14,16 @@ const QUOTIENT: &str = "SELECT bucket, count(*) AS n FROM t GROUP BY 1 HAVING 10
 const DIVISION_BY_ZERO: &str = "22012";
 
 /// Writes a row of `t` whose time is so many minutes after the start.
-fn put(world: &mut World, k: i32, team: i32, minutes: i64) {
+pub fn put(world: &mut World, k: i32, team: i32, minutes: i64) {
     world.insert("t", vec![vec![k.into(), team.into(), time(START.0 + minutes * 60_000_000)]]);
 }
 
-fn remove(world: &mut World, k: i32) {
+pub fn remove(world: &mut World, k: i32) {
     world.delete("t", |row| row[0] == k.into());
 }
 
 /// Commits epochs a minute apart, in none of which a fill ends.
-fn pass(world: &mut World, minutes: u32) {
+pub fn pass(world: &mut World, minutes: u32) {
     for _ in 0..minutes {
         world.engine.keep_history_for_fill();
         world.engine.commit(MINUTE);
@@ -37,7 +37,7 @@ fn finish_fill(world: &mut World) {
 }
 
 /// What the meta group does once a reader of the view has failed.
-fn hold(world: &mut World, view: &str) {
+pub fn hold(world: &mut World, view: &str) {
     let (views, expired_at) = ([world.engine.id(view)].into(), world.engine.now);
     world.engine.catalog = world.engine.catalog.successor();
     world.engine.catalog.revise_holds(&views, &[].into(), Omission { expired_at, ends: vec![] });

@@ -72,7 +72,7 @@ pub fn world_with(views: &[(&str, Option<u32>, &str)]) -> World {
     seeded_world_with(3, views)
 }
 
-fn seeded_world_with(seed: u64, views: &[(&str, Option<u32>, &str)]) -> World {
+pub fn seeded_world_with(seed: u64, views: &[(&str, Option<u32>, &str)]) -> World {
     let mut world = World::new(seed);
     let script = "CREATE TABLE t (k int PRIMARY KEY, team int, bucket timestamptz);
                   CREATE TABLE s (ts timestamptz, k int, n int)";

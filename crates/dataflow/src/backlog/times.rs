@@ -1,0 +1,93 @@
+//! The time that each task has come to: that at which an unbroken view took what this one takes now.
+//!
+//! It is the epoch's, unless the task or one before it has a backlog. Then it stands still until that
+//! queue is empty in all partitions, and newer input waits [apart](super::later). It next moves to
+//! the first [deadline](super::horizons) of that input, and all that had arrived by then is queued.
+//! The operator that ends a retention goes by its own time, so it drops just what came too late.
+//!
+//! Invariants: all partitions agree on each time, no time goes back, and none is after an input's.
+//!
+//! Input cannot wait apart where there is no [`Passage`](super::Passage). There it is taken at once,
+//! at the task's older time, so a late change may be counted, but none that came in time is lost.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{Result, Timestamp, codec as stored};
+
+use super::{Gate, GateId, Ledger};
+use crate::Step;
+use crate::mail::{Inbox, Outbox, Port};
+use crate::task::{READERS, TaskId, Work};
+
+/// The lists are by task, and empty while no gate has a backlog.
+#[derive(Default)]
+pub(crate) struct Times {
+    now: Timestamp,
+    own: Vec<Timestamp>,
+    /// What a task is given may be of this time, whatever its inputs' own.
+    given: Vec<Timestamp>,
+    /// The gates that keep no input apart.
+    merged: BTreeSet<GateId>,
+}
+
+impl Times {
+    /// Tells all partitions how far this one's backlogs let their tasks' times go.
+    pub fn announce(ledger: &Ledger, outbox: &mut Outbox) {
+        for (gate, header) in &ledger.headers {
+            let news = (gate, header.latest_time(), header.timing.is_merged);
+            outbox.broadcast(Port::Times.into(), &[], &stored::to_vec(&news));
+        }
+    }
+
+    pub fn set(step: &Step, inbox: &mut Inbox) -> Result<Self> {
+        let (plan, letters) = (&step.plan, inbox.take(Port::Times.into()));
+        let all = vec![step.now; if letters.is_empty() { 0 } else { plan.tasks.len() }];
+        let (mut own, mut given, mut merged) = (all.clone(), all, BTreeSet::new());
+        for (_, news) in letters.open()? {
+            let (id, time, is_merged): (GateId, Timestamp, bool) = stored::from_slice(news)?;
+            let gate = &plan.gates[id];
+            merged.extend(is_merged.then_some(id));
+            if gate.unit.is_none() && plan.tasks[gate.task].stage != READERS {
+                own[gate.task] = time.min(own[gate.task]);
+                continue;
+            }
+            // An aggregate gets its rows through a combine, whose own units may queue them again.
+            let combine_of = |&task: &TaskId| {
+                let is_merge = matches!(plan.tasks[task].work, Work::Merge(_));
+                is_merge.then(|| plan.tasks[plan.tasks[task].inputs[0]].inputs[0])
+            };
+            let combines = gate.delays.iter().filter_map(combine_of).filter(|it| *it != gate.task);
+            for task in gate.delays.iter().copied().chain(combines) {
+                given[task] = time.min(given[task]);
+            }
+        }
+        for (id, task) in plan.tasks.iter().enumerate().take(own.len()) {
+            // A dimension's changes meet the facts that the next task takes.
+            let facts = matches!(task.work, Work::Reprobe(_)).then(|| plan.tasks[id + 1].inputs[0]);
+            let inputs = task.inputs.iter().copied().chain(facts).map(|input| own[input]);
+            own[id] = inputs.fold(own[id].min(given[id]), Ord::min);
+        }
+        Ok(Self { now: step.now, own, given, merged })
+    }
+
+    pub fn of(&self, task: TaskId) -> Timestamp {
+        self.own.get(task).copied().unwrap_or(self.now)
+    }
+
+    /// When an unbroken view got what a task now gets from one of its inputs.
+    pub fn arrival(&self, task: TaskId, input: TaskId) -> Timestamp {
+        self.of(input).min(self.given.get(task).copied().unwrap_or(self.now))
+    }
+
+    pub fn is_merged(&self, gate: GateId) -> bool {
+        self.merged.contains(&gate)
+    }
+
+    /// The time up to which a gate's input goes to its queue.
+    pub fn due(&self, id: GateId, gate: &Gate) -> Timestamp {
+        match gate.is_timed && !self.is_merged(id) {
+            true => self.of(gate.task),
+            false => Timestamp(i64::MAX),
+        }
+    }
+}

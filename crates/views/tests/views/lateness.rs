@@ -1,0 +1,195 @@
+//! A backlog must not change what the readers of a view with a retention count.
+
+use std::time::Duration;
+
+use tidemark_catalog::Change;
+use tidemark_dataflow::Limits;
+
+use crate::expiry::{hold, pass, put, remove};
+use crate::halvard::time;
+use crate::life::{seeded_world_with, world_with};
+use crate::world::{START, World};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const COSTS: &str = "SELECT ts AS bucket, k, n * team AS cost FROM s JOIN t USING (k)";
+const ROLLUP: &str = "SELECT date_trunc('minute', ts) AS bucket, team AS k, sum(n) AS cost,
+                      max(n) AS most FROM s JOIN t USING (k) GROUP BY 1, 2";
+
+/// In each, the stream's rows pass a gate at the owners.
+const SHAPES: [&str; 7] = [
+    COSTS,
+    "SELECT date_trunc('minute', ts) AS bucket, k, sum(n * team) AS cost
+     FROM s LEFT JOIN t USING (k) GROUP BY 1, 2",
+    "SELECT t.bucket, t.k, t.team * u.team AS cost FROM t JOIN t u ON u.k = t.team",
+    "SELECT ts AS bucket, k, n * team AS cost FROM s JOIN t USING (k)
+     UNION ALL SELECT ts, k, n FROM s UNION ALL SELECT bucket, k, team FROM t",
+    "SELECT ts AS bucket, k, sum(n) OVER (PARTITION BY k) AS cost FROM s",
+    "SELECT bucket, k, rank() OVER (ORDER BY team) AS cost FROM t",
+    "SELECT ts AS bucket, k, n AS cost FROM s WHERE k IN (SELECT team FROM t)",
+];
+
+fn little_room(free_bytes: usize) -> Limits {
+    let usual = Limits { bytes: 0, pausing_bytes: 0, ..Limits::default() };
+    Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, ..usual }
+}
+
+/// `v` has a reader, and so has `hours`, which reads `v` and has a retention of its own.
+fn with_readers(seed: u64, query: &str) -> World {
+    let hours = "SELECT date_bin('2 minutes', bucket, '2000-01-01') AS bucket, k, sum(cost) AS cost
+                 FROM v GROUP BY 1, 2";
+    let mut world = seeded_world_with(seed, &[("v", Some(3), query), ("hours", Some(4), hours)]);
+    world.engine.shares_cohort = seed.is_multiple_of(2);
+    for (reader, source) in [("bills", "v"), ("days", "hours")] {
+        let query = format!("SELECT bucket, k, sum(cost), count(*) FROM {source} GROUP BY 1, 2");
+        world.create_view(reader, &query);
+    }
+    world.engine.commit(MINUTE);
+    world
+}
+
+/// Gives two worlds the same writes, of which some are late, and lets only one fall behind.
+/// Returns in how many epochs it was.
+fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize {
+    let (mut worlds, mut behind) = ([(); 2].map(|()| with_readers(seed, query)), 0);
+    let mut random = fastrand::Rng::with_seed(seed);
+    for epoch in 1..=60 {
+        let (now, elapsed) = (worlds[0].engine.now.0, Duration::from_secs(random.u64(..60)));
+        let mut row = |oldest_s| {
+            let at = time(now - random.i64(0..oldest_s) * 1_000_000);
+            [at, random.i32(0..6).into(), random.i32(0..6).into()]
+        };
+        let readings: Vec<_> = (0..12).map(|_| row(oldest_row_s).to_vec()).collect();
+        let [at, k, team] = row(300);
+        let (has_readings, has_price) = (random.bool(), random.bool());
+        for world in &mut worlds {
+            has_readings.then(|| world.insert("s", readings.clone()));
+            has_price.then(|| world.insert("t", vec![vec![k.clone(), team.clone(), at.clone()]]));
+        }
+        let engine = &mut worlds[1].engine;
+        engine.limits = little_room(random.usize(..1500));
+        if random.u8(..16) == 0 && engine.catalog.suspended.is_empty() {
+            engine.alter(Change::Pause(engine.id("v")));
+        }
+        worlds.iter_mut().for_each(|world| world.engine.commit(elapsed));
+        behind += usize::from(worlds[1].engine.backlogs.contains_key(&worlds[1].engine.id("v")));
+        if epoch % 20 == 0 {
+            worlds[1].engine.catch_up();
+            for view in ["v", "bills", "hours", "days"] {
+                let [unbroken, got] = worlds.each_ref().map(|world| world.show(view));
+                assert_eq!(got, unbroken, "{view} of seed {seed} in round {epoch}: {query}");
+            }
+        }
+    }
+    behind
+}
+
+#[test]
+fn readers_count_what_they_would_have_without_the_backlog() {
+    // The last one's facts cannot wait, so only its dimension's changes are late.
+    for (query, oldest_row_s) in SHAPES.map(|it| (it, 300)).into_iter().chain([(ROLLUP, 30)]) {
+        let seeds = crate::seeds(4).into_iter();
+        let behind: usize = seeds.map(|it| compare_with_unbroken(it, query, oldest_row_s)).sum();
+        assert!(behind > 20, "it was behind in only {behind} epochs: {query}");
+    }
+}
+
+/// Its view `v` is suspended with a backlog, and has one row of the start, which costs 1.
+fn with_backlog() -> World {
+    let mut world = world_with(&[("v", Some(3), COSTS)]);
+    world.create_view("bill", "SELECT sum(cost) FROM v WHERE k = 1");
+    (1..=2).for_each(|k| put(&mut world, k, 1, 0));
+    world.insert("s", vec![vec![time(START.0), 1.into(), 1.into()]]);
+    world.insert("s", (0..300).map(|n| vec![time(START.0 * 2), 2.into(), n.into()]).collect());
+    pass(&mut world, 1);
+    world.engine.alter(Change::Pause(world.engine.id("v")));
+    world.engine.limits = little_room(2000);
+    put(&mut world, 2, 2, 0);
+    pass(&mut world, 1);
+    assert!(world.engine.backlogs.contains_key(&world.engine.id("v")));
+    world.engine.limits = Limits::default();
+    world
+}
+
+#[test]
+fn a_price_counts_if_it_came_before_its_reading_expired_and_not_if_after() {
+    let mut world = with_backlog();
+    for price in [10, 100] {
+        put(&mut world, 1, price, 0);
+        pass(&mut world, 1);
+    }
+    world.engine.catch_up();
+    assert_eq!(world.show("bill"), "10");
+}
+
+#[test]
+fn rows_that_are_far_from_expiring_are_taken_many_epochs_at_a_time() {
+    let mut world = with_backlog();
+    for _ in 0..300 {
+        world.insert("s", vec![vec![time(world.engine.now.0), 1.into(), 1.into()]]);
+        world.engine.commit(Duration::from_secs(2));
+    }
+    let epochs = world.engine.catch_up();
+    assert!(epochs < 12, "{epochs}");
+    assert_eq!(world.show("bill"), "301");
+}
+
+#[test]
+fn a_view_that_fails_as_it_catches_up_takes_a_correction_that_came_late() {
+    let query = "SELECT ts AS bucket, k, 100 * n / team AS cost FROM s JOIN t USING (k)";
+    let mut world = world_with(&[("v", Some(3), query)]);
+    world.create_view("bill", "SELECT sum(cost) FROM v");
+    put(&mut world, 1, 1, 0);
+    world.insert("s", vec![vec![time(START.0), 1.into(), 1.into()]]);
+    pass(&mut world, 1);
+    world.engine.alter(Change::Pause(world.engine.id("v")));
+    world.engine.limits = little_room(0);
+    for price in [0, 0, 0, 0, 4] {
+        put(&mut world, 1, price, 0);
+        pass(&mut world, 1);
+    }
+    world.engine.limits = Limits::default();
+    world.engine.catch_up();
+    assert_eq!(world.show("bill"), "25");
+}
+
+/// `v` is suspended before a row of `minutes` gets this total, and a late row follows.
+fn with_lagging_reader(total: i32) -> World {
+    let sums = "SELECT bucket, sum(team) AS total FROM t GROUP BY 1";
+    let mut world = world_with(&[("minutes", Some(3), sums)]);
+    world.create_view("v", "SELECT 100 / total AS share FROM minutes");
+    pass(&mut world, 1);
+    world.engine.alter(Change::Pause(world.engine.id("v")));
+    put(&mut world, 1, total, 0);
+    pass(&mut world, 6);
+    put(&mut world, 2, 5, 1);
+    pass(&mut world, 1);
+    world.engine.catch_up();
+    world
+}
+
+#[test]
+fn a_lagging_reader_heals_of_a_row_that_expired_in_its_backlog() {
+    let mut world = with_lagging_reader(0);
+    assert_eq!(world.show("v"), "22012");
+    pass(&mut world, 1);
+    hold(&mut world, "minutes");
+    put(&mut world, 1, 2, 0);
+    pass(&mut world, 1);
+    world.engine.catch_up();
+    // Unbroken, it would have failed before the late row came, and so have taken that too.
+    assert_eq!(world.show("v"), "20, 50");
+    remove(&mut world, 2);
+    pass(&mut world, 1);
+    assert_eq!(world.show("v"), "50");
+}
+
+#[test]
+fn a_lagging_reader_that_does_not_fail_gets_no_late_row_and_keeps_none() {
+    let mut world = with_lagging_reader(4);
+    pass(&mut world, 3);
+    assert_eq!(world.show("v"), "25");
+    let (_, partitions) = world.engine.state();
+    let is_queue = |id: u64| id >> 63 == 0 && id & 1 << 31 != 0;
+    let mut all = partitions.iter().flat_map(|it| &it.arrangements);
+    assert!(all.all(|(id, entries)| !is_queue(id.0) || entries.is_empty()));
+}
