@@ -9,12 +9,12 @@
 //! statement. A new role does: to ask only about unknown names would show which names are known.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::Result;
+use tidemark_base::{Result, Timestamp};
 use tidemark_catalog::Catalog;
 use tidemark_net::{Lane, Request, Service};
 use tidemark_node::Node;
@@ -34,11 +34,18 @@ pub struct Lease {
     origin: Instant,
     ends_ms: AtomicU64,
     renews_ms: AtomicU64,
+    /// Its end by the wall clock, which goes on while a machine is suspended. A jump only ends it early.
+    wall_ends_us: AtomicI64,
 }
 
 impl Lease {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { origin: Instant::now(), ends_ms: 0.into(), renews_ms: 0.into() })
+        Arc::new(Self {
+            origin: Instant::now(),
+            ends_ms: 0.into(),
+            renews_ms: 0.into(),
+            wall_ends_us: 0.into(),
+        })
     }
 
     fn ms_after(&self, wait: Duration) -> u64 {
@@ -48,7 +55,7 @@ impl Lease {
     /// A catalog that has every restriction whose statement has returned.
     pub async fn catalog(self: &Arc<Self>, node: &Arc<Node>) -> Result<Arc<Catalog>> {
         let (now_ms, renews_ms) = (self.ms_after(Duration::ZERO), self.renews_ms.load(SeqCst));
-        if now_ms >= self.ends_ms.load(SeqCst) {
+        if self.has_ended(Timestamp::now()) {
             return self.renew(node).await;
         }
         if now_ms >= renews_ms && self.postpone_renewal() == renews_ms {
@@ -58,16 +65,26 @@ impl Lease {
         Ok(node.known_catalog())
     }
 
+    fn has_ended(&self, wall_clock: Timestamp) -> bool {
+        self.ms_after(Duration::ZERO) >= self.ends_ms.load(SeqCst)
+            || wall_clock.0 >= self.wall_ends_us.load(SeqCst)
+    }
+
     /// Returns when it was due.
     fn postpone_renewal(&self) -> u64 {
         self.renews_ms.swap(self.ms_after(RENEW_AFTER), SeqCst)
     }
 
     async fn renew(&self, node: &Node) -> Result<Arc<Catalog>> {
-        let ends_ms = self.ms_after(TERM);
-        let catalog = node.catalog().await?;
+        self.renew_by(node.catalog()).await
+    }
+
+    async fn renew_by<T>(&self, asking: impl Future<Output = Result<T>>) -> Result<T> {
+        let (ends_ms, asked_at) = (self.ms_after(TERM), Timestamp::now());
+        let answer = asking.await?;
         self.ends_ms.fetch_max(ends_ms, SeqCst);
-        Ok(catalog)
+        self.wall_ends_us.store(asked_at.0 + TERM.as_micros() as i64, SeqCst);
+        Ok(answer)
     }
 }
 
@@ -107,5 +124,20 @@ pub async fn outlast(node: &Node) {
     } else if let Some(removal) = node.last_removal() {
         // A removed node is not told, and gets no lease. It may have had one.
         sleep_until(last_end.min(removal + TERM + MARGIN)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_ends_by_whichever_clock_has_gone_on() {
+        let (lease, before) = (Lease::new(), Timestamp::now());
+        lease.renew_by(async { Ok(()) }).await.unwrap();
+        assert!(!lease.has_ended(before));
+        assert!(lease.has_ended(Timestamp(Timestamp::now().0 + TERM.as_micros() as i64)));
+        tokio::time::advance(TERM).await;
+        assert!(lease.has_ended(before));
     }
 }

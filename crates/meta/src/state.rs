@@ -227,8 +227,12 @@ impl MetaState {
         if let Some(table) = self.find_unfenced(&change) {
             return Ok(Reply::Unfenced(old.version, *table));
         }
-        let yields = change == Change::StopMerges;
+        let (yields, is_access) =
+            (change == Change::StopMerges, matches!(change, Change::Access(..)));
         let new = old.altered_given(change, &self.expired(self.epochs.current().pinned_at))?;
+        if is_access && new.access == old.access && !self.replays_before(3) {
+            return Ok(Reply::Altered(old.version));
+        }
         let now = self.epochs.current().clock;
         match yields {
             true if old.fillings().any(|(id, _)| old.is_merge(id)) => {

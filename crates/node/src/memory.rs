@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_base::{Budget, Code, Result};
+use tidemark_catalog::access::AccessChange;
 use tidemark_catalog::{Catalog, Change, Kind, Relation, TransactionStep};
 use tidemark_state::Sketches;
 
@@ -89,11 +90,7 @@ impl Node {
     /// Fails with `53200` if a change would make the catalog too large for this node's memory, and
     /// with `54000` if it is too large for one step of the meta group.
     pub(crate) fn check_room_for(&self, change: &Change) -> Result<()> {
-        let parts = match change {
-            Change::Transaction(TransactionStep::Prepare(_, all)) => &all.changes[..],
-            alone => std::slice::from_ref(alone),
-        };
-        for part in parts {
+        for part in parts_of(change) {
             if let Change::Access(_, access) = part {
                 self.known_catalog().check_size_of(access)?;
             }
@@ -113,15 +110,8 @@ impl Node {
 
     /// Fails with `53200` if the catalogs that listed epochs name leave no room for one more.
     pub(crate) async fn check_room_for_version(&self, change: &Change) -> Result<()> {
-        // What only ends something is never refused, and a REVOKE long after a CREATE is.
-        let limit = match change {
-            _ if added_bytes(change) > 0 => self.budgets.catalog_bytes / 4 * 3,
-            Change::Drop { .. } | Change::Cancel(_) | Change::StopMerges => return Ok(()),
-            Change::Transaction(step) if !matches!(step, TransactionStep::Prepare(..)) => {
-                return Ok(());
-            }
-            _ => self.budgets.catalog_bytes,
-        };
+        let limit = outdated_limit(change, &self.known_catalog(), self.budgets.catalog_bytes);
+        let Some(limit) = limit else { return Ok(()) };
         let bytes = self.cluster()?.outdated_catalog_bytes().await?;
         // It will be refused for its name, which IF NOT EXISTS must hear.
         if let Change::Create(relation) = change
@@ -149,6 +139,36 @@ impl Node {
             ))
         })
     }
+}
+
+fn parts_of(change: &Change) -> &[Change] {
+    match change {
+        Change::Transaction(TransactionStep::Prepare(_, all)) => &all.changes,
+        alone => std::slice::from_ref(alone),
+    }
+}
+
+/// How much older catalogs may take before a change is refused. What any role can repeat is refused
+/// first, and an administrator's change of rights last. What only ends something never is.
+fn outdated_limit(change: &Change, catalog: &Catalog, share_bytes: usize) -> Option<usize> {
+    let of_access = |part| match part {
+        &Change::Access(author, ref access) => Some((author, access)),
+        _ => None,
+    };
+    let access: Option<Vec<_>> = parts_of(change).iter().map(of_access).collect();
+    let is_administrator = |role| catalog.rights(role).is_ok_and(|it| it.is_administrator());
+    Some(match (change, access.as_deref()) {
+        (_, Some(&[(author, _), ..])) if is_administrator(author) => share_bytes / 4 * 5,
+        (_, Some(all)) if all.iter().any(|it| !matches!(it.1, AccessChange::Revoke(..))) => {
+            share_bytes / 3 * 2
+        }
+        _ if added_bytes(change) > 0 => share_bytes / 4 * 3,
+        (Change::Drop { .. } | Change::Cancel(_) | Change::StopMerges, _) => return None,
+        (Change::Transaction(step), _) if !matches!(step, TransactionStep::Prepare(..)) => {
+            return None;
+        }
+        _ => share_bytes,
+    })
 }
 
 fn catalog_bytes(catalog: &Catalog) -> usize {
@@ -182,4 +202,27 @@ fn added_bytes(change: &Change) -> usize {
 /// The resident memory of this process, or zero where the system does not say.
 pub fn resident_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::access::{Grantable, RoleId};
+
+    use super::*;
+
+    #[test]
+    fn no_role_can_use_up_the_room_in_which_an_administrator_revokes() {
+        let limit = |change| outdated_limit(&change, &Catalog::default(), 1200).unwrap();
+        let (grant, revoke) = (AccessChange::Grant, AccessChange::Revoke);
+        let (guest, table) =
+            (RoleId(9), Relation::new("t", vec![], Kind::Stream { shard_by: None }));
+        let limits = [
+            Change::Access(guest, grant(Grantable::Usage, vec![])),
+            Change::Create(table),
+            Change::Truncate(vec![]),
+            Change::Access(guest, revoke(Grantable::Create, vec![])),
+            Change::Access(RoleId::TIDEMARK, revoke(Grantable::Create, vec![])),
+        ];
+        assert_eq!(limits.map(limit), [800, 900, 1200, 1200, 1500]);
+    }
 }

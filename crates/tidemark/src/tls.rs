@@ -77,6 +77,9 @@ impl Args {
             Some(identity) => identity?,
             None => Authority::of(secret)?.issue(self.names(peers, listeners))?,
         };
+        if let Err(error) = identity.check_dates() {
+            tracing::warn!("clients that verify will refuse this node: {error:#}");
+        }
         let tls = Tls::new(identity, self.tls == Mode::On);
         if has_cert {
             let (args, tls) = (self.clone(), tls.clone());
@@ -103,18 +106,21 @@ impl Args {
     }
 
     /// Takes up a renewed certificate. A pair that is half replaced fails, and is tried again when
-    /// the other half changes.
+    /// the other half changes. One that is not valid yet waits for its time.
     fn watch_files(self, tls: Tls, mut seen: Contents) {
+        let mut waiting: Option<Identity> = None;
         loop {
             thread::sleep(WATCH_INTERVAL);
             let before = std::mem::replace(&mut seen, self.contents());
-            match (seen != before).then(|| self.read_files()).flatten() {
-                Some(Ok(identity)) => {
-                    tls.replace(identity);
-                    tracing::info!("using the new certificate");
+            if let Some(read) = (seen != before).then(|| self.read_files()).flatten() {
+                waiting = None;
+                if let Err(error) = read.and_then(|new| waiting.insert(new).check_dates()) {
+                    tracing::warn!("keeping the old certificate: {error:#}");
                 }
-                Some(Err(error)) => tracing::warn!("keeping the old certificate: {error:#}"),
-                None => {}
+            }
+            if let Some(identity) = waiting.take_if(|new| new.check_dates().is_ok()) {
+                tls.replace(identity);
+                tracing::info!("using the new certificate");
             }
         }
     }

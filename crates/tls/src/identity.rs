@@ -10,6 +10,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{Error, ServerConfig};
+use x509_certificate::X509Certificate;
 
 use crate::{PROVIDER, Protocol, channel_binding, read_certificates};
 
@@ -19,6 +20,7 @@ pub struct Identity {
     /// In the order of `Protocol`.
     acceptors: [TlsAcceptor; 3],
     binding: Option<Vec<u8>>,
+    parsed: Option<X509Certificate>,
 }
 
 impl Identity {
@@ -38,6 +40,7 @@ impl Identity {
         key: PrivateKeyDer<'static>,
     ) -> anyhow::Result<Self> {
         let binding = chain.first().and_then(channel_binding);
+        let parsed = chain.first().and_then(|own| X509Certificate::from_der(own).ok());
         let builder = ServerConfig::builder_with_provider(PROVIDER.clone());
         let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
         let mut config = match builder.with_single_cert(chain, key) {
@@ -55,7 +58,16 @@ impl Identity {
             config.alpn_protocols = protocol.names();
             Arc::new(config).into()
         });
-        Ok(Self { acceptors, binding })
+        Ok(Self { acceptors, binding, parsed })
+    }
+
+    /// Fails if clients would refuse it for its dates.
+    pub fn check_dates(&self) -> anyhow::Result<()> {
+        let Some(own) = self.parsed.as_ref().filter(|it| !it.time_constraints_valid(None)) else {
+            return Ok(());
+        };
+        let (from, to) = (own.validity_not_before(), own.validity_not_after());
+        bail!("the certificate is valid only from {from} to {to}")
     }
 
     pub async fn accept(&self, stream: TcpStream, protocol: Protocol) -> io::Result<Accepted> {

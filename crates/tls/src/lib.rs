@@ -4,10 +4,12 @@
 //! |---|---|
 //! | `authority` | the certificate authority that follows from a cluster's secret |
 //! | `identity` | the certificate that a node shows its clients |
+//! | `largest_curve` | keys and signatures on P-521 |
 //! | `trust` | which certificates a client takes |
 
 mod authority;
 mod identity;
+mod largest_curve;
 mod trust;
 
 use std::path::Path;
@@ -35,7 +37,7 @@ pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
     // The library would begin with P-384, which takes each end over a millisecond.
     let kx_groups = vec![X25519, SECP256R1, SECP384R1];
-    CryptoProvider { kx_groups, ..crypto::ring::default_provider() }.into()
+    largest_curve::added_to(CryptoProvider { kx_groups, ..crypto::ring::default_provider() }).into()
 });
 
 /// What is spoken inside a client's session.
@@ -61,8 +63,14 @@ impl Protocol {
 /// What SCRAM ties a login to: `tls-server-end-point` of RFC 5929. A signature that names no hash,
 /// such as Ed25519's, has none.
 fn channel_binding(certificate: &CertificateDer) -> Option<Vec<u8>> {
-    let signature = X509Certificate::from_der(certificate).ok()?.signature_algorithm()?;
-    let hash = match signature.digest_algorithm()? {
+    let parsed = X509Certificate::from_der(certificate).ok()?;
+    let hash = match &*parsed.signature_algorithm_oid().to_string() {
+        // The library does not know ECDSA with these.
+        "1.2.840.10045.4.1" => DigestAlgorithm::Sha1,
+        "1.2.840.10045.4.3.4" => DigestAlgorithm::Sha512,
+        _ => parsed.signature_algorithm()?.digest_algorithm()?,
+    };
+    let hash = match hash {
         DigestAlgorithm::Sha1 | DigestAlgorithm::Sha256 => &digest::SHA256,
         DigestAlgorithm::Sha384 => &digest::SHA384,
         DigestAlgorithm::Sha512 => &digest::SHA512,

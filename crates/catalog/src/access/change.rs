@@ -120,6 +120,22 @@ impl Catalog {
         Ok(())
     }
 
+    /// Refuses to give a view to a role that could not have created it, whose rights it would then
+    /// read with, whatever its creator loses. It is asked before the change is logged.
+    pub fn check_handover(&self, author: RoleId, change: &AccessChange) -> Result<()> {
+        let AccessChange::SetOwner { relation, owner: RoleName::Named(name) } = change else {
+            return Ok(());
+        };
+        let (rights, view) = (self.rights(author)?, self.find_even_pending(relation));
+        let (Ok(view), Ok((owner, _))) = (view, self.access.find(name)) else { return Ok(()) };
+        let may_create = !BUILT_IN.contains(&&**name)
+            && !self.access.with_groups(owner).is_disjoint(&self.access.creators);
+        if may_create || !view.is_view() || owner == author || owner == RoleId::PUBLIC {
+            return Ok(());
+        }
+        rights.check_administrator("give a view to a role that is built in, or may not create one")
+    }
+
     pub(crate) fn access_after(&self, author: RoleId, change: AccessChange) -> Result<Arc<Access>> {
         let (rights, access) = (self.rights(author)?, Access::clone(&self.access));
         let mut edit = Edit { catalog: self, author, rights, access };

@@ -172,6 +172,9 @@ impl Connection {
             AccessChange::SetDefault { name, value: Some(value), .. } => {
                 Settings::default().set(name, value)?
             }
+            AccessChange::SetOwner { .. } => {
+                self.catalog().await?.check_handover(self.user.role, &command.change)?
+            }
             AccessChange::DropRoles { names, if_exists: true } => {
                 let catalog = self.catalog().await?;
                 let missing = names.iter().filter_map(|name| catalog.access.find(name).err());

@@ -112,27 +112,39 @@ impl Shared {
                 self.logins.check(verifier, user, password).await
             }
             Challenge::Password(verifier, user) => {
+                let mut turn = self.logins.throttle.await_turn(from.ip(), name).await;
                 // A password that may not be judged is not hashed either.
                 self.charge_login(from, name, false)?;
-                self.judge(from, name, self.logins.check(verifier, user, password).await).await
+                let verdict = turn.check(self.logins.check(verifier, user, password)).await;
+                let verdict = self.judge(from, name, verdict);
+                drop(turn);
+                verdict.await
             }
         }
     }
 
-    /// Gives the verdict on a password, once the client may know it.
-    pub async fn judge<T>(&self, from: SocketAddr, name: &str, verdict: Result<T>) -> Result<T> {
+    /// Charges a password at once, and gives the verdict when the client may know it.
+    pub fn judge<T>(
+        &self,
+        from: SocketAddr,
+        name: &str,
+        verdict: Result<T>,
+    ) -> impl Future<Output = Result<T>> + use<T> {
         let is_wrong = verdict.as_ref().is_err_and(|error| error.code == Code::INVALID_PASSWORD);
-        let wait = self.charge_login(from, name, is_wrong)?;
-        if is_wrong {
+        let wait = self.charge_login(from, name, is_wrong);
+        if is_wrong && wait.is_ok() {
             self.metrics.failed_logins.add(1);
             // A name that is no role's may be a password in the wrong field.
             let is_role = self.node.known_catalog().access.find(name).is_ok();
             tracing::warn!(address = %from, role = is_role.then_some(name), "a login has failed");
         }
-        if !wait.is_zero() {
-            tokio::time::sleep(wait).await;
+        async move {
+            let wait = wait?;
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
+            verdict
         }
-        verdict
     }
 
     fn charge_login(&self, from: SocketAddr, name: &str, is_wrong: bool) -> Result<Duration> {

@@ -5,16 +5,20 @@
 //! the excess. A right password waits as a wrong one does, or else silence would be an answer.
 //! Past [`MAX_WAIT`] no password is judged, so more sockets buy no more guesses.
 //!
+//! An address's passwords are checked in turn, so none is judged before an earlier one is charged.
+//!
 //! No debt is a name's alone, since anyone could then lock out a role from anywhere.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Code, Result};
 use tidemark_catalog::access::User;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 pub const THROTTLED: Code = Code(*b"28000");
@@ -38,6 +42,37 @@ type Debtor = (IpAddr, Option<u64>);
 pub struct Throttle {
     debts: Mutex<Debts>,
     names: RandomState,
+    /// By address, and by whether the name is the administrator's.
+    queues: Mutex<HashMap<(IpAddr, bool), Weak<Queue>>>,
+}
+
+type Queue = tokio::sync::Mutex<()>;
+
+/// An address's turn to have a password checked.
+pub struct Turn<'a> {
+    throttle: &'a Throttle,
+    address: IpAddr,
+    name: &'a str,
+    is_checking: bool,
+    _queue: OwnedMutexGuard<()>,
+}
+
+impl Turn<'_> {
+    /// A check that its client leaves counts as wrong, since a known password would have been quick.
+    pub async fn check<T>(&mut self, check: impl Future<Output = T>) -> T {
+        self.is_checking = true;
+        let verdict = check.await;
+        self.is_checking = false;
+        verdict
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        if self.is_checking {
+            _ = self.throttle.charge(self.address, self.name, true);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +82,22 @@ struct Debts {
 }
 
 impl Throttle {
+    pub async fn await_turn<'a>(&'a self, address: IpAddr, name: &'a str) -> Turn<'a> {
+        let _queue = self.queue(address, name).lock_owned().await;
+        Turn { throttle: self, address, name, is_checking: false, _queue }
+    }
+
+    fn queue(&self, address: IpAddr, name: &str) -> Arc<Queue> {
+        let key = (network_of(address), name == User::TIDEMARK_NAME);
+        let mut queues = self.queues.lock();
+        queues.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::default();
+            queues.retain(|_, other| other.strong_count() > 0);
+            queues.insert(key, Arc::downgrade(&queue));
+            queue
+        })
+    }
+
     /// Says how long to hold back the verdict on a password, or fails if none may be given.
     pub fn charge(&self, address: IpAddr, name: &str, is_wrong: bool) -> Result<Duration> {
         let (address, now) = (network_of(address), Instant::now());
@@ -86,6 +137,8 @@ fn network_of(address: IpAddr) -> IpAddr {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const HERE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
@@ -109,6 +162,16 @@ mod tests {
         assert_eq!(throttle.charge(Ipv6Addr::LOCALHOST.into(), "ann", false), Ok(Duration::ZERO));
         tokio::time::advance(MAX_WAIT * 2).await;
         assert_eq!(throttle.charge(HERE, "ann", false), Ok(Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_guess_whose_verdict_is_not_awaited_counts() {
+        let throttle = Throttle::default();
+        for _ in 0..16 {
+            let mut turn = throttle.await_turn(HERE, "ann").await;
+            assert_eq!(turn.check(std::future::pending::<()>()).now_or_never(), None);
+        }
+        assert_eq!(throttle.charge(HERE, "ann", false).unwrap_err().code, THROTTLED);
     }
 
     #[tokio::test(start_paused = true)]

@@ -109,3 +109,27 @@ async fn other_sites_and_wrong_passwords_are_refused() {
     }
     tokio::join!(open.stop(), locked.stop());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_known_password_does_not_overtake_the_guesses_before_it() {
+    // Of "right", and as slow to check as any.
+    let verifier = "SCRAM-SHA-256$100000:c2l4dGVlbiBieXRlcyAuLg==$\
+        feGHn6lrX2CwNulNjwuw8Cr5B4hw1Rx7e4ZxkFCqBJk=:sjsUj48aRnwgRPdgN+yATxNdZfwHQYToUPByeckiCcI=";
+    let (server, _sql) = Server::with(&format!("CREATE USER ann PASSWORD '{verifier}'")).await;
+    let [right, wrong] =
+        ["YW5uOnJpZ2h0", "YW5uOndyb25n"].map(|login| format!("{OWN}\r\nAuthorization: Basic {login}"));
+    let query = json!({"sql": "SELECT 1"});
+    assert_eq!(server.post(&right, query.clone()).await.0, 200);
+    let mut guesses = Vec::new();
+    for _ in 0..60 {
+        guesses.push(server.send(&wrong, &query.to_string()).await);
+    }
+    let failed = async || server.metric("tidemark_failed_logins_total").await;
+    while failed().await == 0.0 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    server.post(&right, query).await;
+    assert!(failed().await >= 15.0);
+    drop(guesses);
+    server.stop().await;
+}

@@ -46,3 +46,18 @@ async fn every_protocol_refuses_the_same_statements() {
     assert_eq!(server.sql_as_ann("SELECT * FROM total").await["results"][0]["rows"][0][0], "10");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grant_that_changes_nothing_is_not_kept() {
+    let (server, client) =
+        Server::with("CREATE TABLE t (a int); GRANT SELECT ON t TO PUBLIC").await;
+    let version = async || server.node.catalog().await.unwrap().version;
+    let before = version().await;
+    for sql in ["GRANT USAGE ON SCHEMA public TO PUBLIC", "GRANT SELECT ON t TO PUBLIC"] {
+        assert_eq!(ask(&client, sql).await, "");
+    }
+    assert_eq!(version().await, before);
+    assert_eq!(ask(&client, "REVOKE SELECT ON t FROM PUBLIC").await, "");
+    assert_eq!(version().await, before.next());
+    server.stop().await;
+}

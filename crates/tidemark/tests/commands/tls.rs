@@ -133,6 +133,30 @@ async fn a_given_certificate_is_checked_by_name_and_renewed_in_place() {
     assert_eq!(rows(&client, "SELECT 1").await.unwrap(), ["1"]);
 }
 
+#[tokio::test]
+async fn any_curve_is_bound_to_logins_and_an_expired_certificate_replaces_none() {
+    let dir = TempDir::new().unwrap();
+    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-521 -sha512 -nodes -subj /CN=db \
+        -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out cert.pem";
+    let made = Command::new("openssl").args(request.split(' ')).current_dir(&dir).output();
+    assert!(made.expect("openssl is needed").status.success());
+    fs::copy(dir.path().join("cert.pem"), dir.path().join("old.pem")).unwrap();
+    let node = Lone::start(dir, &["--tls-cert", "cert.pem", "--tls-key", "key.pem"], &[]).await;
+    let bound = node.verifying("verify-full", "old.pem") + "&channel_binding=require";
+    assert!(node.psql(&bound).status.success());
+    assert_eq!(node.ask(&bound, "SELECT 1").await.unwrap(), ["1"]);
+
+    let mut params = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    params.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let write = |name, tag, der| fs::write(node.path(name), pem::Pem::new(tag, der).to_string());
+    write("cert.pem", "CERTIFICATE", params.self_signed(&key).unwrap().der().to_vec()).unwrap();
+    write("key.pem", "PRIVATE KEY", key.serialize_der()).unwrap();
+    let is_kept = |event: &serde_json::Value| event.to_string().contains("valid only from");
+    eventually("the node looks", async || events(&node.dir).into_iter().find(is_kept)).await;
+    assert!(node.psql(&bound).status.success());
+}
+
 #[test]
 fn senseless_certificates_and_modes_are_refused() {
     let dir = TempDir::new().unwrap();
