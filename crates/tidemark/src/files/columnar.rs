@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Float32Type, Int64Type, Schema, TimeUnit};
 use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -36,6 +36,8 @@ enum Form {
     Plain,
     /// A float for a column of integers. A short float's own text would lack its last digits.
     Whole,
+    /// A short float for a wider column. Above 2^24 its shortest text is that of another integer.
+    Short,
     /// Some writers store text without saying so.
     Bytes,
     Uuid,
@@ -74,6 +76,12 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
                 Form::of(stored, &own)
             }
             _ if column.kind == Kind::Integer && field.data_type().is_floating() => Ok(Form::Whole),
+            _ if column.kind == Kind::Fraction
+                && column.data_type != Some(ColumnType::Real)
+                && is_short_float(field.data_type()) =>
+            {
+                Ok(Form::Short)
+            }
             _ => Form::of(stored, field.data_type()),
         };
         columns.push((place, form.with_context(|| format!("column {}", field.name()))?));
@@ -128,6 +136,13 @@ fn zoned_as_written(field: &Field, written: &Schema) -> Option<DataType> {
             Some(DataType::Timestamp(*unit, zone.clone()))
         }
         _ => None,
+    }
+}
+
+fn is_short_float(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Dictionary(_, values) => is_short_float(values),
+        other => *other == DataType::Float32,
     }
 }
 
@@ -213,7 +228,7 @@ impl Form {
             Self::Date { .. } | Self::Timestamp { .. } | Self::Duration { .. } => {
                 cast(&array, &DataType::Int64)?
             }
-            Self::Plain | Self::Uuid | Self::Int96 { .. } | Self::Interval => array,
+            Self::Plain | Self::Short | Self::Uuid | Self::Int96 { .. } | Self::Interval => array,
         })
     }
 
@@ -228,6 +243,10 @@ impl Form {
         let bytes = || array.as_fixed_size_binary().value(row);
         match self {
             Self::Plain | Self::Whole | Self::Bytes => formatter.value(row).write(out)?,
+            Self::Short => match array.as_primitive::<Float32Type>().value(row) {
+                whole if whole.abs() > 2f32.powi(24) => write!(out, "{whole:.0}")?,
+                _ => formatter.value(row).write(out)?,
+            },
             Self::Uuid => {
                 let parts = [0..4, 4..6, 6..8, 8..10, 10..16].map(|at| hex::encode(&bytes()[at]));
                 out.push_str(&parts.join("-"));

@@ -23,10 +23,12 @@ pub enum EmptyRows {
 }
 
 /// The delimiter, and how many records stand before the header.
-fn find_header(head: &[u8], table: &Table) -> anyhow::Result<(u8, usize)> {
-    let mut best = (0, (DELIMITERS[0], 0));
+fn find_header(head: &[u8], table: &Table, skips_extra: bool) -> anyhow::Result<(u8, usize)> {
+    let (mut best, mut doubt) = ((0, (DELIMITERS[0], 0)), None);
     for delimiter in DELIMITERS {
         let mut records = Records::new(head, delimiter);
+        // The widths and lines of those that could be the header, if their other names are left out.
+        let mut headers = Vec::new();
         for row in 0..HEAD_ROWS {
             // The head may end inside a quote.
             if !records.advance_to_text().unwrap_or(false) {
@@ -44,6 +46,12 @@ fn find_header(head: &[u8], table: &Table) -> anyhow::Result<(u8, usize)> {
             }
             if score > best.0 {
                 best = (score, (delimiter, row));
+                let rival = headers.iter().find(|(width, _)| *width == record.len());
+                doubt = rival.map(|(_, line)| (*line, record.line));
+            }
+            let names = record.fields().filter(|it| !it.bytes.trim_ascii().is_empty()).count();
+            if skips_extra && score > 0 && 2 * names > record.len() {
+                headers.push((record.len(), record.line));
             }
         }
     }
@@ -52,6 +60,13 @@ fn find_header(head: &[u8], table: &Table) -> anyhow::Result<(u8, usize)> {
         "no line near the top names a column of {}; if there is no header, say --no-header",
         table.name
     );
+    if let Some((first, second)) = doubt {
+        bail!(
+            "both line {first} and line {second} could be the header; remove the first if it is a \
+             title, or else the columns that {} does not have",
+            table.name
+        );
+    }
     Ok(best.1)
 }
 
@@ -126,7 +141,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
     }
     let (delimiter, titles) = match options.no_header {
         true => (find_delimiter(&head, source)?, 0),
-        false => find_header(&head, source.table)?,
+        false => find_header(&head, source.table, options.skip_extra_columns)?,
     };
     let mut records = Records::new(head.as_slice().chain(text), delimiter);
     let first_end = head.iter().find(|byte| matches!(byte, b'\r' | b'\n'));

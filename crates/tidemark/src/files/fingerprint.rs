@@ -2,8 +2,12 @@
 //!
 //! Rows are hashed twice: as they are spelled, which every load has recorded, and by their values,
 //! which are the same in any format. A load is recognised by either.
+//!
+//! A load's record has a small sample of its rows, which every later load reads. Its large sample
+//! is read where the small one leaves a doubt.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
@@ -12,21 +16,24 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::ledger::Record;
+use super::overlap::{BEYOND_CHANCE, Overlap};
 
 /// How many rows stand for any load. A file that keeps a fifth of them is noticed 999 times in 1,000.
 const SAMPLE_ROWS: usize = 32;
-/// How many stand for the last load from a path. The same goes for a file that keeps one in 9,000.
+/// How many are in its large sample. The same goes for a file that keeps one in 9,000.
 const LARGE_SAMPLE_ROWS: usize = 1 << 16;
+/// So many large samples are read for one file.
+const MAX_DOUBTS: usize = 100;
 /// Files that open with so many of the same rows are editions of one another, whatever their sizes.
 const FIRST_ROWS: i64 = 32;
 /// Rows that seldom repeat may show no repeat at all in one file, so this many are added.
 const UNSEEN_REPEATS: f64 = 4.0;
-/// A file is an edition of another if it has this many times more of its rows than chance gives.
-const BEYOND_CHANCE: f64 = 2.0;
 /// Shared rows are put down to chance if it would give them more often than this.
 const UNLIKELY: f64 = 0.001;
 /// Before the word of a sample that is the share of the rows that have a twin.
 const TWINS: char = '*';
+/// Before the hashes of a load's first and last rows, where another export would meet it.
+const END: char = '$';
 /// Before the word of a sample that is the digest of the rows' values.
 const VALUES_DIGEST: char = '~';
 /// Before each word of the sample of their values.
@@ -44,8 +51,12 @@ pub struct Fingerprint {
     opens_distinctly: bool,
     /// Where each row in the earlier loads' samples first is among these, counted from 1.
     sampled: HashMap<u64, Option<i64>>,
-    /// The last load from the same path, with its large sample.
+    /// The hashes of its first and last rows.
+    ends: Option<[u64; 2]>,
+    /// The last load from the same path, with its large samples.
     last: Option<Record>,
+    /// What the large samples of earlier loads have shown, by their digests.
+    overlaps: HashMap<String, Overlap>,
     /// The hash of the file itself, as a word of a sample that is no row's.
     of_bytes: String,
     /// The same for the rows' values. That one has none.
@@ -73,16 +84,16 @@ impl Fingerprint {
 
     /// One of the same file that has no rows yet, and compares them with these loads.
     pub fn anew(self, earlier: &[Record], last: Option<Record>) -> Self {
-        let by_values: Vec<_> = earlier.iter().filter_map(by_values).collect();
-        let of_values = Some(Box::new(Self::against(&by_values, None)));
+        let values: Vec<_> = earlier.iter().filter_map(by_values).collect();
+        let of_values = Some(Box::new(Self::against(&values, last.as_ref().and_then(by_values))));
         Self { of_bytes: self.of_bytes, of_values, ..Self::against(earlier, last) }
     }
 
     fn against(earlier: &[Record], last: Option<Record>) -> Self {
         let lengths = earlier.iter().map(|record| record.rows_in_file).chain(1..=FIRST_ROWS);
         let beginnings = lengths.map(|rows| (rows, None)).collect();
-        let sampled = earlier.iter().chain(&last).flat_map(sample_of).map(|hash| (hash, None));
-        let sampled = sampled.collect();
+        let sampled = earlier.iter().chain(&last).flat_map(|it| sample_of(it).chain(ends_of(it)));
+        let sampled = sampled.map(|hash| (hash, None)).collect();
         Self { beginnings, sampled, last, ..Self::default() }
     }
 
@@ -107,6 +118,7 @@ impl Fingerprint {
             self.beginnings.insert(self.rows, Some(self.digest()));
         }
         let hash = xxh3_64(row);
+        self.ends.get_or_insert([hash; 2])[1] = hash;
         if let Some(first_row) = self.sampled.get_mut(&hash) {
             first_row.get_or_insert(self.rows);
         }
@@ -128,7 +140,8 @@ impl Fingerprint {
         let mut words: Vec<_> = self.words().collect();
         if let Some(of_values) = &self.of_values {
             words.push(format!("{VALUES_DIGEST}{}", of_values.digest()));
-            words.extend(of_values.words().map(|word| format!("{VALUES_WORD}{word}")));
+            let ends = of_values.ends.iter().flatten().map(|hash| format!("{END}{hash:x}"));
+            words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
         words.iter().chain([&self.of_bytes]).join(" ")
     }
@@ -162,6 +175,10 @@ impl Fingerprint {
         Some(word == self.opening()?)
     }
 
+    pub fn may_open_as(&self, earlier: &Record) -> bool {
+        self.opens_as(earlier) != Some(false) || self.values_pass(earlier, Self::may_open_as)
+    }
+
     /// Whether these rows may begin with those of a load that they were not compared with.
     pub fn has_missed(&self, earlier: &Record) -> bool {
         earlier.rows_in_file < self.rows
@@ -185,6 +202,58 @@ impl Fingerprint {
         (self.sample.len() > SAMPLE_ROWS).then(|| self.hashes(LARGE_SAMPLE_ROWS).join(" "))
     }
 
+    /// The same for the rows' values.
+    pub fn large_sample_of_values(&self) -> Option<String> {
+        let own = self.of_values.as_ref().filter(|it| it.sample.len() > SAMPLE_ROWS)?;
+        let mut words = own.hashes(LARGE_SAMPLE_ROWS).map(|word| format!("{VALUES_WORD}{word}"));
+        Some(format!("{VALUES_DIGEST}{} {}", own.digest(), words.join(" ")))
+    }
+
+    /// The loads whose large samples should be read: those whose small one has a row of this file,
+    /// and then the longest of those whose small one is too thin to have one.
+    pub fn doubts<'a>(&self, earlier: &'a [Record]) -> Vec<&'a Record> {
+        let doubt = |record: &'a Record| {
+            let (own, theirs) = (self.of_values.as_ref()?, by_values(record)?);
+            let largest = sample_of(&theirs).nth(SAMPLE_ROWS - 1)?;
+            let hashes = sample_of(&theirs).chain(ends_of(&theirs));
+            let found = hashes.filter_map(|hash| own.first_row(hash)).count();
+            let is_thin = own.sample.range(..=largest).nth(SAMPLE_ROWS / 2).is_none();
+            let is_open = !self.begins_with(record) && BEYOND_CHANCE * own.chance(&theirs) < 1.0;
+            (is_open && (found > 0 || is_thin)).then_some((found, record))
+        };
+        let doubts = earlier.iter().filter_map(doubt);
+        let doubts = doubts.sorted_by_key(|(found, it)| Reverse((*found, it.rows_in_file)));
+        doubts.map(|(_, record)| record).take(MAX_DOUBTS).collect()
+    }
+
+    /// Takes the large sample of a load's values.
+    pub fn compare(&mut self, earlier: &Record, sample: String) -> Option<()> {
+        let large = by_values(&Record { sample, ..earlier.clone() })?;
+        let (own, hashes) = (self.of_values.as_ref()?, sample_of(&large).collect_vec());
+        let limits =
+            [hashes.get(LARGE_SAMPLE_ROWS - 1), own.sample.keys().nth(LARGE_SAMPLE_ROWS - 1)];
+        let limit = *limits.into_iter().flatten().min().unwrap_or(&u64::MAX);
+        let theirs: HashSet<_> = hashes.into_iter().filter(|hash| *hash <= limit).collect();
+        let rows =
+            own.sample.range(..=limit).map(|(hash, it)| (it.first_row, theirs.contains(hash)));
+        let (rows, chance) = (rows.sorted().collect(), own.chance(&by_values(earlier)?));
+        self.overlaps
+            .insert(earlier.digest.clone(), Overlap { rows, theirs: theirs.len(), chance });
+        Some(())
+    }
+
+    /// A new row is among a file's about as often as one of those has a twin.
+    fn chance(&self, earlier: &Record) -> f64 {
+        let (rows, distinct) = self.sampled_rows();
+        let sampled = rows.max(earlier.rows_in_file.min(LARGE_SAMPLE_ROWS as i64) as f64);
+        twins_of(earlier).max(2.0 * (rows - distinct) / rows) + 2.0 * UNSEEN_REPEATS / sampled
+    }
+
+    /// Whether a load's large sample has shown its rows among these, behind the first `rows`.
+    pub fn repeats(&self, earlier: &Record, rows: i64) -> bool {
+        self.overlaps.get(&earlier.digest).is_some_and(|it| it.is_shown_behind(rows))
+    }
+
     fn hashes(&self, count: usize) -> impl Iterator<Item = String> {
         self.sample.keys().take(count).map(|hash| format!("{hash:x}"))
     }
@@ -205,6 +274,9 @@ impl Fingerprint {
     ///
     /// Any row of the same source is among these about as often as one of these has a twin.
     pub fn is_edition_of(&self, earlier: &Record) -> bool {
+        if self.overlaps.get(&earlier.digest).is_some_and(Overlap::is_chance) {
+            return self.has_opening_of(earlier) || self.values_pass(earlier, Self::has_opening_of);
+        }
         let (rows, distinct) = self.sampled_rows();
         let chance = 2.0 * (rows - distinct + UNSEEN_REPEATS) / rows;
         let found = sample_of(earlier).filter_map(|hash| self.first_row(hash)).count();
@@ -257,6 +329,10 @@ fn by_values(record: &Record) -> Option<Record> {
 /// Any row of a load that does not say may have a twin.
 fn twins_of(record: &Record) -> f64 {
     record.sample.split(' ').find_map(|it| it.strip_prefix(TWINS)?.parse().ok()).unwrap_or(1.0)
+}
+
+fn ends_of(record: &Record) -> impl Iterator<Item = u64> {
+    record.sample.split(' ').filter_map(|it| u64::from_str_radix(it.strip_prefix(END)?, 16).ok())
 }
 
 fn sample_of(record: &Record) -> impl Iterator<Item = u64> {

@@ -26,11 +26,15 @@ pub enum Start {
 /// How the load's record begins, if it needs a new one, and what kind of load it is.
 pub type Decision = (Option<Opening>, Start);
 
-/// All the rows are loaded, and what the path held before may have been deleted.
-pub fn again(new: &Record, earlier: Vec<Record>) -> Decision {
-    let is_outdone = |it: &Record| it.file == new.file && it.digest != new.digest;
-    let outdone = earlier.into_iter().filter(|it| is_outdone(it) && !it.is_retired());
-    let changed = outdone.map(Record::retired).collect();
+/// All the rows are loaded, and what the path held before may have been deleted. That is known only
+/// of a load that these rows correct, if the table is empty.
+pub fn again(print: &Fingerprint, new: &Record, earlier: Vec<Record>, is_empty: bool) -> Decision {
+    let outdone = earlier.into_iter().filter(|it| it.file == new.file && it.digest != new.digest);
+    let retire = |old: Record| {
+        let is_deleted = is_empty && !old.is_deleted() && print.shares_rows_with(&old);
+        (is_deleted || !old.is_retired()).then(|| old.retired(is_deleted))
+    };
+    let changed = outdone.filter_map(retire).collect();
     (Some(Opening { changed, ..Opening::default() }), Start::New)
 }
 
@@ -47,7 +51,7 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     let holder = |record| holder(record, &all);
     let saved = |record| holder(record).rows_saved.min(record.rows_in_file);
     let begins = |it: &&Record| print.is_same_as(it) || print.begins_with(it);
-    // A retired load is forgotten only by a file that goes on from what took its path's place.
+    // A file that goes on from what took a retired load's place is not taken to go on from that load.
     let renewals: Vec<_> = all.iter().filter(begins).filter(|it| !it.is_retired()).collect();
     let is_outdone =
         |it: &&Record| it.is_retired() && renewals.iter().any(|new| new.file == it.file);
@@ -66,27 +70,38 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     let base = earlier().filter(begins).max_by_key(|it| it.rows_in_file);
     let unfinished = base.filter(|it| saved(it) < it.rows_in_file);
     let (mut edited, mut joined, mut dropped) = (None, None, Vec::new());
+    // What a shorter one shares with the base has been accepted, and is not loaded again.
+    let base_rows = base.map_or(0, |it| it.rows_in_file);
+    let adds_rows_of = |other: &Record| {
+        print.repeats(other, base_rows)
+            || is_related(print, new, other) && print.adds_rows_of(other, base_rows)
+    };
     for other in earlier().filter(|it| !begins(it)) {
         // It has taken over rows of this file, and has yet to save some.
         let is_rival = unfinished.is_some_and(|it| holder(it).digest == holder(other).digest);
-        let overlaps = is_rival || is_related(print, new, other) && print.shares_rows_with(other);
-        // What a shorter one shares with the base has been accepted, and is not loaded again.
-        let base_rows = base.map_or(0, |it| it.rows_in_file);
-        let is_later = other.rows_in_file > base_rows;
+        let overlaps = is_rival
+            || print.repeats(other, base_rows)
+            || is_related(print, new, other) && print.shares_rows_with(other);
+        // A longer one may have gone on from the base, with rows that this file has corrected.
+        let may_follow = base.is_none() || other.file == new.file || print.may_open_as(other);
+        let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
             0 if overlaps || print.has_bytes_of(other) => dropped.push(other.digest.clone()),
             0 => {}
             rows if print.has_bytes_of(other) => return (None, Start::Reread(rows)),
             rows if overlaps && is_later => edited = edited.max(Some(rows)),
-            _ if overlaps && print.adds_rows_of(other, base_rows) => joined = Some(other),
+            _ if adds_rows_of(other) || is_rival && print.adds_rows_of(other, base_rows) => {
+                joined = Some(other);
+            }
             _ => {}
         }
     }
     if let Some(rows) = edited {
         return (None, Start::Edited(rows));
     }
-    if let Some(other) = joined {
+    let mut remaining = all.iter().filter(|it| is_outdone(it) && !it.is_deleted() && saved(it) > 0);
+    if let Some(other) = joined.or_else(|| remaining.find(|it| adds_rows_of(it))) {
         return (None, Start::Joined(other.file.clone()));
     }
     if let Some(base) = base {

@@ -3,8 +3,8 @@
 //! Every change to it is in a transaction with an UPDATE or DELETE. Of two that race, the cluster
 //! rejects one whole, so any number of commands can work on one load, however long they stall.
 //!
-//! The last load from each path also has a large sample of its rows. That is a row of its own, under
-//! another `table_id`, so that it is read only by the next load from that path.
+//! A load also has a large sample of its values, and the last from each path one of their spelling.
+//! Those are rows of their own, under other `table_id`s, so that they are read only when needed.
 
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub struct Record {
 const SUCCESSOR: char = '>';
 /// Says that another edition from the same path has since been loaded with `--again`.
 const RETIRED: &str = "!";
+/// Says that the table was empty at that time.
+const DELETED: &str = "!!";
 
 impl Record {
     fn successor(&self) -> Option<&str> {
@@ -55,8 +57,13 @@ impl Record {
         self.sample.split(' ').any(|word| word == RETIRED)
     }
 
-    pub fn retired(self) -> Self {
-        Self { sample: format!("{RETIRED} {}", self.sample), ..self }
+    pub fn is_deleted(&self) -> bool {
+        self.sample.split(' ').any(|word| word == DELETED)
+    }
+
+    pub fn retired(self, is_deleted: bool) -> Self {
+        let marks = if is_deleted { &[RETIRED, DELETED][..] } else { &[RETIRED] };
+        Self { sample: format!("{} {}", marks.join(" "), self.sample), ..self }
     }
 }
 
@@ -107,11 +114,45 @@ impl Ledger<'_> {
         self.records(sql, [&Some(self.table.id.as_str()), &digest]).await
     }
 
-    /// The last load from a path, with its large sample, if it has one.
+    /// The last load from a path, with its large samples, if it has any.
     pub async fn last_of(&self, file: &str) -> Result<Option<Record>, Error> {
         let sql = "SELECT file, digest, rows_saved, rows_in_file, sample FROM tidemark_loads \
             WHERE table_id = $1 AND digest = $2";
-        Ok(self.records(sql, [&Some(self.samples_id().as_str()), &Some(file)]).await?.pop())
+        let mut last = self.records(sql, [&Some(self.samples_id().as_str()), &Some(file)]).await?;
+        for last in &mut last {
+            let values = self.values_of(last).await?.unwrap_or_default();
+            last.sample = format!("{} {values}", last.sample);
+        }
+        Ok(last.pop())
+    }
+
+    /// The large sample of a load's values, if it has one.
+    pub async fn values_of(&self, load: &Record) -> Result<Option<String>, Error> {
+        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
+            WHERE table_id = $1 AND digest = $2";
+        let id = self.values_id();
+        Ok(self
+            .records(sql, [&Some(id.as_str()), &Some(load.digest.as_str())])
+            .await?
+            .pop()
+            .map(|it| it.sample))
+    }
+
+    pub async fn keep_values(&self, load: &Record, sample: String) -> Result<(), Error> {
+        self.insert(&self.values_id(), &Record { sample, ..load.clone() }).await.map(drop)
+    }
+
+    pub async fn forget_values(&self, load: &Record) -> anyhow::Result<()> {
+        self.until_committed(async || {
+            self.client.batch_execute("BEGIN").await?;
+            self.client.execute(DELETE, &[&self.values_id(), &load.digest]).await?;
+            Ok(Some(()))
+        })
+        .await
+    }
+
+    fn values_id(&self) -> String {
+        format!("{} values", self.table.id)
     }
 
     /// Replaces the large sample of a load's path. The path takes the digest's place in the key.

@@ -74,7 +74,7 @@ impl Load<'_> {
         let file = self.path.canonicalize()?.display().to_string();
         // Opening a pipe would wait for its writer.
         ensure!(self.path.metadata()?.is_file(), "this is not a regular file");
-        let (earlier, last) = self.earlier_loads(&file)?;
+        let (mut earlier, last) = self.earlier_loads(&file)?;
         let mut print = Fingerprint::of(self.path, &earlier, last)?;
         let (chunks, replaced) = self.check(&mut print)?;
         if print.rows == 0 {
@@ -84,15 +84,24 @@ impl Load<'_> {
         let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
         let table = &self.table.name;
         let (before, remark) = loop {
+            let may_double = !again && !self.table.is_keyed;
+            for load in if may_double { print.doubts(&earlier) } else { Vec::new() } {
+                let values = self.runtime.block_on(self.ledger.values_of(load));
+                values.map_err(ledger::explain)?.and_then(|values| print.compare(load, values));
+            }
+            let is_empty = again
+                && earlier.iter().any(|it| it.file == new.file)
+                && self.runtime.block_on(self.table.is_seen_empty(&self.session.client));
             let decide = |earlier| match (again, self.table.is_keyed) {
-                (true, _) => history::again(&new, earlier),
+                (true, _) => history::again(&print, &new, earlier, is_empty),
                 (false, true) => history::of_keyed(&print, &new, earlier),
                 (false, false) => history::of_stream(&print, &new, earlier),
             };
             let start = self.runtime.block_on(self.ledger.start(&new, decide))?;
             break match start {
                 Start::Overtaken => {
-                    let (earlier, last) = self.earlier_loads(&new.file)?;
+                    let last;
+                    (earlier, last) = self.earlier_loads(&new.file)?;
                     print = print.anew(&earlier, last);
                     self.read_checked(&chunks, async |chunk| self.add_rows(&chunk, &mut print))?;
                     continue;
@@ -130,8 +139,8 @@ impl Load<'_> {
                 Start::Grown(saved) => (saved, "; the file has grown"),
             };
         };
-        if let Some(rows) = print.large_sample().filter(|_| !self.table.is_keyed) {
-            self.runtime.block_on(self.ledger.keep_last(&new, rows)).map_err(ledger::explain)?;
+        if !self.table.is_keyed {
+            self.runtime.block_on(self.keep_samples(&print, &new, &earlier))?;
         }
         let loaded = self.save(&new.digest, before, &chunks);
         let (loaded, expired) =
@@ -150,7 +159,28 @@ impl Load<'_> {
         Ok(outcome + remark)
     }
 
-    /// All the loads into the table, and the last from this path with its large sample.
+    /// A file that grows keeps only the large samples of its longest edition.
+    async fn keep_samples(
+        &self,
+        print: &Fingerprint,
+        new: &Record,
+        earlier: &[Record],
+    ) -> anyhow::Result<()> {
+        if let Some(rows) = print.large_sample_of_values() {
+            self.ledger.keep_values(new, rows).await.map_err(ledger::explain)?;
+        }
+        let Some(rows) = print.large_sample() else { return Ok(()) };
+        self.ledger.keep_last(new, rows).await.map_err(ledger::explain)?;
+        let is_outgrown = |it: &&Record| {
+            it.file == new.file && it.rows_in_file < new.rows_in_file && print.begins_with(it)
+        };
+        match earlier.iter().filter(is_outgrown).max_by_key(|it| it.rows_in_file) {
+            Some(shorter) => self.ledger.forget_values(shorter).await,
+            None => Ok(()),
+        }
+    }
+
+    /// All the loads into the table, and the last from this path with its large samples.
     fn earlier_loads(&self, file: &str) -> anyhow::Result<(Vec<Record>, Option<Record>)> {
         let both = async { Ok((self.ledger.find(None).await?, self.ledger.last_of(file).await?)) };
         self.runtime.block_on(both).map_err(ledger::explain)

@@ -11,7 +11,7 @@
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
-//! | `ledger`, `fingerprint`, `history` | what has been loaded, and whether a file has those rows |
+//! | `ledger`, `fingerprint`, `overlap`, `history` | what has been loaded, and whether a file has those rows |
 //! | `session`, `table` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
@@ -26,6 +26,7 @@ mod keys;
 mod ledger;
 pub mod load;
 mod local_times;
+mod overlap;
 mod progress;
 mod records;
 mod session;

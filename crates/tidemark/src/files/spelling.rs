@@ -83,8 +83,8 @@ impl Spelling {
                 Cow::Owned(number) => whole(&number).to_owned().into(),
             },
             Kind::Date => self.date(value)?,
-            Kind::Interval if value.contains([',', '.']) => self.interval(value)?.into(),
-            Kind::Text | Kind::Interval | Kind::Other => value.into(),
+            Kind::Interval => self.interval(&without_spacers(value))?.into(),
+            Kind::Text | Kind::Other => value.into(),
         })
     }
 
@@ -203,6 +203,28 @@ impl Spelling {
         };
         Ok(format!("{year}-{month:02}-{day:02}{}", time.trim_start_matches(',')).into())
     }
+}
+
+/// Joins the thousands in `1 500 h`, whose `1` the server would take for days. The days of
+/// `1 100:00:00` and the months of `1-2 300 days` stay apart.
+fn without_spacers(interval: &str) -> String {
+    let is_digit = |c: char| c.is_ascii_digit();
+    let mut plain = String::new();
+    for (at, c) in interval.char_indices() {
+        let parts_thousands = || {
+            let (after, before) =
+                (&interval[at + c.len_utf8()..], plain.trim_end_matches(is_digit));
+            let rest = after.trim_start_matches(is_digit);
+            after.len() - rest.len() == 3
+                && !rest.starts_with([':', '-'])
+                && before.len() < plain.len()
+                && !before.trim_end_matches(['-', ':', '.', ',']).ends_with(is_digit)
+        };
+        if !(SPACERS.contains(&c) && parts_thousands()) {
+            plain.push(c);
+        }
+    }
+    plain
 }
 
 /// The number as SQL spells it, if it is well formed with this decimal mark.

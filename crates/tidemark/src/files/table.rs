@@ -76,13 +76,18 @@ impl Table {
         Ok(rows.iter().any(|row| id_of(row) == self.id))
     }
 
+    /// False for a role that may not read it.
+    pub async fn is_seen_empty(&self, client: &Client) -> bool {
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(&self.name));
+        client.query_typed(&sql, &[]).await.is_ok_and(|rows| rows.is_empty())
+    }
+
     pub fn overtaken(&self) -> anyhow::Error {
         anyhow::anyhow!("{} was truncated or dropped during the load", self.name)
     }
 
     /// The statement that takes rows with all its columns.
     pub fn copy_statement(&self) -> String {
-        let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
         let columns: Vec<_> = self.columns.iter().map(|column| quote(&column.name)).collect();
         format!("COPY {} ({}) FROM STDIN", quote(&self.name), columns.join(", "))
     }
@@ -126,6 +131,10 @@ impl Table {
         }
         Ok(())
     }
+}
+
+fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn id_of(row: &tokio_postgres::Row) -> String {

@@ -1,9 +1,13 @@
 //! Rows with one spelling for each value, whatever the format and the habits of their file.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{IntervalMonthDayNano, IntervalMonthDayNanoType};
 use bytes::BytesMut;
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
-use tidemark_sql::value::{ColumnReader, ColumnWriter, Format};
+use tidemark_sql::value::{ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::source::Chunk;
 use super::table::{Column, Kind, Table};
@@ -35,7 +39,7 @@ pub fn for_each_row(
                 }
             }
         }
-        let arrays: Vec<_> = readers.into_iter().map(|it| Some(it?.finish())).collect();
+        let arrays: Vec<_> = readers.into_iter().map(|it| Some(in_days(it?.finish()))).collect();
         let writers = arrays.iter().map(|array| {
             array.as_ref().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC)).transpose()
         });
@@ -57,6 +61,19 @@ pub fn for_each_row(
         }
     }
     Ok(())
+}
+
+/// Gives equal intervals one form, such as `1 day` and the `24:00:00` of Parquet's durations.
+fn in_days(array: ArrayRef) -> ArrayRef {
+    const NANOS_PER_DAY: i64 = 1000 * MICROS_PER_SECOND * SECONDS_PER_DAY;
+    let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else {
+        return array;
+    };
+    Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(|it| {
+        let days = it.days.checked_add(it.nanoseconds.div_euclid(NANOS_PER_DAY) as i32);
+        let nanoseconds = it.nanoseconds.rem_euclid(NANOS_PER_DAY);
+        days.map_or(it, |days| IntervalMonthDayNano { days, nanoseconds, ..it })
+    }))
 }
 
 fn cells(row: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -304,6 +304,15 @@ async fn a_quote_or_a_comma_that_would_change_a_value_is_read_or_refused() {
         ("note;span\na;1,500 h\n", "", Err("can be read in two ways")),
         ("note;span\na;1.500 h\n", "--decimal=comma", Err("can be read in two ways")),
         ("note;span\na;1,5 h\n", "--decimal=point", Err("another decimal mark")),
+        ("note;span\na;1 500,5 h\nb;-2\u{a0}000 h\n", "", Ok("a 1500:30:00|b -2000:00:00")),
+        ("note;span\na;2 days 1'000'000 s\n", "", Ok("a 2 days 277:46:40")),
+        (
+            "note;span\na;1 100:00:00\nb;0-2 300 days\n",
+            "",
+            Ok("a 1 day 100:00:00|b 2 mons 300 days"),
+        ),
+        ("note,x\na,b\nnote,span\n", "--skip-extra-columns", Err("both line 1 and line 3")),
+        ("Note,\nnote,span\na,1 h\n", "--skip-extra-columns", Ok("a 01:00:00")),
     ];
     for (content, flags, expected) in cases {
         desk.write("t.csv", content);
@@ -318,4 +327,89 @@ async fn a_quote_or_a_comma_that_would_change_a_value_is_read_or_refused() {
         }
         desk.rows("TRUNCATE t").await;
     }
+}
+
+impl Desk {
+    fn load_numbers(
+        &self,
+        name: &str,
+        numbers: impl Iterator<Item = u64>,
+        flags: &[&str],
+    ) -> Result<String, String> {
+        self.write(name, format!("n{}", numbers.map(|n| format!("\n{n}")).collect::<String>()));
+        self.run(&[&["load", "t", name], flags].concat())
+    }
+}
+
+#[tokio::test]
+async fn a_part_of_an_earlier_load_is_known_whatever_their_sizes() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.load_numbers("month.csv", 0..20_000, &[]).unwrap();
+    desk.load_numbers("month.csv", 0..100_000, &[]).unwrap();
+    for (part, step) in [
+        (1000..2000, 1),
+        (99_980..100_000, 1),
+        (5..100_000, 997),
+        // These only meet it.
+        (99_900..130_000, 1),
+        (99_900..101_000, 1),
+    ] {
+        let outcome = desk.load_numbers("part.csv", part.clone().step_by(step), &[]);
+        assert!(outcome.is_err_and(|said| said.contains("would be there twice")), "{part:?}");
+    }
+    desk.load_numbers("new.csv", 100_000..100_020, &[]).unwrap();
+    // A part that was accepted can grow.
+    desk.load_numbers("part.csv", 1000..2000, &["--again"]).unwrap();
+    desk.load_numbers("part.csv", (1000..2000).chain(200_000..200_100), &[]).unwrap();
+    assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["101120 100120"]);
+    let samples = "SELECT count(*) FROM tidemark_loads WHERE table_id LIKE '% values'";
+    assert_eq!(desk.rows(samples).await, ["2"]);
+}
+
+#[tokio::test]
+async fn files_whose_rows_are_alike_by_chance_are_new() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let draw = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes());
+    for day in 0..16 {
+        let rows =
+            (0..if day % 2 == 0 { 5000 } else { 200 }).map(|n| draw(day * 5000 + n) % 200_000);
+        desk.load_numbers(&format!("drawn{day}.csv"), rows, &[]).unwrap();
+    }
+    // Each meter has one row a day, and a few of them stand still.
+    for day in 1..4 {
+        let rows = (0..5000).map(|n| 1_000_000 + n * 10 + if n % 500 == 0 { 0 } else { day });
+        desk.load_numbers(&format!("meters{day}.csv"), rows, &[]).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["56600"]);
+}
+
+#[tokio::test]
+async fn one_row_of_a_path_is_known_in_another_spelling() {
+    let desk = Desk::start("CREATE TABLE t (n numeric, span interval)").await;
+    let load = |numbers: std::ops::Range<i32>, rest: &str| {
+        let rows: String = numbers.map(|n| format!("\n{n}{rest}")).collect();
+        desk.write("t.csv", format!("n,span{rows}"));
+        desk.run(&["load", "t", "t.csv"])
+    };
+    load(0..5000, ".5,1 days 00:00:00").unwrap();
+    assert!(load(0..5000, ".5,24:00:00").unwrap().contains("are in t already"));
+    assert!(load(4999..10_000, ".50,1 day").unwrap_err().contains("would be there twice"));
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["5000"]);
+}
+
+#[tokio::test]
+async fn what_a_path_held_before_is_remembered_unless_it_is_known_to_be_deleted() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.load_numbers("today.csv", 0..100, &[]).unwrap();
+    desk.load_numbers("today.csv", 100..200, &["--again"]).unwrap();
+    let said = desk.load_numbers("week.csv", (100..200).chain(0..100), &[]).unwrap_err();
+    assert!(said.contains("today.csv would be there twice"), "{said}");
+
+    desk.load_numbers("cut.csv", 1000..1100, &[]).unwrap();
+    desk.rows("DELETE FROM t WHERE n BETWEEN 1000 AND 1049").await;
+    desk.load_numbers("cut.csv", 1000..1050, &["--again"]).unwrap();
+    let said = desk.load_numbers("cut.csv", 1000..1101, &[]).unwrap_err();
+    assert!(said.contains("cut.csv would be there twice"), "{said}");
+    desk.load_numbers("cut.csv", (1000..1050).chain(2000..2010), &[]).unwrap();
+    assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["310 310"]);
 }

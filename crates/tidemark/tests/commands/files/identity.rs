@@ -124,6 +124,10 @@ async fn each_other_type_of_parquet_loads_exactly_or_is_refused_by_name() {
     let list = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1)])]);
     let cases: [(ArrayRef, &str, Result<&str, &str>); _] = [
         (Arc::new(Float32Array::from(vec![123_456_792.0])), "bigint", Ok("123456792")),
+        (Arc::new(Float32Array::from(vec![123_456_792.0])), "float8", Ok("123456792")),
+        (Arc::new(Float32Array::from(vec![-123_456_792.0])), "numeric(12,0)", Ok("-123456792")),
+        (Arc::new(Float32Array::from(vec![0.1])), "numeric", Ok("0.1")),
+        (Arc::new(Float32Array::from(vec![f32::NEG_INFINITY])), "float8", Ok("-Infinity")),
         (Arc::new(old), "timestamptz", Ok("1850-01-01 00:00:00+00")),
         (Arc::new(Date32Array::from(vec![-719_163])), "date", Ok("0001-12-31 BC")),
         (Arc::new(Date64Array::from(vec![-86_400_000])), "date", Ok("1969-12-31")),
