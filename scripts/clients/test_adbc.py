@@ -2,6 +2,7 @@ import re
 import time
 from base64 import b64encode
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from urllib.parse import urlsplit
@@ -44,6 +45,18 @@ def test_ingest_and_queries(cursor: dbapi.Cursor) -> None:
     assert cursor.fetchall() == [(4,)]
     with pytest.raises(dbapi.Error, match="42703"):
         cursor.execute("SELECT missing FROM t")
+
+
+def test_a_null_does_not_take_the_type_of_an_earlier_parameter(cursor: dbapi.Cursor) -> None:
+    cursor.execute("CREATE TABLE k (id bigint PRIMARY KEY, total numeric(20,6))")
+    cursor.execute("INSERT INTO k VALUES (1, 0), (7, 123456789012.345678)")
+    for parameters in [(2.5, 1), (None, 7)]:
+        cursor.execute("UPDATE k SET total = coalesce($1, total) WHERE id = $2", parameters)
+    totals = rows(cursor, "SELECT total::text FROM k ORDER BY id")
+    assert totals == [("2.500000",), ("123456789012.345678",)]
+    for value, half in [(2.5, 1.25), (None, 3), (2.5, 1.25), (5, 2)]:
+        cursor.execute("SELECT coalesce($1, id) / 2 FROM k WHERE id = 7", (value,))
+        assert cursor.fetchall() == [(half,)]
 
 
 def test_ingest_replaces_a_table_only_if_it_succeeds(cursor: dbapi.Cursor) -> None:
@@ -99,12 +112,59 @@ def test_a_failed_commit_leaves_no_write_outside_a_transaction(cursor: dbapi.Cur
     assert rows(cursor, "SELECT * FROM k") == [(1, 1)]
 
 
+def basic_login(user: str, password: str | None) -> dict[str, str]:
+    basic = b64encode(f"{user}:{password}".encode()).decode()
+    return {"adbc.flight.sql.authorization_header": f"Basic {basic}"}
+
+
+def test_a_driver_that_was_not_told_of_transactions_saves_nothing(
+    nodes: Cluster, cursor: dbapi.Cursor
+) -> None:
+    cursor.adbc_ingest("t", TABLE)
+    # Its question fails as it would if the node were down.
+    with pytest.warns(Warning, match="autocommit"):
+        db = dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=basic_login("late", "own"))
+    cursor.execute("CREATE USER late PASSWORD 'own'")
+    cursor.execute("GRANT ALL ON t TO late")
+    with db, db.cursor() as writer:
+        db.adbc_get_info()
+        with pytest.raises(dbapi.Error, match="25P02"):
+            writer.execute("DELETE FROM t")
+        with pytest.raises(dbapi.Error):
+            writer.adbc_ingest("t", TABLE, mode="append")
+        assert rows(writer, "SELECT 1") == [(1,)]
+    assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(2,)]
+
+
+def test_autocommit_without_a_handshake_outlives_its_socket(
+    nodes: Cluster, cursor: dbapi.Cursor
+) -> None:
+    login = basic_login("tidemark", urlsplit(nodes.url(0)).password)
+    with dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login, autocommit=True) as db:
+        with db.cursor() as asker:
+            [(first,)] = rows(asker, "SELECT pg_backend_pid()")
+        rows(cursor, f"SELECT pg_terminate_backend({first})")
+        pid, deadline = first, time.monotonic() + 120
+        while pid == first:
+            assert time.monotonic() < deadline
+            with suppress(dbapi.Error), db.cursor() as asker:
+                [(pid,)] = rows(asker, "SELECT pg_backend_pid()")
+        with db.cursor() as writer:
+            assert writer.adbc_ingest("t", TABLE) == 2
+
+
+def test_an_ingest_into_another_catalog_is_refused(cursor: dbapi.Cursor) -> None:
+    cursor.adbc_ingest("t", TABLE, catalog_name="tidemark")
+    with pytest.raises(dbapi.Error):
+        cursor.adbc_ingest("t", TABLE.slice(1), mode="replace", catalog_name="staging")
+    assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(2,)]
+
+
 def test_a_transaction_without_a_handshake_ends_with_its_socket(
     nodes: Cluster, cursor: dbapi.Cursor
 ) -> None:
     cursor.adbc_ingest("t", TABLE)
-    basic = b64encode(f"tidemark:{urlsplit(nodes.url(0)).password}".encode()).decode()
-    login = {"adbc.flight.sql.authorization_header": f"Basic {basic}"}
+    login = basic_login("tidemark", urlsplit(nodes.url(0)).password)
     with dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login) as db:
         writer = db.cursor()
         [(pid,)] = rows(writer, "SELECT pg_backend_pid()")

@@ -12,7 +12,7 @@ use tonic::codegen::{BoxFuture, Service, http};
 
 use super::metering::PREFIX_BYTES;
 use super::socket::Caller;
-use super::status;
+use super::{adbc, status};
 
 /// The messages of a driver's own calls are shorter than this.
 const MAX_PEEKED_BYTES: usize = 1024;
@@ -49,6 +49,7 @@ where
         Box::pin(async move {
             let (mut head, body) = request.into_parts();
             let (purpose, body) = find_purpose(head.uri.path(), body).await;
+            let is_untold = adbc::take_mark(&mut head.headers);
             let peer = match Caller::admit(&head, purpose).await {
                 Ok(peer) => peer,
                 Err(error) => return Ok(status(error).into_http()),
@@ -57,7 +58,8 @@ where
             // The driver takes a token from any reply, and that is refused there.
             let lacks_token = peer.as_ref().filter(|it| purpose == Purpose::Begin && !it.has_token);
             let token = lacks_token.and_then(|it| format!("Bearer {}", it.token()).parse().ok());
-            if let Some(peer) = peer {
+            if let Some(mut peer) = peer {
+                peer.is_untold = is_untold;
                 head.extensions.insert(peer);
             }
             let mut reply = service.call(http::Request::from_parts(head, body)).await?;

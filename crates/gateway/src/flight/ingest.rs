@@ -16,6 +16,7 @@ use tidemark_catalog::{Column, ColumnType, Relation};
 use tidemark_sql::batch::{batch_of, nulls};
 
 use super::batches::Incoming;
+use super::metadata::check_catalog;
 use super::session::Call;
 use crate::connection::offload;
 use crate::copy::find_columns;
@@ -30,9 +31,10 @@ pub async fn run(
     let named = command.options.get("write_id").map_or(Ok(()), |name| call.name_write(name));
     call.connection().note_write(true);
     named?;
+    command.catalog.as_deref().filter(|name| !name.is_empty()).map_or(Ok(()), check_catalog)?;
     command.schema.as_deref().filter(|schema| !schema.is_empty()).map_or(Ok(()), check_schema)?;
     call.transaction().check_id(command.transaction_id.as_ref())?;
-    call.transaction().check_writable()?;
+    call.check_writable()?;
     if command.temporary {
         return Err(Error::unsupported("ingest into a temporary table"));
     }

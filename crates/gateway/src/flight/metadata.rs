@@ -4,6 +4,7 @@ use arrow::array::RecordBatch;
 use arrow_flight::error::Result;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::*;
+use tidemark_base::Code;
 use tidemark_catalog::Catalog;
 
 use super::schema_of;
@@ -12,6 +13,13 @@ const CATALOG: &str = "tidemark";
 const SCHEMA: &str = "public";
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
+
+pub fn check_catalog(name: &str) -> tidemark_base::Result<()> {
+    match name {
+        CATALOG => Ok(()),
+        _ => Err(Code(*b"3D000").error(format!("catalog \"{name}\" does not exist"))),
+    }
+}
 
 pub fn server(command: CommandGetSqlInfo) -> Result<RecordBatch> {
     let mut facts = SqlInfoDataBuilder::new();

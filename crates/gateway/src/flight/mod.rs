@@ -4,6 +4,7 @@
 //! without telling its caller, so the token from a handshake is good on its own socket only, and
 //! only a caller that sends one, or a transaction's id, may keep a block open between calls.
 
+mod adbc;
 mod batches;
 mod guard;
 mod ingest;
@@ -181,10 +182,13 @@ impl FlightSqlService for Service {
     async fn do_get_sql_info(
         &self,
         command: CommandGetSqlInfo,
-        _: Request<Ticket>,
+        request: Request<Ticket>,
     ) -> Reply<<Self as FlightService>::DoGetStream> {
+        let headers = adbc::answer_headers(&command, request.metadata());
         let rows = metadata::server(command)?;
-        Ok(send(rows.schema(), stream::iter([Ok(rows)]).boxed()))
+        let mut reply = send(rows.schema(), stream::iter([Ok(rows)]).boxed());
+        *reply.metadata_mut() = headers;
+        Ok(reply)
     }
 
     async fn do_put_statement_update(

@@ -54,6 +54,10 @@ struct Stored {
     sql: Arc<str>,
     /// Absent for a text of several statements, of which one may create what the next needs.
     prepared: Option<Arc<Prepared>>,
+    /// The types that the parameters' places give them.
+    open_types: Vec<ColumnType>,
+    /// The types that it was last prepared for in their stead, if any.
+    hints: Vec<Option<ColumnType>>,
     parameters: Vec<RecordBatch>,
     _memory: Kept,
     parameters_memory: Option<Kept>,
@@ -68,6 +72,7 @@ pub enum Outcome {
 pub struct Call {
     session: OwnedMutexGuard<Session>,
     has_token: bool,
+    is_untold: bool,
     pub interrupt: Interrupt,
     _working: Working,
     has_ended: bool,
@@ -182,8 +187,16 @@ impl Call {
             let interrupt = session.connection.interrupt();
             interrupt.session.forget_cancel();
             interrupt.check().map_err(status)?;
-            let (_working, has_token) = (interrupt.session.work(), peer.has_token);
-            Ok(Self { session, has_token, interrupt, _working, has_ended: false, receipt })
+            let (_working, Peer { has_token, is_untold, .. }) = (interrupt.session.work(), peer);
+            Ok(Self {
+                session,
+                has_token,
+                is_untold,
+                interrupt,
+                _working,
+                has_ended: false,
+                receipt,
+            })
         }
     }
 
@@ -200,6 +213,18 @@ impl Call {
 
     pub fn transaction(&self) -> &Transaction {
         &self.session.transaction
+    }
+
+    /// Refuses a write that would be saved at once, though its client may expect to commit it.
+    pub fn check_writable(&self) -> Result<()> {
+        if self.is_untold {
+            return Err(Code::FAILED_TRANSACTION.error(
+                "this ADBC connection could not reach the node or log in when it was opened, so \
+                 its driver has no transactions and could not roll this write back; connect again, \
+                 with the login among the database's options",
+            ));
+        }
+        self.transaction().check_writable()
     }
 
     /// A transaction that is gone has been rolled back, so doing that again succeeds.
@@ -354,9 +379,9 @@ impl Call {
                 self.session.ends += 1;
             }
             Statement::Define(_) | Statement::CreateTableAs(_) => {
-                self.transaction().check_writable()?;
+                self.check_writable()?;
             }
-            other if other.is_write() => self.transaction().check_writable()?,
+            other if other.is_write() => self.check_writable()?,
             _ => {}
         }
         let execute = self.session.connection.execute(prepared, parameters, is_last);
@@ -391,13 +416,21 @@ impl Call {
         }
         let prepared = self.prepare_single(&sql, &[]).await?;
         let columns = prepared.as_ref().and_then(|prepared| prepared.columns.clone());
-        let types = prepared.iter().flat_map(|prepared| &prepared.parameters).enumerate();
+        let open_types = prepared.as_ref().map(|it| it.parameters.clone()).unwrap_or_default();
+        let types = open_types.iter().enumerate();
         let parameters =
             types.map(|(index, &of)| Column::new(format!("${}", index + 1), of, true)).collect();
         let _memory = self.connection().keep_statement(prepared.as_deref(), sql.len())?;
         let (handle, (bound, parameters_memory)) = (self.session.new_handle(), Default::default());
-        let stored =
-            Stored { sql: sql.into(), prepared, parameters: bound, _memory, parameters_memory };
+        let stored = Stored {
+            sql: sql.into(),
+            prepared,
+            open_types,
+            hints: Vec::new(),
+            parameters: bound,
+            _memory,
+            parameters_memory,
+        };
         self.session.statements.insert(handle.clone(), stored);
         Ok((handle, columns.unwrap_or_default(), parameters))
     }
@@ -466,14 +499,14 @@ impl Call {
         let type_of = |array: &arrow::array::ArrayRef| {
             ColumnType::holding(array.data_type()).filter(|_| !array.data_type().is_null())
         };
-        let hints: Vec<_> = first.columns().iter().map(type_of).collect();
-        if hints
-            .iter()
-            .zip(&prepared.parameters)
-            .any(|(hint, &of)| hint.is_some_and(|hint| hint != of))
-        {
+        let mut hints: Vec<_> = first.columns().iter().map(type_of).collect();
+        if hints.iter().zip(&stored.open_types).all(|(hint, &of)| hint.is_none_or(|it| it == of)) {
+            hints.clear();
+        }
+        if hints != stored.hints {
             prepared = self.prepare_single(&sql, &hints).await?.unwrap_or(prepared);
-            self.session.stored(handle)?.prepared = Some(prepared.clone());
+            let stored = self.session.stored(handle)?;
+            (stored.prepared, stored.hints) = (Some(prepared.clone()), hints);
         }
         let (mut left, mut count) = (batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 0);
         for (batch, row) in

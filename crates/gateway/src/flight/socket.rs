@@ -44,6 +44,8 @@ pub struct Peer {
     token: Arc<str>,
     /// Whether the current call came with the token.
     pub has_token: bool,
+    /// Whether it came from a driver that [has not been told of transactions](super::adbc).
+    pub is_untold: bool,
 }
 
 /// Each call that waits holds a weak reference.
@@ -146,7 +148,7 @@ impl Peer {
         });
         let session = Arc::new(Mutex::new(Session::new(connection)));
         let (queue, token) = (Queue::default(), random_nonce().into());
-        Self { shared: shared.clone(), session, queue, token, has_token: false }
+        Self { shared: shared.clone(), session, queue, token, has_token: false, is_untold: false }
     }
 
     pub fn of<T>(request: &Request<T>) -> Result<Self> {
