@@ -1,18 +1,39 @@
-# A block commits in part if its view cannot be filled (open)
+# A block committed in part, and a definition outlived a failure
 
 **Found by.** An earlier reading of the code, by a model. An independent test of transactions, also run by a model,
 gave it a script.
 
-**How it showed.** A block creates a table and a view that passes its `state_limit`: the table stays, and `COMMIT`
-gives `40003`. And outside a block, a `CREATE TABLE` stays though an `INSERT` that was sent with it fails.
+**How it showed.** A block created a table and a view that passed its `state_limit`: the table stayed, and the view did not.
+And outside a block, a `CREATE TABLE` stayed though an `INSERT` that was sent with it failed.
 
-**Cause.** A new view is filled after the commit. A definition outside a block takes effect at once.
+**Cause.** A view of older tables is filled after the commit, and was given up like any new view. A backup that was taken
+meanwhile left it out too. A definition outside a block took effect at once.
 
-**Fix.** Only in part. A view that reads only what its block creates [now commits with the
-block](block_loses_backfilled_rows.md). Both cases of the script still fail.
+**Fix for blocks.** A committed view is never given up. What would suspend it a moment after its fill suspends it during
+the fill. It keeps its grants, its readers and its start, so once resumed it has every row of its block. A backup has it as a
+view to rebuild.
 
-**Not taken.** Two designs were thought through, and not built. The first fills a view of older tables before the
-commit, in a cohort that is held as a `TRUNCATE`'s is. That freezes its streams against the block's own corrections,
-makes blocks with views wait for each other, and does not help a view that reads both old and new tables. The second
-treats every query of several statements as a block. Then `CREATE TABLE ...; SELECT ...` would be refused, until a
-transaction can read its own tables.
+**Fix outside blocks.** Definitions that come with other statements are [drafted](../../crates/gateway/src/connection/tentative.rs)
+as a block's are. A block refuses some things that worked here, so two rules are added:
+
+- If a later statement needs the definitions, as a query of a new view does, they are made first, as before. **They then
+  [still outlive a failure](../../scripts/bugs/open/needed_definition_outlives_failure.py).** Ending that takes queries over
+  tables that no epoch has, or refusing `ADD COLUMN ...; UPDATE ...`, which is a common migration.
+- If another connection's definition comes first, they are drafted again, and their rows go to the table that now has the
+  name. Workers that all start with `CREATE TABLE IF NOT EXISTS` would otherwise get `40001`. So that this shows before
+  the write is sent, such transactions take turns for a name.
+
+**Not taken.** Filling a view before the commit, which would let the whole block fail. That freezes its streams against the
+block's own corrections, and does not help a view that reads both old and new tables. Dropping a definition again after a failure:
+another connection may have written the table by then.
+
+**Failed attempt.** The first version let a query of `system.views` miss a view that its own text had created. Random texts
+that were sent to the last release too showed it.
+
+**Cost.** A view that cannot be filled holds its streams until it is resumed or dropped, and its `COMMIT` still says `40003`.
+Several definitions in one text now behave so too, and cancelling them no longer gives up their views. Rows for a table of the same
+text are kept twice until the commit. An `UPDATE` after a definition is not run again after a conflict. A restored view of this kind
+starts from the rows that its tables show.
+
+**Test.** `definitions_together.slt` and the last case of `view_blocks.slt`, which fail on the build before.
+`a_backup_has_a_blocks_view_that_is_still_being_filled`, and `workers_that_start_together_all_set_up_their_tables_and_write_them`.

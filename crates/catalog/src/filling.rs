@@ -300,13 +300,15 @@ impl Catalog {
             || self.with_dependents(truncated.copied().collect()).contains(&view)
     }
 
-    /// Stops computing a view and those that read it. One that is being created is given up.
+    /// Stops computing a view and those that read it. One that is being created is given up, unless
+    /// its transaction has committed: it then stays with the rest of that.
     pub fn suspend(&mut self, view: RelationId, why: Error) {
         let Some(name) = self.defined().find(|it| it.id == view).map(|it| it.name.clone()) else {
             return;
         };
         for id in self.with_dependents([view].into()) {
-            if let Some(statement) = self.unfilled.get(&id).and_then(Purpose::statement) {
+            let statement = self.unfilled.get(&id).and_then(Purpose::statement);
+            if let Some(statement) = statement.filter(|_| !self.starts.contains_key(&id)) {
                 let message = format!("materialized view {name} cannot be filled: {why}");
                 self.note_failure(statement, why.code.error(message));
                 self.withdraw(id);

@@ -173,7 +173,7 @@ impl Catalog {
     /// The views that may yet turn out to fail, or do, given the errors of an epoch.
     fn unproven(&self, errors: &Errors) -> BTreeSet<RelationId> {
         self.stopped(errors)
-            .chain(self.unfilled.keys().copied())
+            .chain(self.unfilled.keys().chain(self.starts.keys()).copied())
             .chain(self.views_in_fills())
             .collect()
     }

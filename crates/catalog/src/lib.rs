@@ -79,7 +79,8 @@ pub struct Catalog {
     /// Those of the `suspended` views that are so for their own sake, and not only for a source's.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub stopped: BTreeMap<RelationId, Error>,
-    /// For each `unfilled` view that a transaction created, the rows that had expired before its commit.
+    /// For each view that a transaction created and that has yet to be filled, the rows that had
+    /// expired before its commit.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     starts: BTreeMap<RelationId, Arc<Omission>>,
 }

@@ -56,12 +56,21 @@ impl Catalog {
                     .and_modify(|it| _ = it.holds.insert(stream.id, omitted.clone()));
             }
         }
+        // These have been committed, with tables and rows that the backup has.
+        for view in std::mem::take(&mut kept.starts).into_keys().filter(|id| self.is_pending(*id)) {
+            kept.rebuild_after_restore(view);
+        }
         self.unfilled.keys().for_each(|view| kept.withdraw(*view));
         for relation in kept.relations.values_mut() {
             Arc::make_mut(relation).truncated = None;
         }
         kept.forget_unused();
         Ok(kept)
+    }
+
+    fn rebuild_after_restore(&mut self, view: RelationId) {
+        self.suspended.insert(view, Code::RETRY.error("the view is being rebuilt after a restore"));
+        self.unfilled.insert(view, Purpose::Resume);
     }
 
     /// Of a backup's catalog: for each tier, the held rows that are in it or in an earlier one.
@@ -129,12 +138,10 @@ impl Catalog {
             }
         }
         let is_lost = |id: &CohortId| !origin.carried.contains_key(id);
-        let rebuilding = Code::RETRY.error("the view is being rebuilt after a restore");
         for view in backup.cohorts.keys().copied().filter(is_lost).flat_map(|id| backup.members(id))
         {
             if !backup.suspended.contains_key(&view) {
-                next.suspended.insert(view, rebuilding.clone());
-                next.unfilled.insert(view, Purpose::Resume);
+                next.rebuild_after_restore(view);
             }
         }
         next.cohorts.clear();

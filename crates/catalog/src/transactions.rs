@@ -41,6 +41,10 @@ pub struct Definitions {
     /// The keyed tables that the write truncates.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub emptied: BTreeSet<RelationId>,
+    /// Whether they take turns with others that create the same name or alter the same table. Their
+    /// gateway then learns of a conflict before it sends the write, and can draft them again.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub take_turns: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -77,6 +81,25 @@ pub enum Admission {
 impl Transaction {
     pub fn truncates(&self) -> impl Iterator<Item = RelationId> {
         self.definitions.changes.iter().flat_map(Change::truncates).copied()
+    }
+
+    /// Whether a change [takes turns](Definitions::take_turns) with it.
+    pub fn goes_before(&self, change: &Change) -> bool {
+        let (others, take_turns) = match change {
+            Change::Transaction(TransactionStep::Prepare(_, it)) => {
+                (&it.changes[..], it.take_turns)
+            }
+            _ => (std::slice::from_ref(change), false),
+        };
+        let clash = |own: &Change, other: &Change| match (own, other) {
+            (Change::Create(own), Change::Create(other) | Change::Redefine { view: other, .. }) => {
+                own.name == other.name
+            }
+            (Change::AddColumn(own, _), Change::AddColumn(other, _)) => own == other,
+            _ => false,
+        };
+        (take_turns || self.definitions.take_turns)
+            && self.definitions.changes.iter().any(|own| others.iter().any(|it| clash(own, it)))
     }
 }
 
@@ -135,7 +158,7 @@ impl Catalog {
     /// This version with all of a transaction's changes but its truncations. Each change finds the
     /// views of the earlier ones live, as its statement did.
     pub fn with_changes_of(&self, transaction: &Transaction, expired: &Expired) -> Result<Self> {
-        let Definitions { changes, widths, emptied } = &transaction.definitions;
+        let Definitions { changes, widths, emptied, .. } = &transaction.definitions;
         let (mut next, mut created) = (self.clone(), BTreeMap::new());
         let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
         let mut changes: Vec<_> = changes.iter().filter(|it| it.truncates().is_empty()).collect();
@@ -255,8 +278,11 @@ impl Catalog {
     }
 
     /// Whether a change must wait, so that no stream or cohort is in the truncations of two that
-    /// could be committed apart.
+    /// could be committed apart, or because it is another's turn.
     pub fn must_wait(&self, change: &Change) -> bool {
+        if self.transactions.open.values().any(|it| it.goes_before(change)) {
+            return true;
+        }
         let Change::Transaction(TransactionStep::Prepare(_, definitions)) = change else {
             return change.truncates().iter().any(|stream| self.is_held(*stream));
         };

@@ -568,3 +568,13 @@ fn a_merge_during_a_failure_gets_no_held_rows() {
         script.is_held() && catalog.is_merge(merge) && catalog.cohorts[&merge].holds.is_empty()
     );
 }
+
+#[test]
+fn a_backup_has_a_blocks_view_that_is_still_being_filled() {
+    let mut script = Script::new(1_000_000);
+    let (own, later) = (script.commit_block(), script.create("later"));
+    script.epoch();
+    let backup = script.state.catalog().for_backup().unwrap();
+    assert_eq!(backup.unfilled, [(own, tidemark_catalog::Purpose::Resume)].into());
+    assert!(backup.get(own).is_ok() && backup.was_dropped(later));
+}

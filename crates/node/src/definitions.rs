@@ -243,7 +243,8 @@ impl Node {
         self.check_room_for(&change)?;
         self.check_room_for_version(&change).await?;
         let is_in_the_way = |_, other: &Transaction| {
-            other.truncates().next().is_some() && self.known_catalog().must_wait(&change)
+            other.goes_before(&change)
+                || other.truncates().next().is_some() && self.known_catalog().must_wait(&change)
         };
         self.despite_stalls(is_in_the_way, self.alter_in_turn(&change)).await
     }

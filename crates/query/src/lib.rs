@@ -90,6 +90,7 @@ pub struct Prepared {
     pub needs_snapshot: bool,
     /// Whether it reads its epoch's list of tables, views or columns.
     pub lists_catalog: bool,
+    pub reads_system_table: bool,
     pub catalog_version: CatalogVersion,
     plan: LogicalPlan,
     schema: SchemaRef,
@@ -205,7 +206,8 @@ impl Engine {
             }
             _ => bound.columns.iter().map(|it| it.field().with_nullable(true)).collect(),
         };
-        let (reads, lists_catalog) = tables::read_by(&bound.plan);
+        let (reads, system) = tables::read_by(&bound.plan);
+        let lists_catalog = system.iter().any(|table| table.lists_catalog());
         let inserts_progress = matches!(&bound.action, Action::Insert(it) if it.is_load_ledger());
         let is_plain_read = matches!(bound.action, Action::Read)
             && explain.is_none()
@@ -216,6 +218,7 @@ impl Engine {
             uses_ledger: inserts_progress || reads.iter().any(|read| read.is_load_ledger()),
             needs_snapshot: bound.uses_epoch || lists_catalog || !reads.is_empty(),
             lists_catalog,
+            reads_system_table: !system.is_empty(),
             action: bound.action,
             parameters: bound.parameters,
             columns: bound.columns,

@@ -138,17 +138,17 @@ pub(crate) fn visit(plan: &LogicalPlan, mut f: impl FnMut(&LogicalPlan)) {
     });
 }
 
-/// The relations that a plan reads, and whether it lists the catalog.
-pub(crate) fn read_by(plan: &LogicalPlan) -> (Vec<Arc<Relation>>, bool) {
-    let (mut relations, mut lists_catalog) = (Vec::<Arc<Relation>>::new(), false);
+/// The relations and the system tables that a plan reads.
+pub(crate) fn read_by(plan: &LogicalPlan) -> (Vec<Arc<Relation>>, Vec<System>) {
+    let (mut relations, mut system) = (Vec::<Arc<Relation>>::new(), Vec::new());
     visit(plan, |node| {
         match if let LogicalPlan::TableScan(scan) = node { Source::of(scan) } else { None } {
             Some(Source::Relation(new)) if relations.iter().all(|known| known.id != new.id) => {
                 relations.push(new.clone())
             }
-            Some(Source::System(table)) => lists_catalog |= table.lists_catalog(),
+            Some(Source::System(table)) => system.push(*table),
             _ => {}
         }
     });
-    (relations, lists_catalog)
+    (relations, system)
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Change};
+use tidemark_catalog::{Catalog, Definitions};
+use tidemark_node::OpenTransaction;
 use tidemark_sql::refusal;
 
 use super::draft::Draft;
@@ -13,61 +14,104 @@ use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
 
+/// How often tentative definitions are drafted again because another connection's came first.
+const MAX_REDRAFTS: u32 = 8;
+
+/// A transaction whose write may be sent, with the catalog before it and as its definitions leave that.
+struct Ready {
+    open: OpenTransaction,
+    before: Arc<Catalog>,
+    after: Arc<Catalog>,
+}
+
 impl Connection {
     pub(super) async fn commit_draft(&mut self) -> Result<()> {
-        let draft = std::mem::take(&mut self.transaction.draft);
-        if self.transaction.repeat.is_some() {
-            return self.save().await;
+        let mut redrafts = if self.transaction.tentative > 0 { MAX_REDRAFTS } else { 0 };
+        let (draft, ready) = loop {
+            if self.transaction.repeat.is_some() || self.transaction.draft.is_empty() {
+                self.transaction.draft = Draft::default();
+                return self.save().await;
+            }
+            match self.prepare_commit().await {
+                Err(error) if error.code == Code::RETRY && redrafts > 0 => {
+                    redrafts -= 1;
+                    self.shared.node.await_definitions().await?;
+                    self.redraft(0).await?;
+                }
+                ready => break (std::mem::take(&mut self.transaction.draft), ready?),
+            }
+        };
+        let Some(Ready { open, before, after }) = ready else {
+            let (notices, zone, only) =
+                (self.take_notices(), self.settings.zone, &draft.steps()[0]);
+            self.settings.zone = only.zone;
+            self.carry_out(&only.definition).await?;
+            (self.settings.zone, self.notices) = (zone, notices);
+            return Ok(());
+        };
+
+        let (mut unsaved, first_id) = (self.take_unsaved(), open.first_id);
+        let (catalog, role) = (after.clone(), self.user.role);
+        let place = move || {
+            for table in unsaved.place_drafted(&catalog, first_id)? {
+                catalog.rights(role)?.check(&table, Privilege::Insert)?;
+            }
+            Ok(unsaved)
+        };
+        self.transaction.unsaved = Some(offload(place).await?);
+        if !self.save_with(Some(open.id)).await? {
+            return Ok(());
         }
-        let (node, catalog) = (self.shared.node.clone(), self.shared.node.catalog().await?);
-        self.check_removals(&draft, &catalog)?;
-        let (own, before) = (draft.clone(), catalog.clone());
-        let after = offload(move || Ok(own.repeated(&before, None)?.over(before))).await?;
+        self.transaction.is_committed = true;
+        let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
+        match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
+            true => lease::outlast(&node).await,
+            false => self.announce_definition().await,
+        }
+        let ids: Vec<_> = views.iter().map(|view| view.id).collect();
+        for view in views {
+            node.await_view(view).await?;
+        }
+        let catalog = node.known_catalog();
+        let mut unfilled = ids.iter().filter(|id| catalog.home(**id).is_none());
+        unfilled.find_map(|id| catalog.suspended.get(id)).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Checks the draft again, and has the meta group expect its write. That is needless if it is one
+    /// definition without a write. After a failure the transaction still has all that it had.
+    async fn prepare_commit(&mut self) -> Result<Option<Ready>> {
+        let (node, draft) = (self.shared.node.clone(), self.transaction.draft.clone());
+        let before = node.catalog().await?;
+        self.check_removals(&draft, &before)?;
+        let repeated = |first_id| {
+            let (draft, before) = (draft.clone(), before.clone());
+            offload(move || draft.repeated(&before, first_id))
+        };
+        let after = repeated(None).await?.over(before.clone());
         if let Some(unsaved) = &mut self.transaction.unsaved {
             unsaved.truncated.retain(|id, _| !draft.touches(*id) || after.get(*id).is_ok());
         }
         for (table, privilege) in self.transaction.needed_privileges() {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
-        if let ([only], false) = (draft.steps(), self.has_unsaved_writes()) {
-            let (notices, zone) = (self.take_notices(), self.settings.zone);
-            self.settings.zone = only.zone;
-            self.carry_out(&only.definition).await?;
-            (self.settings.zone, self.notices) = (zone, notices);
-            return Ok(());
+        let unsaved = self.transaction.unsaved.as_ref();
+        if draft.steps().len() == 1 && unsaved.is_none() {
+            return Ok(None);
         }
-
-        let mut unsaved = self.take_unsaved();
-        let mut open = node.begin_transaction(draft.creates(), unsaved.memory.bytes()).await?;
-        let (first_id, before, role) = (open.first_id, catalog.clone(), self.user.role);
-        let (definitions, unsaved, after) = offload(move || {
-            let draft = draft.repeated(&before, Some(first_id))?;
-            let after = draft.over(before);
-            for table in unsaved.place_drafted(&after, first_id)? {
-                after.rights(role)?.check(&table, Privilege::Insert)?;
-            }
-            Ok((draft.definitions(unsaved.truncated.keys().copied().collect()), unsaved, after))
-        })
-        .await?;
-        let changes_access = definitions.changes.iter().any(|it| matches!(it, Change::Access(..)));
-        open.prepare(definitions).await?;
-        self.transaction.unsaved = Some(unsaved);
-        if !self.save_with(Some(open.id)).await? {
-            return Ok(());
-        }
-        self.transaction.is_committed = true;
-        let views = open.finish(&catalog, &after).await?;
-        match changes_access {
-            true => lease::outlast(&node).await,
-            false => self.announce_definition().await,
-        }
-        for view in views {
-            node.await_view(view).await?;
-        }
-        Ok(())
+        let emptied = unsaved.iter().flat_map(|it| it.truncated.keys().copied()).collect();
+        let bytes = unsaved.map_or(0, |it| it.memory.bytes());
+        let mut open = node.begin_transaction(draft.creates(), bytes).await?;
+        let (draft, take_turns) =
+            (repeated(Some(open.first_id)).await?, self.transaction.tentative > 0);
+        open.prepare(Definitions { emptied, take_turns, ..draft.definitions() }).await?;
+        Ok(Some(Ready { open, after: draft.over(before.clone()), before }))
     }
 
     fn check_removals(&self, draft: &Draft, catalog: &Arc<Catalog>) -> Result<()> {
+        draft
+            .steps()
+            .iter()
+            .try_for_each(|it| self.transaction.check_serializable(&it.definition))?;
         let Some(unsaved) = &self.transaction.unsaved else { return Ok(()) };
         let removals = || draft.steps().iter().filter(|step| step.definition.removes_rows());
         // Sent again, its statements may not find what they name.

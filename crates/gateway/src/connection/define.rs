@@ -25,15 +25,18 @@ impl Connection {
             let message = format!("cannot execute {tag} in a read-only transaction");
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
-        // If a later statement or the write fails, the rows must still be there.
-        let is_alone = is_last && !self.has_unsaved_writes();
-        let is_drafted = self.transaction.is_drafting || !is_alone && definition.removes_rows();
-        let outcome = match is_drafted {
-            true => self.draft(definition).await,
-            false => self.carry_out(definition).await,
+        self.transaction.check_serializable(definition)?;
+        let (is_alone, is_drafting) =
+            (is_last && !self.has_changes(), self.transaction.is_drafting);
+        let outcome = match definition {
+            _ if is_drafting => self.draft(definition).await,
+            _ if is_alone || !definition.can_wait() => self.carry_out(definition).await,
+            // Whatever follows, the rows must still be there if that fails.
+            _ if definition.removes_rows() => self.draft(definition).await,
+            _ => self.draft_tentatively(definition).await,
         };
         match outcome {
-            Err(error) if DUPLICATES.contains(&error.code) && (is_drafted || !is_alone) => {
+            Err(error) if DUPLICATES.contains(&error.code) && (is_drafting || !is_alone) => {
                 Box::pin(self.unless_repeat(error)).await
             }
             outcome => outcome,

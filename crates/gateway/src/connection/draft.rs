@@ -3,7 +3,7 @@
 //! Each is checked against the catalog as the earlier ones leave it, and the block's statements are
 //! bound against that. A rollback has nothing to undo. The commit checks them all again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Code, RelationId, Result, env};
@@ -62,6 +62,15 @@ impl Step {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.steps.len() == MAX_DEFINITIONS
+    }
+
+    /// The tables that the steps create, alter or empty, as they leave them.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations.values().filter(|it| !it.dropped && !it.is_view())
     }
 
     pub fn steps(&self) -> &[Arc<Step>] {
@@ -158,13 +167,12 @@ impl Draft {
         self.changes.iter().filter(|change| matches!(***change, Change::Create(_))).count() as u32
     }
 
-    /// What the catalog is asked to do, beside a write that empties these keyed tables.
-    pub fn definitions(&self, emptied: BTreeSet<RelationId>) -> Definitions {
-        let tables = self.relations.values().filter(|it| !it.dropped && !it.is_view());
+    /// What the catalog is asked to do.
+    pub fn definitions(&self) -> Definitions {
         Definitions {
             changes: self.changes.iter().map(|change| Change::clone(change)).collect(),
-            widths: tables.map(|table| (table.id, table.columns.len())).collect(),
-            emptied,
+            widths: self.tables().map(|table| (table.id, table.columns.len())).collect(),
+            ..Definitions::default()
         }
     }
 }
@@ -181,7 +189,7 @@ impl Connection {
     }
 
     pub(super) async fn draft(&mut self, definition: &Definition) -> Result<()> {
-        if self.transaction.draft.steps.len() == MAX_DEFINITIONS {
+        if self.transaction.draft.is_full() {
             let message = format!("a transaction can have at most {MAX_DEFINITIONS} definitions");
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }

@@ -7,7 +7,7 @@
 //! - A transaction's rows stay in this process until it commits, and then are one write.
 //! - A statement that would have to see those rows is refused.
 //! - The definitions in a block wait for its commit too, and take effect in that write's epoch. So
-//!   do those of an implicit transaction, from the first that removes rows, if other statements follow.
+//!   do those of an implicit transaction with other statements, [unless one needs them](tentative).
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
@@ -31,6 +31,7 @@ mod settings;
 mod show;
 mod subscribe;
 mod table_as;
+mod tentative;
 mod transaction;
 mod unsaved;
 mod views;
@@ -216,6 +217,7 @@ impl Connection {
         if matches!(statement, Statement::Savepoint(_) | Statement::RollbackTo(_)) {
             self.make_room().await;
         }
+        self.define_for(prepared).await?;
         let done = |tag| move |()| Reply::Done(tag);
         match statement {
             Statement::Empty => Ok(Reply::Empty),

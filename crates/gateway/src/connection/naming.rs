@@ -10,6 +10,14 @@ use crate::value::excerpt;
 /// What the definition of a relation, a column or a role gets if it has been made before.
 pub const DUPLICATES: [Code; 3] = [Code::DUPLICATE_TABLE, Code::DUPLICATE_COLUMN, Code(*b"42710")];
 
+/// What has shown that a transaction's name is saved.
+#[derive(Clone)]
+pub struct Repeat {
+    saved: Saved,
+    /// The error of a statement, which its client has not been told.
+    excused: Error,
+}
+
 impl Connection {
     /// The name was used up by the write in doubt, so its client's next try would be a second write.
     pub(super) fn check_not_in_doubt(&self) -> Result<()> {
@@ -35,8 +43,21 @@ impl Connection {
         if self.transaction.repeat.is_none() {
             let bindings = unsaved.map(|it| it.bindings.clone()).unwrap_or_default();
             let repeat = self.shared.node.find_repeat(&name, &bindings).await;
-            self.transaction.repeat = Some(repeat.ok().flatten().ok_or(error)?);
+            let Ok(Some(saved)) = repeat else { return Err(error) };
+            self.transaction.repeat = Some(Repeat { saved, excused: error });
         }
+        Ok(())
+    }
+
+    /// Drops the rows of a repeat. If it has come to no write, it is none after all.
+    pub(super) fn end_repeat(&mut self) -> Result<()> {
+        let Some(Repeat { saved, excused }) = self.transaction.repeat.take() else {
+            return Ok(());
+        };
+        if self.transaction.unsaved.take().is_none() {
+            return Err(excused);
+        }
+        self.note_saved(saved);
         Ok(())
     }
 

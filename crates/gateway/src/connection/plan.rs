@@ -14,6 +14,8 @@ use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan, Rows};
+use tidemark_sql::identifier;
+use tidemark_sql::sqlparser::ast;
 use tokio::time::timeout;
 
 use super::plain::binds_quickly;
@@ -172,7 +174,41 @@ impl Connection {
         {
             return self.bind(statement, shape, &snapshot.catalog).await.map(Some);
         }
-        self.bind_or_refresh(statement, shape, &self.shared.node.known_catalog()).await.map(Some)
+        let bound = self.bind_or_refresh(statement, shape, &self.shared.node.known_catalog()).await;
+        // What an INSERT reads may have been dropped or widened since.
+        if bound.is_err()
+            && self.settings.read_epoch.is_some()
+            && let Some(snapshot) = self.fixed_snapshot().await?
+            && let Ok(old) = Box::pin(self.bind_at(statement, shape, &snapshot.catalog)).await
+            && old.plan.needs_snapshot
+        {
+            return Ok(Some(old));
+        }
+        bound.map(Some)
+    }
+
+    /// Binds against the catalog of the epoch that is read. Under `read_epoch`, an INSERT may need its
+    /// table as that is now.
+    async fn bind_at(
+        &self,
+        statement: &Arc<Statement>,
+        shape: &Shape,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Bound> {
+        let bound = self.bind(statement, shape, catalog).await;
+        let name = inserted_table(statement).filter(|_| self.settings.read_epoch.is_some());
+        let (Err(error), Some(name)) = (&bound, name) else { return bound };
+        let Ok(table) = self.shared.node.catalog().await?.find(&name).cloned() else {
+            return bound;
+        };
+        let mut mixed = Catalog::clone(catalog);
+        if let Some(old) = catalog.find(&name).ok().and_then(|it| mixed.relations.get_mut(&it.id)) {
+            Arc::make_mut(old).dropped = true;
+        }
+        mixed.relations.insert(table.id, table.clone());
+        let bound = Box::pin(self.bind(statement, shape, &mixed.into())).await?;
+        let reads_it = bound.plan.reads.iter().any(|read| read.id == table.id);
+        if reads_it { Err(error.clone()) } else { Ok(bound) }
     }
 
     /// Binds against a catalog that may be old, and so confirms it before reporting an error.
@@ -284,7 +320,7 @@ impl Connection {
             let shape = Shape { hints: types.into_iter().map(Some).collect(), lists };
             let (was_flushed, version) = (needs_flush(&bound.plan), bound.plan.catalog_version);
             bound = match snapshot {
-                Some(_) => self.bind(&prepared.statement, &shape, &catalog).await?,
+                Some(_) => self.bind_at(&prepared.statement, &shape, &catalog).await?,
                 None => self.bind_or_refresh(&prepared.statement, &shape, &catalog).await?,
             };
             // The plan of long lists goes with its reservation, unless the old one is outdated.
@@ -384,6 +420,12 @@ impl Connection {
         }
         Ok(if is_truncation { snapshot.with_held_rows() } else { snapshot })
     }
+}
+
+fn inserted_table(statement: &Statement) -> Option<String> {
+    let ast::Statement::Insert(insert) = statement.query()? else { return None };
+    let ast::TableObject::TableName(name) = &insert.table else { return None };
+    name.0.last()?.as_ident().map(identifier)
 }
 
 fn has_no_plan() -> Error {

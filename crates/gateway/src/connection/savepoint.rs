@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tidemark_base::{Code, Result};
-use tidemark_node::Saved;
 use tidemark_query::Kept;
 
 use super::draft::Draft;
+use super::naming::Repeat;
 use super::transaction::NO_ACTIVE_TRANSACTION;
 use super::unsaved::{Mark, Unsaved};
 use super::{Block, Connection, Settings};
@@ -22,7 +22,7 @@ pub struct Savepoint {
     number: u64,
     rows: Option<Mark>,
     draft: Draft,
-    repeat: Option<Saved>,
+    repeat: Option<Repeat>,
     read_only: bool,
     settings: Settings,
     lasting_settings: Option<Settings>,
@@ -46,7 +46,7 @@ impl Connection {
             number: transaction.savepoints_made,
             rows: transaction.unsaved.as_mut().map(Unsaved::mark).transpose()?,
             draft: transaction.draft.clone(),
-            repeat: transaction.repeat,
+            repeat: transaction.repeat.clone(),
             read_only: transaction.read_only,
             settings: self.settings.clone(),
             lasting_settings: transaction.lasting_settings.clone(),

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
-use tidemark_node::{Saved, Snapshot};
+use tidemark_node::Snapshot;
 
 use super::cursor::Cursor;
 use super::draft::Draft;
+use super::naming::Repeat;
 use super::savepoint::Savepoint;
 use super::unsaved::Unsaved;
 use super::{Connection, Settings, WARNING};
-use crate::statement::{Modes, Statement};
+use crate::statement::{Definition, Modes, Statement};
 
 pub const NO_ACTIVE_TRANSACTION: Code = Code(*b"25P01");
 
@@ -42,6 +43,8 @@ pub struct Transaction {
     pub draft: Draft,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
+    /// How many of the draft's first steps are [tentative](super::tentative).
+    pub tentative: usize,
     pub savepoints: Vec<Savepoint>,
     pub savepoints_made: u64,
     pub cursors: HashMap<String, Cursor>,
@@ -53,7 +56,7 @@ pub struct Transaction {
     /// The keyed tables in which its role may add rows but not replace them.
     pub only_adds_to: Vec<Arc<Relation>>,
     /// Present once its name has turned out to be saved, so that nothing of it will be.
-    pub repeat: Option<Saved>,
+    pub repeat: Option<Repeat>,
     /// Whether its definitions and its write have taken effect.
     pub is_committed: bool,
     settings_at_start: Settings,
@@ -74,6 +77,7 @@ impl Transaction {
             used_privileges: Vec::new(),
             draft: Draft::default(),
             is_drafting: false,
+            tentative: 0,
             savepoints: Vec::new(),
             savepoints_made: 0,
             cursors: HashMap::new(),
@@ -107,6 +111,14 @@ impl Transaction {
     pub fn needed_privileges(&self) -> impl Iterator<Item = &(Arc<Relation>, Privilege)> {
         let changes = |id| self.unsaved.as_ref().is_some_and(|unsaved| unsaved.changes(id));
         self.used_privileges.iter().filter(move |(table, _)| changes(table.id))
+    }
+
+    /// Two transactions could each remove the rows that the other has read.
+    pub fn check_serializable(&self, definition: &Definition) -> Result<()> {
+        match self.isolation == "serializable" && definition.removes_rows() && self.held.is_some() {
+            true => self.check_writable(),
+            false => Ok(()),
+        }
     }
 
     pub fn check_writable(&self) -> Result<()> {

@@ -251,6 +251,29 @@ impl Unsaved {
         Ok(())
     }
 
+    /// Has what was meant for some drafted tables go to those that have taken their places, which
+    /// have the same columns. `is_drafted` says whether one of those is still to be defined.
+    pub fn redirect(
+        &mut self,
+        successors: &BTreeMap<RelationId, Arc<Relation>>,
+        is_drafted: impl Fn(RelationId) -> bool,
+    ) -> Result<()> {
+        self.end_run()?;
+        let (drafted, rehearsal) =
+            (std::mem::take(&mut self.drafted), std::mem::take(&mut self.rehearsal));
+        let bytes: usize = drafted.iter().map(|(_, rows)| size_bytes(rows)).sum();
+        self.memory.resize(self.memory.bytes().saturating_sub(bytes + rehearsal.memory_bytes()));
+        drop(rehearsal);
+        let moved = |id: RelationId| successors.get(&id).map_or(id, |table| table.id);
+        self.bindings = self.bindings.iter().map(|(id, width)| (moved(*id), *width)).collect();
+        self.tables = self.tables.iter().map(|(id, is_keyed)| (moved(*id), *is_keyed)).collect();
+        self.unlisted = self.unlisted.iter().copied().map(moved).collect();
+        drafted.into_iter().try_for_each(|(target, rows)| {
+            let table = successors.get(&target.table.id).unwrap_or(&target.table).clone();
+            self.encode(&Target { is_drafted: is_drafted(table.id), table, ..target }, rows)
+        })
+    }
+
     /// Encodes the drafted tables' rows for the tables as the commit leaves them in `catalog`, and
     /// returns those. `first_id` is that of the first relation that it creates.
     pub fn place_drafted(

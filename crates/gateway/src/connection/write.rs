@@ -325,10 +325,7 @@ impl Connection {
     /// Saves the transaction's rows, as the commit of these definitions if there are any. Says
     /// whether that has changed anything, which a repeat does not.
     pub(super) async fn save_with(&mut self, definitions: Option<TransactionId>) -> Result<bool> {
-        if let Some(repeat) = self.transaction.repeat.take() {
-            self.transaction.unsaved = None;
-            self.note_saved(repeat);
-        }
+        self.end_repeat()?;
         if self.has_unsaved_writes() {
             self.authorize_commit().await?;
         }

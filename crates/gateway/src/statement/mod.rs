@@ -95,7 +95,7 @@ pub enum Statement {
     Define(Definition),
 }
 
-/// A change to the cluster. Outside a block it takes effect at once, rather than at the commit.
+/// A change to the cluster.
 #[derive(Clone, Debug)]
 pub enum Definition {
     CreateTable {
@@ -163,6 +163,16 @@ impl Statement {
 impl Definition {
     pub fn removes_rows(&self) -> bool {
         matches!(self, Self::Drop { .. } | Self::Truncate { .. })
+    }
+
+    /// Whether it can wait for its transaction's commit.
+    pub fn can_wait(&self) -> bool {
+        match self {
+            Self::CreateView { options, .. } => !options.replaces,
+            Self::SuspendView(_) | Self::ResumeView(_) => false,
+            Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => false,
+            _ => true,
+        }
     }
 
     pub fn tag(&self) -> &'static str {

@@ -250,3 +250,51 @@ async fn if_not_exists_returns_once_the_relation_can_be_read() {
     }
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_that_start_together_all_set_up_their_tables_and_write_them() {
+    let (server, client) = Server::with("CREATE TABLE older (id int)").await;
+    let clients = join_all([""; 6].map(|options| server.connect(options))).await;
+    for round in 0..3 {
+        let start = async |(id, client): (usize, &Result<Client, _>)| {
+            let sql = format!(
+                "CREATE TABLE IF NOT EXISTS t{round} (id int PRIMARY KEY); CREATE TABLE t{round}_{id} (id int);
+                 ALTER TABLE older ADD COLUMN IF NOT EXISTS c{round} int;
+                 CREATE MATERIALIZED VIEW IF NOT EXISTS v{round} AS SELECT sum(id) FROM t{round};
+                 INSERT INTO t{round} VALUES ({id}); INSERT INTO t{round}_{id} VALUES (100);
+                 INSERT INTO older (c{round}) VALUES (1)"
+            );
+            ask(client.as_ref().unwrap(), &sql).await
+        };
+        assert_eq!(join_all(clients.iter().enumerate().map(start)).await, [""; 6]);
+        let sql =
+            format!("FLUSH; SELECT *, (SELECT sum(c{round}) FROM older) FROM v{round}, t{round}_5");
+        assert_eq!(ask(&client, &sql).await, "15|100|6");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_of_an_old_epoch_go_to_tables_and_columns_that_it_lacks() {
+    let setup = "CREATE TABLE k (id int PRIMARY KEY); CREATE TABLE gone (id int PRIMARY KEY);
+        CREATE TABLE wider (id int); INSERT INTO k VALUES (1); INSERT INTO gone VALUES (2)";
+    let (server, client) = Server::with(setup).await;
+    let epoch = ask(&client, "SELECT max(current_epoch()) FROM k").await;
+    for sql in [
+        "DELETE FROM k",
+        "DROP TABLE gone",
+        "ALTER TABLE k ADD COLUMN n int; ALTER TABLE wider ADD COLUMN n int",
+        "CREATE TABLE newer (id int)",
+        &format!("SET read_epoch = {epoch}"),
+        "INSERT INTO newer SELECT id FROM k",
+        "INSERT INTO newer SELECT id FROM gone",
+        "INSERT INTO wider (id, n) SELECT id, 7 FROM k",
+        "CREATE TABLE whole AS SELECT * FROM k",
+    ] {
+        assert_eq!(ask(&client, sql).await, "", "{sql}");
+    }
+    assert_eq!(ask(&client, "INSERT INTO newer SELECT id FROM newer").await, "42P01");
+    let sql = "RESET read_epoch; SELECT (SELECT sum(id) FROM newer), * FROM wider, whole";
+    assert_eq!(ask(&client, sql).await, "3|1|7|1");
+    server.stop().await;
+}
