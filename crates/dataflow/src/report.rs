@@ -9,6 +9,7 @@ use tidemark_state::KeyRange;
 
 use crate::arrangement::Overlay;
 use crate::backlog::{Ledger, Mode, Unplanned};
+use crate::deferral::marks_of;
 use crate::import::{Import, exchange_fault};
 use crate::meter::Charge;
 use crate::plan::errors_of;
@@ -84,9 +85,7 @@ impl Tally {
             let errors = errors::first_of_each_site(&overlay.arrangement(errors_of(cohort)))?;
             sites.extend(errors.into_iter().map(|(site, it)| ((Some(cohort), Some(site)), it)));
         }
-        if !sites.is_empty() {
-            verify_deferred(step, overlay, &mut sites)?;
-        }
+        verify_deferred(step, overlay, &mut sites)?;
         let mut importing = Vec::new();
         for task in plan.tasks.iter().filter(|task| matches!(task.work, Work::SlicedImport(_))) {
             let is_source_behind =
@@ -167,7 +166,8 @@ impl Tally {
     }
 }
 
-/// Groups that lack deferred rows may raise errors that they would not with them.
+/// Groups that lack deferred rows may raise errors that they would not with them. In the epoch in which
+/// one comes near its limit, it may also be the other way round.
 fn verify_deferred(
     step: &Step,
     overlay: &Overlay,
@@ -176,7 +176,8 @@ fn verify_deferred(
     for task in step.plan.views.keys().map(|&id| &step.plan.tasks[id]) {
         if let Work::View { stored, .. } = &task.work
             && overlay.owed.targets.contains(&stored.state)
-            && sites.remove(&(task.cohort, task.site)).is_some()
+            && (sites.remove(&(task.cohort, task.site)).is_some()
+                || marks_of(overlay, stored.state).is_edited())
         {
             let all = [KeyRange::all()];
             let error = stored.first_error(|it| {

@@ -15,6 +15,10 @@ use super::states::States;
 use crate::frame::{ExprId, Program};
 use crate::{Call, Evaluated, Function, position_of};
 
+/// The greatest sums to which deferred rows are safely added.
+const MOST_REAL: f64 = 1e37;
+const MOST_DOUBLE: f64 = 1e80;
+
 /// A call over the slots of one layout.
 #[derive(Clone, Debug)]
 pub(crate) struct Finisher {
@@ -112,7 +116,31 @@ impl Finisher {
         self.is_narrow() || self.adds_up() && states.has_rare()
     }
 
-    /// The same for groups that have no rare parts.
+    /// Whether rows that are [deferred](crate::deferral) could take a group's result, or what is
+    /// computed of it, out of range.
+    #[inline]
+    pub fn is_near_limit(&self, states: &States, group: usize) -> bool {
+        if !self.is_narrow() && !(self.adds_up() && states.rare_of(group).is_some()) {
+            return false;
+        }
+        let sum = |slot: &Slot| states.sum(group, *slot);
+        let passes =
+            |most: u128| sum(&self.slots[2]).integer().is_none_or(|it| it.unsigned_abs() > most);
+        match self.output {
+            DataType::Int64 => passes(1 << 62),
+            DataType::Decimal128(precision, _) => passes(10u128.pow(u32::from(precision) - 1)),
+            DataType::Float32 | DataType::Float64 => {
+                let most = if self.output == DataType::Float32 { MOST_REAL } else { MOST_DOUBLE };
+                // The terms after the first are of squares.
+                self.slots[2..].iter().zip([most, most * most, most * most]).any(|(slot, most)| {
+                    sum(slot).float().map_or(true, |it| it.is_finite() && it.abs() > most)
+                })
+            }
+            _ => false,
+        }
+    }
+
+    /// As [`Self::may_overflow`], for groups that have no rare parts.
     pub fn is_narrow(&self) -> bool {
         self.adds_up() && self.output != DataType::Float64
     }

@@ -67,6 +67,8 @@ pub(crate) struct Groups {
     key_columns: OnceLock<Vec<ArrayRef>>,
     /// Whether each group is past its retention, if any can be.
     frozen: Option<BooleanBuffer>,
+    /// Whether a group that was written has a sum near the end of its type's range.
+    pub(super) is_near_limit: bool,
 }
 
 /// What an epoch did to the groups below a rollup.
@@ -112,6 +114,7 @@ impl Groups {
             exists,
             key_columns: OnceLock::new(),
             frozen: None,
+            is_near_limit: false,
         }
     }
 
@@ -244,6 +247,8 @@ impl Groups {
     fn write(&mut self, group: usize, key: &[u8], edits: &mut RunBuilder) -> bool {
         let (old, new) = (old(group), new(group));
         self.exists[new] = self.is_row(new);
+        self.is_near_limit |=
+            self.schema.calls.iter().any(|it| it.is_near_limit(&self.versions, new));
         let old_bags = self.bags[0].get(group).unwrap_or_default();
         let bags = self.bags[1].get(group).unwrap_or(old_bags);
         if self.exists[old] == self.exists[new]

@@ -13,6 +13,7 @@ use super::states::States;
 use crate::bucket::Bucket;
 use crate::byte_rows::{append, same};
 use crate::correct::mend_groups;
+use crate::deferral::note_near_limit;
 use crate::mail::Letters;
 use crate::order::Order;
 use crate::task::TaskId;
@@ -175,6 +176,9 @@ impl Merge {
             let interest = self.interest.as_ref().filter(|_| !is_queued);
             (Groups::update(context, (&self.schema, interest), &mut keys, &added)?, None)
         };
+        if groups.is_near_limit {
+            note_near_limit(context)?;
+        }
         if self.is_facts {
             if let Some(states) = mended {
                 groups.facts.push(Facts {

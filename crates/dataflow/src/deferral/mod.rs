@@ -28,8 +28,8 @@
 //! 4. No row is retracted while rows of its stripe wait. Its correction is postponed, the stripe is
 //!    drained, and it is *held*: its rows are prompt until the correction has had time to return.
 //! 5. A row whose expressions fail does not wait, nor does any row of a view whose last expressions
-//!    [can fail](tame), nor a number that is near the end of its type's range. Only if a row takes
-//!    a group past that end from just short of it is that found later, by a read or the drain.
+//!    [can fail](tame), nor a number that is near the end of its type's range, nor any row of an
+//!    aggregate that has had such a sum.
 //!
 //! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt, and mirrors are made again.
 
@@ -61,7 +61,7 @@ use crate::{Batch, Plan, VertexId, codec};
 pub(crate) use drain::{Drain, Drained};
 pub(crate) use read::{Deferred, Source};
 pub(crate) use split::Splitter;
-pub(crate) use tame::is_tame;
+pub(crate) use tame::{is_tame, marks_of, note_near_limit};
 pub(crate) use turn::{Deferring, Owed, Splitters, post_retractions};
 
 /// A partition's queue has this many stripes. It is part of the stored format.

@@ -2,15 +2,23 @@
 //!
 //! A view fails as a whole in the epoch in which one of its rows does. So its groups may wait only
 //! if finishing them cannot fail. To keep results within their type's range, only moderate numbers
-//! wait, and last expressions may multiply only so many of those.
+//! wait, and last expressions may multiply only so many of those. Once a stored sum is far from
+//! moderate, its aggregate is marked in that partition, and no more rows wait for it.
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use tidemark_base::{ArrangementId, Result};
 
+use crate::arrangement::Overlay;
 use crate::lower::only_compares;
+use crate::{Arrangement, Context, Edits};
+
+/// The arrangement of an aggregate that has its mark, and that one's key.
+const MARKS: u64 = 3;
+const NEAR_LIMIT: &[u8] = b"near limit";
 
 /// A double that waits is zero, or within this many powers of ten of one. Its type allows 308.
 const DOUBLE_DECADES: i32 = 63;
@@ -40,6 +48,25 @@ pub(super) fn are_moderate(values: &dyn Array) -> bool {
         }
         _ => true,
     }
+}
+
+/// The marks of the aggregate whose first arrangement this is.
+pub(crate) fn marks_of(overlay: &Overlay, state: ArrangementId) -> Arrangement<'_> {
+    overlay.arrangement(ArrangementId(state.0 + MARKS))
+}
+
+pub(super) fn is_near_limit(overlay: &Overlay, state: ArrangementId) -> Result<bool> {
+    let mut is_marked = false;
+    marks_of(overlay, state).get_many(&[NEAR_LIMIT], |_, _| is_marked = true).map(|()| is_marked)
+}
+
+pub(crate) fn note_near_limit(context: &Context) -> Result<()> {
+    let (state, mut edits) = (context.first_arrangement, Edits::default());
+    if context.plan.deferred.contains_key(&state) && !is_near_limit(context.overlay, state)? {
+        edits.put(NEAR_LIMIT, &[]);
+        marks_of(context.overlay, state).write(edits);
+    }
+    Ok(())
 }
 
 pub(crate) fn is_tame(expr: &Expr, schema: &DFSchema) -> bool {

@@ -15,6 +15,7 @@ use tidemark_catalog::SUSPENDED;
 use super::mirrors::{self, Needed};
 use super::queue::{Debt, Header, Hold, Stripe, Terms};
 use super::split::{Intent, Sorter, Split};
+use super::tame::is_near_limit;
 use super::{Deferral, Drain, Drained, Remembered, STRIPES, Splitter, after, stripes_of};
 use crate::aggregate::Kept;
 use crate::arrangement::Overlay;
@@ -245,7 +246,12 @@ impl Queue {
         remembered
             .excluded
             .extend(without_mirrors.map(|it| (it.state, after(step.now, mirrors::PAUSE))));
-        let excluded = remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
+        let mut excluded: BTreeSet<_> =
+            remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
+        for target in deferral.targets.iter().filter(|it| it.key.is_some() && it.member().is_some())
+        {
+            excluded.extend(is_near_limit(overlay, target.state)?.then_some(target.state));
+        }
         let is_closed = is_blocked(step, deferral)
             || header.terms.as_ref().is_some_and(|terms| !deferral.allows(terms, &excluded));
         remembered.prefilter.take_if(|_| is_closed);

@@ -300,6 +300,36 @@ fn a_view_fails_in_the_epoch_in_which_a_group_overflows() {
 }
 
 #[test]
+fn a_view_fails_in_the_epoch_in_which_moderate_rows_take_a_group_past_its_limit() {
+    // Halfway from the greatest double to the next power of two is the first sum to overflow.
+    let (double, real) =
+        ([f64::MAX, 2f64.powi(970), -1e60], [f32::MAX.into(), 2f64.powi(103), -1e20]);
+    for (call, large, moderate) in [
+        ("sum(f)", &double[..], 2e60),
+        ("sum(f::real)", &real, 1e25),
+        ("sum(f::numeric(38, 0))", &[9.9999e37], 9e32),
+    ] {
+        for is_moderate_first in [false, true] {
+            let mut world = world(1, "", false);
+            let query = format!("SELECT k, date_trunc('hour', ts), {call} FROM s GROUP BY 1, 2");
+            world.create_view("v", &query);
+            let row = |&f: &f64| vec![time(START.0), 1.into(), 1i16.into(), 1.into(), f.into()];
+            let mut writes = [&[0.0; 2], large, &[moderate; 2]];
+            writes[1..].rotate_left(usize::from(is_moderate_first));
+            for values in writes {
+                assert!(world.engine.errors.is_empty(), "{call}");
+                world.insert("s", values.iter().map(row).collect());
+                world.engine.commit(SECOND);
+            }
+            for _ in 0..2 {
+                assert!(world.engine.errors.contains_key(&world.engine.id("v")), "{call}");
+                world.engine.commit(SECOND);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_group_that_overflows_only_without_its_deferred_rows_fails_no_view() {
     let mut world = world(1, "", false);
     let share = "sum(f) / nullif(sum(x::float8 / 2), 0)";
