@@ -13,8 +13,7 @@ values can overflow, never wait.
 
 **Failed attempt.** A limit of 26 digits kept an existing test's wide decimal sums from being deferred at all.
 
-**Still open.** A group that is just short of the limit, and is taken past it by rows that wait, fails its view only at the merge. A read of
-that group fails at once. The owner does not read stored groups when it defers, which is the whole gain.
+That left [a group that is just short of the limit](moderate_deferred_rows_overflow_late.md).
 
 **Cost.** One more pass over the arguments of deferred aggregates, which was not measured. Those few views are not deferred.
 

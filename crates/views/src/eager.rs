@@ -310,8 +310,10 @@ fn split_with(
     if lower.has_blurred_keys(&above) {
         return Ok(None);
     }
+    // A sum that is rounded below a join would overflow for a group that the join drops.
+    let rounds_above = is_unrounded && above.iter().any(|op| matches!(op, Op::Join { .. }));
     *place = lower.finish(std::mem::replace(place, Tree::unit()));
-    if !has_lone_rows(&input, &keys, &upper) {
+    if rounds_above || !has_lone_rows(&input, &keys, &upper) {
         return Ok(Some(Op::Aggregate { keys, calls: upper }.over(input).map(results)));
     }
     // Each lower sum is then a result, and is rounded like any other.

@@ -116,8 +116,8 @@ async fn a_known_password_does_not_overtake_the_guesses_before_it() {
     let verifier = "SCRAM-SHA-256$100000:c2l4dGVlbiBieXRlcyAuLg==$\
         feGHn6lrX2CwNulNjwuw8Cr5B4hw1Rx7e4ZxkFCqBJk=:sjsUj48aRnwgRPdgN+yATxNdZfwHQYToUPByeckiCcI=";
     let (server, _sql) = Server::with(&format!("CREATE USER ann PASSWORD '{verifier}'")).await;
-    let [right, wrong] =
-        ["YW5uOnJpZ2h0", "YW5uOndyb25n"].map(|login| format!("{OWN}\r\nAuthorization: Basic {login}"));
+    let [right, wrong] = ["YW5uOnJpZ2h0", "YW5uOndyb25n"]
+        .map(|login| format!("{OWN}\r\nAuthorization: Basic {login}"));
     let query = json!({"sql": "SELECT 1"});
     assert_eq!(server.post(&right, query.clone()).await.0, 200);
     let mut guesses = Vec::new();

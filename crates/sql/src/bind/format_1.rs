@@ -54,6 +54,10 @@ impl Binder<'_> {
             Kernel::Math(Math::Cbrt) if self.format_1 => Former::Cbrt,
             Kernel::Math(Math::Radians) if self.format_1 => Former::Radians,
             Kernel::FromUnixSeconds if self.format_1 => Former::FromUnixSeconds,
+            _ if self.format_1 => return kernel,
+            Kernel::Math(it) if it.has_two_forms() => return Kernel::NearestMath(it),
+            Kernel::Power => return Kernel::NearestPower,
+            Kernel::Atan2 => return Kernel::NearestAtan2,
             _ => return kernel,
         })
     }

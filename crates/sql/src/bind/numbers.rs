@@ -99,7 +99,9 @@ impl Binder<'_> {
                 self.ours(Kernel::Math(Math::Round(rounding)), args, &[Double], Double)
             }
             ("power" | "pow", [_, _], ..) if are_numeric => self.of_numerics(Kernel::Power, args),
-            ("power" | "pow", ..) => self.ours(Kernel::Power, args, &[Double, Double], Double),
+            ("power" | "pow", ..) => {
+                self.ours(self.kernel_of_format(Kernel::Power), args, &[Double, Double], Double)
+            }
             ("log", [_, _], ..) => self.of_numerics(Kernel::Logarithm, args),
             ("div", [_, _], ..) => self.of_numerics(Kernel::WholeQuotient, args),
             ("scale", ..) => self.ours(Kernel::Scale, args, &[AnyNumeric], Int),
@@ -110,7 +112,9 @@ impl Binder<'_> {
             },
             ("width_bucket", [_, _, _, _], ..) => self.width_bucket(args),
             ("width_bucket", [_, _], ..) => Err(Error::unsupported("width_bucket of an array")),
-            ("atan2", ..) => self.ours(Kernel::Atan2, args, &[Double, Double], Double),
+            ("atan2", ..) => {
+                self.ours(self.kernel_of_format(Kernel::Atan2), args, &[Double, Double], Double)
+            }
             (_, [_], _, Some(function)) if are_numeric && function.is_for_numerics() => {
                 self.of_numerics(Kernel::Math(function), args)
             }

@@ -33,6 +33,8 @@ pub(crate) enum Math {
     Radians,
 }
 
+type Form = fn(f64) -> f64;
+
 const NAMES: [(&str, Math); 15] = [
     ("sign", Math::Sign),
     ("sqrt", Math::Sqrt),
@@ -60,6 +62,26 @@ impl Math {
         matches!(self, Self::Sign | Self::Sqrt | Self::Exp | Self::Ln | Self::Log10)
     }
 
+    /// The C library's form and the one that gives the nearest double, if they can differ.
+    fn forms(self) -> Option<[Form; 2]> {
+        Some(match self {
+            Self::Exp => [f64::exp, pxfm::f_exp],
+            Self::Ln => [f64::ln, pxfm::f_log],
+            Self::Log10 => [f64::log10, pxfm::f_log10],
+            Self::Sin => [f64::sin, pxfm::f_sin],
+            Self::Cos => [f64::cos, pxfm::f_cos],
+            Self::Tan => [f64::tan, pxfm::f_tan],
+            Self::Asin => [f64::asin, pxfm::f_asin],
+            Self::Acos => [f64::acos, pxfm::f_acos],
+            Self::Atan => [f64::atan, pxfm::f_atan],
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn has_two_forms(self) -> bool {
+        self.forms().is_some()
+    }
+
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Round(rounding) => rounding.name(),
@@ -68,7 +90,9 @@ impl Math {
     }
 }
 
-pub(super) fn unary(function: Math, array: &ArrayRef) -> Result<ArrayRef> {
+pub(super) fn unary(function: Math, is_nearest: bool, array: &ArrayRef) -> Result<ArrayRef> {
+    let form =
+        function.forms().map_or(std::convert::identity as Form, |it| it[usize::from(is_nearest)]);
     fn total(array: &ArrayRef, f: impl Fn(f64) -> f64) -> Result<ArrayRef> {
         Ok(finish::<Float64Type>(array.as_primitive::<Float64Type>().unary(f)))
     }
@@ -87,18 +111,14 @@ pub(super) fn unary(function: Math, array: &ArrayRef) -> Result<ArrayRef> {
         Math::Round(Rounding::Up) => total(array, f64::ceil),
         Math::Sign => total(array, |x| f64::from(i8::from(x > 0.0) - i8::from(x < 0.0))),
         Math::Cbrt => total(array, cube_root),
-        Math::Atan => total(array, f64::atan),
+        Math::Atan => total(array, form),
         Math::Radians => partial(&|x| float_result(x.to_radians(), false, x != 0.0)),
         Math::Degrees => partial(&|x| Ok(x / 1f64.to_radians())),
         Math::Sqrt => partial(&|x| check_root(x < 0.0).map(|()| x.sqrt())),
-        Math::Exp => partial(&|x| float_result(x.exp(), x.is_finite(), x.is_finite())),
-        Math::Ln => partial(&|x| Ok(positive(x)?.ln())),
-        Math::Log10 => partial(&|x| Ok(positive(x)?.log10())),
-        Math::Sin => partial(&|x| Ok(within(x, f64::MAX)?.sin())),
-        Math::Cos => partial(&|x| Ok(within(x, f64::MAX)?.cos())),
-        Math::Tan => partial(&|x| Ok(within(x, f64::MAX)?.tan())),
-        Math::Asin => partial(&|x| Ok(within(x, 1.0)?.asin())),
-        Math::Acos => partial(&|x| Ok(within(x, 1.0)?.acos())),
+        Math::Exp => partial(&|x| float_result(form(x), x.is_finite(), x.is_finite())),
+        Math::Ln | Math::Log10 => partial(&|x| positive(x).map(form)),
+        Math::Sin | Math::Cos | Math::Tan => partial(&|x| within(x, f64::MAX).map(form)),
+        Math::Asin | Math::Acos => partial(&|x| within(x, 1.0).map(form)),
     }
 }
 
@@ -147,9 +167,9 @@ pub(crate) fn check_power(inverts_zero: bool, is_complex: bool) -> Result<()> {
     }))
 }
 
-pub(super) fn power(base: f64, exponent: f64) -> Result<f64> {
+pub(super) fn power(base: f64, exponent: f64, form: fn(f64, f64) -> f64) -> Result<f64> {
     let is_fraction = exponent.is_finite() && exponent.fract() != 0.0;
     check_power(base == 0.0 && exponent < 0.0, base < 0.0 && is_fraction)?;
     let finite = base.is_finite() && exponent.is_finite();
-    float_result(base.powf(exponent), finite, finite && base != 0.0)
+    float_result(form(base, exponent), finite, finite && base != 0.0)
 }

@@ -184,6 +184,11 @@ pub(crate) enum Kernel {
     FractionalPart(Unit, Zone),
     /// Only views of format 1 have these.
     Former(Former),
+    /// As `Math`, `Power` and `Atan2` of doubles, which take their last digit from the C library.
+    /// These give the nearest double, and so the same on every node.
+    NearestMath(Math),
+    NearestPower,
+    NearestAtan2,
 }
 
 impl Function {
@@ -225,8 +230,17 @@ impl Function {
             Kernel::Arithmetic(op) => arithmetic::binary(op, args, returns),
             Kernel::Negate => arithmetic::negate(&args.array(0)?, returns),
             Kernel::Abs => arithmetic::abs(&args.array(0)?, returns),
-            Kernel::Math(function) => math::unary(function, &args.array(0)?),
-            Kernel::Power => args.zip(math::power).map(finish::<Float64Type>),
+            Kernel::Math(function) => math::unary(function, false, &args.array(0)?),
+            Kernel::NearestMath(function) => math::unary(function, true, &args.array(0)?),
+            Kernel::Power => {
+                args.zip(|x, y| math::power(x, y, f64::powf)).map(finish::<Float64Type>)
+            }
+            Kernel::NearestPower => {
+                args.zip(|x, y| math::power(x, y, pxfm::f_pow)).map(finish::<Float64Type>)
+            }
+            Kernel::NearestAtan2 => {
+                args.zip(|y, x| Ok(pxfm::f_atan2(y, x))).map(finish::<Float64Type>)
+            }
             Kernel::Atan2 => args.zip(|y: f64, x: f64| Ok(y.atan2(x))).map(finish::<Float64Type>),
             Kernel::Round(rounding) => numeric::round(args, rounding, returns),
             Kernel::Cast { zone, explicit } => cast::cast(&args.array(0)?, returns, zone, explicit),

@@ -303,7 +303,7 @@ fn a_view_fails_in_the_epoch_in_which_a_group_overflows() {
 fn a_view_fails_in_the_epoch_in_which_moderate_rows_take_a_group_past_its_limit() {
     // Halfway from the greatest double to the next power of two is the first sum to overflow.
     let (double, real) =
-        ([f64::MAX, 2f64.powi(970), -1e60], [f32::MAX.into(), 2f64.powi(103), -1e20]);
+        ([f64::MAX, 2f64.powi(970), -1e60], [f32::MAX.into(), 2f64.powi(103), -1e24]);
     for (call, large, moderate) in [
         ("sum(f)", &double[..], 2e60),
         ("sum(f::real)", &real, 1e25),

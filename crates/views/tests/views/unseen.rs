@@ -80,3 +80,20 @@ fn a_row_that_a_filter_rejects_cannot_fail() {
         assert_eq!(after_epoch(&mut world), sound, "{query}");
     }
 }
+
+#[test]
+fn a_total_overflows_only_while_its_group_is_joined() {
+    for query in [
+        "SELECT k, sum(y) FROM f WHERE k IN (SELECT k FROM d) GROUP BY 1",
+        "SELECT d.k, sum(y) FROM d LEFT JOIN f USING (k) GROUP BY 1",
+        "SELECT d.k, avg(y) FROM d LEFT JOIN f USING (k) GROUP BY 1",
+    ] {
+        let mut world = world();
+        let row = vec![time(0), 9.into(), 1.into(), 1.into(), 1e308.into()];
+        world.insert("f", vec![row; 2]);
+        world.create_view("v", query);
+        assert_eq!(after_epoch(&mut world), "1 2", "{query}");
+        world.insert("d", vec![vec![9.into()]]);
+        assert_eq!(after_epoch(&mut world), "22003", "{query}");
+    }
+}
