@@ -6,3 +6,9 @@ may be lost. PostgreSQL ends with the same rows: its `INSERT` waits for the `TRU
 **A terminate just after a commit gives `57P01` for a saved write.** By reading: until the commit has its answer the code is
 `40003`, and the statement's completion is then queued without a pause, ahead of the error. So `57P01` ends a connection whose
 write was reported as done, as it can in PostgreSQL.
+
+**Under a hold, a correction of an extreme is refused if its time bucket straddles the end of the retention.** Such a bucket did count as a gap, but an
+aggregate's scan then finds as many rows as its group has, which proves it. A top's key is never taken for a bucket. The earlier code took the correction in
+two runs. Only buckets that have expired whole count as gaps now, and `a_deleted_extreme_gives_way_to_one_that_has_left_the_disk` has the case.
+
+**A row's home hashes Arrow's text, which may change.** All nodes run one release, and `homes_are_those_of_format_1` fails if an update of Arrow changes that text.

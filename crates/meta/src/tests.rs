@@ -578,3 +578,23 @@ fn a_backup_has_a_blocks_view_that_is_still_being_filled() {
     assert_eq!(backup.unfilled, [(own, tidemark_catalog::Purpose::Resume)].into());
     assert!(backup.get(own).is_ok() && backup.was_dropped(later));
 }
+
+#[test]
+fn every_other_epoch_repeats_the_time_while_a_backlog_is_taken_in_order() {
+    for (is_in_order, times) in [(false, 6), (true, 3)] {
+        let (mut script, mut seen) = (Script::new(10), std::collections::BTreeSet::new());
+        let id = script.state.catalog().find("old").unwrap().id;
+        let cohort = script.state.catalog().home(id).unwrap();
+        let backlog =
+            Some(tidemark_catalog::Backlog { rows: 1, bytes: 1, since: script.now, is_in_order });
+        for _ in 0..7 {
+            let mut commit = script.begin();
+            let report = tidemark_catalog::ViewReport { id, cohort, backlog, ..Default::default() };
+            commit.owners[0].views = vec![report];
+            script.commit(commit).unwrap();
+            seen.insert(script.state.epochs.current().pinned_at);
+        }
+        // The first of the seven began without the backlog.
+        assert_eq!(seen.len(), 1 + times);
+    }
+}

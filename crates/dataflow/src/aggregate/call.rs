@@ -120,7 +120,7 @@ impl Finisher {
     /// computed of it, out of range.
     #[inline]
     pub fn is_near_limit(&self, states: &States, group: usize) -> bool {
-        if !self.is_narrow() && !(self.adds_up() && states.rare_of(group).is_some()) {
+        if !(self.is_narrow() || self.adds_up() && states.rare_of(group).is_some()) {
             return false;
         }
         let sum = |slot: &Slot| states.sum(group, *slot);
