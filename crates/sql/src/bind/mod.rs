@@ -18,6 +18,7 @@ mod expr;
 mod format_1;
 mod from;
 mod grouping;
+mod listed;
 mod lists;
 mod logic;
 mod numbers;

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 use tidemark_base::Result;
 
+use super::listed::keep_listed_order;
 use super::{filter, projection};
 use crate::error;
 
@@ -64,6 +65,7 @@ pub(super) fn inherit_order(
     input: &mut LogicalPlan,
     exprs: &mut [Expr],
     is_grouped: bool,
+    for_view: bool,
 ) -> Result<()> {
     let wants_order = |part: &Expr| match part {
         Expr::AggregateFunction(call) => {
@@ -86,6 +88,9 @@ pub(super) fn inherit_order(
     };
     if !exprs.iter().any(|expr| expr.exists(|part| Ok(wants_order(part))).unwrap_or(true)) {
         return Ok(());
+    }
+    if !for_view {
+        keep_listed_order(input)?;
     }
     let keys = take_order(input)?;
     for expr in exprs {

@@ -21,6 +21,7 @@ use super::declared::declares_scale;
 use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
+use super::listed::keep_listed_order;
 use super::scope::Scope;
 use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
@@ -154,13 +155,19 @@ impl Binder<'_> {
             }
             Some(other) => return Err(Error::unsupported(excerpt(other))),
         };
-        let Rows { plan, outputs } = match &*query.body {
+        let Rows { mut plan, outputs } = match &*query.body {
             SetExpr::Select(select) => self.select(select, Some(order_by))?,
             body => {
                 let rows = self.body(body)?;
                 self.order(rows, order_by)?
             }
         };
+        // The subquery of an expression shows its order only through a limit.
+        let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
+        let needs_keys = query.fetch.as_ref().is_some_and(|it| it.with_ties);
+        if !self.for_view && !needs_keys && (self.outer.is_empty() || is_limited) {
+            keep_listed_order(&mut plan)?;
+        }
         let mut plan = self.limit(plan, query)?;
         if plan.schema().fields().len() > outputs.len() {
             let visible = plan.schema().columns().into_iter().take(outputs.len());
@@ -317,18 +324,16 @@ impl Binder<'_> {
         })
     }
 
-    /// A union of one SELECT for each row. A union has no order, so the rows are numbered and sorted.
+    /// A union of one SELECT for each row, in their order.
     fn selected_rows(&mut self, rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
-        let keeps_order = !self.for_view && self.outer.is_empty() && rows.len() > 1;
-        let selects = rows.into_iter().zip(0i64..).map(|(row, number)| {
-            let row = row.into_iter().chain(keeps_order.then(|| lit(number)));
-            self.project(one_row(), row.map(|it| ("", it)).collect())
-        });
-        let all = union_all(selects.collect::<Result<_>>()?)?;
-        let mut columns: Vec<_> = all.schema().iter().map(Expr::from).collect();
-        let Some(number) = columns.pop_if(|_| keeps_order) else { return Ok(all) };
-        let sort = Sort { expr: vec![number.sort(true, false)], input: Arc::new(all), fetch: None };
-        projection(LogicalPlan::Sort(sort), columns)
+        let select =
+            |row: Vec<_>| self.project(one_row(), row.into_iter().map(|it| ("", it)).collect());
+        let mut all = union_all(rows.into_iter().map(select).collect::<Result<_>>()?)?;
+        let columns: Vec<_> = all.schema().iter().map(Expr::from).collect();
+        if !self.for_view && self.outer.is_empty() {
+            keep_listed_order(&mut all)?;
+        }
+        if matches!(all, LogicalPlan::Sort(_)) { projection(all, columns) } else { Ok(all) }
     }
 
     fn limit(&mut self, plan: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {

@@ -142,7 +142,7 @@ impl Binder<'_> {
         };
         exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if !self.format_1 {
-            inherit_order(&mut plan, &mut exprs, grouping.is_some())?;
+            inherit_order(&mut plan, &mut exprs, grouping.is_some(), self.for_view)?;
         }
         if let Some(mut grouping) = grouping {
             grouping.lifted = std::mem::take(&mut self.lifted);
