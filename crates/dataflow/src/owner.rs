@@ -147,7 +147,7 @@ impl Owner {
         let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;
         let effects = Corrections::finish(&mut run.overlay);
         let mut resident = std::mem::take(&mut run.overlay.resident);
-        let transplants = crate::transplant::receive(&mut run.inbox)?;
+        let transplants = crate::transplant::receive(&mut run.inbox, run.overlay.committed())?;
         resident.mirrors = run.overlay.settle_mirrors();
         resident.mirrors.retain(|_, _| transplants.is_empty());
         let mut runs = run.overlay.finish();

@@ -30,6 +30,8 @@ const VERTEX_ARRANGEMENTS: u64 = Context::ARRANGEMENTS as u64;
 /// Corrections keep their state where a table numbered zero would.
 pub(crate) const CLAIMS: ArrangementId = ArrangementId(TABLE_BIT);
 pub(crate) const WATCHES: ArrangementId = ArrangementId(TABLE_BIT + 1);
+/// So does a restore, for the pieces of large values.
+pub(crate) const PIECES: ArrangementId = ArrangementId(TABLE_BIT + 7);
 
 /// Where a keyed table's rows are stored.
 pub fn rows_of_table(table: RelationId) -> ArrangementId {
@@ -39,6 +41,11 @@ pub fn rows_of_table(table: RelationId) -> ArrangementId {
 /// Where a cohort's errors are stored.
 pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
     ArrangementId(u64::from(cohort.0) << 32)
+}
+
+/// Where a restored cohort has the remains of the rows that had expired before its backup.
+pub fn legacy_of(cohort: CohortId) -> ArrangementId {
+    ArrangementId(errors_of(cohort).0 + VERTEX_ARRANGEMENTS - 1)
 }
 
 pub(crate) fn cohort_of(state: ArrangementId) -> CohortId {

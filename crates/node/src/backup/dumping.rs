@@ -7,7 +7,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Relation};
-use tidemark_dataflow::Read;
+use tidemark_dataflow::{Read, transplant};
 use tidemark_state::{KeyRange, Next, StateRead};
 use tidemark_storage::{Filter, IDENTITY_COLUMNS, NamesThrough, Piece};
 use tokio::sync::mpsc;
@@ -16,6 +16,7 @@ use super::files::{self, Encoder, StateRows};
 use super::holding::{Held, Source};
 use super::{File, NextFile, Share};
 use crate::Node;
+use crate::corrections::Bequest;
 use crate::cutoff::{Cutoff, read_unexpired};
 
 /// A file is closed at this size, or at a smaller one on a node with little memory.
@@ -37,6 +38,7 @@ enum Rows {
     Keyed(Read, Arc<dyn StateRead>),
     State(Arc<dyn StateRead>, Vec<ArrangementId>),
     Names(NamesThrough, Box<Catalog>),
+    Remains(Arc<Bequest>),
 }
 
 /// Which of a stream's stored rows are in a share.
@@ -116,6 +118,7 @@ impl Node {
                 Rows::Keyed(read, state)
             }
             Source::State(state, arrangements) => Rows::State(state, arrangements),
+            Source::Remains(bequest) => Rows::Remains(bequest),
             Source::Names(names) => Rows::Names(names, held.catalog.clone().into()),
         })
     }
@@ -134,6 +137,13 @@ impl Rows {
                 outcome
             }
             Self::State(state, arrangements) => read_state(&**state, arrangements, emit),
+            Self::Remains(bequest) => {
+                let mut rows = StateRows::default();
+                for (arrangement, key, value) in bequest.entries()? {
+                    push_state(&mut rows, (arrangement, &key, &value), emit)?;
+                }
+                emit(rows.take()?)
+            }
             Self::Names(names, catalog) => super::names::read(names, catalog, emit),
         }
     }
@@ -167,13 +177,24 @@ fn read_stream(
     Ok(())
 }
 
+fn push_state(
+    rows: &mut StateRows,
+    entry: (ArrangementId, &[u8], &[u8]),
+    emit: &mut Emit,
+) -> Result<()> {
+    transplant::cut(entry, |arrangement, key, value| {
+        match rows.push(arrangement, key, value) >= files::BATCH_BYTES {
+            true => emit(rows.take()?),
+            false => Ok(()),
+        }
+    })
+}
+
 fn read_state(state: &dyn StateRead, all: &[ArrangementId], emit: &mut Emit) -> Result<()> {
     let (mut rows, mut outcome) = (StateRows::default(), Ok(()));
     for &arrangement in all {
         state.scan(arrangement, &[KeyRange::all()], &mut |_, key, value| {
-            if rows.push(arrangement, key, value) >= files::BATCH_BYTES {
-                outcome = rows.take().and_then(&mut *emit);
-            }
+            outcome = push_state(&mut rows, (arrangement, key, value), emit);
             if outcome.is_ok() { Next::Continue } else { Next::Stop }
         })?;
         outcome.clone()?;

@@ -12,7 +12,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, BackupId, Code, Epoch, GroupId, NodeId, RelationId, Result, Timestamp, env,
+    ArrangementId, BackupId, Code, Epoch, GroupId, NodeId, PartitionId, RelationId, Result,
+    Timestamp, env,
 };
 use tidemark_catalog::{Catalog, Kind};
 use tidemark_dataflow::{Plan, transplant};
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::dumping::{Dump, tiers_of};
 use super::{Begun, Outline, Release, Share};
+use crate::corrections::Bequest;
 use crate::{Node, Snapshot};
 
 /// A node lets go of a backup that it has not heard of for this long.
@@ -50,6 +52,7 @@ pub(super) enum Source {
     Keyed(RelationId, Arc<dyn StateRead>),
     State(Arc<dyn StateRead>, Vec<ArrangementId>),
     Names(NamesThrough),
+    Remains(Arc<Bequest>),
 }
 
 /// This node's replicas at a backup's epoch.
@@ -162,6 +165,7 @@ impl Node {
                 .map(|(id, it)| (*id, it.oldest_in.clone()))
                 .collect(),
             catalog,
+            has_remains: true,
         })
     }
 
@@ -171,7 +175,9 @@ impl Node {
         let (node, planned) = (self.clone(), snapshot.clone());
         let plan = compute_off_thread(move || node.plan(&planned)).await?;
         let (catalog, own) = (snapshot.catalog.for_backup()?, self.replicas.all());
-        let opened = join_all(own.iter().map(|(group, _)| self.open(&snapshot, &catalog, *group)));
+        let opened = join_all(
+            own.iter().map(|(group, _)| self.open((&snapshot, &plan), (backup, &catalog), *group)),
+        );
         let (mut groups, mut sources) = (Vec::new(), BTreeMap::new());
         for ((group, _), opened) in own.iter().zip(opened.await) {
             match opened {
@@ -189,8 +195,8 @@ impl Node {
 
     async fn open(
         &self,
-        snapshot: &Snapshot,
-        kept: &Catalog,
+        (snapshot, plan): (&Snapshot, &Arc<Plan>),
+        (backup, kept): (BackupId, &Catalog),
         group: GroupId,
     ) -> Result<Vec<(Share, Source)>> {
         let mut sources = Vec::new();
@@ -204,6 +210,13 @@ impl Node {
                 for stream in snapshot.catalog.live().filter(|it| it.is_stream()) {
                     let pieces = self.scan_region(snapshot, region, stream).await?;
                     let id = stream.id;
+                    if let Some(it) =
+                        self.bequest((snapshot, plan), (backup, kept), region, stream).await?
+                    {
+                        let partition = PartitionId(region.0 % snapshot.partitions());
+                        let share = Share::Remains(id, region, partition);
+                        sources.push((share, Source::Remains(Arc::new(it))));
+                    }
                     for (tier, cutoff) in (0..).zip(tiers_of(kept, stream)) {
                         let (mut own, filter) = (pieces.clone(), cutoff.filter());
                         own.retain(|piece| piece.may_match(stream, &filter));

@@ -50,6 +50,9 @@ pub struct Outline {
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub oldest_in: BTreeMap<RelationId, BTreeMap<CohortId, Timestamp>>,
     pub catalog: Catalog,
+    /// Whether the views' state has the extremes of the expired rows.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub has_remains: bool,
 }
 
 /// What one replica can turn into files. Any other of its group gives the same rows.
@@ -61,14 +64,17 @@ pub enum Share {
     Names(RegionId),
     /// A stream's held rows in one of the [tiers](Catalog::tiers). `Stream` has all its others.
     Tier(RelationId, RegionId, u32),
+    /// The extremes of a stream's rows that the backup lacks, as more view state for a partition.
+    Remains(RelationId, RegionId, PartitionId),
 }
 
 impl Share {
     pub fn group(self) -> GroupId {
         match self {
-            Self::Stream(_, region) | Self::Names(region) | Self::Tier(_, region, _) => {
-                GroupId::Region(region)
-            }
+            Self::Stream(_, region)
+            | Self::Names(region)
+            | Self::Tier(_, region, _)
+            | Self::Remains(_, region, _) => GroupId::Region(region),
             Self::Keyed(_, partition) | Self::State(partition) => GroupId::State(partition),
         }
     }
@@ -76,7 +82,7 @@ impl Share {
     pub fn contents(self) -> Contents {
         match self {
             Self::Stream(table, _) | Self::Keyed(table, _) => Contents::Table(table),
-            Self::State(partition) => Contents::State(partition),
+            Self::State(partition) | Self::Remains(.., partition) => Contents::State(partition),
             Self::Names(_) => Contents::Names,
             Self::Tier(table, _, tier) => Contents::Tier(table, tier),
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ use tidemark_cluster::Need;
 use tidemark_dataflow::transplant::Transplant;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, RelationStats, Reply, Restore, Setting, Topology, expired};
+use tidemark_replication::Revival;
 use tidemark_storage::{Write, WriteBuilder, homes};
 use tidemark_views::Planner;
 use tokio::time::{Instant, sleep};
@@ -46,7 +47,11 @@ const VIEWS_NAMED: usize = 5;
 
 /// Has a node make its replicas of these new groups.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FoundGroups(Vec<(GroupId, Vec<NodeId>)>);
+pub(super) struct FoundGroups {
+    groups: Vec<(GroupId, Vec<NodeId>)>,
+    /// It is to lead them without their other founders, who are needed for a first election.
+    goes_on_alone: bool,
+}
 
 /// Whether a view's query is no longer accepted. No one may have asked that of an old backup yet.
 fn has_refused_view(catalog: &Catalog) -> bool {
@@ -102,7 +107,8 @@ impl Outline {
         let stats = if carries_state { self.stats() } else { BTreeMap::new() };
         let has_expired = |id: &RelationId| {
             let retention = self.catalog.get(*id).ok().and_then(|stream| stream.retention);
-            retention.is_some_and(|kept| self.pinned_at.since(self.oldest[id]) >= kept)
+            !self.has_remains
+                && retention.is_some_and(|kept| self.pinned_at.since(self.oldest[id]) >= kept)
         };
         let origin = Origin {
             backup: self.id,
@@ -137,7 +143,8 @@ impl Node {
     }
 
     /// Founds the groups of further partitions. Nothing is logged in them before the restore has
-    /// begun, so this can be repeated until then.
+    /// begun, so this can be repeated until then. If a node fails, so does this, but its groups are
+    /// given a leader, and heal like any others.
     async fn add_partitions(&self, partitions: Range<u32>) -> Result<()> {
         if partitions.is_empty() {
             return Ok(());
@@ -150,21 +157,42 @@ impl Node {
             |it: &Topology| groups.clone().all(|group| it.placement.contains_key(&group));
         let known = known.wait_for(|known| is_placed(&known.topology)).await;
         let topology = known.map(|known| known.topology.clone()).map_err(Error::internal)?;
-        let groups: Vec<_> = groups.map(|it| (it, topology.replicas(it).to_vec())).collect();
-        let nodes: BTreeSet<_> = groups.iter().flat_map(|(_, nodes)| nodes).collect();
-        let found = |node: &NodeId| self.net.call(*node, FoundGroups(groups.clone()));
-        try_join_all(nodes.into_iter().map(found)).await.map(drop)
+        let mut groups: Vec<_> = groups.map(|it| (it, topology.replicas(it).to_vec())).collect();
+        let led = cluster.overview().await?.groups.into_iter().filter(|it| it.leader.is_some());
+        let led = BTreeSet::from_iter(led.map(|it| it.group));
+        groups.retain(|(group, _)| !led.contains(group));
+        let nodes: BTreeSet<_> = groups.iter().flat_map(|(_, nodes)| nodes).copied().collect();
+        let ask = |node, groups, goes_on_alone| {
+            self.net.call(node, FoundGroups { groups, goes_on_alone })
+        };
+        let outcomes = join_all(nodes.iter().map(|node| ask(*node, groups.clone(), false))).await;
+        let failed = nodes.iter().zip(outcomes).filter_map(|(node, it)| Some((*node, it.err()?)));
+        let failed = BTreeMap::from_iter(failed);
+        groups.retain(|(_, nodes)| nodes.iter().any(|node| failed.contains_key(node)));
+        let go_on = |group: (GroupId, Vec<NodeId>)| {
+            let first = *group.1.iter().find(|node| !failed.contains_key(node))?;
+            Some(ask(first, vec![group], true))
+        };
+        join_all(Vec::from_iter(groups.into_iter().filter_map(go_on))).await;
+        let Some((node, error)) = failed.first_key_value() else { return Ok(()) };
+        let why =
+            format!("adding partitions needs every node: start or remove node {node} ({error})");
+        Err(Code::WRONG_STATE.error(why))
     }
 
-    pub(super) async fn found_groups(
-        self: Arc<Self>,
-        FoundGroups(groups): FoundGroups,
-    ) -> Result<()> {
+    pub(super) async fn found_groups(self: Arc<Self>, asked: FoundGroups) -> Result<()> {
         // Once they may have entries, only a group itself makes a replica.
         if self.catalog().await?.origin.is_some() {
             return Ok(());
         }
-        self.cluster()?.host().found(groups).await
+        let host = self.cluster()?.host();
+        if !asked.goes_on_alone {
+            return host.found(asked.groups).await;
+        }
+        for (group, _) in asked.groups {
+            host.accept_risk(group, Revival::default()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the catalog of an epoch in which the step has taken effect.
@@ -329,6 +357,7 @@ mod tests {
                 oldest,
                 oldest_in,
                 catalog,
+                has_remains: true,
             };
             assert_eq!(outline.carries_state(8, false), Ok(is_carried));
         }

@@ -24,7 +24,7 @@ const TIME_ONE_IN: u32 = 20;
 /// of which this much can be saved up.
 const LONGEST_BURST: Duration = Duration::from_secs(5);
 /// A summary is written again with each of its region's checkpoints.
-const MAX_SUMMARY_BYTES: usize = 4 << 20;
+pub(super) const MAX_SUMMARY_BYTES: usize = 4 << 20;
 
 pub(crate) struct Expirer {
     plans: Arc<Plans>,

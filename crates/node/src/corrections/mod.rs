@@ -9,6 +9,7 @@
 //! is sent again, with what a [`rescan`] has found.
 
 mod expiring;
+mod legacy;
 mod moving;
 mod reading;
 mod rescan;
@@ -34,6 +35,7 @@ use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry
 use tokio::time::{Instant, sleep};
 
 pub(crate) use expiring::Expirer;
+pub(crate) use legacy::Bequest;
 pub(crate) use moving::run as move_strays;
 pub(crate) use reading::{note_of, read_note};
 pub(crate) use sparing::Spared;
@@ -274,11 +276,10 @@ impl Node {
 
     /// Logs a note's intents, and lists them in it.
     async fn intend(&self, note: &mut Note, rows: &BTreeMap<Place, RowSet>) -> Result<()> {
-        let now = Timestamp::now().max(self.known_epoch().unwrap_or_default().1);
+        let now = self.cluster()?.time_of_day().unwrap_or(note.read_at);
         let after = |time: Timestamp, span: Duration| {
             Timestamp(time.0.saturating_add(span.as_micros() as i64))
         };
-        // Expired segments wait for the deadline, so a clock that is far ahead must not set it.
         note.deadline = after(now, INTENT_LIFE).min(after(note.read_at, LONGEST_CORRECTION));
         let intents =
             rows.iter().flat_map(|(&(id, region), own)| intents_for(id, region, own, note));

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
+    Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp,
 };
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::requests;
@@ -25,8 +25,9 @@ use tidemark_epoch::compute_off_thread;
 use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, homes};
 
 use super::expiring::{given_to, read_whole};
+use super::legacy::{Legacy, gap_for};
 use crate::upkeep::num_cores;
-use crate::{Cutoff, Node, Snapshot};
+use crate::{Node, Snapshot};
 
 /// One scan looks for at most this many groups, which bounds its messages.
 const GROUPS_A_SCAN: usize = 65_536;
@@ -55,7 +56,16 @@ struct Scan {
     read_at: Timestamp,
 }
 
+/// Asks what the legacy of the inquiry's cohort holds.
+#[derive(Serialize, Deserialize)]
+struct Recall {
+    epoch: Epoch,
+    partitions: Vec<PartitionId>,
+    inquiry: Arc<Inquiry>,
+}
+
 requests! {
+    Recall => Vec<Findings>, 538, Bulk;
     AskPostponement => Vec<Postponement>, 540, Bulk;
     Scan => Vec<Findings>, 541, Bulk;
 }
@@ -64,6 +74,7 @@ impl Node {
     pub(crate) fn serve_rescans(self: &Arc<Self>) {
         self.net.serve_with(self, |node, _, ask| node.answer_postponement(ask));
         self.net.serve_with(self, |node, _, scan| node.answer_scan(scan));
+        self.net.serve_with(self, |node, _, recall| node.answer_recall(recall));
     }
 
     /// The last epoch that postponed a correction, and the groups that it began to watch.
@@ -119,7 +130,12 @@ impl Node {
                 regions,
                 inquiry: inquiry.clone(),
             };
-            let found = self.ask_replicas(regions, |id| GroupId::Region(*id), scan).await?;
+            let mut found = self.ask_replicas(regions, |id| GroupId::Region(*id), scan).await?;
+            if snapshot.catalog.origin.is_some() {
+                let recall = |partitions| Recall { epoch, partitions, inquiry: inquiry.clone() };
+                let all = (0..snapshot.partitions()).map(PartitionId);
+                found.extend(self.ask_replicas(all, |id| GroupId::State(*id), recall).await?);
+            }
             compute_off_thread(move || plan.mends(Arc::unwrap_or_clone(inquiry), found.concat()))
                 .await
         };
@@ -152,32 +168,20 @@ impl Node {
         for (id, keys) in Rescan::new(&plan, &scan.inquiry)?.streams()? {
             let source =
                 Arc::new(Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at));
-            let backed_up = snapshot.catalog.backed_up_without_rows(scan.inquiry.cohort(), id);
-            let omitted = backed_up.and_then(|at| Expiry::of(&source.stream, at));
-            let omitted_through = omitted.map(|it| it.oldest_kept - 1);
-            let omission =
-                Cutoff::of_cohort(&snapshot.catalog, scan.inquiry.cohort(), &source.stream);
-            // A hold lets a correction reach time buckets that the summaries have dropped, which are
-            // only those that have expired whole.
-            let buckets = keys.iter().filter(|key| Some(key.column) == source.stream.time_column);
-            let spread = source.stream.hold.as_ref().and(buckets.map(|key| key.spread).min());
-            let dropped = source.expiry.zip(spread);
-            let dropped = dropped.map(|(it, spread)| it.oldest_kept.saturating_sub(1 + spread));
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
             for &region in &scan.regions {
-                let (all, Remains { summary, gap }) =
+                let (all, own) =
                     self.all_rows(&snapshot, region, &source.stream, scan.read_at).await?;
                 let wanted =
                     all.into_iter().filter(|it| it.may_match(&source.stream, &source.filter));
                 pieces.extend(wanted.map(|piece| (source.clone(), piece.without(deleted.clone()))));
-                let gap = gap.filter(|(newest, last)| {
-                    omission
-                        .as_ref()
-                        .is_none_or(|it| !it.covers(*newest, WriteAt { region, position: *last }))
-                });
-                let gap = gap.map(|(newest, _)| newest).max(omitted_through);
-                let gap = gap.max(dropped.filter(|_| !summary.is_empty()));
-                remains.push((summary, gap.is_some_and(|newest| source.reaches_back_to(newest))));
+                let gap = gap_for(
+                    (&snapshot.catalog, scan.inquiry.cohort()),
+                    (&source.stream, region),
+                    &own,
+                );
+                let has_gaps = source.meets_gap(gap, &own.summary);
+                remains.push((own.summary, has_gaps));
             }
         }
         let threads = (num_cores() / CORES_PER_THREAD).clamp(1, pieces.len().max(1));
@@ -197,8 +201,33 @@ impl Node {
         .await
     }
 
+    async fn answer_recall(self: Arc<Self>, recall: Recall) -> Result<Vec<Findings>> {
+        let Recall { epoch, partitions, inquiry } = recall;
+        let (snapshot, mut states) = (self.snapshot_held(epoch).await?, Vec::new());
+        for partition in partitions {
+            states.push(self.read_partition(&snapshot, partition).await?);
+        }
+        compute_off_thread(move || {
+            let (plan, mut sources, mut found) =
+                (self.plan(&snapshot)?, BTreeMap::new(), Vec::new());
+            for (id, keys) in Rescan::new(&plan, &inquiry)?.streams()? {
+                let source = Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at);
+                sources.insert(id, source);
+            }
+            for state in states {
+                Legacy::visit_all(&*state, inquiry.cohort(), |Legacy { stream, summary, gap }| {
+                    let Some(source) = sources.get(&stream) else { return Ok(()) };
+                    let has_gaps = source.meets_gap(gap, &summary);
+                    Findings::in_remains(&inquiry, &summary, has_gaps).map(|it| found.push(it))
+                })?;
+            }
+            Ok(found)
+        })
+        .await
+    }
+
     /// A region's stored rows, and the remains of exactly those that it no longer stores.
-    async fn all_rows(
+    pub(super) async fn all_rows(
         &self,
         snapshot: &Snapshot,
         id: RegionId,
@@ -219,12 +248,23 @@ struct Source {
     stream: Arc<Relation>,
     filter: Filter,
     expiry: Option<Expiry>,
+    /// One of the groups' keys comes from the time.
+    is_bucketed: bool,
 }
 
 impl Source {
     fn new(stream: &Arc<Relation>, keys: &[KeyValues], now: Timestamp) -> Self {
         let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
-        Self { stream: stream.clone(), filter, expiry: Expiry::of(stream, now) }
+        let is_bucketed = keys.iter().any(|key| Some(key.column) == stream.time_column);
+        Self { stream: stream.clone(), filter, expiry: Expiry::of(stream, now), is_bucketed }
+    }
+
+    /// Whether a wanted row may be among those that a summary lacks.
+    fn meets_gap(&self, gap: Option<i64>, summary: &[u8]) -> bool {
+        // A hold lets a correction reach time buckets that the summaries have dropped.
+        let has_dropped = self.stream.hold.is_some() && self.is_bucketed && !summary.is_empty();
+        let dropped = self.expiry.filter(|_| has_dropped).map(|expiry| expiry.oldest_kept - 1);
+        gap.max(dropped).is_some_and(|newest| self.reaches_back_to(newest))
     }
 
     /// Whether a wanted row can have this time, or an earlier one.

@@ -122,7 +122,10 @@ impl Place {
     pub async fn put(&self, path: &str, contents: Bytes) -> anyhow::Result<()> {
         let put = async {
             let path = Path::parse(path)?;
-            let Some(files) = &self.folder else { return self.upload(&path, contents).await };
+            let Some(files) = &self.folder else {
+                let put = || self.store.put(&path, contents.clone().into());
+                return self.change(("writing", &path), put).await;
+            };
             let (file, depth) = (files.path_to_filesystem(&path)?, path.parts().count());
             Ok(env::blocking(move || write_private(&file, depth, &contents)).await?)
         };
@@ -131,12 +134,18 @@ impl Place {
 
     /// The library retries for seconds, which finds a wrong address soon. But by now the store has
     /// answered, and a backup that fails must begin again.
-    async fn upload(&self, path: &Path, contents: Bytes) -> anyhow::Result<()> {
+    async fn change<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        (verb, path): (&str, &Path),
+        request: impl Fn() -> F,
+    ) -> anyhow::Result<()> {
         let started = Instant::now();
         loop {
-            match self.store.put(path, contents.clone().into()).await {
-                Err(error @ Error::Generic { .. }) if started.elapsed() < OUTAGE_PATIENCE => {
-                    warn(format_args!("writing {path} again: {}", once(error)));
+            match request().await {
+                Err(error @ Error::Generic { .. })
+                    if self.folder.is_none() && started.elapsed() < OUTAGE_PATIENCE =>
+                {
+                    warn(format_args!("{verb} {path} again: {}", once(error)));
                     sleep(OUTAGE_PAUSE).await;
                 }
                 outcome => return outcome.map(drop).map_err(once),
@@ -156,8 +165,9 @@ impl Place {
     }
 
     pub async fn delete(&self, path: &str) -> anyhow::Result<()> {
-        let deleted = self.store.delete(&Path::parse(path)?).await;
-        deleted.map_err(once).with_context(|| format!("cannot delete {path} in {self}"))
+        let path = Path::parse(path)?;
+        let deleted = self.change(("deleting", &path), || self.store.delete(&path)).await;
+        deleted.with_context(|| format!("cannot delete {path} in {self}"))
     }
 
     /// The size of every file.

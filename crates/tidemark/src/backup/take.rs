@@ -1,14 +1,15 @@
 //! `tidemark backup`: each share of an epoch is read from one of its replicas, and read again from
-//! the next if that one fails.
+//! the next if that one fails. If they have all restarted, it begins again with a new epoch.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::Error;
+use tidemark_base::{Code, Error};
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
     BeginBackup, Begun, Contents, File, LEASE, NextFile, Outline, Release, Renew, Share,
@@ -26,6 +27,8 @@ const TELL_PATIENCE: Duration = Duration::from_secs(5);
 /// A share's replicas are each tried this often, with a pause before every repeat.
 const ROUNDS: usize = 6;
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
+const MAX_EPOCHS_TRIED: usize = 10;
+const DELETES_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,20 +51,62 @@ pub async fn run(Args { place, jobs, target }: Args) -> anyhow::Result<()> {
 }
 
 async fn take(place: &Place, jobs: &Jobs, addresses: &[String], net: Net) -> anyhow::Result<()> {
+    let (mut addresses, written) = (addresses.to_vec(), RefCell::default());
+    let mut tries = 1;
+    let manifest = loop {
+        match copy_epoch(place, jobs, (&mut addresses, &net), &written).await {
+            Err(error) if is_epoch_lost(&error) && tries < MAX_EPOCHS_TRIED => {
+                warn(format_args!("beginning again with a new epoch: {}", error.root_cause()))
+            }
+            outcome => break outcome?,
+        }
+        tries += 1;
+    };
+    // An earlier epoch's shares may have had more files.
+    let mut stale = written.into_inner();
+    manifest.files.iter().for_each(|file| _ = stale.remove(&file.path));
+    let stale = stream::iter(&stale).map(Ok);
+    stale.try_for_each_concurrent(DELETES_AT_ONCE, |path| place.delete(path)).await?;
+    manifest.write(place).await?;
+    say(format_args!("backed up {manifest}"));
+    Ok(())
+}
+
+fn is_epoch_lost(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|error| error.code == Code::EPOCH_TOO_OLD)
+}
+
+/// Adds the nodes that it learns of to `addresses`, and keeps the place's files listed in `written`.
+async fn copy_epoch(
+    place: &Place,
+    jobs: &Jobs,
+    (addresses, net): (&mut Vec<String>, &Net),
+    written: &RefCell<BTreeSet<String>>,
+) -> anyhow::Result<Manifest> {
     let begin = |node| net.call_address(node, BeginBackup);
     let begun = first_answer(addresses, BEGIN_PATIENCE, begin).await;
     let Begun { outline, shares, nodes } = begun.context("no node could begin a backup")?;
+    let others = Vec::from_iter(nodes.iter().filter(|it| !addresses.contains(it)).cloned());
+    addresses.extend(others);
     say(format_args!("backing up epoch {} to {place}", outline.epoch));
     let copying = async {
         let (progress, loads) = (Progress::start(), RefCell::default());
-        let copier = Copier { net: &net, place, outline: &outline, progress, loads };
-        let copies = stream::iter(&shares).map(|(share, holders)| copier.copy(*share, holders));
-        copies.buffer_unordered(jobs.in_all(nodes.len())).try_concat().await
+        let copier = Copier { net, place, outline: &outline, progress, loads, written };
+        // Files on their way must arrive before another epoch's take their names.
+        let lost = RefCell::new(None);
+        let copy = async |share, holders| match copier.copy(share, holders).await {
+            Err(error) if is_epoch_lost(&error) => Ok((lost.replace(Some(error)), Vec::new()).1),
+            outcome => outcome,
+        };
+        let wanted = stream::iter(&shares).take_while(|_| ready(lost.borrow().is_none()));
+        let copies = wanted.map(|(share, holders)| copy(*share, holders));
+        let files = copies.buffer_unordered(jobs.in_all(nodes.len())).try_concat().await?;
+        lost.take().map_or(Ok(files), Err)
     };
     let renewing = async {
         loop {
             sleep(LEASE / 8).await;
-            tell(&net, &nodes, Renew(outline.id)).await;
+            tell(net, &nodes, Renew(outline.id)).await;
         }
     };
     let files = tokio::select! {
@@ -69,13 +114,10 @@ async fn take(place: &Place, jobs: &Jobs, addresses: &[String], net: Net) -> any
         never = renewing => never,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
-    tell(&net, &nodes, Release(outline.id)).await;
+    tell(net, &nodes, Release(outline.id)).await;
     let mut files = files.with_context(|| format!("{place} is unfinished, and can be deleted"))?;
     files.sort_by(|a, b| a.path.cmp(&b.path));
-    let manifest = Manifest { outline, files };
-    manifest.write(place).await?;
-    say(format_args!("backed up {manifest}"));
-    Ok(())
+    Ok(Manifest { outline, files })
 }
 
 /// A node that does not hear this lets go of the epoch by itself.
@@ -90,6 +132,7 @@ struct Copier<'a> {
     outline: &'a Outline,
     progress: Progress,
     loads: RefCell<BTreeMap<&'a str, Load>>,
+    written: &'a RefCell<BTreeSet<String>>,
 }
 
 /// The node with the least is asked first.
@@ -102,6 +145,7 @@ struct Load {
 impl<'a> Copier<'a> {
     async fn copy(&self, share: Share, holders: &'a [String]) -> anyhow::Result<Vec<Entry>> {
         let mut left: Vec<_> = holders.iter().map(|node| (node.as_str(), 0)).collect();
+        let mut has_restarted = false;
         loop {
             let load = |node| self.loads.borrow().get(node).copied().unwrap_or_default();
             left.sort_by_key(|(node, tries)| (*tries, load(*node)));
@@ -120,7 +164,11 @@ impl<'a> Copier<'a> {
             if is_passing(&error) && tries + 1 < ROUNDS {
                 left.push((node, tries + 1));
             }
-            ensure!(!left.is_empty(), "no node can give {name}: {error}");
+            has_restarted |= error.code == Code::EPOCH_TOO_OLD;
+            if left.is_empty() {
+                let code = if has_restarted { Code::EPOCH_TOO_OLD } else { error.code };
+                return Err(code.error(format!("no node can give {name}: {error}")).into());
+            }
             warn(format_args!("reading {name} again, since {node} failed: {error}"));
         }
     }
@@ -141,6 +189,7 @@ impl<'a> Copier<'a> {
                 Err(error) => {
                     for file in files {
                         self.place.delete(&file.path).await?;
+                        self.written.borrow_mut().remove(&file.path);
                     }
                     return Ok(Err(error));
                 }
@@ -151,6 +200,7 @@ impl<'a> Copier<'a> {
     async fn keep(&self, share: Share, number: u32, file: File) -> anyhow::Result<Entry> {
         let File { rows, parquet } = file;
         let (path, bytes) = (format!("{}-{number:04}.parquet", self.stem(share)), parquet.len());
+        self.written.borrow_mut().insert(path.clone());
         let (sha256, put) = tokio::join!(sha256(parquet.clone()), self.place.put(&path, parquet));
         let entry = Entry { path, contents: share.contents(), rows, bytes: bytes as u64, sha256 };
         self.progress.add(&entry);
@@ -166,7 +216,10 @@ impl<'a> Copier<'a> {
             format!("tables/{id}-{}", name.chars().filter(is_plain).collect::<String>())
         };
         match share.contents() {
-            Contents::State(_) => format!("views/{group}"),
+            Contents::State(_) => match share {
+                Share::Remains(id, ..) => format!("views/expired{id}-{group}"),
+                _ => format!("views/{group}"),
+            },
             Contents::Names => format!("names/{group}"),
             Contents::Table(id) => format!("{}/{group}", folder(id)),
             Contents::Tier(id, tier) => format!("{}/held{tier}-{group}", folder(id)),

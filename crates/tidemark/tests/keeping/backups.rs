@@ -213,11 +213,18 @@ async fn restored_views_know_what_time_has_passed_and_which_rows_are_gone() {
     let target = Cluster::start(&["--nodes", "1"]).await;
     succeeds(target.command(&["restore", text(place.path())]));
     let client = target.connect(0).await;
-    // The next minimum is the expired row, which the backup does not have.
-    assert_eq!(refusal(&client, "DELETE FROM t WHERE n = 1").await.as_deref(), Some("55000"));
     // A small cohort is filled again when a view joins it, unless that would lose something.
     run(&client, ["CREATE MATERIALIZED VIEW live AS SELECT count(*) FROM t"]).await;
     assert_eq!(rows(&client, "SELECT * FROM due, low, live").await.unwrap(), ["3 1 2"]);
+
+    let (again, third) = (TempDir::new().unwrap(), Cluster::start(&["--nodes", "1"]).await);
+    succeeds(target.command(&["backup", text(again.path())]));
+    succeeds(third.command(&["restore", text(again.path())]));
+    // The next minimum is the expired row, of which the backups have only the remains.
+    for client in [client, third.connect(0).await] {
+        run(&client, ["DELETE FROM t WHERE n = 1"]).await;
+        assert_eq!(rows(&client, "SELECT * FROM low").await.unwrap(), ["2"]);
+    }
 }
 
 #[tokio::test]
@@ -315,4 +322,54 @@ async fn a_name_ends_with_its_last_table_though_a_restore_came_between_the_drops
     assert_eq!(refusal(&client, reuse).await.as_deref(), Some("55000"));
     run(&client, ["DROP TABLE b", reuse]).await;
     assert_eq!(rows(&client, "SELECT n FROM c").await.unwrap(), ["7"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_begins_again_once_every_replica_has_restarted() {
+    let ((mut source, client), place) = (sample(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let backup = Paused::start(&source, place.path()).await;
+    sampler::write(&client, 1).await;
+    let expected = sampler::contents(&client).await;
+    source.kill(&[0]).await;
+    source.restart(0);
+    source.await_ready().await;
+    backup.finish().await;
+    let target = Cluster::start(&["--nodes", "1"]).await;
+    succeeds(target.command(&["restore", text(place.path())]));
+    sampler::assert_same(&sampler::contents(&target.connect(0).await).await, &expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_fails_on_a_dead_node_succeeds_once_that_is_removed() {
+    let (source, client) = sample(&["--nodes", "1", "--partitions", "6"]).await;
+    let (place, expected) = (TempDir::new().unwrap(), sampler::contents(&client).await);
+    succeeds(source.command(&["backup", text(place.path())]));
+    let mut target = Cluster::start(&["--nodes", "4", "--partitions", "2"]).await;
+    target.kill(&[3]).await;
+    fails_with(target.command(&["restore", text(place.path())]), "start or remove node 4");
+    let client = target.connect(0).await;
+    run(&client, ["ALTER SYSTEM REMOVE NODE 4"]).await;
+    let has_left =
+        async || (rows(&client, "SELECT 1 FROM system.nodes").await.ok()?.len() == 3).then_some(());
+    eventually("the node has left", has_left).await;
+    succeeds(target.command(&["restore", text(place.path())]));
+    sampler::assert_same(&sampler::contents(&client).await, &expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_value_of_view_state_that_passes_a_message_is_backed_up_and_restored() {
+    let size = ["--nodes", "1", "--partitions", "2", "--regions", "2", "--memory", "4GiB"];
+    let (source, place) = (Cluster::start(&size).await, TempDir::new().unwrap());
+    let (client, mut random) = (source.connect(0).await, fastrand::Rng::with_seed(1));
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT * FROM t ORDER BY n DESC LIMIT 100";
+    run(&client, ["CREATE TABLE t (n int, wave text)", view]).await;
+    for n in 0..100 {
+        let wave = String::from_iter((0..1_000_000).map(|_| random.alphanumeric()));
+        client.execute("INSERT INTO t VALUES ($1, $2)", &[&n, &wave]).await.unwrap();
+    }
+    succeeds(source.command(&["backup", text(place.path())]));
+    let (target, digests) = (Cluster::start(&size).await, "SELECT n, md5(wave) FROM v ORDER BY n");
+    succeeds(target.command(&["restore", text(place.path())]));
+    let restored = rows(&target.connect(0).await, digests).await.unwrap();
+    assert_eq!((restored.len(), restored), (100, rows(&client, digests).await.unwrap()));
 }

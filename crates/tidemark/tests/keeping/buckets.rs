@@ -26,6 +26,8 @@ type Parameters = BTreeMap<String, String>;
 struct Bucket {
     objects: BTreeMap<String, Bytes>,
     requests: usize,
+    /// So many more deletions fail.
+    refused_deletes: usize,
 }
 
 impl Bucket {
@@ -71,6 +73,18 @@ async fn answer(
             StatusCode::FORBIDDEN.into_response()
         }
         (Method::GET, "/backups", _) => bucket.list(&parameters).into_response(),
+        (Method::POST, "/backups", _) if bucket.refused_deletes > 0 => {
+            bucket.refused_deletes -= 1;
+            // The library does not try this again by itself.
+            StatusCode::BAD_REQUEST.into_response()
+        }
+        (Method::POST, "/backups", _) => {
+            let body = String::from_utf8_lossy(&body);
+            let key = body.split_once("<Key>").unwrap().1.split_once("</Key>").unwrap().0;
+            bucket.objects.remove(key);
+            format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>")
+                .into_response()
+        }
         (Method::PUT, _, Some(key)) => {
             bucket.objects.insert(key.into(), body);
             [("etag", "1")].into_response()
@@ -124,6 +138,16 @@ async fn a_backup_is_kept_in_an_object_store() {
     succeeds(store.run(&target, "restore", "s3://backups/daily/1"));
     let restored = sampler::contents(&target.connect(0).await).await;
     sampler::assert_same(&restored, &sampler::contents(&client).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_that_the_store_fails_is_tried_again() {
+    let (store, source) = (Store::start().await, Cluster::start(&["--nodes", "1"]).await);
+    store.bucket.lock().unwrap().refused_deletes = 1;
+    succeeds(store.run(&source, "backup", "s3://backups/daily"));
+    let bucket = store.bucket.lock().unwrap();
+    assert_eq!(bucket.refused_deletes, 0);
+    assert!(bucket.objects.keys().all(|key| !key.contains("unfinished")));
 }
 
 #[tokio::test(flavor = "multi_thread")]
