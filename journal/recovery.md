@@ -55,8 +55,6 @@ intents is lost, or if it changed a row that such a write had written.
   note. So is a keyed table whose later rows pass 48 MiB. `recover` names
   it. With many regions, one of them has always just flushed. So a flush that is due only by age leaves
   the last period's keyed rows and corrections, and what follows them, for the next. One that is due by size does not.
-- Epoch records have no terms. So a deposed leader that has also been restarted cannot tell that its
-  last entries were overruled, and counts as covering an epoch that pinned others in their place.
 - A definition is lost if only nodes that have stopped since knew it.
 
 ## Cost

@@ -6,6 +6,6 @@
 
 **Cause and fix.** As for [a restart among dead nodes](time_stays_behind_after_restart.md). A sole member of the meta group waits for no silent clock.
 
-**Cost.** A sole survivor's clock is believed. If several nodes survive, but not most, `now()` can still lag until the lost ones are replaced or removed.
+**Cost.** A sole survivor's clock is believed. Several survivors [agree on a time](recover_leads.md).
 
 **Test.** `nodes_that_the_cluster_went_on_without_do_not_hold_time_back` (cluster).

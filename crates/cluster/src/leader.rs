@@ -160,9 +160,16 @@ impl Cluster {
     /// The time of day, as most nodes have it.
     pub fn wall_clock(&self) -> Result<Timestamp, Refusal> {
         let is_alone = self.host.status(GroupId::Meta).is_some_and(|it| it.members.len() == 1);
+        let own = self.read_clock();
         self.as_leader(|state, roster| {
-            let last_pinned = state.epochs.current().pinned_at;
-            roster.wall_clock(&state.topology, self.id(), is_alone, last_pinned)
+            let timing = crate::roster::Timing {
+                own,
+                is_alone,
+                last_pinned: state.epochs.current().pinned_at,
+                recovered_at: state.recovering.resumed_at,
+                can_expire: state.catalog().defined().any(|it| it.retention.is_some()),
+            };
+            roster.wall_clock(&state.topology, self.id(), timing)
         })
     }
 

@@ -34,6 +34,7 @@ use tidemark_net::Net;
 use tidemark_replication::{Host, Log};
 use tokio::sync::watch;
 
+pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
 pub use founding::{Found, MAX_PARTITIONS};
 pub use heartbeat::{Horizon, Known, News};
@@ -100,6 +101,7 @@ pub struct Cluster {
     lookups: lookup::Lookups,
     uploads: proposals::Uploads,
     slow: slow::SlowLog,
+    witness: Mutex<clocks::Witness>,
     leader: Leader,
 }
 
@@ -145,6 +147,7 @@ impl Cluster {
             lookups: lookup::Lookups::default(),
             uploads: proposals::Uploads::new(config.uploads),
             slow: slow::SlowLog::default(),
+            witness: Mutex::default(),
             leader: Leader::default(),
             net,
             host,

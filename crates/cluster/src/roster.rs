@@ -11,7 +11,7 @@ use tidemark_meta::{NodeRecord, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
-use crate::clocks::Clocks;
+use crate::clocks::{Clocks, Reading, TOLERANCE, after};
 use crate::heartbeat::{Horizon, Led, Report};
 
 /// A node that has not reported for this long is down.
@@ -23,6 +23,8 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
 /// A node's holds on old epochs count for this long after its last report. It is less than the
 /// default history, so that a node which dies holding only its current epoch keeps nothing extra.
 const HOLDS_LAST: Duration = Duration::from_secs(45);
+/// How long a new leader waits for most nodes' clocks.
+const CLOCKS_AWAITED_FOR: Duration = Duration::from_secs(60);
 /// A region's heat is its traffic over about this long, so that bursts move nothing.
 const HEAT_FADES_OVER: Duration = Duration::from_secs(60);
 
@@ -86,6 +88,19 @@ pub struct Outlook {
     /// Those that a new meta leader has yet to hear from, and may well be up.
     pub unheard: BTreeSet<NodeId>,
     pub leaders: Map<GroupId, NodeId>,
+}
+
+/// What the time of day depends on, besides the nodes' reports.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Timing {
+    pub own: Reading,
+    /// A recovery has left this node as the meta group's only member.
+    pub is_alone: bool,
+    pub last_pinned: Timestamp,
+    /// The time that the survivors of the last recovery agreed on.
+    pub recovered_at: Timestamp,
+    /// A jump ahead would delete rows, so none is followed while it is in doubt.
+    pub can_expire: bool,
 }
 
 pub(crate) struct Roster {
@@ -167,31 +182,33 @@ impl Roster {
     }
 
     /// The time of day, by the clocks that were lately reported. While too few were, it runs on
-    /// from the last that was agreed, which is at first `last_pinned`.
+    /// from the last that was agreed, which is at first `last_pinned`. If the others stay silent, it
+    /// catches up with what all those clocks show.
     ///
     /// A silent node has no say once the cluster has gone on without it: when it is being removed, has
-    /// no replica left, or a recovery has left this node as the meta group's only member (`is_alone`).
-    pub fn wall_clock(
-        &mut self,
-        topology: &Topology,
-        me: NodeId,
-        is_alone: bool,
-        last_pinned: Timestamp,
-    ) -> Timestamp {
-        let run_on = |time: Timestamp, since: Instant| {
-            Timestamp(time.0.saturating_add(since.elapsed().as_micros() as i64))
+    /// no replica left, or this node `is_alone`.
+    pub fn wall_clock(&mut self, topology: &Topology, me: NodeId, timing: Timing) -> Timestamp {
+        let Timing { own, is_alone, last_pinned, recovered_at, can_expire } = timing;
+        let run_on = |time: Timestamp, since: Instant| after(time, since.elapsed());
+        // A clock that was before the last epoch has not jumped, but been set right.
+        let judge = |reading: Reading| match reading.without_jump() {
+            time if can_expire && after(time, TOLERANCE) >= last_pinned => time,
+            _ => reading.time,
         };
-        let own = Timestamp::now();
+        let own = judge(own);
         let placed = LazyCell::new(|| BTreeSet::from_iter(topology.placement.values().flatten()));
         let clock = |(node, record): (&NodeId, &NodeRecord)| {
             let report = self.reports.get(node).filter(|(at, _)| at.elapsed() < DOWN_AFTER);
-            let clock = report.map(|(at, report)| run_on(report.wall_clock, *at));
+            let clock = report.map(|(at, report)| run_on(judge(report.wall_clock), *at));
             let clock = if *node == me { Some(own) } else { clock };
             let is_awaited = || !is_alone && !record.leaving && placed.contains(node);
             (clock.is_some() || is_awaited()).then_some(clock)
         };
         let clocks = Clocks::new(topology.nodes.iter().filter_map(clock));
-        let agreed = clocks.nearest(self.agreed.map_or(last_pinned, |(time, at)| run_on(time, at)));
+        let expected = self.agreed.map_or(last_pinned, |(time, at)| run_on(time, at));
+        let has_waited = self.since.elapsed() >= CLOCKS_AWAITED_FOR;
+        let earliest = clocks.earliest_of_several().filter(|_| has_waited).unwrap_or_default();
+        let agreed = clocks.nearest(expected.max(recovered_at).max(earliest));
         self.agreed = Some((agreed, Instant::now()));
         Clocks::prefer(own, agreed)
     }
@@ -337,7 +354,6 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::env;
 
     use super::*;
 
@@ -390,12 +406,42 @@ mod tests {
 
     /// The time on node 1, after the next nodes have reported these clocks.
     fn time_of(roster: &mut Roster, topology: &Topology, own: i64, others: &[i64]) -> i64 {
-        env::simulate(Timestamp(own));
         for (node, clock) in (1..).zip([own].iter().chain(others)) {
-            roster
-                .hear(NodeId(node), Report { wall_clock: Timestamp(*clock), ..Report::default() });
+            roster.hear(NodeId(node), Report { wall_clock: reading(*clock), ..Report::default() });
         }
-        roster.wall_clock(topology, NodeId(1), false, Timestamp(HOUR / 2)).0
+        roster.wall_clock(topology, NodeId(1), timing(own)).0
+    }
+
+    fn reading(time: i64) -> Reading {
+        Reading { time: Timestamp(time), jump: Duration::ZERO }
+    }
+
+    fn timing(own: i64) -> Timing {
+        Timing { own: reading(own), last_pinned: Timestamp(HOUR / 2), ..Timing::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_jump_of_all_clocks_is_not_followed_if_rows_would_expire() {
+        let agreed = |jump_hours: u64, can_expire| {
+            let own = Reading { jump: Duration::from_secs(3600 * jump_hours), ..reading(9 * HOUR) };
+            let mut roster = Roster::new(1, BTreeSet::new());
+            for node in [2, 3].map(NodeId) {
+                roster.hear(node, Report { wall_clock: own, ..Report::default() });
+            }
+            roster.wall_clock(&listed(3), NodeId(1), Timing { own, can_expire, ..timing(0) }).0
+        };
+        assert_eq!(agreed(8, true), HOUR);
+        assert_eq!([agreed(0, true), agreed(8, false), agreed(9, true)], [9 * HOUR; 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_goes_on_from_a_recovery_though_most_nodes_are_silent() {
+        let (roster, topology) = (&mut Roster::new(1, BTreeSet::new()), listed(5));
+        assert_eq!(time_of(roster, &topology, HOUR, &[HOUR]), HOUR / 2);
+        let timing = Timing { recovered_at: Timestamp(HOUR), ..timing(HOUR) };
+        assert_eq!(roster.wall_clock(&topology, NodeId(1), timing), Timestamp(HOUR));
+        tokio::time::advance(CLOCKS_AWAITED_FOR).await;
+        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[2 * HOUR]), 2 * HOUR);
     }
 
     #[tokio::test(start_paused = true)]
@@ -434,7 +480,8 @@ mod tests {
         );
         for (is_alone, expected) in [(false, HOUR / 2), (true, HOUR)] {
             let mut roster = Roster::new(1, BTreeSet::new());
-            let time = roster.wall_clock(&listed(3), NodeId(1), is_alone, Timestamp(HOUR / 2));
+            let time =
+                roster.wall_clock(&listed(3), NodeId(1), Timing { is_alone, ..timing(HOUR) });
             assert_eq!(time, Timestamp(expected));
         }
     }

@@ -198,7 +198,7 @@ impl<'a> Attempt<'a> {
         owning.add_to(trace);
         trace.begin("commit", Some(me));
         let staged = started.elapsed();
-        let Reading { mut pins, settled, intake, fed, has_backlog, due } = all;
+        let Reading { mut pins, settled, intake, fed, has_backlog, due, terms } = all;
         pins.sort();
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
@@ -211,6 +211,7 @@ impl<'a> Attempt<'a> {
             intake,
             has_backlog,
             due,
+            terms,
             fed,
             owners,
             committed_at: self.cluster.wall_clock().map_err(deposed)?,

@@ -54,6 +54,8 @@ pub struct Reading {
     pub has_backlog: bool,
     /// The writes before which pins have ended, because they wait for these transactions.
     pub due: Vec<(TransactionId, WriteAt)>,
+    /// The terms of the replicas whose pins have entries.
+    pub terms: Vec<(RegionId, u64)>,
 }
 
 impl Reading {
@@ -65,6 +67,7 @@ impl Reading {
         }
         self.fed.merge(more.fed);
         self.due.extend(more.due);
+        self.terms.extend(more.terms);
         self.has_backlog |= more.has_backlog;
     }
 }

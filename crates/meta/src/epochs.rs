@@ -25,6 +25,7 @@ use crate::{Fed, Strays};
 pub(crate) const LISTED_FOR: Duration = Duration::from_secs(11 * 60);
 /// An epoch takes the last one's time only while that is so recent.
 const LONGEST_REPEAT_US: i64 = 5_000_000;
+const TERMS_KEPT: usize = 8;
 
 /// A committed epoch: all that a read of it needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -133,6 +134,9 @@ pub struct Commit {
     /// The writes before which pins have ended, because they wait for these transactions.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub due: Vec<(TransactionId, WriteAt)>,
+    /// The terms of the replicas whose pins have entries.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub terms: Vec<(RegionId, u64)>,
 }
 
 /// What formats 1 and 2 logged of the surviving replicas, where they differed from the last epoch.
@@ -222,6 +226,10 @@ pub struct Epochs {
     /// By region, where the last recovery took writes back. No epoch has judged those before.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub(crate) rewound_at: Vec<Position>,
+    /// The latest terms in which each region has been pinned, each with its last end. By these a
+    /// recovery tells whether a replica's last entries may have been overruled.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub terms: BTreeMap<RegionId, Vec<(u64, Position)>>,
 }
 
 impl Epochs {
@@ -238,6 +246,7 @@ impl Epochs {
             open: None,
             last_attempt: Attempt(0),
             rewound_at: Vec::new(),
+            terms: BTreeMap::new(),
         }
     }
 
@@ -324,6 +333,12 @@ impl Epochs {
             Code::RETRY.error(format!("attempt {} cannot commit: {why}", commit.attempt))
         })?;
         self.listing.push(self.record(open, commit));
+        for &(region, term) in &commit.terms {
+            let known = self.terms.entry(region).or_default();
+            let term = known.pop_if(|last| last.0 >= term).map_or(term, |last| last.0);
+            known.extend(commit.pins.get(region.index()).map(|pin| (term, pin.end)));
+            known.drain(..known.len().saturating_sub(TERMS_KEPT));
+        }
         self.open = None;
         Ok(true)
     }

@@ -7,18 +7,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Code, Epoch, Error, Position, RegionId, RelationId, WriteAt};
+use tidemark_base::{
+    Attempt, Code, Epoch, Error, Position, RegionId, RelationId, Timestamp, WriteAt,
+};
 use tidemark_catalog::{Catalog, Change};
 
-use crate::{EpochRecord, MetaState, Staged, Topology};
+use crate::{EpochRecord, MetaState, Settings, Staged, Topology};
 
 /// More changes than a lost stretch of the log can have made to the topology.
 const SKIPPED_TOPOLOGIES: u64 = 1_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Recover {
-    /// `id` is random, and `topology` the newest that any node has.
-    Halt { id: u64, topology: Arc<Topology> },
+    /// `id` is random. The rest is the newest that any node has: the settings are those of an epoch.
+    Halt { id: u64, topology: Arc<Topology>, settings: (Epoch, Settings) },
     /// The first plan stands.
     Choose(u64, Arc<RecoveryPlan>),
     /// Says where each region has logged its rewind.
@@ -31,6 +33,8 @@ pub struct Recovering {
     pub id: u64,
     pub is_halted: bool,
     pub plan: Option<Arc<RecoveryPlan>>,
+    /// The time of day that the last one's survivors agreed on.
+    pub resumed_at: Timestamp,
 }
 
 /// How the cluster goes on from what has survived.
@@ -56,13 +60,15 @@ pub struct RecoveryPlan {
     pub revoked_in: BTreeSet<RelationId>,
     /// The tables that cannot return to `kept`, and stay as each survivor has them.
     pub stuck: BTreeSet<RelationId>,
-    /// The tables whose definitions are later than `kept`.
-    pub redefined: BTreeSet<RelationId>,
+    /// The tables and views that were defined or dropped after `kept`.
+    pub redefined: BTreeSet<String>,
     /// The tables that some region knows to be dropped.
     pub dropped: BTreeSet<RelationId>,
     /// How many columns the catalog has of each table of which some region has more.
     pub widths: BTreeMap<RelationId, usize>,
     pub rebuilds_views: bool,
+    /// The time of day, as most survivors have it.
+    pub now: Timestamp,
 }
 
 pub(crate) fn halted() -> Error {
@@ -74,9 +80,12 @@ impl MetaState {
         let is_running = |id| self.recovering.is_halted && self.recovering.id == id;
         match step {
             Recover::Halt { id, .. } if id == self.recovering.id => {}
-            Recover::Halt { id, topology } => {
+            Recover::Halt { id, topology, settings: (epoch, settings) } => {
                 if !self.recovering.is_halted {
-                    self.recovering = Recovering { id, is_halted: true, plan: None };
+                    (self.recovering.id, self.recovering.is_halted) = (id, true);
+                    if epoch > self.epochs.current().epoch {
+                        self.settings = settings;
+                    }
                 }
                 if topology.version > self.topology.version {
                     self.topology = topology;
@@ -88,7 +97,7 @@ impl MetaState {
             }
             Recover::Resume(id, rewound_at) if is_running(id) => {
                 if let Some(plan) = self.recovering.plan.take() {
-                    self.recovering.is_halted = false;
+                    (self.recovering.is_halted, self.recovering.resumed_at) = (false, plan.now);
                     self.epochs.rewound_at = rewound_at;
                     self.resume(&plan);
                 }
@@ -142,11 +151,12 @@ impl MetaState {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::Timestamp;
+    use std::time::Duration;
+
     use tidemark_catalog::{Kind, Relation};
 
     use super::*;
-    use crate::{Command, NodeRecord};
+    use crate::{Command, NodeRecord, Setting};
 
     fn create(state: &mut MetaState, name: &str) -> RelationId {
         let change = Change::Create(Relation::new(name, vec![], Kind::Stream { shard_by: None }));
@@ -164,10 +174,14 @@ mod tests {
         let unknown = create(&mut lost, "payroll");
         lost.apply(Command::Join(NodeRecord::new("b:1", ""))).unwrap();
 
-        let halt = Command::Recover(Recover::Halt { id: 1, topology: lost.topology.clone() });
+        lost.apply(Command::Set(Setting::EpochHistory, Duration::from_secs(77))).unwrap();
+
+        let (topology, settings) = (lost.topology.clone(), (Epoch(9), lost.settings));
+        let halt = Command::Recover(Recover::Halt { id: 1, topology, settings });
         let begin = Command::Begin { now: at, setback: None };
         state.apply(halt.clone()).unwrap();
         assert_eq!(state.apply(begin.clone()), Err(halted()));
+        assert_eq!(state.settings.get(Setting::EpochHistory).as_secs(), 77);
         assert_eq!(state.topology.nodes, lost.topology.nodes);
         assert!(state.topology.version > lost.topology.version + 1000);
 

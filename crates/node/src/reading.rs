@@ -89,6 +89,10 @@ impl Dataflow {
                 reading.due.extend(stop_before_due(&catalog, id, &mut range));
             }
             reading.pins.push(Pin { region: id, start, end: range.end });
+            if range.end > start {
+                let status = self.cluster.host().status(tidemark_base::GroupId::Region(id));
+                reading.terms.extend(status.map(|status| (id, status.term)));
+            }
             reading.settled.extend(range.settled.map(|position| WriteAt { region: id, position }));
             reading.has_backlog |= is_cut || !reading.due.is_empty();
             shares.push(Share { region: id, writes: range.writes });

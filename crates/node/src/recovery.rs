@@ -27,7 +27,7 @@ use tidemark_base::{
 use tidemark_cluster::{Need, requests};
 use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, RecoveryPlan};
 use tidemark_net::Net;
-use tidemark_replication::{Refusal, Revival};
+use tidemark_replication::{Extent, Refusal, Revival};
 use tidemark_storage::{Rewind, halt_entry, rewind_entry};
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +40,11 @@ const PAUSE: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The last pins may be lost with the meta group, so a revived region skips this many positions.
 const SKIPPED_POSITIONS: u64 = 20_000;
+/// What one replica gives another of its log must fit a message.
+const MAX_SEQUEL_BYTES: usize = 40 << 20;
+
+/// The latest terms in which epochs have pinned each region, each with its last end.
+type Terms = BTreeMap<RegionId, Vec<(u64, Position)>>;
 
 /// What a recovery did.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +61,7 @@ pub struct Recovery {
     pub forgetful_views: Vec<String>,
     /// The tables that could not return to that epoch, and may have part of a write.
     pub inconsistent_tables: Vec<String>,
-    /// The tables that keep a later definition, perhaps without the rows of its transaction.
+    /// The tables and views that keep a later definition or drop, perhaps without the rows of its transaction.
     pub redefined_tables: Vec<String>,
 }
 
@@ -74,11 +79,15 @@ struct Append(GroupId, Vec<Bytes>);
 #[derive(Serialize, Deserialize)]
 struct FetchRecovering;
 
+#[derive(Serialize, Deserialize)]
+struct FetchSequel(GroupId, Extent);
+
 requests! {
+    FetchSequel => Vec<Bytes>, 537, Bulk;
     Recover => Recovery, 502, Control;
-    GoOnAlone => (), 504, Control;
+    GoOnAlone => (), 504, Bulk;
     Append => Position, 530, Control;
-    FetchRecovering => Recovering, 531, Bulk;
+    FetchRecovering => (Recovering, Terms), 531, Bulk;
 }
 
 /// Has the node at `address` revive every group that has no leader. Saved writes may be lost.
@@ -106,6 +115,9 @@ impl Node {
             _ = timeout(PATIENCE, host.wait_leads(group)).await;
             Ok(())
         });
+        self.net.serve_with(self, |node, _, FetchSequel(group, other)| async move {
+            Ok(node.cluster()?.host().sequel(group, other, MAX_SEQUEL_BYTES).await)
+        });
         self.net.serve_with(self, |node, _, Append(group, entries)| async move {
             node.cluster()?
                 .host()
@@ -117,7 +129,9 @@ impl Node {
         self.net.serve_with(self, |node, _, _: FetchRecovering| async move {
             let (cluster, refused) = (node.cluster()?, refused(GroupId::Meta));
             cluster.host().read_index(GroupId::Meta).await.map_err(&refused)?;
-            cluster.read_as_leader(|state| state.recovering.clone()).map_err(refused)
+            cluster
+                .read_as_leader(|state| (state.recovering.clone(), state.epochs.terms.clone()))
+                .map_err(refused)
         });
     }
 
@@ -137,25 +151,33 @@ impl Node {
 
     async fn try_to_recover(&self, survey: Survey, recovery: &mut Recovery) -> Result<()> {
         let cluster = self.cluster()?;
-        let halt = Step::Halt { id: env::random(), topology: cluster.topology() };
+        let halt = Step::Halt {
+            id: env::random(),
+            topology: cluster.topology(),
+            settings: survey.settings,
+        };
         let halt = Command::Recover(halt).entries();
         if survey.is_stranded(GroupId::Meta) {
-            let revival = Revival { entries: halt, floor: Position(0) };
+            let entries = [self.sequel(&survey, GroupId::Meta).await?, halt].concat();
+            let revival = Revival { entries, floor: Position(0) };
             self.revive(&survey, [(GroupId::Meta, revival)], recovery).await?;
-        } else if !self.recovering(&survey).await?.is_halted {
+        } else if !self.recovering(&survey).await?.0.is_halted {
             if survey.stranded().next().is_none() {
                 return Ok(());
             }
             self.log_in_each(&survey, [(GroupId::Meta, halt)].into()).await?;
         }
-        let Recovering { id, plan, .. } = self.recovering(&survey).await?;
+        let (Recovering { id, plan, .. }, terms) = self.recovering(&survey).await?;
         // Until then this node may count itself as cut off.
         _ = timeout(PATIENCE, cluster.next_report()).await;
 
         let newest = self.newest_epoch(&survey).await?;
-        let revival = |group| (group, revival(&survey, group, id, &newest.0));
-        let others = survey.stranded().filter(|group| *group != GroupId::Meta);
-        self.revive(&survey, Vec::from_iter(others.map(revival)), recovery).await?;
+        let mut revivals = Vec::new();
+        for group in Vec::from_iter(survey.stranded().filter(|group| *group != GroupId::Meta)) {
+            let (extent, sequel) = (survey.best(group).extent, self.sequel(&survey, group).await?);
+            revivals.push((group, revival((group, extent, sequel), id, &newest.0, &terms)));
+        }
+        self.revive(&survey, revivals, recovery).await?;
         let regions = || cluster.topology().region_ids();
         let plan = match plan {
             Some(plan) => plan,
@@ -165,7 +187,7 @@ impl Node {
                 let plan = self.plan_recovery(&self.survey_again(&survey).await?, newest).await?;
                 cluster.command(&Command::Recover(Step::Choose(id, plan.into()))).await?;
                 let overtaken = || Code::RETRY.error("another recovery has finished meanwhile");
-                self.recovering(&survey).await?.plan.ok_or_else(overtaken)?
+                self.recovering(&survey).await?.0.plan.ok_or_else(overtaken)?
             }
         };
         self.describe(&plan, recovery).await?;
@@ -178,9 +200,15 @@ impl Node {
         Ok(())
     }
 
-    async fn recovering(&self, survey: &Survey) -> Result<Recovering> {
+    async fn recovering(&self, survey: &Survey) -> Result<(Recovering, Terms)> {
         let leader = self.survey_of(survey, |group| group == GroupId::Meta).await?;
         self.net.call(leader.best(GroupId::Meta).node, FetchRecovering).await
+    }
+
+    /// The entries that a group's best replica lacks, and that another has which cannot go on.
+    async fn sequel(&self, survey: &Survey, group: GroupId) -> Result<Vec<Bytes>> {
+        let Some(node) = survey.fuller(group) else { return Ok(Vec::new()) };
+        self.net.call(node, FetchSequel(group, survey.best(group).extent)).await
     }
 
     async fn revive(
@@ -231,12 +259,12 @@ impl Node {
         recovery.kept_epoch = Some(plan.kept.epoch);
         recovery.revoked = (plan.revoked.len(), names(&plan.revoked_in));
         recovery.inconsistent_tables = names(&plan.stuck);
-        recovery.redefined_tables = names(&plan.redefined);
+        recovery.redefined_tables = plan.redefined.iter().cloned().collect();
         recovery.rebuilds_views = plan.rebuilds_views;
         if plan.rebuilds_views {
             let stats = self.cluster()?.relation_stats().await?;
-            let now = tidemark_base::Timestamp::now();
-            let expired = tidemark_meta::expired(&plan.catalog, &stats, now);
+            let expired =
+                tidemark_meta::expired(&plan.catalog, &stats, plan.now.max(plan.newest.pinned_at));
             recovery.forgetful_views =
                 plan.catalog.views_with_history(&expired).map(String::from).collect();
         }
@@ -244,11 +272,25 @@ impl Node {
     }
 }
 
-fn revival(survey: &Survey, group: GroupId, recovery: u64, newest: &EpochRecord) -> Revival {
-    let GroupId::Region(region) = group else { return Revival::default() };
-    let extent = survey.best(group).extent;
-    let floor = Position(newest.cut(region).reach().max(extent.last).0 + SKIPPED_POSITIONS);
-    Revival { entries: vec![halt_entry(recovery, Some(extent.trusted))], floor }
+fn revival(
+    (group, extent, mut entries): (GroupId, Extent, Vec<Bytes>),
+    recovery: u64,
+    newest: &EpochRecord,
+    terms: &Terms,
+) -> Revival {
+    let GroupId::Region(region) = group else { return Revival { entries, floor: Position(0) } };
+    let last = Position(extent.last.0 + entries.len() as u64);
+    let terms = terms.get(&region).map_or(&[][..], Vec::as_slice);
+    let pinned = terms.iter().rfind(|it| it.0 <= extent.term).map_or(Position(0), |it| it.1);
+    let whole_through = match entries.is_empty() {
+        // The other log has this one's end too, so that was not overruled.
+        false => last,
+        true if terms.is_empty() || pinned >= newest.ends[region.index()] => extent.trusted,
+        // The rest was pinned in a later term, or in one that is not known.
+        true => extent.trusted_if_deposed.max(pinned).min(extent.trusted),
+    };
+    entries.push(halt_entry(recovery, Some(whole_through)));
+    Revival { entries, floor: Position(newest.cut(region).reach().max(last).0 + SKIPPED_POSITIONS) }
 }
 
 fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
@@ -270,4 +312,24 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
         widths: plan.widths.clone(),
         resumes_at: plan.epoch,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restarted_leaders_last_entries_count_only_if_no_later_term_was_pinned() {
+        let [last, trusted, trusted_if_deposed, start] = [9, 9, 5, 0].map(Position);
+        let extent = Extent { term: 3, last, trusted, trusted_if_deposed, start };
+        let newest = EpochRecord { ends: vec![Position(8)], ..EpochRecord::default() };
+        let histories: [(&[_], _); 4] =
+            [(&[(3, 8)], 9), (&[(3, 6), (4, 8)], 6), (&[(3, 7)], 7), (&[(4, 8)], 5)];
+        for (terms, whole_through) in histories {
+            let terms = terms.iter().map(|&(term, end)| (term, Position(end))).collect();
+            let own = (GroupId::Region(RegionId(0)), extent, Vec::new());
+            let entries = revival(own, 1, &newest, &[(RegionId(0), terms)].into()).entries;
+            assert_eq!(entries, [halt_entry(1, Some(Position(whole_through)))]);
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, GroupId, NodeId, Result, Timestamp};
+use tidemark_base::{Code, Epoch, GroupId, NodeId, Result};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, REMOVED, requests};
 use tidemark_meta::{EpochRecord, Topology};
@@ -75,10 +75,19 @@ impl Node {
         };
         let topology = cluster.topology();
         let record = current.as_ref().map(|current| &*current.record);
-        let age = record.map(|record| Timestamp::now().since(record.pinned_at));
+        let clock = cluster.read_clock();
+        let age = record.map(|record| clock.without_jump().since(record.pinned_at));
         let mut problems =
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
         problems.extend(current.iter().flat_map(|current| catalog_problems(&current.catalog)));
+        if !clock.jump.is_zero() {
+            problems.push(format!(
+                "the clock of node {} has jumped {} s ahead: set it back, or restart the node if it \
+                 is right",
+                self.id(),
+                clock.jump.as_secs()
+            ));
+        }
         let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);
@@ -159,6 +168,8 @@ fn catalog_problems(catalog: &Catalog) -> impl Iterator<Item = String> {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_base::Timestamp;
+
     use tidemark_catalog::{Change, Column, ColumnType, Kind, Origin, Relation};
     use tidemark_meta::NodeRecord;
     use tidemark_replication::Member;

@@ -35,6 +35,7 @@ struct Inner {
     inbox: Inbox,
     board: Arc<Board>,
     courier: Courier,
+    log: Arc<dyn Log>,
 }
 
 impl Drop for Inner {
@@ -80,8 +81,9 @@ impl Host {
         let stocks = Stocks::open(&scratch_dir);
         let courier = Courier::start(net.clone(), scratch_dir);
         let transfers = Transfers::new(net.clone(), courier.clone(), stocks);
-        let (inbox, board) = Driver::start(core, net.clone(), log, machines, transfers.clone());
-        let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board, courier }));
+        let (inbox, board) =
+            Driver::start(core, net.clone(), log.clone(), machines, transfers.clone());
+        let host = Self(Arc::new(Inner { node, inbox: inbox.clone(), board, courier, log }));
         net.serve(move |from, offer: Offer| {
             let (transfers, inbox) = (transfers.clone(), inbox.clone());
             async move {
@@ -315,6 +317,30 @@ impl Host {
         let (answer, answered) = oneshot::channel();
         self.0.inbox.post(move |driver| _ = answer.send(driver.core.extent(group)));
         answered.await.ok().flatten()
+    }
+
+    /// What this node's log has after the end of another replica's, as far as it can be read and up
+    /// to about `max_bytes`. Changes of membership are left blank.
+    pub async fn sequel(&self, group: GroupId, other: Extent, max_bytes: usize) -> Vec<Bytes> {
+        let own = self.extent(group).await.filter(|own| own.start < other.last);
+        let (mut next, end) = (other.last.0, own.map_or(0, |own| own.last.0 + 1));
+        let (mut sequel, mut bytes) = (Vec::new(), 0);
+        while next < end && bytes < max_bytes {
+            let Ok(entries) = self.0.log.read(group, next..next + 1, 1).await else { break };
+            let Some(entry) = entries.into_iter().next() else { break };
+            if next > other.last.0 {
+                bytes += entry.data.len();
+                sequel.push(if crate::wire::is_membership(&entry) {
+                    Bytes::new()
+                } else {
+                    entry.data
+                });
+            } else if entry.term != other.term {
+                break;
+            }
+            next += 1;
+        }
+        sequel
     }
 
     /// Stops every replica, without handing anything over.

@@ -132,6 +132,10 @@ pub struct Extent {
     /// What follows is of no use to its machine, or was written by this replica as a leader and
     /// may have been overruled since.
     pub trusted: Position,
+    /// The same, if there has been a later term. It may have led in its last before it restarted.
+    pub trusted_if_deposed: Position,
+    /// The entry just before its first.
+    pub start: Position,
 }
 
 /// What a replica appends to its log as it goes on alone.

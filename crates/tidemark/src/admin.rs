@@ -231,8 +231,8 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     }
     if !redefined_tables.is_empty() {
         say(format_args!(
-            "these tables were created, altered or truncated later, which stands even if the rows \
-             of the same transaction are gone: {}",
+            "these were created, altered, truncated or dropped later, which stands even if the \
+             rows of the same transaction are gone: {}",
             redefined_tables.join(", ")
         ));
     }

@@ -15,7 +15,7 @@ use tidemark_base::{
     Attempt, Code, Epoch, GroupId, PartitionId, Position, RegionId, RelationId, Result, env,
 };
 use tidemark_catalog::{Catalog, Kind, Relation};
-use tidemark_cluster::requests;
+use tidemark_cluster::{median_time, requests};
 use tidemark_dataflow::codec::partition_of;
 use tidemark_dataflow::join_keyed_row;
 use tidemark_meta::{EpochRecord, RecoveryPlan, Staged};
@@ -120,11 +120,13 @@ fn tables(catalog: &Catalog) -> impl Iterator<Item = &Arc<Relation>> {
     catalog.live().filter(|relation| !relation.is_view())
 }
 
-/// The tables that have been created, widened or truncated between two catalogs.
-fn redefined(earlier: &Catalog, catalog: &Catalog) -> BTreeSet<RelationId> {
-    let shape = |table: &Relation| (table.columns.len(), table.truncations);
-    let is_new = |it: &&Arc<Relation>| !earlier.get(it.id).is_ok_and(|old| shape(old) == shape(it));
-    tables(catalog).filter(is_new).map(|table| table.id).collect()
+/// The tables and views that have been created, widened, truncated or dropped between two catalogs.
+fn redefined(earlier: &Catalog, catalog: &Catalog) -> BTreeSet<String> {
+    let shapes = |catalog: &Catalog| {
+        let shape = |it: &Arc<Relation>| (it.id, it.name.clone(), it.columns.len(), it.truncations);
+        BTreeSet::from_iter(catalog.live().map(shape))
+    };
+    (&shapes(earlier) ^ &shapes(catalog)).into_iter().map(|(_, name, ..)| name).collect()
 }
 
 fn examine(replica: &Replica) -> Option<Finding> {
@@ -324,10 +326,14 @@ impl Node {
             true => catalog.clone(),
             false => cluster.catalog_at(kept.catalog).await?,
         };
+        let mut redefined = redefined(&earlier, &catalog);
+        redefined
+            .extend(dropped.clone().filter_map(|id| Some(catalog.get(*id).ok()?.name.clone())));
         Ok(RecoveryPlan {
             epoch: replicas().map(|it| it.resumed_at).fold(newest.epoch, Epoch::max).next_era(),
             attempt: attempt.next(),
-            redefined: redefined(&earlier, &catalog),
+            redefined,
+            now: median_time(survey.clocks.iter().copied()).unwrap_or_default(),
             dropped: dropped.copied().collect(),
             rebuilds_views: !is_whole || catalog.is_restoring(),
             rejected: later.rejected.clone(),

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, GroupId, NodeId, Position, Result};
+use tidemark_base::{Code, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::requests;
-use tidemark_meta::{EpochRecord, Topology};
+use tidemark_meta::{EpochRecord, Settings, Topology};
 use tidemark_replication::{Extent, Status};
 use tokio::time::{Instant, sleep};
 
@@ -36,7 +36,7 @@ pub(super) struct Holding {
 impl Holding {
     /// What a replica has applied tells nothing, since it starts lower after a restart.
     fn rank(&self) -> (bool, bool, u64, Position) {
-        let Extent { term, last, trusted } = self.extent;
+        let Extent { term, last, trusted, .. } = self.extent;
         if self.applies { (self.leads, true, term, last) } else { (false, false, 0, trusted) }
     }
 }
@@ -46,6 +46,8 @@ impl Holding {
 struct Stock {
     holdings: Vec<(GroupId, Holding)>,
     epoch: Epoch,
+    settings: (Epoch, Settings),
+    clock: Timestamp,
     /// Present if it is newer than the caller's.
     topology: Option<Arc<Topology>>,
 }
@@ -69,11 +71,22 @@ pub(super) struct Survey {
     pub nodes: BTreeMap<NodeId, Epoch>,
     /// For every placed group, its leader or else its fullest replica.
     groups: BTreeMap<GroupId, Holding>,
+    /// Each group's fullest replica among those whose machines take no entries.
+    stopped: BTreeMap<GroupId, Holding>,
+    /// The latest that any node has heard, with their epoch.
+    pub settings: (Epoch, Settings),
+    pub clocks: Vec<Timestamp>,
 }
 
 impl Survey {
     pub fn best(&self, group: GroupId) -> &Holding {
         &self.groups[&group]
+    }
+
+    /// A node whose replica cannot go on, but has a longer log than the one that does.
+    pub fn fuller(&self, group: GroupId) -> Option<NodeId> {
+        let (best, end) = (self.best(group), |it: &Holding| (it.extent.term, it.extent.last));
+        self.stopped.get(&group).filter(|it| best.applies && end(it) > end(best)).map(|it| it.node)
     }
 
     pub fn is_stranded(&self, group: GroupId) -> bool {
@@ -104,7 +117,10 @@ impl Node {
             Some((group, Holding { node: self.id(), leads, applies, extent, members }))
         };
         let holdings = Vec::from_iter(cluster.host().statuses().into_iter().map(holding));
+        let news = cluster.news();
         Ok(Stock {
+            settings: (news.epoch, news.settings),
+            clock: cluster.read_clock().without_jump(),
             holdings: join_all(holdings).await.into_iter().flatten().collect(),
             epoch: cluster.newest_known().map(|it| it.record.epoch).unwrap_or_default(),
             topology: Some(cluster.topology()).filter(|it| it.version > topology_version),
@@ -158,12 +174,17 @@ impl Node {
                 stock.topology.inspect(|newer| cluster.adopt(newer));
                 survey.nodes.insert(node, stock.epoch);
                 holdings.extend(stock.holdings);
+                survey.clocks.push(stock.clock);
+                if stock.settings.0 > survey.settings.0 {
+                    survey.settings = stock.settings;
+                }
             }
             if cluster.topology().nodes != topology.nodes {
                 continue;
             }
             holdings.retain(|(group, _)| topology.placement.contains_key(group));
             holdings.sort_by_key(|(_, holding)| holding.rank());
+            survey.stopped.extend(holdings.iter().filter(|(_, it)| !it.applies).cloned());
             survey.groups.extend(holdings);
             match topology.placement.keys().find(|group| !survey.groups.contains_key(group)) {
                 Some(group) if is_last => {
@@ -197,7 +218,12 @@ mod tests {
     #[test]
     fn the_fullest_replica_is_the_one_whose_log_ends_latest() {
         let rank = |applies, term, last, trusted| {
-            let extent = Extent { term, last: Position(last), trusted: Position(trusted) };
+            let extent = Extent {
+                term,
+                last: Position(last),
+                trusted: Position(trusted),
+                ..Extent::default()
+            };
             Holding { node: NodeId(1), leads: false, applies, extent, members: Vec::new() }.rank()
         };
         let worst_first = [

@@ -68,6 +68,7 @@ pub(crate) struct Replica {
     leader: Option<Leader>,
     /// The last term in which it has led since it opened.
     led_term: u64,
+    opened_term: u64,
     election: Election,
     /// Since it last knew a leader.
     leaderless_ticks: u32,
@@ -137,6 +138,7 @@ impl Replica {
             machine_opened_at,
             leader: None,
             led_term: 0,
+            opened_term: record.term,
             election: Election::default(),
             leaderless_ticks: u32::MAX,
             proposals: VecDeque::new(),
@@ -255,7 +257,19 @@ impl Replica {
             true if term == self.led_term => self.committed(),
             true => last,
         };
-        Extent { term, last: Position(last), trusted: Position(trusted) }
+        let raft = self.raft();
+        let voted_for_another = raft.term == term && raft.vote != raft.id;
+        let may_have_led =
+            self.health().applies() && term <= self.opened_term && !voted_for_another;
+        let if_deposed =
+            if may_have_led { self.committed().max(self.machine_position()) } else { trusted };
+        Extent {
+            term,
+            last: Position(last),
+            trusted: Position(trusted),
+            trusted_if_deposed: Position(if_deposed),
+            start: Position(raft.raft_log.first_index() - 1),
+        }
     }
 
     /// Somebody waits for a commit, which the leader may be in no hurry to tell of.

@@ -1,7 +1,7 @@
 //! A damaged replica loses nothing until a sound copy has arrived.
 
 use tidemark_base::Position;
-use tidemark_replication::{Health, Log};
+use tidemark_replication::{Extent, Health, Log, Revival};
 
 use crate::rig::{Disk, GROUP, Rig, pass};
 
@@ -158,4 +158,26 @@ async fn a_machine_that_cannot_apply_an_entry_is_mended() {
         rig.until_sound().await;
         rig.write(1).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_lags_goes_on_with_the_log_of_one_that_does_not_open() {
+    let mut rig = Rig::found(3).await;
+    rig.write(2).await;
+    rig.settle().await;
+    rig.kill(3).await;
+    rig.write(3).await;
+    rig.kill(1).await;
+    rig.kill(2).await;
+    rig.restart_with_damaged_machine(1).await;
+    rig.start(3).await;
+    pass(10.0).await;
+    let own = rig.hosts[&3].extent(GROUP).await.unwrap();
+    let forked = Extent { term: own.term + 1, ..own };
+    assert!(rig.hosts[&1].sequel(GROUP, forked, 1 << 20).await.is_empty());
+    let entries = rig.hosts[&1].sequel(GROUP, own, 1 << 20).await;
+    rig.hosts[&3].accept_risk(GROUP, Revival { entries, floor: Position(0) }).await.unwrap();
+    rig.set_target(&[3, 1]);
+    rig.until("mended", |rig| rig.voters(3) == [1, 3]).await;
+    rig.until_sound().await;
 }
