@@ -193,3 +193,27 @@ fn a_lagging_reader_that_does_not_fail_gets_no_late_row_and_keeps_none() {
     let mut all = partitions.iter().flat_map(|it| &it.arrangements);
     assert!(all.all(|(id, entries)| !is_queue(id.0) || entries.is_empty()));
 }
+
+/// No row expires here, so the readers must equal their queries.
+#[test]
+fn input_that_waits_apart_is_taken_once_under_every_strain() {
+    let sliding = format!("{COSTS} WHERE ts > now() - interval '15 seconds'");
+    let slow = "SELECT ts AS bucket, k, max(length(repeat('x', n))) + sum(team) AS cost
+                FROM s JOIN t USING (k) GROUP BY 1, 2";
+    for query in SHAPES.into_iter().chain([ROLLUP, &sliding, slow]) {
+        for seed in crate::seeds(1) {
+            let mut world = with_readers(seed, query);
+            world.engine.is_strained = true;
+            for epoch in 1..=30 {
+                let (at, mut random) = (time(world.engine.now.0), world.random.fork());
+                let mut small = || random.i32(0..5).into();
+                world.insert("s", (0..6).map(|_| vec![at.clone(), small(), small()]).collect());
+                world.insert("t", vec![vec![small(), small(), at]]);
+                world.engine.commit(Duration::from_secs(1));
+                if epoch % 15 == 0 {
+                    world.catch_up_and_check();
+                }
+            }
+        }
+    }
+}
