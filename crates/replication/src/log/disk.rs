@@ -72,7 +72,7 @@ struct Inner {
     /// Kept for their buffers.
     batches: Mutex<(LogBatch, LogBatch)>,
     extents: Mutex<Extents>,
-    /// They are saved once in each file, for the next start.
+    /// All are saved once in each file, and a group's last with each append, for the next start.
     extents_saved_in: AtomicU64,
     /// The engine panics if a file goes while an entry in it is read. Readers share this lock, and
     /// a purge holds it alone. Inside is the number of files left by the last rewrite of rewrites.
@@ -142,20 +142,24 @@ impl DiskLog {
         Ok(log)
     }
 
-    /// Entries that are newer than the saved extents count as in the file in which those were saved.
     fn find_extents(&self) -> Extents {
         let (engine, stored) = (&self.inner.engine, self.stored());
-        let (first, active) = engine.file_span(LogQueue::Append);
+        let first = engine.file_span(LogQueue::Append).0;
         let saved = engine.get(PROBE_ID, EXTENTS_KEY).and_then(|it| codec::decode(&it).ok());
-        let (file, mut saved): (u64, Extents) = saved.unwrap_or_default();
-        let file = file.clamp(first, active);
-        let bytes = (active - file + 1) * FILE_BYTES / stored.len().max(1) as u64;
+        let is_unknown = saved.is_none();
+        let mut saved: Extents = saved.unwrap_or_default();
+        let share_bytes = (engine.get_used_size() / stored.len().max(1)) as u64;
         let find = |Stored { group, positions, .. }| {
             let mut extents = saved.remove(&group).unwrap_or_default();
+            let last = engine.get(engine_id(group), EXTENTS_KEY);
+            if let Some(last) = last.and_then(|it| codec::decode::<Extent>(&it).ok()) {
+                extents.retain(|extent| extent.file < last.file);
+                extents.push_back(last);
+            }
+            // Formats 1 and 2 saved none, so all their entries count as in the oldest file.
+            let guess = |last_position| Extent { file: first, last_position, bytes: share_bytes };
+            extents.extend(positions.clone().last().filter(|_| is_unknown).map(guess));
             extents.retain(|it| it.file >= first && positions.contains(&it.last_position));
-            let is_newer = |last: &u64| extents.back().is_none_or(|it| it.last_position < *last);
-            let newer = positions.last().filter(is_newer);
-            extents.extend(newer.map(|last_position| Extent { file, last_position, bytes }));
             (group, extents)
         };
         stored.into_iter().map(find).collect()
@@ -290,11 +294,7 @@ impl Inner {
             }
             closing.put(id, RECORD_KEY.into(), write.record.to_vec())?;
         }
-        let file = self.engine.file_span(LogQueue::Append).1;
-        if self.extents_saved_in.swap(file, Relaxed) != file {
-            let extents = codec::encode(&(file, &*self.extents.lock()));
-            closing.put(PROBE_ID, EXTENTS_KEY.into(), extents.into())?;
-        }
+        self.count(writes, &mut closing)?;
         self.engine.write(&mut closing, true)?;
         let must_mark = writes.iter().any(|write| write.is_only_copy && !write.entries.is_empty());
         closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new())?;
@@ -304,7 +304,6 @@ impl Inner {
             // A full disk may have no room for it.
             Err(_) => {}
         }
-        self.count(writes);
         Ok(())
     }
 
@@ -322,7 +321,8 @@ impl Inner {
         }
     }
 
-    fn count(&self, writes: &[Write]) {
+    /// Also adds the counts to the closing batch. They only steer the purge, so a failed write may spoil them.
+    fn count(&self, writes: &[Write], closing: &mut LogBatch) -> raft_engine::Result<()> {
         let file = self.engine.file_span(LogQueue::Append).1;
         let mut groups = self.extents.lock();
         for write in writes {
@@ -333,12 +333,19 @@ impl Inner {
             if let Some(last) = write.entries.last() {
                 let earlier = extents.pop_back_if(|extent| extent.file == file);
                 let bytes = write.bytes() as u64 + earlier.map_or(0, |extent| extent.bytes);
-                extents.push_back(Extent { file, last_position: last.index, bytes });
+                let extent = Extent { file, last_position: last.index, bytes };
+                let sealed = codec::encode(&extent).into();
+                closing.put(engine_id(write.group), EXTENTS_KEY.into(), sealed)?;
+                extents.push_back(extent);
             }
             if let Some(through) = write.truncates_through {
                 extents.retain(|extent| extent.last_position > through);
             }
         }
+        if self.extents_saved_in.swap(file, Relaxed) != file {
+            closing.put(PROBE_ID, EXTENTS_KEY.into(), codec::encode(&*groups).into())?;
+        }
+        Ok(())
     }
 
     fn read(&self, group: GroupId, positions: Range<u64>, max_bytes: usize) -> Result<Vec<Entry>> {

@@ -181,6 +181,7 @@ fn dead_files_go_though_every_start_finds_live_entries() {
     for at in 1..=40u64 {
         let log = DiskLog::open(dir.path()).unwrap().inner;
         append(&log, 0, at, FILE_BYTES as usize / 2, at.checked_sub(8));
+        append(&log, 1, at, 10, None);
         log.purge(SLACK_BYTES);
         let (first, active) = log.engine.file_span(LogQueue::Append);
         assert!(active - first <= 6, "{first}..={active} at entry {at}");
