@@ -75,6 +75,11 @@ async fn keep_telling(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {
             if life.is_damaged.load(SeqCst) {
                 cluster.host().mark_damaged(group);
             }
+            if life.is_mark_stale()
+                && let Err(error) = env::blocking(move || life.save_mark()).await
+            {
+                tracing::debug!(%group, %error, "cannot note whether a replica is damaged");
+            }
         }
     }
 }

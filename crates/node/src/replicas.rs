@@ -38,11 +38,33 @@ pub(crate) struct Life {
     pub is_open: Mutex<bool>,
     /// Damage has been reported since the last clean scrub or repair.
     pub is_damaged: AtomicBool,
+    /// An empty file that says so after a restart, and whether it is there.
+    mark: (PathBuf, AtomicBool),
+}
+
+impl Life {
+    pub fn is_mark_stale(&self) -> bool {
+        self.mark.1.load(SeqCst) != self.is_damaged.load(SeqCst)
+    }
+
+    /// Blocks.
+    pub fn save_mark(&self) -> io::Result<()> {
+        let ((path, is_there), is_damaged) = (&self.mark, self.is_damaged.load(SeqCst));
+        if is_damaged {
+            std::fs::File::create(path)?;
+        } else if path.exists() {
+            std::fs::remove_file(path)?;
+        }
+        fs::sync_parent(path).map(|()| is_there.store(is_damaged, SeqCst))
+    }
 }
 
 impl Replica {
-    fn new(machine: Machine) -> Self {
-        let life = Life { is_open: true.into(), is_damaged: false.into() };
+    fn new(machine: Machine, folder: &Path) -> Self {
+        let path = folder.join("damaged");
+        let is_marked = path.exists();
+        let mark = (path, is_marked.into());
+        let life = Life { is_open: true.into(), is_damaged: is_marked.into(), mark };
         Self { machine, life: Arc::new(life) }
     }
 
@@ -201,7 +223,7 @@ impl Machines for Replicas {
             }
             GroupId::Meta => return Err(Error::internal("the meta group is the cluster's own")),
         };
-        self.open.write().insert(group, Replica::new(machine));
+        self.open.write().insert(group, Replica::new(machine, &folder));
         Ok(opened)
     }
 
@@ -316,6 +338,27 @@ mod tests {
         let host = start().await;
         for group in GROUPS {
             assert!(host.wait_leads(group).await.is_some());
+        }
+    }
+
+    #[test]
+    fn damage_that_was_found_outlasts_a_restart_until_it_is_mended() {
+        for group in GROUPS {
+            let dir = tempfile::tempdir().unwrap();
+            let restart = |old: &Replicas| {
+                let lives = old.all().into_iter().map(|(_, replica)| replica.life);
+                lives.filter(|life| life.is_mark_stale()).for_each(|it| it.save_mark().unwrap());
+                let new = replicas_in(dir.path());
+                new.open(group).unwrap();
+                new
+            };
+            let replicas = restart(&replicas_in(dir.path()));
+            assert!(!replicas.is_damaged(group));
+            replicas.get(group).unwrap().note_damage(&Code::CORRUPTED.error("a bad block"));
+            let replicas = restart(&replicas);
+            assert!(replicas.is_damaged(group));
+            replicas.note_restored(group);
+            assert!(!restart(&replicas).is_damaged(group));
         }
     }
 

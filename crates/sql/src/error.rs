@@ -44,7 +44,11 @@ pub fn error(error: DataFusionError) -> Error {
 }
 
 fn from_io(error: &std::io::Error) -> Error {
-    std::io::Error::new(error.kind(), error.to_string()).into()
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        // A spill's writer wraps the error that it gets.
+        Some(DataFusionError::IoError(cause)) => from_io(cause),
+        _ => std::io::Error::new(error.kind(), error.to_string()).into(),
+    }
 }
 
 fn from_arrow(error: &ArrowError) -> Error {

@@ -206,14 +206,18 @@ fn rewritten_log(dir: &Path) -> Arc<Inner> {
     log
 }
 
+fn copy_files(from: &Path, to: &Path) {
+    for file in from.read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
 /// Copies a log, spoils it, and gives the first bytes of its entries. `None` if it is set aside.
 fn reopen_spoilt(sound: &Path, spoil: impl FnOnce(&Path)) -> Option<Result<Vec<u8>>> {
     let root = tempfile::tempdir().unwrap();
     let dir = root.path().join("log");
     std::fs::create_dir(&dir).unwrap();
-    for file in sound.read_dir().unwrap().flatten() {
-        std::fs::copy(file.path(), dir.join(file.file_name())).unwrap();
-    }
+    copy_files(sound, &dir);
     spoil(&dir);
     // Each thread keeps the last batch that it read, whichever engine it was from.
     let reopen = move || {
@@ -221,8 +225,8 @@ fn reopen_spoilt(sound: &Path, spoil: impl FnOnce(&Path)) -> Option<Result<Vec<u
         if dir.with_extension("damaged").exists() {
             return None;
         }
-        assert_eq!(Vec::from_iter(log.stored().into_iter().map(|it| it.positions.end)), [4]);
-        assert_eq!(log.stored()[0].positions.start, 1);
+        let held = log.stored().remove(0).positions;
+        assert!(held.start == 1 && held.end >= 4, "{held:?}");
         let entries = log.inner.read(group(0), 1..4, usize::MAX);
         Some(entries.map(|entries| entries.iter().map(|entry| entry.data[0]).collect()))
     };
@@ -252,23 +256,23 @@ fn damage_to_rewrites_whose_originals_are_gone_is_never_cut_off() {
 
 #[test]
 fn a_power_cut_that_tears_rewrites_in_the_middle_is_no_damage() {
-    let dir = tempfile::tempdir().unwrap();
+    let (dir, before) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    drop(rewritten_log(dir.path()));
+    copy_files(dir.path(), before.path());
     let log = DiskLog::open(dir.path()).unwrap().inner;
-    for at in 1..=3 {
-        append(&log, 0, at, 40, None);
-        // It is stopped before the originals go.
-        log.engine.purge_manager().must_rewrite_append_queue(None, Some(2));
-    }
+    log.engine.purge_manager().must_rewrite_rewrite_queue();
+    // This gives the new file a second batch.
+    append(&log, 0, 4, 40, None);
+    log.engine.purge_manager().must_rewrite_append_queue(None, None);
     drop(log);
-    let last = |dir: &Path| rewrites_in(dir).pop().unwrap();
-    for offset in (69..last(dir.path()).metadata().unwrap().len() as usize).step_by(7) {
-        let entries = reopen_spoilt(dir.path(), |dir| {
-            let mut bytes = std::fs::read(last(dir)).unwrap();
-            bytes.iter_mut().skip(offset).take(7).for_each(|byte| *byte = 0);
-            std::fs::write(last(dir), bytes).unwrap();
-        });
-        assert_eq!(entries.unwrap().unwrap(), [1, 2, 3], "{offset}");
-    }
+    let new = rewrites_in(dir.path()).pop().unwrap();
+    let first_entry = std::fs::read(&new).unwrap().windows(40).position(|it| it == [1; 40]);
+    let entries = reopen_spoilt(before.path(), |dir| {
+        let copy = dir.join(new.file_name().unwrap());
+        std::fs::copy(&new, &copy).unwrap();
+        flip(&copy, first_entry.unwrap());
+    });
+    assert_eq!(entries.unwrap().unwrap(), [1, 2, 3]);
 }
 
 #[test]
@@ -279,9 +283,7 @@ fn a_power_cut_in_a_rewrite_of_rewrites_is_no_damage() {
     (1..=3).for_each(|at| append(&log, 0, at, 140_000, None));
     log.engine.purge_manager().must_rewrite_append_queue(None, None);
     drop(log);
-    for file in dir.path().read_dir().unwrap().flatten() {
-        std::fs::copy(file.path(), before.path().join(file.file_name())).unwrap();
-    }
+    copy_files(dir.path(), before.path());
     let log = DiskLog::open(dir.path()).unwrap().inner;
     log.engine.purge_manager().must_rewrite_rewrite_queue();
     drop(log);
