@@ -412,8 +412,9 @@ async fn a_drop_commits_while_saved_rows_wait_for_room() {
 async fn a_drop_frees_its_segments_on_disks_without_a_free_byte() {
     let (cluster, disks) = start_on_small_disks().await;
     let client = cluster.connect(0).await;
-    let load = "CREATE TABLE old (pad text);
-        INSERT INTO old SELECT md5(g::text) FROM generate_series(1, 20000) g";
+    // So many rows are flushed at once, and these leave too little log to give any room back.
+    let load = "CREATE TABLE old (x int);
+        INSERT INTO old SELECT g % 2 FROM generate_series(1, 2200000) g";
     client.batch_execute(load).await.unwrap();
     for (node, disk) in cluster.nodes.iter().zip(&disks) {
         let is_flushed = async || (!segments(&node.dir).is_empty()).then_some(());
