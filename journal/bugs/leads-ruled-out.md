@@ -12,3 +12,15 @@ aggregate's scan then finds as many rows as its group has, which proves it. A to
 two runs. Only buckets that have expired whole count as gaps now, and `a_deleted_extreme_gives_way_to_one_that_has_left_the_disk` has the case.
 
 **A row's home hashes Arrow's text, which may change.** All nodes run one release, and `homes_are_those_of_format_1` fails if an update of Arrow changes that text.
+
+**A replica's own segments join a fetched checkpoint unchecked.** By reading: a replica that is known to be damaged supplies none. Any other
+keeps a file that it already had, byte for byte, with whatever damage was in it. Nothing spreads, and no sound copy is deleted for it. Reads and the scrub find it as before.
+
+**A replica that does not open is set aside before the offered checkpoint is checked.** By reading: it served nobody, and setting aside deletes nothing.
+Its log and vote stay, and its files are kept in `GROUP.damaged` until it is sound.
+
+**An error while the log rotates or syncs stops the node.** That is meant: after a failed sync the kernel may have dropped the pages.
+A full disk is waited out, and [an unreadable block at a start](kl6_failed_sync_is_known_by_its_text.md) counts as damage.
+
+**A read error reaches a client as `58030`.** That was seen with [a bad sector](bad_sector_is_never_repaired.md), which is now damage. For
+failures that may pass, such as too many open files, it is the right code.
