@@ -456,3 +456,55 @@ fn the_views_of_a_keyed_table_are_served_until_its_truncation_commits() {
     script.0.give_up_fill(own, &Code::OUT_OF_MEMORY.error("too large"));
     assert_eq!((script.cohorts(), script.0.suspended.len()), ("j r s a".into(), 0));
 }
+
+impl Script {
+    /// Adds a stream whose rows expire.
+    fn create_expiring(&mut self, name: &str) {
+        let table = Relation::new(name, vec![], Kind::Stream { shard_by: None });
+        let (time_column, retention) = (Some(0), Some(Duration::from_secs(1)));
+        self.alter(Change::Create(Relation { time_column, retention, ..table })).unwrap();
+    }
+}
+
+#[test]
+fn a_doubted_view_is_renewed_under_a_reader_that_keeps_its_history() {
+    let mut script = Script::new();
+    script.create_expiring("s");
+    let doubted = Relation { standing: Standing::Doubted, ..script.view("a", &["t"]) };
+    script.alter(Change::Create(doubted)).unwrap();
+    script.fill(Refill::Cheap);
+    script.create("b", &["a", "s"], Refill::Cheap);
+    script.create("c", &["a"], Refill::Cheap);
+    script.0.cohorts.values_mut().for_each(|cohort| cohort.layout = 2);
+    let [a, b, c] = ["a", "b", "c"].map(|name| script.id(name));
+    let home = script.0.home(b).unwrap();
+    let history = Expired { sources: [(home, script.id("s"))].into(), ..Expired::default() };
+    let views = script.0.renewable(&history);
+    assert_eq!(views, [a, c].into());
+    script.0.renew(&views);
+    let cohort = script.0.start_fill(Timestamp(0), &[], |_| Refill::Cheap, &history).unwrap();
+    script.0.finish_fill(cohort, Timestamp(0));
+    assert_eq!((script.cohorts(), script.0.home(b)), ("b ac".into(), Some(home)));
+    assert!(script.0.relations[&b].sources().contains(&script.id("a")));
+    assert!(script.0.renewable(&history).is_empty());
+}
+
+#[test]
+fn each_stream_of_a_fill_that_two_blocks_share_is_cut_at_its_own_readers_start() {
+    let mut script = Script::new();
+    let start = |n: u64| Omission { expired_at: Timestamp(n as i64), ends: vec![Position(n)] };
+    for (n, stream, view) in [(1, "r", "a"), (2, "s", "b")] {
+        script.create_expiring(stream);
+        let before = script.0.clone();
+        script.alter(Change::Create(script.view(view, &[stream]))).unwrap();
+        script.0.start_views(&before, start(n));
+        script.0.revise_holds(&script.0.missing_holds_for_fills(), &[].into(), start(n));
+    }
+    let cohort = script.0.add_cohort(script.0.unfilled.keys().copied().collect(), <_>::default());
+    let streams = ["r", "s"].map(|name| script.id(name));
+    let holds = streams.map(|id| (id, script.0.relations[&id].hold.clone().unwrap()));
+    script.0.cohorts.get_mut(&cohort).unwrap().holds = holds.into();
+    script.0.omit_hidden_rows(cohort, &[].into());
+    let omitted = streams.map(|id| script.0.omission(cohort, id).map(|it| &**it));
+    assert_eq!(omitted, [Some(&start(1)), Some(&start(2))]);
+}

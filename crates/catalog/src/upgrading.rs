@@ -80,7 +80,8 @@ impl Catalog {
         }
     }
 
-    /// The changed and doubted views that lose nothing if they are filled again, and the views that read them.
+    /// The changed and doubted views that lose nothing if they are filled again, and the views that read
+    /// them. A doubted view's readers that have history are [rewired](crate::rewiring) instead.
     pub fn renewable(&self, expired: &Expired) -> BTreeSet<RelationId> {
         if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
             return BTreeSet::new();
@@ -106,9 +107,22 @@ impl Catalog {
         let keeps_types = |id: &RelationId| {
             matches!(self.relations[id].standing, Standing::Current | Standing::Doubted)
         };
-        let doubted = self.live().filter(is_doubted).map(|it| self.with_dependents([it.id].into()));
-        let doubted = doubted.filter(|views| views.iter().all(keeps_types));
-        affected.chain(doubted).filter(can_renew).flatten().collect()
+        let (mut renewed, mut rewired): (BTreeSet<_>, _) =
+            (affected.filter(can_renew).flatten().collect(), BTreeSet::new());
+        for view in self.live().filter(is_doubted) {
+            let affected = self.with_dependents([view.id].into());
+            let Ok(staying) = self.readers_to_rewire(view, view, &affected, expired) else {
+                continue;
+            };
+            let views = &affected - &staying;
+            // No cohort may read a view that it feeds, so one of two such renewals waits.
+            let is_apart = views.is_disjoint(&rewired) && staying.is_disjoint(&renewed);
+            if is_apart && views.iter().all(keeps_types) && can_renew(&views) {
+                renewed.extend(views);
+                rewired.extend(staying);
+            }
+        }
+        renewed
     }
 
     /// Creates these views again under this release's rules. They all change places together.
