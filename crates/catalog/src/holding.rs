@@ -73,9 +73,15 @@ impl Catalog {
         own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok())
     }
 
+    /// The relations under views that give their own errors. A suspended view gives none, though the
+    /// epoch has its last one until it gets a backlog.
+    fn shown(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        self.expiring_under(self.failing(errors).filter(|id| !self.suspended.contains_key(id)))
+    }
+
     /// Whether the rows that a stream's hold keeps are shown, given an epoch's errors.
     pub fn shows_held_rows(&self, stream: RelationId, errors: &Errors) -> bool {
-        self.expiring_under(self.failing(errors)).contains(&stream)
+        self.shown(errors).contains(&stream)
     }
 
     /// Has the views that were created since the version `before` start at a transaction's commit.
@@ -98,7 +104,7 @@ impl Catalog {
     /// Has a cohort that has just begun go without the held rows that are not shown, but for those
     /// that were held after its views' start. A view that is filled again gains none either way.
     pub fn omit_hidden_rows(&mut self, cohort: CohortId, errors: &Errors) {
-        let shown = self.expiring_under(self.failing(errors));
+        let shown = self.shown(errors);
         let Some(mut holds) = self.cohorts.get(&cohort).map(|it| it.holds.clone()) else { return };
         holds.retain(|&stream, omitted| {
             let readers = || self.members(cohort).filter(|view| self.names(*view, stream));
