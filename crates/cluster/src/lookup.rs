@@ -12,13 +12,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, WriteAt,
+    CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::Catalog;
 use tidemark_meta::{EpochRecord, MetaState, RelationStats, Setting, Settings};
 use tidemark_replication::Refusal;
 use tokio::time::{Instant, timeout};
 
+use crate::clocks::Clocks;
 use crate::rounds::Rounds;
 use crate::{Cluster, requests};
 
@@ -317,6 +318,12 @@ impl Cluster {
         clock.ok_or_else(|| Code::RETRY.error("this node has not yet heard from the meta group"))
     }
 
+    /// How long ago the newest epoch that this node has seen was pinned, even if its clock is wrong.
+    pub fn epoch_age(&self) -> Option<Duration> {
+        let known = self.known.borrow();
+        known.current.as_ref().map(|(seen, at)| age(&seen.record, at.elapsed(), Timestamp::now()))
+    }
+
     /// The newest epoch that this node has seen, which may not be the current one.
     pub fn newest_known(&self) -> Option<Arc<Committed>> {
         self.known.borrow().current.as_ref().map(|(committed, _)| committed.clone())
@@ -373,5 +380,26 @@ impl Cluster {
         }
         self.host.read_index(GroupId::Meta).await?;
         self.read_as_leader(&look)
+    }
+}
+
+/// Only the wall clock counts the time that the news of an epoch took to come. So it is used where it
+/// agrees with the time for which the epoch has been known.
+fn age(record: &EpochRecord, known_for: Duration, wall_clock: Timestamp) -> Duration {
+    let counted = Timestamp(record.committed_at.0.saturating_add(known_for.as_micros() as i64));
+    Clocks::prefer(wall_clock, counted).since(record.pinned_at)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epochs_age_does_not_follow_a_clock_that_is_an_hour_wrong() {
+        let at = |seconds: i64| Timestamp(seconds * 1_000_000);
+        let record = EpochRecord { pinned_at: at(9000), committed_at: at(9001), ..<_>::default() };
+        let ages = [0, 3600, -3600]
+            .map(|wrong_s| age(&record, Duration::from_secs(60), at(9062 + wrong_s)).as_secs());
+        assert_eq!(ages, [62, 61, 61]);
     }
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::Timestamp;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::Shared;
@@ -33,8 +32,8 @@ pub async fn watch(shared: Arc<Shared>) {
     let mut ticks = interval(LOOK_EVERY);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     while shared.closing.run_until_cancelled(ticks.tick()).await.is_some() {
-        if let Some((_, pinned_at)) = shared.node.known_epoch() {
-            shared.metrics.freshness.add(Timestamp::now().since(pinned_at).as_secs_f64());
+        if let Some(age) = shared.node.epoch_age() {
+            shared.metrics.freshness.add(age.as_secs_f64());
         }
     }
 }

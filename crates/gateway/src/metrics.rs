@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
-use tidemark_base::Timestamp;
 use tidemark_node::{Files, Node, Traffic};
 
 use crate::Shared;
@@ -152,7 +151,6 @@ impl Page {
 
     fn put_epoch(&mut self, node: &Node) {
         if let Some(record) = node.known_record() {
-            let since_pin = |time: Timestamp| time.since(record.pinned_at).as_secs_f64();
             self.put(
                 "tidemark_epoch",
                 "The newest committed epoch that this node knows",
@@ -161,12 +159,12 @@ impl Page {
             self.put(
                 "tidemark_epoch_age_seconds",
                 "Time since that epoch was pinned",
-                since_pin(Timestamp::now()),
+                node.epoch_age().unwrap_or_default().as_secs_f64(),
             );
             self.put(
                 "tidemark_epoch_duration_seconds",
                 "From its pin to its commit",
-                since_pin(record.committed_at),
+                record.committed_at.since(record.pinned_at).as_secs_f64(),
             );
             self.put(
                 "tidemark_epoch_attempts",

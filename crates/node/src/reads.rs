@@ -116,6 +116,11 @@ impl Node {
         self.known().map(|known| (known.record.epoch, known.record.pinned_at))
     }
 
+    /// How long ago that was.
+    pub fn epoch_age(&self) -> Option<Duration> {
+        self.cluster().ok()?.epoch_age()
+    }
+
     /// The catalog of the newest epoch that this node has heard of. Use it for writes, and ask
     /// [`Node::catalog`] before reporting that a name is missing.
     pub fn known_catalog(&self) -> Arc<Catalog> {
