@@ -3,11 +3,12 @@
 //! | step | what it does |
 //! |---|---|
 //! | begin | Sets ids aside, so that rows can be encoded for tables that do not exist yet. |
+//! | lock | Has others' writes to some tables wait for the outcome. Only some transactions need it. |
 //! | prepare | Checks the changes, and starts the truncations, which are *held* before their last step. |
 //! | commit | Makes the changes. The meta group does this when the write is next in its region. |
 //! | abort | Forgets it all. Its write is then rejected. |
 //!
-//! Until the commit no statement can tell that the transaction is there. Others may change the
+//! Until the commit no statement can see what the transaction does. Others may change the
 //! catalog meanwhile, and if that makes a change impossible the transaction is aborted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ pub enum TransactionStep {
     Begin { creates: u32, patience: Duration },
     Prepare(TransactionId, Definitions),
     Abort(TransactionId),
+    Lock(TransactionId, BTreeSet<RelationId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,6 +68,9 @@ pub struct Transaction {
     pub is_ready: bool,
     /// Its last write, if an attempt has rejected that.
     pub rejected: Option<WriteAt>,
+    /// The tables that no one else may write until it has committed or been aborted.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub locked: BTreeSet<RelationId>,
 }
 
 /// What an epoch does with a transaction's write.
@@ -81,6 +86,26 @@ pub enum Admission {
 impl Transaction {
     pub fn truncates(&self) -> impl Iterator<Item = RelationId> {
         self.definitions.changes.iter().flat_map(Change::truncates).copied()
+    }
+
+    /// Whether others' writes to a table wait for its outcome.
+    pub fn stops_writes_to(&self, table: RelationId) -> bool {
+        self.replaces.contains(&table) || self.locked.contains(&table)
+    }
+
+    /// Whether another transaction's step must wait for this one, whose id is `own`. With a lock and a
+    /// lock or a truncation between them, each could otherwise wait for the other.
+    pub fn excludes(&self, own: TransactionId, change: &Change) -> bool {
+        let has_lock = !self.locked.is_empty();
+        match change {
+            Change::Transaction(TransactionStep::Lock(id, _)) if *id != own => {
+                has_lock || self.truncates().next().is_some()
+            }
+            Change::Transaction(TransactionStep::Prepare(id, definitions)) if *id != own => {
+                has_lock && definitions.changes.iter().any(|it| !it.truncates().is_empty())
+            }
+            _ => false,
+        }
     }
 
     /// Whether a change [takes turns](Definitions::take_turns) with it.
@@ -113,14 +138,24 @@ impl Catalog {
             TransactionStep::Begin { creates, patience } => {
                 let first = self.last_relation.0 + 1;
                 self.last_relation.0 += creates;
-                let (definitions, replaces, is_ready, rejected) = Default::default();
+                let (definitions, replaces, is_ready, rejected, locked) = Default::default();
                 let ids = first..first + creates;
-                let begun =
-                    Transaction { ids, patience, definitions, replaces, is_ready, rejected };
+                let begun = Transaction {
+                    ids,
+                    patience,
+                    definitions,
+                    replaces,
+                    is_ready,
+                    rejected,
+                    locked,
+                };
                 self.transactions.open.insert(TransactionId(self.version), begun);
             }
             TransactionStep::Prepare(id, definitions) => self.prepare(id, definitions, expired)?,
             TransactionStep::Abort(id) => self.abort(id),
+            TransactionStep::Lock(id, tables) => {
+                self.transactions.open.get_mut(&id).ok_or_else(aborted)?.locked = tables;
+            }
         }
         Ok(())
     }
@@ -280,7 +315,12 @@ impl Catalog {
     /// Whether a change must wait, so that no stream or cohort is in the truncations of two that
     /// could be committed apart, or because it is another's turn.
     pub fn must_wait(&self, change: &Change) -> bool {
-        if self.transactions.open.values().any(|it| it.goes_before(change)) {
+        if self
+            .transactions
+            .open
+            .iter()
+            .any(|(id, it)| it.goes_before(change) || it.excludes(*id, change))
+        {
             return true;
         }
         let Change::Transaction(TransactionStep::Prepare(_, definitions)) = change else {

@@ -242,8 +242,9 @@ impl Node {
     pub(crate) async fn alter(&self, change: Change) -> Result<CatalogVersion> {
         self.check_room_for(&change)?;
         self.check_room_for_version(&change).await?;
-        let is_in_the_way = |_, other: &Transaction| {
+        let is_in_the_way = |id, other: &Transaction| {
             other.goes_before(&change)
+                || other.excludes(id, &change)
                 || other.truncates().next().is_some() && self.known_catalog().must_wait(&change)
         };
         self.despite_stalls(is_in_the_way, self.alter_in_turn(&change)).await

@@ -4,7 +4,7 @@
 //! gateway may stop anywhere. What it has prepared is then aborted: by itself, by whoever has waited
 //! too long for it, or at a deadline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use tidemark_meta::Command;
 use tokio::time::{Instant, sleep};
 
 use crate::reads::EPOCH_PATIENCE;
-use crate::{NewView, Node};
+use crate::{NewView, Node, Snapshot};
 
 /// A gateway has this long to send its write, and more for a large one at the rate below.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -143,6 +143,19 @@ impl Node {
 }
 
 impl OpenTransaction {
+    /// Has others' writes to these tables wait for the outcome, and returns an epoch with all earlier ones.
+    pub async fn lock(&self, tables: BTreeSet<RelationId>) -> Result<Arc<Snapshot>> {
+        let (Self { node, id, .. }, listed) = (self, Vec::from_iter(tables.iter().copied()));
+        let locking = async {
+            let lock = Change::Transaction(TransactionStep::Lock(*id, tables));
+            let need = Need { catalog: node.alter(lock).await?, ..Need::default() };
+            node.await_catalog(need, |_| true).await?;
+            node.outdate(&listed).await?;
+            node.flush().await
+        };
+        locking.await.map_err(not_saved)
+    }
+
     /// Returns once the write may be sent. That takes as long as the views of a truncated stream
     /// take to fill.
     pub async fn prepare(&mut self, definitions: Definitions) -> Result<()> {
@@ -216,9 +229,16 @@ mod tests {
         let id = TransactionId(CatalogVersion(1));
         let (mut awaited, start) = (Awaited::default(), Instant::now());
         let mut is_stalled = |is_ready, is_in_the_way, seconds, epoch| {
-            let (ids, definitions, replaces, rejected) = Default::default();
-            let open =
-                Transaction { ids, patience: PATIENCE, definitions, replaces, is_ready, rejected };
+            let (ids, definitions, replaces, rejected, locked) = Default::default();
+            let open = Transaction {
+                ids,
+                patience: PATIENCE,
+                definitions,
+                replaces,
+                is_ready,
+                rejected,
+                locked,
+            };
             let now = (start + Duration::from_secs(seconds), Epoch(epoch));
             awaited.stalled(&[(id, open)].into(), |_, _| is_in_the_way, now) == [id]
         };

@@ -269,11 +269,11 @@ impl Node {
     }
 
     /// Checks a write against the catalog that this node knows, and returns that one's version. It
-    /// waits while another's transaction is about to give one of the tables' names to a new table.
+    /// waits while another's transaction has locked one of the tables, or is about to give its name away.
     async fn check_terms(&self, terms: Terms<'_>) -> Result<CatalogVersion> {
         let is_in_the_way = |id, other: &Transaction| {
             Some(id) != terms.transaction
-                && other.replaces.iter().any(|table| terms.bindings.contains_key(table))
+                && terms.bindings.keys().any(|table| other.stops_writes_to(*table))
         };
         let is_decided = |catalog: &Catalog| {
             !catalog.transactions.open.iter().any(|(id, other)| is_in_the_way(*id, other))
@@ -283,8 +283,9 @@ impl Node {
             let need = Need { catalog: catalog.version.next(), ..Need::default() };
             let decided = self.despite_stalls(is_in_the_way, self.await_catalog(need, is_decided));
             let decided = Box::pin(decided).await;
-            catalog =
-                decided.map_err(|_| Code::RETRY.error("a table of the write is being replaced"))?;
+            catalog = decided.map_err(|_| {
+                Code::RETRY.error("a table of the write is being replaced or emptied")
+            })?;
         }
         check_bindings(terms.bindings, &catalog).map(|()| catalog.version)
     }

@@ -1,6 +1,7 @@
 //! The commit of a transaction that has definitions. They take effect in the epoch that accepts its
 //! write, so the commit is one step. Only new views of older tables come later, once they are filled.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
@@ -98,12 +99,19 @@ impl Connection {
         if draft.steps().len() == 1 && unsaved.is_none() {
             return Ok(None);
         }
-        let emptied = unsaved.iter().flat_map(|it| it.truncated.keys().copied()).collect();
+        let emptied: BTreeSet<_> =
+            unsaved.iter().flat_map(|it| it.truncated.keys().copied()).collect();
         let bytes = unsaved.map_or(0, |it| it.memory.bytes());
         let mut open = node.begin_transaction(draft.creates(), bytes).await?;
+        let check = Box::pin(self.cut_together(&open, &emptied, [&before, &after])).await?;
+        if check.is_some() {
+            self.check_removals(&draft, &before)?;
+        }
         let (draft, take_turns) =
             (repeated(Some(open.first_id)).await?, self.transaction.tentative > 0);
-        open.prepare(Definitions { emptied, take_turns, ..draft.definitions() }).await?;
+        let mut definitions = Definitions { emptied, take_turns, ..draft.definitions() };
+        definitions.changes.extend(check);
+        open.prepare(definitions).await?;
         Ok(Some(Ready { open, after: draft.over(before.clone()), before }))
     }
 

@@ -15,6 +15,7 @@ mod activity;
 mod commit;
 mod contention;
 mod cursor;
+mod cutting;
 mod define;
 mod draft;
 mod late_rows;

@@ -267,18 +267,22 @@ impl Connection {
         Ok(Output { columns: plan.columns.clone(), rows, tag: None })
     }
 
-    /// Runs a query whose rows no client sees, and which so takes no right.
     pub(super) async fn read_for_server(
         &self,
         sql: &str,
         snapshot: Arc<Snapshot>,
     ) -> Result<Vec<RecordBatch>> {
+        self.start_for_server(sql, snapshot)?.try_collect().await
+    }
+
+    /// Runs a query whose rows no client sees, and which so takes no right.
+    pub(super) fn start_for_server(&self, sql: &str, snapshot: Arc<Snapshot>) -> Result<Rows> {
         let query = statement::parse(sql)?.remove(0).query().cloned().ok_or_else(has_no_plan)?;
         let (engine, settings) =
             (&self.shared.engine, tidemark_query::Settings { time_zone: None });
         let plan =
             engine.prepare(&snapshot.catalog, query, &[], &settings, self.session().clone())?;
-        engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot)).try_collect().await
+        Ok(engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot)))
     }
 
     pub(super) async fn start(

@@ -37,6 +37,8 @@ pub struct Unsaved {
     pub bindings: Bindings,
     pub deletions: Deletions,
     pub memory: Reservation,
+    /// Whether its commit [keeps other writers waiting](super::cutting).
+    pub has_lock: bool,
     run: Option<(Target, Vec<RecordBatch>)>,
     drafted: Vec<(Target, RecordBatch)>,
     /// The same rows under their provisional ids, so that too many fail before the commit.
@@ -84,6 +86,7 @@ impl Unsaved {
             bindings,
             deletions,
             memory,
+            has_lock: false,
             run,
             drafted,
             rehearsal,

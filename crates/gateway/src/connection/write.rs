@@ -280,7 +280,7 @@ impl Connection {
 
     /// Deletes a stream's rows, given their columns and identities. Any further columns are the
     /// rows that take their place.
-    async fn correct(
+    pub(super) async fn correct(
         &mut self,
         stream: &Arc<Relation>,
         snapshot: &Arc<Snapshot>,
@@ -335,7 +335,8 @@ impl Connection {
         let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
         // Left set, a name that is saved would drop the next write, whatever brought these rows.
         self.note_write(name.is_some());
-        let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
+        let (rows, Unsaved { tables, deletions, mut memory, has_lock, .. }) =
+            (write.rows(), unsaved);
         if let Some(definitions) = definitions {
             write = write.committing(definitions)?;
         } else if rows == 0 && name.is_none() && !write.is_guarded() {
@@ -347,8 +348,8 @@ impl Connection {
         memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
         let (may_conflict, _turn) = (self.transaction.may_conflict, self.contention.keep_turns());
         // Rows that were only inserted have not waited yet, and could keep an UPDATE of their keys
-        // from ever succeeding.
-        let must_wait = !may_conflict || self.transaction.held.is_some();
+        // from ever succeeding. Under a lock, whoever has the turn may be waiting for this write.
+        let must_wait = (!may_conflict || self.transaction.held.is_some()) && !has_lock;
         for (&table, _) in tables.iter().filter(|(_, is_keyed)| **is_keyed && must_wait) {
             self.contention.await_turn(node, table).await;
         }

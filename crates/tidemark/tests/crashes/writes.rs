@@ -152,3 +152,79 @@ async fn a_write_that_takes_longer_than_the_retention_keeps_its_name() {
     let count = async || rows(&client, "FLUSH; SELECT count(*) FROM t").await.ok();
     assert_eq!(eventually("it is read", count).await, ["1"]);
 }
+
+/// `k` is keyed, `s` has a view to fill again, `p` has no view, and `d` and `e` must be emptied by a DELETE.
+const TABLES_OF_EACH_KIND: [&str; 3] = [
+    "CREATE TABLE k (n int PRIMARY KEY); CREATE TABLE s (n int); CREATE TABLE p (n int);
+    CREATE TABLE d (n int); CREATE TABLE e (n int);
+    CREATE TABLE old (ts timestamptz, n int) WITH (time_column = 'ts', retention = '7 days')",
+    "CREATE MATERIALIZED VIEW of_s AS SELECT count(*) FROM s;
+    CREATE MATERIALIZED VIEW with_history AS SELECT count(*)
+        FROM (SELECT n FROM d UNION ALL SELECT n FROM e UNION ALL SELECT n FROM old) u",
+    "INSERT INTO old VALUES ('1970-01-01', 0); FLUSH",
+];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_empties_two_tables_leaves_each_write_in_both_or_neither() {
+    let cluster = Cluster::start(&[]).await;
+    let (client, writer) = (cluster.connect(0).await, cluster.connect(1).await);
+    for sql in TABLES_OF_EACH_KIND {
+        assert_eq!(ask(&client, sql).await, "");
+    }
+    let cases = [
+        ("k", "s", "TRUNCATE k; TRUNCATE s"),
+        ("d", "e", "TRUNCATE d, e"),
+        ("p", "s", "DROP TABLE p; CREATE TABLE p (n int); TRUNCATE s"),
+    ];
+    for (a, b, emptying) in cases {
+        let (saved, last) = (std::cell::Cell::new(0), std::cell::Cell::new(u32::MAX));
+        let write = async {
+            while saved.get() < last.get() {
+                let n = saved.get() + 1;
+                let sql = format!("INSERT INTO {a} VALUES ({n}); INSERT INTO {b} VALUES ({n})");
+                match ask(&writer, &sql).await.as_str() {
+                    "" => saved.set(n),
+                    code => assert_eq!(code, "40001"),
+                }
+            }
+        };
+        let empty = async {
+            eventually("a write is saved", async || (saved.get() > 0).then_some(())).await;
+            let before = saved.get();
+            assert_eq!(ask(&client, emptying).await, "", "{emptying}");
+            last.set(saved.get() + 2);
+            before
+        };
+        let ((), before) = tokio::join!(write, empty);
+        let left = async |table| ask(&writer, &format!("SELECT n FROM {table} ORDER BY n")).await;
+        let left = [left(a).await, left(b).await];
+        let first: u32 = left[0].split(';').next().unwrap().parse().unwrap();
+        let later = Vec::from_iter((first..=last.get()).map(|n| n.to_string())).join(";");
+        assert!(first > before && left == [&*later; 2], "{emptying}: {left:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_block_that_deletes_a_streams_rows_empties_its_other_tables_at_the_same_point() {
+    let cluster = Cluster::start(&[]).await;
+    let (client, writer) = (cluster.connect(0).await, cluster.connect(1).await);
+    for sql in TABLES_OF_EACH_KIND {
+        assert_eq!(ask(&client, sql).await, "");
+    }
+    for other in ["k", "p", "e"] {
+        let write = |n| format!("INSERT INTO d VALUES ({n}); INSERT INTO {other} VALUES ({n})");
+        for (client, sql) in [
+            (&writer, write(1)),
+            (&client, "BEGIN; TRUNCATE d".into()),
+            (&writer, write(2)),
+            (&client, format!("TRUNCATE {other}")),
+            (&writer, write(3)),
+            (&client, "INSERT INTO d VALUES (4); COMMIT".into()),
+        ] {
+            assert_eq!(ask(client, &sql).await, "", "{sql}");
+        }
+        let left = format!("SELECT n FROM d UNION ALL SELECT n FROM {other}");
+        assert_eq!(ask(&client, &left).await, "4");
+        assert_eq!(ask(&client, "SELECT * FROM with_history").await, "2");
+    }
+}
