@@ -60,6 +60,8 @@ pub enum Change {
         /// Those that had rows.
         emptied: BTreeSet<RelationId>,
     },
+    /// Commits with it too if there was no table of loads, in which a load would have met it.
+    CheckNoLoads,
 }
 
 impl Change {
@@ -121,6 +123,10 @@ impl Catalog {
                     next.relations.entry(id).and_modify(|it| Arc::make_mut(it).truncations += 1);
                 }
             }
+            Change::CheckNoLoads if self.has_load_ledger() => {
+                return Err(Code::RETRY.error("a load has begun during the TRUNCATE"));
+            }
+            Change::CheckNoLoads => {}
             Change::CheckTruncation { counts, emptied } => {
                 for (id, count) in counts {
                     let stream = self.get(id)?;

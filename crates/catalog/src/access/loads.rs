@@ -23,6 +23,10 @@ pub fn loaded_oid(table_id: &str) -> &str {
 }
 
 impl Catalog {
+    pub fn has_load_ledger(&self) -> bool {
+        self.live().any(|it| it.is_sound_load_ledger())
+    }
+
     /// Whether rows that were added to a stream now would outlive their record under this `table_id`.
     pub fn outlives_load(&self, stream: &Relation, table_id: &str) -> bool {
         loaded_oid(table_id) == stream.oid().to_string()

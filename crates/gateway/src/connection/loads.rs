@@ -3,16 +3,18 @@
 //! It removes the rows that it has read, and its commit makes the streams forget their loads. Rows
 //! that a load saved in between would stay without a record. So it also deletes the records, and
 //! writes the ticket that each load takes to start: any load in between is then a conflict.
+//! So is the very first, which creates the table of records.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray, new_null_array};
 use tidemark_base::{Epoch, Error, RelationId, Result};
 use tidemark_catalog::access::load_id;
-use tidemark_catalog::{Op, Relation};
+use tidemark_catalog::{Change, Op, Relation};
 
 use super::Connection;
 use super::unsaved::Target;
+use crate::statement::Definition;
 
 /// The loads into some streams, at one epoch.
 pub struct Loads {
@@ -24,9 +26,14 @@ pub struct Loads {
 
 impl Connection {
     /// It takes no right, as the client sees nothing of them.
-    pub(super) async fn read_loads(&self, streams: &[RelationId]) -> Result<Option<Loads>> {
+    pub(super) async fn read_loads(&mut self, streams: &[RelationId]) -> Result<Option<Loads>> {
         let snapshot = self.shared.node.snapshot(&[]).await?;
         let (catalog, read_at) = (snapshot.catalog.clone(), snapshot.epoch);
+        if !catalog.has_load_ledger()
+            && !self.transaction.draft.over(catalog.clone()).has_load_ledger()
+        {
+            self.draft(&Definition::EndTruncation(Change::CheckNoLoads)).await?;
+        }
         let ledger = catalog.live().find(|it| it.is_sound_load_ledger());
         let Some(ledger) = ledger.filter(|it| !self.transaction.draft.touches(it.id)) else {
             return Ok(None);

@@ -24,6 +24,11 @@ pub fn columns(name: &str) -> Vec<Column> {
 }
 
 impl Connection {
+    /// Whether a new connection of its role would have other settings.
+    pub fn has_own_settings(&self) -> bool {
+        self.settings.write_id.is_some() || self.settings.texts != self.initial_settings.texts
+    }
+
     /// Changes a setting, or with no value resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         let transaction = &mut self.transaction;

@@ -1,5 +1,7 @@
 //! Who calls on a socket. A call is let in before more than the start of its body is read.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 
 use arrow_flight::sql::{Any, CommandGetSqlInfo};
@@ -11,6 +13,7 @@ use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
 
 use super::metering::PREFIX_BYTES;
+use super::receipt::Receipt;
 use super::socket::Caller;
 use super::{adbc, status};
 
@@ -54,16 +57,21 @@ where
                 Ok(peer) => peer,
                 Err(error) => return Ok(status(error).into_http()),
             };
-            // ADBC's ingest names no transaction, so on a new socket it would be saved at once.
-            // The driver takes a token from any reply, and that is refused there.
-            let lacks_token = peer.as_ref().filter(|it| purpose == Purpose::Begin && !it.has_token);
-            let token = lacks_token.and_then(|it| format!("Bearer {}", it.token()).parse().ok());
+            let lacks_token = peer.clone().filter(|it| !it.has_token);
+            // A token would pass for the mark of a driver that has been told.
+            let receipt = head.extensions.get::<Arc<Receipt>>().filter(|_| !is_untold).cloned();
             if let Some(mut peer) = peer {
                 peer.is_untold = is_untold;
                 head.extensions.insert(peer);
             }
             let mut reply = service.call(http::Request::from_parts(head, body)).await?;
-            if let Some(token) = token {
+            // On a new socket, ADBC's ingest would be saved outside its transaction, or without its
+            // name. The driver takes a token from any reply, and that is refused there.
+            let has_state =
+                purpose == Purpose::Begin || receipt.is_some_and(|it| it.has_settings.load(SeqCst));
+            if let Some(peer) = lacks_token.filter(|_| has_state)
+                && let Ok(token) = format!("Bearer {}", peer.token()).parse()
+            {
                 reply.headers_mut().insert(http::header::AUTHORIZATION, token);
             }
             Ok(reply)

@@ -74,6 +74,13 @@ async fn create_if_asked(
     let guard = match (options.if_not_exist(), options.if_exists()) {
         (_, TableExistsOption::Replace) => {
             call.connection().draft_definitions();
+            if call.connection().settings().write_id.is_some() {
+                // A repeat finds the table that its first try has made, and succeeds.
+                match create(call, command, schema, "").await {
+                    Err(error) if error.code == Code::DUPLICATE_TABLE => {}
+                    outcome => return outcome,
+                }
+            }
             call.run_text(&format!("DROP TABLE IF EXISTS {}", quote(&command.table))).await?;
             ""
         }
@@ -89,6 +96,15 @@ async fn create_if_asked(
         }
         _ => return Ok(()),
     };
+    create(call, command, schema, guard).await
+}
+
+async fn create(
+    call: &mut Call,
+    command: &CommandStatementIngest,
+    schema: &Schema,
+    guard: &str,
+) -> Result<()> {
     let column = |field: &Arc<Field>| Ok(format!("{} {}", quote(field.name()), holding(field)?));
     let columns = schema.fields().iter().map(column).collect::<Result<Vec<_>>>()?.join(", ");
     call.run_text(&format!("CREATE TABLE {guard} {} ({columns})", quote(&command.table)))

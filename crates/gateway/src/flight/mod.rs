@@ -222,13 +222,14 @@ impl FlightSqlService for Service {
         command: ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
-        let mut call = Call::resume(&request).await?;
+        let (name, mut call) = (name_in(&request), Call::resume(&request).await?);
         let outcome = async {
             call.check_text(&command.query, command.transaction_id.as_ref())?;
             call.prepare(command.query).await
         };
         let outcome = outcome.await;
         let (handle, columns, parameters) = call.pause(outcome)?;
+        call.expect_name(&handle, name);
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: handle,
             dataset_schema: encode_schema(&schema_of(&columns))?,
@@ -252,6 +253,7 @@ impl FlightSqlService for Service {
         request: Batches,
     ) -> Result<DoPutPreparedStatementResult, Status> {
         let (mut call, handle) = (Call::resume(&request).await?, command.prepared_statement_handle);
+        call.expect_name(&handle, name_in(&request));
         let outcome = call.bind(&handle, incoming(request)?).await;
         call.pause(outcome)?;
         Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -11,6 +12,7 @@ use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType};
+use tidemark_node::Saved;
 use tidemark_query::{Kept, Rows, Working};
 use tidemark_sql::batch::size_bytes;
 use tokio::sync::OwnedMutexGuard;
@@ -61,6 +63,8 @@ struct Stored {
     parameters: Vec<RecordBatch>,
     _memory: Kept,
     parameters_memory: Option<Kept>,
+    /// It is a write that was prepared or bound under a header `write_id`, and has not run under any.
+    awaits_name: bool,
 }
 
 pub enum Outcome {
@@ -77,6 +81,8 @@ pub struct Call {
     _working: Working,
     has_ended: bool,
     receipt: Arc<Receipt>,
+    /// The connection's last write before this call.
+    earlier_write: Option<Saved>,
 }
 
 impl Session {
@@ -189,6 +195,7 @@ impl Call {
             interrupt.check().map_err(status)?;
             let (_working, Peer { has_token, is_untold, .. }) = (interrupt.session.work(), peer);
             Ok(Self {
+                earlier_write: session.connection.last_write(),
                 session,
                 has_token,
                 is_untold,
@@ -297,8 +304,6 @@ impl Call {
 
     /// Ends a call, and commits its transaction unless that is a block.
     pub async fn end<T>(&mut self, outcome: Result<T>) -> Result<T, Status> {
-        let is_saving =
-            self.connection().has_unsaved_writes() && self.connection().block() == Block::None;
         self.connection().has_waited = self.receipt.has_waited;
         let committed = match outcome {
             Ok(value) => self.interrupt.guard(self.session.connection.sync()).await.map(|()| value),
@@ -307,10 +312,6 @@ impl Call {
         self.connection().has_waited = false;
         if let Err(error) = &committed {
             self.connection().withdraw(error).await;
-        }
-        if let Some(at) = self.connection().last_write().filter(|_| is_saving && committed.is_ok())
-        {
-            _ = self.receipt.saved.set(at);
         }
         self.pause(committed)
     }
@@ -323,6 +324,11 @@ impl Call {
             ));
         }
         self.has_ended = true;
+        let saved = self.connection().last_write().filter(|it| Some(*it) != self.earlier_write);
+        if let Some(saved) = saved.filter(|_| outcome.is_ok()) {
+            _ = self.receipt.saved.set(saved);
+        }
+        self.receipt.has_settings.store(self.session.connection.has_own_settings(), SeqCst);
         self.receipt.notices.lock().extend(self.session.connection.take_notices());
         outcome.map_err(|error| self.fail(error))
     }
@@ -430,6 +436,7 @@ impl Call {
             parameters: bound,
             _memory,
             parameters_memory,
+            awaits_name: false,
         };
         self.session.statements.insert(handle.clone(), stored);
         Ok((handle, columns.unwrap_or_default(), parameters))
@@ -453,6 +460,15 @@ impl Call {
     pub async fn bind(&mut self, handle: &Bytes, batches: Incoming) -> Result<()> {
         let bound = self.interrupt.clone().guard(self.take_parameters(handle, batches)).await;
         bound.inspect_err(|_| self.note_attempt(handle))
+    }
+
+    /// Notes the header `write_id` of a call that only prepares or binds a statement. As a name it
+    /// would drop every run but the first.
+    pub fn expect_name(&mut self, handle: &Bytes, name: Result<Option<String>>) {
+        if let Ok(stored) = self.session.stored(handle) {
+            let is_named = !name.is_ok_and(|name| name.is_none_or(|name| name.is_empty()));
+            stored.awaits_name |= is_named && attempts_write(&stored.sql);
+        }
     }
 
     /// A write uses up its name even if it fails before it runs.
@@ -488,7 +504,15 @@ impl Call {
     }
 
     async fn run_for_each_row(&mut self, handle: &Bytes) -> Result<Outcome> {
+        let is_named = self.connection().settings().write_id.is_some();
         let stored = self.session.stored(handle)?;
+        if stored.awaits_name && !is_named {
+            return Err(Code::INVALID_PARAMETER.error(
+                "the header write_id came only with the call that prepared or bound this write, \
+                 where it names nothing; send it with the call that runs the write",
+            ));
+        }
+        stored.awaits_name = false;
         let (sql, batches) = (stored.sql.clone(), stored.parameters.clone());
         let (mut prepared, first) = match (stored.prepared.clone(), batches.first()) {
             (Some(prepared), Some(first)) => (prepared, first),

@@ -10,7 +10,10 @@ use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
 use arrow_flight::sql::EndTransaction::{Commit, Rollback};
 use arrow_flight::sql::client::FlightSqlServiceClient;
 use arrow_flight::sql::{
-    ActionBeginTransactionRequest, CommandStatementIngest, ProstMessageExt, SqlInfo,
+    ActionBeginTransactionRequest, ActionCreatePreparedStatementRequest,
+    ActionCreatePreparedStatementResult, Any, CommandPreparedStatementQuery,
+    CommandStatementIngest, CommandStatementUpdate, ProstMessageExt, SqlInfo,
+    TableDefinitionOptions, TableExistsOption, TableNotExistOption,
 };
 use arrow_flight::{Action, FlightDescriptor, FlightInfo};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -534,5 +537,96 @@ async fn a_transaction_without_a_handshake_is_given_the_token_that_shows_a_recon
     let refusal = ingest(&mut reconnected, "p:1", vec![ids(&[Some(2)])]).await.unwrap_err();
     assert!(refusal.contains("28000"), "{refusal}");
     assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "0");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_of_one_statement_says_where_it_stands_and_whether_it_is_a_repeat() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let mut update = async |query: &str| {
+        let command = CommandStatementUpdate { query: query.into(), transaction_id: None };
+        let command = FlightDescriptor::new_cmd(command.as_any().encode_to_vec());
+        let data = arrow_flight::FlightData::new().with_descriptor(command);
+        let mut request = tonic::Request::new(stream::iter([data]));
+        request.metadata_mut().insert("write_id", "p:1".parse().unwrap());
+        let reply = client.inner_mut().do_put(request).await.unwrap();
+        let header = |name| Some(reply.metadata().get(name)?.to_str().unwrap().to_owned());
+        (header("last_write"), header("repeat"))
+    };
+    let first = update("INSERT INTO t VALUES (1)").await;
+    let place = ask(&sql, "FLUSH; SELECT _region || '/' || _position FROM t").await;
+    assert_eq!(first, (Some(place), None));
+    assert_eq!(update("INSERT INTO t VALUES (1)").await.1.as_deref(), Some("true"));
+    assert_eq!(update("FLUSH").await, (None, None));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_named_ingest_that_has_created_its_table_can_be_sent_again() {
+    let (server, sql) = Server::with("").await;
+    let mut client = connect(&server).await;
+    for (table, if_exists) in [("a", TableExistsOption::Fail), ("b", TableExistsOption::Replace)] {
+        let (if_not_exist, if_exists) = (TableNotExistOption::Create.into(), if_exists.into());
+        let mut send = async |name: &str| {
+            let command = CommandStatementIngest {
+                table: table.into(),
+                table_definition_options: Some(TableDefinitionOptions { if_not_exist, if_exists }),
+                options: [("write_id".into(), format!("{table}:{name}"))].into(),
+                ..Default::default()
+            };
+            let rows = RecordBatch::try_from_iter(ids(&[Some(1), Some(2)])).unwrap();
+            client.execute_ingest(command, stream::iter([Ok(rows)])).await.ok()
+        };
+        assert_eq!([send("1").await, send("1").await, send("2").await], [Some(2), Some(2), None]);
+        assert_eq!(ask(&sql, &format!("FLUSH; SELECT count(*) FROM {table}")).await, "2");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_setting_without_a_handshake_is_given_the_token_that_shows_a_reconnect() {
+    let (server, _sql) = Server::with("").await;
+    let cases = [
+        ("SELECT 1", false),
+        ("SET LOCAL TIME ZONE 'Europe/Oslo'", false),
+        ("SET TIME ZONE 'Europe/Oslo'", true),
+        ("SET write_id = 'p:1'", true),
+    ];
+    for (query, has_token) in cases {
+        let command =
+            arrow_flight::sql::CommandStatementQuery { query: query.into(), transaction_id: None };
+        let command = FlightDescriptor::new_cmd(command.as_any().encode_to_vec());
+        let reply = connect(&server).await.inner_mut().get_flight_info(command).await.unwrap();
+        assert_eq!(reply.metadata().contains_key("authorization"), has_token, "{query}");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_is_named_only_when_it_is_prepared_is_refused() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let body = ActionCreatePreparedStatementRequest {
+        query: "INSERT INTO t VALUES (1)".into(),
+        transaction_id: None,
+    };
+    let action = Action::new("CreatePreparedStatement", body.as_any().encode_to_vec());
+    let mut request = tonic::Request::new(action);
+    request.metadata_mut().insert("write_id", "p:1".parse().unwrap());
+    let mut reply = client.inner_mut().do_action(request).await.unwrap().into_inner();
+    let reply = Any::decode(reply.message().await.unwrap().unwrap().body).unwrap();
+    let prepared: ActionCreatePreparedStatementResult = reply.unpack().unwrap().unwrap();
+    let command = CommandPreparedStatementQuery {
+        prepared_statement_handle: prepared.prepared_statement_handle,
+    };
+    for (name, refusal) in [("", Some("22023")), ("p:1", None), ("p:1", None), ("", None)] {
+        let mut request =
+            tonic::Request::new(FlightDescriptor::new_cmd(command.as_any().encode_to_vec()));
+        request.metadata_mut().insert("write_id", name.parse().unwrap());
+        let error = client.inner_mut().get_flight_info(request).await.err();
+        assert_eq!(error.as_ref().map(|it| &it.message()[..5]), refusal);
+    }
+    assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "2");
     server.stop().await;
 }

@@ -20,6 +20,7 @@ use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use tidemark_catalog::ColumnType;
+use tidemark_sql::Zone;
 use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::source::Source;
@@ -75,6 +76,13 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
             Some(own) if column.data_type != Some(ColumnType::TimestampTz) => {
                 Form::of(stored, &own)
             }
+            _ if is_int96(stored)
+                && written.is_none()
+                && column.data_type == Some(ColumnType::TimestampTz)
+                && source.options.time_zone != Zone::UTC =>
+            {
+                zone_of_int96(described.metadata()).map(|zone| Form::Int96 { zone })
+            }
             _ if column.kind == Kind::Integer && field.data_type().is_floating() => Ok(Form::Whole),
             _ if column.kind == Kind::Fraction
                 && column.data_type != Some(ColumnType::Real)
@@ -120,6 +128,39 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
         source.progress.show(number, rows);
     }
     Ok(())
+}
+
+/// What [`read`] would make of these values, had `export` written them. NULLs give any text.
+pub fn texts_of(array: &ArrayRef) -> anyhow::Result<Vec<String>> {
+    let form = match array.data_type() {
+        DataType::Timestamp(_, zone) => {
+            let zone = zone.as_ref().map(|_| "+00:00".parse()).transpose()?;
+            Form::Timestamp { units_per_second: MICROS_PER_SECOND, zone }
+        }
+        _ => Form::Plain,
+    };
+    let array = form.prepare(array)?;
+    let formatter = ArrayFormatter::try_new(&array, &FormatOptions::new())?;
+    let text = |row| {
+        let mut text = String::new();
+        // No file that was loaded had a value that cannot be written.
+        _ = form.write(&array, &formatter, row, &mut text);
+        text
+    };
+    Ok((0..array.len()).map(text).collect())
+}
+
+/// The zone of INT96 in a file without Arrow's schema. The type itself does not say if it has one.
+fn zone_of_int96(metadata: &ParquetMetaData) -> anyhow::Result<Option<Tz>> {
+    match metadata.file_metadata().created_by().unwrap_or_default() {
+        writer if writer.starts_with("impala") => Ok(None),
+        // Spark and Hive.
+        writer if writer.starts_with("parquet-mr") => Ok(Some("+00:00".parse()?)),
+        _ => bail!(
+            "its type, INT96, does not say whether its times are UTC or local; \
+             leave out --time-zone if they are UTC, or else write them as TIMESTAMP"
+        ),
+    }
 }
 
 /// The Arrow schema that the file's writer had, if it says.

@@ -4,7 +4,10 @@
 use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
+use tidemark_sql::Zone;
+use tidemark_sql::value::ColumnReader;
 
+use super::joined_lines;
 use super::records::{Field, Record, Records};
 use super::source::{Source, Text, utf8};
 use super::spelling::{DecimalMark, Spelling, is_no_value};
@@ -147,6 +150,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
     let first_end = head.iter().find(|byte| matches!(byte, b'\r' | b'\n'));
     let is_like_copy = delimiter == b',' && first_end != Some(&b'\r');
     let (mut is_spaced, mut empty_rows) = (false, options.empty_rows);
+    let mut trusts_quotes = options.trust_quotes;
     let mut targets: Vec<_> = (0..source.table.columns.len()).map(Target::Column).collect();
     if !options.no_header {
         (0..=titles).try_for_each(|_| records.advance_to_text().map(drop))?;
@@ -157,6 +161,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
         if titles > 0 {
             source.notes.push(format!("left out what is above the header, line {}", header.line));
         }
+        trusts_quotes |= header.fields().all(|name| name.is_quoted);
         // This is how `export` says that a file's empty rows are rows.
         if is_like_copy && header.line == 1 && header.fields().all(|name| name.is_quoted) {
             empty_rows = empty_rows.or(Some(EmptyRows::Keep));
@@ -175,6 +180,9 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
             continue;
         }
         check_quotes(record, &targets).with_context(at)?;
+        if !trusts_quotes {
+            check_joined(record, delimiter, &targets, source.table).with_context(at)?;
+        }
         read_row(record, &targets, &mut spelling, source).with_context(at)?;
         width.check(record.len(), options.skip_extra_columns).with_context(at)?;
         source.end_row(record.line)?;
@@ -235,6 +243,36 @@ fn check_quotes(record: &Record, targets: &[Target]) -> anyhow::Result<()> {
              put the whole value in quotes, and double each quote inside it",
             index + 1,
             if joins_lines { "on a later line, " } else { "" }
+        );
+    }
+    Ok(())
+}
+
+/// Two stray quotes can make well-formed CSV. Text seldom has a row's fields on each of its lines,
+/// with numbers and dates just where the table has them.
+fn check_joined(
+    record: &Record,
+    delimiter: u8,
+    targets: &[Target],
+    table: &Table,
+) -> anyhow::Result<()> {
+    let fits = |&(place, value): &(usize, &[u8])| {
+        let Some(Target::Column(column)) = targets.get(place) else { return None };
+        let (column, value) = (&table.columns[*column], String::from_utf8_lossy(value));
+        let is_figure =
+            value.contains(|c: char| c.is_ascii_digit()) && !value.contains(char::is_alphabetic);
+        let is_read =
+            |of| ColumnReader::new(of, Zone::UTC).push_text(value.trim().as_bytes()).is_ok();
+        (column.kind != Kind::Text && !is_no_value(&value))
+            .then(|| is_figure || column.data_type.is_some_and(is_read))
+    };
+    for (index, cells) in joined_lines::find(record, delimiter) {
+        ensure!(
+            cells.iter().filter_map(fits).min() != Some(true),
+            "field {} is in quotes and has several lines, each of which looks like a row; \
+             say --trust-quotes if it is one value, or else quote each value that has a quote, \
+             and double that one",
+            index + 1
         );
     }
     Ok(())

@@ -22,6 +22,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Column, SimpleQueryMessage, SimpleQueryRow};
 
+use super::joined_lines;
 use super::session::Server;
 use super::table::column_type;
 use super::{explain, has_extension};
@@ -97,8 +98,8 @@ struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    /// A line of empty fields looks like a spreadsheet's gap. If there is one, every name in the
-    /// header is quoted, which tells `load` that it is a row and means nothing to other readers.
+    /// A line of empty fields looks like a spreadsheet's gap, and a value's lines may look like rows.
+    /// Then every name in the header is quoted, which settles it for `load` and means nothing to others.
     async fn write_csv(
         &self,
         new_draft: impl Fn() -> anyhow::Result<NamedTempFile>,
@@ -110,13 +111,15 @@ impl Rows<'_> {
         file.write_all(header.as_bytes())?;
         let is_blank =
             |line: &[u8]| line.iter().all(|it| b",\"".contains(it) || it.is_ascii_whitespace());
-        let mut has_blank = false;
+        let mut has_doubt = false;
         while let Some(rows) = data.try_next().await.map_err(explain)? {
-            has_blank |= rows.split_inclusive(|byte| *byte == b'\n').any(is_blank);
+            has_doubt = has_doubt
+                || rows.split_inclusive(|byte| *byte == b'\n').any(is_blank)
+                || joined_lines::is_in(&rows)?;
             file.write_all(&rows)?;
         }
         let mut draft = file.into_inner()?;
-        if !has_blank {
+        if !has_doubt {
             return Ok(draft);
         }
         let mut marked = new_draft()?;

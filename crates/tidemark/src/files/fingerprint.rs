@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::ledger::Record;
 use super::overlap::{BEYOND_CHANCE, Overlap};
+use super::values::Export;
 
 /// How many rows stand for any load. A file that keeps a fifth of them is noticed 999 times in 1,000.
 const SAMPLE_ROWS: usize = 32;
@@ -61,6 +62,8 @@ pub struct Fingerprint {
     of_bytes: String,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
+    /// The same as each format of `export` spells them, if some earlier load has recorded no values.
+    respelled: Vec<Self>,
 }
 
 /// The rows that have one hash.
@@ -86,7 +89,11 @@ impl Fingerprint {
     pub fn anew(self, earlier: &[Record], last: Option<Record>) -> Self {
         let values: Vec<_> = earlier.iter().filter_map(by_values).collect();
         let of_values = Some(Box::new(Self::against(&values, last.as_ref().and_then(by_values))));
-        Self { of_bytes: self.of_bytes, of_values, ..Self::against(earlier, last) }
+        let spelled: Vec<_> =
+            earlier.iter().filter(|it| by_values(it).is_none()).cloned().collect();
+        let exports = Export::ALL.iter().filter(|_| !spelled.is_empty());
+        let respelled = exports.map(|_| Self::against(&spelled, None)).collect();
+        Self { of_bytes: self.of_bytes, of_values, respelled, ..Self::against(earlier, last) }
     }
 
     fn against(earlier: &[Record], last: Option<Record>) -> Self {
@@ -103,6 +110,15 @@ impl Fingerprint {
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
         }
+    }
+
+    pub fn respellings(&self) -> usize {
+        self.respelled.len()
+    }
+
+    /// Takes a line as one of [`Export::ALL`] spells it.
+    pub fn add_respelled(&mut self, export: usize, line: &[u8]) {
+        self.respelled[export].add_line(line);
     }
 
     /// Its last NULLs do not count, as a table can gain columns.
@@ -157,11 +173,14 @@ impl Fingerprint {
         (self.sample.values().map(|it| it.count).sum::<u64>() as f64, self.sample.len() as f64)
     }
 
-    /// Whether a test holds for the values of these rows and of a load's, if that has recorded them.
+    /// Whether a test holds for the values of these rows and of a load's. One that has recorded
+    /// no values is compared with their usual spellings.
     fn values_pass(&self, earlier: &Record, test: impl Fn(&Self, &Record) -> bool) -> bool {
-        self.of_values
-            .as_ref()
-            .is_some_and(|own| by_values(earlier).is_some_and(|it| test(own, &it)))
+        let Some(of_values) = &self.of_values else { return false };
+        match by_values(earlier) {
+            Some(earlier) => test(of_values, &earlier),
+            None => self.respelled.iter().any(|own| test(own, earlier)),
+        }
     }
 
     /// The digest of the first rows, as a word of a sample that is no row's.
@@ -261,6 +280,13 @@ impl Fingerprint {
     pub fn is_same_as(&self, earlier: &Record) -> bool {
         earlier.rows_in_file == self.rows
             && (earlier.digest == self.digest() || self.values_pass(earlier, Self::is_same_as))
+    }
+
+    /// Whether a load's rows were spelled as these are, and meant other values, as in another zone.
+    pub fn rereads(&self, earlier: &Record) -> bool {
+        earlier.digest == self.digest()
+            && by_values(earlier).is_some()
+            && !self.values_pass(earlier, Self::is_same_as)
     }
 
     pub fn begins_with(&self, earlier: &Record) -> bool {

@@ -58,7 +58,10 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     let earlier = || all.iter().filter(|it| !is_outdone(it));
     let same = earlier().filter(|it| print.is_same_as(it));
     if let Some(own) = same.max_by_key(|it| (it.digest == new.digest, saved(it))) {
-        return (None, Start::Known(own.digest.clone(), saved(own)));
+        return match print.rereads(own) {
+            true => (None, Start::Reread(saved(own))),
+            false => (None, Start::Known(own.digest.clone(), saved(own))),
+        };
     }
     // Nothing says whether all of that load's rows were deleted, or just those that were loaded again.
     if let Some(old) = all.iter().find(|it| print.is_same_as(it) && saved(it) > 0) {

@@ -22,6 +22,7 @@ use super::progress::Progress;
 use super::session::{Server, Session};
 use super::source::{self, Chunk, Findings, Options, Pass};
 use super::table::Table;
+use super::values::Export;
 use super::{explain, values};
 use crate::process::{say, warn};
 
@@ -55,7 +56,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     let session = &runtime.block_on(args.server.connect())?;
     let client = &session.client;
     let table = runtime.block_on(Table::find(client, &args.table))?;
-    let zone = format!("SET TIME ZONE '{}'", args.options.time_zone.replace('\'', "''"));
+    let zone = format!("SET TIME ZONE '{}'", args.options.zone_setting());
     runtime.block_on(client.batch_execute(&zone)).map_err(explain)?;
     let ledger = Ledger { client, table: &table };
     runtime.block_on(ledger.create())?;
@@ -198,8 +199,13 @@ impl Load<'_> {
     }
 
     fn add_rows(&self, chunk: &Chunk, print: &mut Fingerprint) -> anyhow::Result<()> {
-        let add = |line: &[u8], values: &[u8]| print.add(line, values);
-        values::for_each_row(chunk, self.table, self.options.zone()?, add)
+        let (table, zone) = (self.table, self.options.time_zone);
+        for (index, export) in Export::ALL.into_iter().enumerate().take(print.respellings()) {
+            values::for_each_row(chunk, table, zone, Some(export), |_, line| {
+                print.add_respelled(index, line)
+            })?;
+        }
+        values::for_each_row(chunk, table, zone, None, |line, values| print.add(line, values))
     }
 
     /// Returns the length and the hash of each chunk, and how many rows later ones replace.

@@ -6,6 +6,8 @@
 //! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
 //! | `decoding` | text of any encoding, as UTF-8 |
 //! | `records` | the fields of CSV |
+//! | `joined_lines` | fields of CSV that may be several rows |
+//! | `writers` | whether a file is still being written |
 //! | `local_times` | times that clocks repeat or skip |
 //! | `keys` | rows that replace one another |
 //! | `spelling` | numbers and dates as spreadsheets write them |
@@ -21,6 +23,7 @@ mod delimited;
 pub mod export;
 mod fingerprint;
 mod history;
+mod joined_lines;
 mod json;
 mod keys;
 mod ledger;
@@ -34,6 +37,7 @@ mod source;
 mod spelling;
 mod table;
 mod values;
+mod writers;
 
 use std::path::Path;
 

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use encoding_rs::{Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
 use tidemark_catalog::ColumnType;
@@ -19,7 +19,7 @@ use super::local_times::{ClockChange, LocalTimes};
 use super::progress::Progress;
 use super::spelling::{DateOrder, DecimalMark};
 use super::table::Table;
-use super::{columnar, delimited, has_extension, json};
+use super::{columnar, delimited, has_extension, json, writers};
 
 /// A chunk ends with the row that takes it past this size.
 const CHUNK_BYTES: usize = 8 << 20;
@@ -59,9 +59,13 @@ pub struct Options {
     /// Whether a line of CSV with only empty fields is a gap or a row of NULLs
     #[arg(long, value_enum)]
     pub empty_rows: Option<EmptyRows>,
-    /// The zone of times that name none, such as Europe/Oslo
-    #[arg(long, value_name = "ZONE", default_value = "UTC")]
-    pub time_zone: String,
+    /// A quoted value of CSV is one value, even if its lines look like rows
+    #[arg(long)]
+    pub trust_quotes: bool,
+    /// The zone of times that name none, such as Europe/Oslo or +01:00
+    #[arg(long, value_name = "ZONE", default_value = "UTC", allow_hyphen_values = true)]
+    #[arg(value_parser = parse_zone)]
+    pub time_zone: Zone,
     /// What a time means that the zone's clocks repeat or skip
     #[arg(long, value_enum)]
     clock_change: Option<ClockChange>,
@@ -71,13 +75,32 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
     Encoding::for_label_no_replacement(label.as_bytes()).ok_or("no encoding has this name")
 }
 
+/// An offset counts east, as it does behind a time. `SET TIME ZONE` would count some of them west.
+fn parse_zone(text: &str) -> Result<Zone, &'static str> {
+    let offset = || {
+        let hours = text.parse::<f64>().ok().and_then(|_| Zone::parse_setting(text));
+        let exact = Zone::parse_offset(text).filter(|seconds| seconds % 60 == 0);
+        exact.map(|seconds_east| Zone::Fixed { seconds_east }).or(hours)
+    };
+    Zone::named(text).or_else(offset).ok_or_else(|| match Zone::parse_setting(text) {
+        Some(_) => {
+            "this may be east or west of Greenwich; write an offset such as +01:00, or a name"
+        }
+        None => "no time zone has this name",
+    })
+}
+
 fn is_compressed(path: &Path) -> bool {
     has_extension(path, &["gz"])
 }
 
 impl Options {
-    pub fn zone(&self) -> anyhow::Result<Zone> {
-        Zone::parse_setting(&self.time_zone).context("--time-zone is not known")
+    /// The zone as `SET TIME ZONE` takes it.
+    pub fn zone_setting(&self) -> String {
+        match self.time_zone {
+            Zone::Fixed { seconds_east } => (f64::from(seconds_east) / 3600.0).to_string(),
+            named => named.arrow_name(),
+        }
     }
 
     /// What a place in this file is counted in.
@@ -150,16 +173,16 @@ pub fn read(
     take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
 ) -> anyhow::Result<Findings> {
     let file = File::open(path)?;
-    let (file_bytes, mut cursor) = (file.metadata()?.len(), file.try_clone()?);
+    let (file_bytes, cursor) = (file.metadata()?.len(), file.try_clone()?);
     let is_text = options.format_of(path) != Format::Parquet;
     let take = &mut |chunk| {
         if is_text {
-            progress.show(cursor.stream_position()?, file_bytes);
+            progress.show((&cursor).stream_position()?, file_bytes);
         }
         take(chunk)
     };
     let cells = vec![Default::default(); table.columns.len()];
-    let zone = options.zone()?;
+    let zone = options.time_zone;
     let zoned = |at: &usize| table.columns[*at].data_type == Some(ColumnType::TimestampTz);
     let follow = |at| Some((at, LocalTimes::new(zone, options.clock_change)?));
     let mut source = Source {
@@ -174,7 +197,7 @@ pub fn read(
         chunk: Chunk::default(),
         take,
     };
-    let row_bytes = Cell::new(0);
+    let (row_bytes, is_in_line) = (Cell::new(0), Cell::new(false));
     let text = |file: File| {
         let file: Box<dyn Read> = match is_compressed(path) {
             true => Box::new(MultiGzDecoder::new(file)),
@@ -182,10 +205,19 @@ pub fn read(
         };
         let file = BufReader::with_capacity(32 << 10, file);
         let text = Decoded::new(file, options.encoding.unwrap_or(UTF_8));
-        Text { inner: Box::new(text), row_bytes: &row_bytes }
+        Text { inner: Box::new(text), row_bytes: &row_bytes, is_in_line: &is_in_line }
     };
     match options.format_of(path) {
-        Format::Csv => delimited::read(text(file), &mut source)?,
+        Format::Csv => {
+            delimited::read(text(file), &mut source)?;
+            let may_be_cut = pass == Pass::Checking && is_in_line.get() && !is_compressed(path);
+            if may_be_cut && writers::is_being_written(path, (&cursor).stream_position()?)? {
+                bail!(
+                    "its last line has no end, and a program is still writing it, so that line \
+                     may be incomplete. Nothing is loaded; run it again once the line has ended"
+                );
+            }
+        }
         Format::Jsonl => json::read(text(file), &mut source)?,
         Format::Parquet => columnar::read(file, &mut source)?,
     }
@@ -259,6 +291,8 @@ pub struct Text<'a> {
     inner: Box<dyn Read>,
     /// The reader of rows clears this at each row.
     pub row_bytes: &'a Cell<usize>,
+    /// Whether what has been read ends inside a line.
+    is_in_line: &'a Cell<bool>,
 }
 
 impl Read for Text<'_> {
@@ -268,6 +302,9 @@ impl Read for Text<'_> {
         }
         let count = self.inner.read(buffer)?;
         self.row_bytes.set(self.row_bytes.get() + count);
+        if let Some(last) = buffer[..count].last() {
+            self.is_in_line.set(!matches!(last, b'\r' | b'\n'));
+        }
         Ok(count)
     }
 }

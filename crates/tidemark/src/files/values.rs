@@ -3,23 +3,51 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{IntervalMonthDayNano, IntervalMonthDayNanoType};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use bytes::BytesMut;
+use itertools::izip;
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
 use tidemark_sql::value::{ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
+use super::columnar;
 use super::source::Chunk;
 use super::table::{Column, Kind, Table};
 
 /// So many rows are converted at a time.
 const BATCH_ROWS: usize = 1024;
 
-/// Hands `take` each of a chunk's lines, and the same line as the server would write it in UTC.
+/// The formats of `export`, each of which gives `load` the same values in a spelling of its own.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Export {
+    Csv,
+    Jsonl,
+    Parquet,
+}
+
+impl Export {
+    pub const ALL: [Self; 3] = [Self::Csv, Self::Jsonl, Self::Parquet];
+
+    /// The values' texts, unless they are the server's.
+    fn spell(self, array: &ArrayRef) -> anyhow::Result<Option<Vec<String>>> {
+        let differs = match array.data_type() {
+            DataType::Boolean => self != Self::Csv,
+            DataType::Timestamp(..) | DataType::Float32 | DataType::Float64 => {
+                self == Self::Parquet
+            }
+            _ => false,
+        };
+        differs.then(|| columnar::texts_of(array)).transpose()
+    }
+}
+
+/// Hands `take` each of a chunk's lines, and the same line as the server would write it in UTC, or
+/// as it would come from an export.
 pub fn for_each_row(
     chunk: &Chunk,
     table: &Table,
     zone: Zone,
+    export: Option<Export>,
     mut take: impl FnMut(&[u8], &[u8]),
 ) -> anyhow::Result<()> {
     let reader = |column: &Column| {
@@ -39,20 +67,28 @@ pub fn for_each_row(
                 }
             }
         }
-        let arrays: Vec<_> = readers.into_iter().map(|it| Some(in_days(it?.finish()))).collect();
+        let unify = if export.is_none() { in_days } else { std::convert::identity };
+        let arrays: Vec<_> = readers.into_iter().map(|it| Some(unify(it?.finish()))).collect();
+        let spell = |array: &Option<ArrayRef>| {
+            export.zip(array.as_ref()).map_or(Ok(None), |(export, it)| export.spell(it))
+        };
+        let spelled = arrays.iter().map(spell).collect::<anyhow::Result<Vec<_>>>()?;
         let writers = arrays.iter().map(|array| {
             array.as_ref().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC)).transpose()
         });
         let writers = writers.collect::<Result<Vec<_>, _>>()?;
         for (index, row) in rows.iter().enumerate() {
             line.clear();
-            for ((cell, writer), column) in cells(row).zip(&writers).zip(&table.columns) {
+            for (cell, writer, texts, column) in
+                izip!(cells(row), &writers, &spelled, &table.columns)
+            {
                 let start = line.len();
-                match writer.as_ref().filter(|it| !it.is_null(index)) {
-                    Some(writer) => writer.put(index, &mut line)?,
-                    None => line.extend_from_slice(cell),
+                match (writer.as_ref().filter(|it| !it.is_null(index)), texts) {
+                    (Some(_), Some(texts)) => line.extend_from_slice(texts[index].as_bytes()),
+                    (Some(writer), None) => writer.put(index, &mut line)?,
+                    (None, _) => line.extend_from_slice(cell),
                 }
-                if column.kind == Kind::Fraction {
+                if column.kind == Kind::Fraction && export.is_none() {
                     shorten(&mut line, start);
                 }
                 line.extend_from_slice(b"\t");

@@ -2,6 +2,8 @@
 
 #[path = "files/counting.rs"]
 mod counting;
+#[path = "files/doubts.rs"]
+mod doubts;
 #[path = "files/identity.rs"]
 mod identity;
 #[path = "files/overlaps.rs"]

@@ -177,6 +177,13 @@ async fn a_truncate_that_runs_as_a_delete_does_not_forget_rows_that_it_has_misse
     desk.write("first.csv", "n\n-1\n");
     desk.write_numbers("t.csv", 10, 0);
     let ann = crate::harness::connect(&desk.cluster.nodes[0].url_for("ann", "a")).await.unwrap();
+    // The very first load creates the table of records.
+    ann.batch_execute("BEGIN; TRUNCATE t").await.unwrap();
+    desk.run(LOAD).unwrap();
+    assert_eq!(ann.batch_execute("COMMIT").await.unwrap_err().code().unwrap().code(), "40001");
+    desk.run(LOAD).unwrap();
+    assert_eq!(desk.sizes().await, "10 10");
+    ann.batch_execute("TRUNCATE t").await.unwrap();
     // The load is recorded before the TRUNCATE reads, or after.
     for (statement, nth) in [(BEGIN, 2), (TICKET, 1)] {
         desk.run(&["load", "t", "first.csv"]).unwrap();

@@ -1,0 +1,132 @@
+//! Files that could be read in two ways are read in the right one, or refused.
+
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+
+use parquet::data_type::{Int96, Int96Type};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+
+use super::Desk;
+
+#[tokio::test]
+async fn an_offset_counts_east_and_another_zone_is_another_reading() {
+    let desk = Desk::start("CREATE TABLE t (at timestamptz)").await;
+    let load = |zone| desk.run(&["load", "t", "t.csv", "--time-zone", zone]);
+    desk.write("t.csv", "at\n2027-01-01 12:00\n");
+    for (zone, time) in
+        [("+01:00", "11:00"), ("-05:20", "17:20"), ("+0530", "06:30"), ("2", "10:00")]
+    {
+        desk.rows("TRUNCATE t").await;
+        load(zone).unwrap();
+        assert_eq!(desk.rows("TABLE t").await, [format!("2027-01-01 {time}:00+00")]);
+    }
+    assert!(load("UTC+2").unwrap_err().contains("east or west"));
+    assert!(load("UTC").unwrap_err().contains("with other flags"));
+    assert!(load("Europe/Helsinki").unwrap().contains("are in t already"));
+    assert_eq!(desk.rows("TABLE t").await, ["2027-01-01 10:00:00+00"]);
+}
+
+#[tokio::test]
+async fn int96_is_shifted_by_a_zone_only_if_its_writer_stores_local_times() {
+    let desk = Desk::start("CREATE TABLE t (at timestamptz)").await;
+    let cases = [
+        ("parquet-mr version 1.13.1", "Europe/Oslo", Some("1970-01-02 00:00:00+00")),
+        ("impala version 4.1.0", "Europe/Oslo", Some("1970-01-01 23:00:00+00")),
+        ("another", "Europe/Oslo", None),
+        ("another", "UTC", Some("1970-01-02 00:00:00+00")),
+    ];
+    for (writer, zone, expected) in cases {
+        let schema = Arc::new(parse_message_type("message m { required int96 at; }").unwrap());
+        let properties = WriterProperties::builder().set_created_by(writer.into()).build();
+        let file = File::create(desk.cluster.dir.path().join("t.parquet")).unwrap();
+        let mut file = SerializedFileWriter::new(file, schema, properties.into()).unwrap();
+        let mut group = file.next_row_group().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        let day = Int96::from(vec![0, 0, 2_440_589]);
+        column.typed::<Int96Type>().write_batch(&[day], None, None).unwrap();
+        column.close().unwrap();
+        group.close().unwrap();
+        file.close().unwrap();
+
+        desk.rows("TRUNCATE t").await;
+        let refusal = desk.run(&["load", "t", "t.parquet", "--time-zone", zone]).err();
+        assert_eq!(refusal.map(|it| it.contains("INT96")), expected.is_none().then_some(true));
+        assert_eq!(desk.rows("TABLE t").await, Vec::from_iter(expected), "{writer}");
+    }
+}
+
+#[tokio::test]
+async fn a_line_that_is_still_being_written_is_not_saved() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw real)").await;
+    let mut writer = File::create(desk.cluster.dir.path().join("t.csv")).unwrap();
+    let mut load_with = |text: &str| {
+        writer.write_all(text.as_bytes()).unwrap();
+        desk.run(&["load", "t", "t.csv"])
+    };
+    assert!(load_with("n,kw\n1,7\n2,2").unwrap_err().contains("still writing it"));
+    load_with("31.5\n").unwrap();
+    load_with("3,4").unwrap_err();
+    drop(writer);
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    assert_eq!(desk.rows("SELECT * FROM t ORDER BY n").await, ["1 7", "2 231.5", "3 4"]);
+}
+
+#[tokio::test]
+async fn rows_between_two_stray_quotes_do_not_become_one_value() {
+    let desk = Desk::start("CREATE TABLE t (n int, note text, day date)").await;
+    let joined = "n,note,day\n1,\"Smith,2027-01-01\n2,b,\n3,pipe 5\",2027-01-03\n";
+    let cases: [(&str, &[&str], Option<&str>); _] = [
+        (joined, &[], None),
+        ("n\tnote\r\n1\t\"Smith\r\n2\t5\"\r\n", &[], None),
+        ("note;day\n\"Smith;31.01.2027\n5\";01.02.2027\n", &[], None),
+        ("n,note\n1,\"Dear Ann\nThanks, Bo\"\n", &[], Some("1")),
+        ("n,note\n1,\"Storgata 1\n0155 Oslo\"\n", &[], Some("1")),
+        ("n,note\n1,\"Ann\n12, Main Street\nLeeds\"\n", &[], Some("1")),
+        (joined, &["--trust-quotes"], Some("1")),
+    ];
+    for (text, flags, count) in cases {
+        desk.rows("TRUNCATE t").await;
+        desk.write("t.csv", text);
+        let refusal = desk.run(&[&["load", "t", "t.csv"], flags].concat()).err();
+        let is_named = refusal.map(|it| it.contains("line 2") && it.contains("looks like a row"));
+        assert_eq!(is_named, count.is_none().then_some(true), "{text}");
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, [count.unwrap_or("0")]);
+    }
+    let value = desk.rows("TABLE t").await;
+    desk.run(&["export", "t", "out.csv"]).unwrap();
+    desk.rows("TRUNCATE t").await;
+    desk.run(&["load", "t", "out.csv"]).unwrap();
+    assert_eq!(desk.rows("TABLE t").await, value);
+}
+
+#[tokio::test]
+async fn a_load_that_has_recorded_no_values_is_known_in_each_format_of_export() {
+    let columns =
+        "(at timestamptz, local timestamp, ok bool, kw float8, cost numeric(6,2), span interval)";
+    let desk = Desk::start(&format!("CREATE TABLE s {columns}; CREATE TABLE t {columns}")).await;
+    let fill = "INSERT INTO s VALUES ('2027-01-01 12:00Z', '2027-01-01 00:00:00.5', true, 2, 1.5, '36 h'), \
+        (NULL, NULL, false, 0.25, NULL, NULL)";
+    desk.rows(fill).await;
+    desk.rows("FLUSH").await;
+    let files = ["s.csv", "s.jsonl", "s.parquet"];
+    for file in files {
+        desk.run(&["export", "SELECT * FROM s ORDER BY kw", file]).unwrap();
+    }
+    for first in files {
+        desk.rows("TRUNCATE t").await;
+        desk.run(&["load", "t", first]).unwrap();
+        // As format 2 left it.
+        desk.rows(
+            "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [~%][^ ]*', '', 'g')",
+        )
+        .await;
+        for again in files {
+            let said = desk.run(&["load", "t", again]).unwrap();
+            assert!(said.contains("are in t already"), "{first}, then {said}");
+        }
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["2"]);
+    }
+}
