@@ -24,3 +24,17 @@ A full disk is waited out, and [an unreadable block at a start](kl6_failed_sync_
 
 **A read error reaches a client as `58030`.** That was seen with [a bad sector](bad_sector_is_never_repaired.md), which is now damage. For
 failures that may pass, such as too many open files, it is the right code.
+
+## Rights
+
+- **Wrong passwords from a shared address lock right ones out.** A node can tell a right password from a guess only by checking it, and
+  letting it in would give the guesser that answer. Connections and Flight tokens that exist are not affected, nor is `tidemark` by other names.
+- **A client in plain text sends its password before it is refused.** HTTP and gRPC put it in their first bytes, before the node has said anything.
+- **A running query outlives a `REVOKE`, and a role can `SET` its timeouts away.** Both are as in PostgreSQL, and the manual says so. An
+  administrator ends either with `pg_terminate_backend`.
+
+## Flight SQL and files
+
+- **A Flight client that sends neither its token nor its transaction's id writes outside its transaction after a reconnect.** Its call is,
+  byte for byte, that of a new client without a transaction. A `write_id` on `BeginTransaction` alone cannot be refused either, as ADBC sends the last transaction's name there.
+- **Two stray quotes join rows that hold only text.** The file is, byte for byte, what a correct writer makes of one value of several lines.
