@@ -5,6 +5,7 @@ mod harness;
 use harness::load::Load;
 use harness::{Cluster, eventually, rows};
 use nix::sys::signal::Signal;
+use tidemark_base::RegionId;
 
 /// Waits until a query on the first node gives one row with this text.
 async fn await_answer(cluster: &Cluster, sql: &str, expected: &str) {
@@ -237,7 +238,10 @@ async fn a_survivor_recovers_while_the_lost_nodes_are_silent() {
 
 /// Four nodes. The first misses what is done `meanwhile`, and the next two are then lost. So the
 /// groups of those three go back, the meta group among them, and the others do not.
-async fn recover_unevenly(before: &[&str], meanwhile: impl AsyncFnOnce(&Cluster)) -> Cluster {
+async fn recover_unevenly(
+    before: &[&str],
+    meanwhile: impl AsyncFnOnce(&Cluster),
+) -> (Cluster, String) {
     let mut cluster = Cluster::start(&["--nodes", "4"]).await;
     // Nothing of these commits without the first node, in the groups that it alone will have.
     cluster.kill(&[1]).await;
@@ -257,7 +261,7 @@ async fn recover_unevenly(before: &[&str], meanwhile: impl AsyncFnOnce(&Cluster)
     eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
     let said = recover(&cluster);
     assert!(!said.contains("inconsistent"), "{said}");
-    cluster
+    (cluster, said)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -280,12 +284,16 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
             client.batch_execute(&sql).await.unwrap();
         }
     };
-    let cluster = recover_unevenly(&before, async |cluster| {
-        raise(cluster).await;
+    let (cluster, said) = recover_unevenly(&before, async |cluster| {
         let client = cluster.connect(3).await;
-        for sql in ["DROP TABLE doomed", "CREATE TABLE payroll (x int)"] {
+        for sql in [
+            "ALTER SYSTEM SET replace_after = '2h'",
+            "DROP TABLE doomed",
+            "CREATE TABLE payroll (x int)",
+        ] {
             client.batch_execute(sql).await.unwrap();
         }
+        raise(cluster).await;
         for clerk in 0..12 {
             let sql = format!("SET write_id = 'clerk-{clerk}:1'; INSERT INTO payroll VALUES (1)");
             client.batch_execute(&sql).await.unwrap();
@@ -293,6 +301,8 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
     })
     .await;
 
+    assert!(said.contains("are gone: doomed, payroll\n"), "{said}");
+    await_answer(&cluster, "SHOW replace_after", "2h").await;
     let both = "SELECT balance, count(*) FROM accounts GROUP BY 1
         UNION ALL SELECT kw, count(*) FROM readings GROUP BY 1 ORDER BY 2";
     await_answer(&cluster, "SELECT * FROM total", "0").await;
@@ -323,7 +333,7 @@ async fn uneven_survivors_keep_no_half_of_a_move() {
     let loads = Vec::from_iter((0..24).map(load));
     let create = ["CREATE TABLE readings (id int) WITH (shard_by = 'id')"];
     let before = Vec::from_iter(create.into_iter().chain(loads.iter().map(String::as_str)));
-    let cluster = recover_unevenly(&before, async |cluster| {
+    let (cluster, _) = recover_unevenly(&before, async |cluster| {
         let client = cluster.connect(3).await;
         client.batch_execute("ALTER SYSTEM SET compaction_delay = '1s'").await.unwrap();
         let have_moved = async || cluster.metric("tidemark_moved_rows_total").await > 2000.0;
@@ -337,4 +347,82 @@ async fn uneven_survivors_keep_no_half_of_a_move() {
         let lookup = format!("SELECT count(*) FROM readings WHERE id = {id}");
         assert_eq!(rows(&client, &lookup).await.unwrap(), ["1"], "{id}");
     }
+}
+
+/// A producer for each region whose nodes' ids pass a test.
+async fn producers(cluster: &Cluster, is_wanted: impl Fn(&[u32]) -> bool) -> Vec<String> {
+    let listed = "SELECT replicas FROM system.regions ORDER BY region_id";
+    let listed = rows(&cluster.connect(0).await, listed).await.unwrap();
+    let producer = |(region, replicas): (u32, &String)| {
+        let ids = replicas.split(|c: char| !c.is_ascii_digit()).filter_map(|id| id.parse().ok());
+        let is_home = |name: &String| RegionId::home_of(name, listed.len() as u32).0 == region;
+        is_wanted(&Vec::from_iter(ids)).then(|| (0..).map(|n| format!("p{n}")).find(is_home))?
+    };
+    (0..).zip(&listed).filter_map(producer).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_that_survive_whole_stay_in_order_unless_they_rest_on_a_lost_one() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "7", "--regions", "7", "--partitions", "1"]).await;
+    // The meta group is on nodes 1 to 3, and the partition on 4 to 6. Both keep their majorities.
+    let doomed =
+        producers(&cluster, |ids| ids.iter().all(|id| [6, 7, 1].contains(id))).await.remove(0);
+    let healthy = producers(&cluster, |ids| ids.iter().all(|id| (2..=5).contains(id))).await;
+    let client = cluster.connect(3).await;
+    for sql in [
+        "ALTER SYSTEM SET replace_after = '1h'",
+        "ALTER SYSTEM SET epoch_history = '1h'",
+        "CREATE TABLE accounts (id int PRIMARY KEY, v int)",
+        "CREATE TABLE readings (kw int)",
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(kw) FROM readings",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    let write = async |producer: &str, number: u32, sql: &str| {
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+        let sql = format!("SET write_id = '{producer}:{number}'; {begin}; {sql}; COMMIT");
+        client.batch_execute(&sql).await.unwrap();
+    };
+    let fill = "INSERT INTO accounts SELECT n, 0 FROM generate_series(1, 3) n;
+        INSERT INTO readings VALUES (1), (2)";
+    write(&healthy[0], 1, fill).await;
+    client.batch_execute("FLUSH").await.unwrap();
+
+    cluster.kill(&[0]).await;
+    let lost = "UPDATE accounts SET v = v + 1 WHERE id = 3; INSERT INTO readings VALUES (100)";
+    let resting = "UPDATE accounts SET v = v + 10 WHERE id = 3; INSERT INTO readings VALUES (1000)";
+    write(&doomed, 1, lost).await;
+    write(&healthy[1], 1, "UPDATE readings SET kw = 20 WHERE kw = 2").await;
+    cluster.kill(&[5, 6]).await;
+    cluster.restart(0);
+    let whole = [
+        "UPDATE accounts SET v = v + 7 WHERE id = 1",
+        "DELETE FROM accounts WHERE id = 2",
+        "INSERT INTO accounts VALUES (4, 1)",
+        "INSERT INTO accounts VALUES (4, 2)",
+        "INSERT INTO accounts VALUES (5, 1)",
+        "UPDATE accounts SET v = v + 1 WHERE id = 5",
+        "CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (9)",
+    ];
+    let write_whole = async || {
+        for (number, sql) in (3..).zip(whole) {
+            write(&healthy[number as usize % 2], number, sql).await;
+            rows(&client, "SELECT * FROM accounts").await.unwrap();
+        }
+    };
+    write_whole().await;
+    write(&healthy[0], 20, resting).await;
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    let said = recover(&cluster);
+    assert!(said.contains("1 later writes") && !said.contains("inconsistent"), "{said}");
+
+    let all = async |sql| rows(&client, &format!("SELECT * FROM {sql} ORDER BY 1")).await.unwrap();
+    assert_eq!(all("accounts").await, ["1 7", "3 0", "4 2", "5 2"]);
+    assert_eq!([all("readings").await, all("prices").await].concat(), ["1", "20", "9"]);
+    write(&healthy[1], 3, whole[0]).await;
+    write(&doomed, 1, lost).await;
+    write(&healthy[0], 20, resting).await;
+    assert_eq!(all("accounts").await, ["1 7", "3 11", "4 2", "5 2"]);
+    await_answer(&cluster, "SELECT * FROM total", "1121").await;
 }
