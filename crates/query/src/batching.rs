@@ -67,6 +67,20 @@ pub(crate) fn bound(node: Plan, task: &Arc<TaskContext>) -> DataFusionResult<Tra
     ))
 }
 
+/// The same rows in batches of about [`JOINED_BYTES`] at most. A sort fills its own by rows alone.
+pub(crate) fn in_pieces(plan: &Plan, task: &Arc<TaskContext>) -> Plan {
+    let pieces = |batch: RecordBatch| {
+        let count = size_bytes(&batch).div_ceil(JOINED_BYTES).max(1);
+        let (all, each) = (batch.num_rows(), batch.num_rows().div_ceil(count).max(1));
+        let piece = move |first| Ok(batch.slice(first, each.min(all - first)));
+        stream::iter((0..all).step_by(each).map(piece))
+    };
+    let (input, task) = (plan.clone(), task.clone());
+    leaf_like(plan, move |partition| {
+        rows_of(&input, partition, &task).map_ok(pieces).try_flatten().boxed()
+    })
+}
+
 fn has_text(plan: &Plan) -> bool {
     plan.schema()
         .fields()

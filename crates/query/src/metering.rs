@@ -54,7 +54,8 @@ pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Pla
         };
         let partitions = node.properties().partitioning.partition_count();
         let meters: Arc<[_]> = (0..partitions).map(meter).collect();
-        let input = watched(node.children()[0].clone(), task, meters.clone(), Meter::enter);
+        let input = batching::in_pieces(node.children()[0], task);
+        let input = watched(input, task, meters.clone(), Meter::enter);
         let window = replace_children_if_necessary(node, vec![input])?;
         Ok(Transformed::yes(watched(window, task, meters, Meter::leave)))
     });

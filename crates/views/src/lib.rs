@@ -46,7 +46,7 @@ use tidemark_sql::Zone;
 use crate::cohort::Copies;
 use crate::draft::Draft;
 use crate::explain::Explainer;
-use crate::normal::{Normal, normal_form, normalize};
+use crate::normal::{Normal, normal_form, normalize, origins};
 use crate::tree::Types;
 pub use crate::unnest::unnest;
 
@@ -231,7 +231,8 @@ impl Cache {
         let is_alike = |planned: &&Planned| {
             planned.catalog.cohorts.get(&id).is_some_and(|known| known.rewired == cohort.rewired)
         };
-        if let Some(known) = self.plans.iter().filter(is_alike).find_map(|it| it.cohorts.get(&id)) {
+        let mut known = self.plans.iter().filter(is_alike).filter_map(|it| it.cohorts.get(&id));
+        if let Some(known) = known.find(|it| cohort.graph.as_ref().is_none_or(|own| *own == it.1)) {
             return Ok(known.clone());
         }
         let (draft, stored) = self.draft(catalog, cohort)?;
@@ -256,7 +257,9 @@ impl Cache {
     }
 
     fn normal(&mut self, catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Arc<Normal>> {
-        let is_valid = |it: &&Arc<Normal>| it.rules == rules && it.sources == view.sources();
+        // Any difference may change the graph, which must be the same on a node that has just started.
+        let origins = origins(catalog, view);
+        let is_valid = |it: &&Arc<Normal>| it.rules == rules && it.origins == origins;
         if let Some(normal) = self.views.get(&view.id).filter(is_valid) {
             return Ok(Arc::clone(normal));
         }

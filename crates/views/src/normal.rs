@@ -1,9 +1,11 @@
 //! A view's normal form: the rewrites that depend on nothing but the view itself, in order.
 
+use std::sync::Arc;
+
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-use tidemark_base::{Error, RelationId, Result};
+use tidemark_base::{Error, Result};
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_sql::{PlannedView, Zone, marked};
 
@@ -24,8 +26,14 @@ pub struct Normal {
     pub rules: Rules,
     /// Whether it shares no operator with the views that it reads.
     pub stands_apart: bool,
-    /// What the view read at the time. That changes when a source is replaced under it.
-    pub sources: Vec<RelationId>,
+    /// The [`origins`] that it was made from.
+    pub origins: Vec<Arc<Relation>>,
+}
+
+/// All of a catalog that a view's normal form depends on: its sources, and the view.
+pub fn origins(catalog: &Catalog, view: &Relation) -> Vec<Arc<Relation>> {
+    let sources = view.sources().into_iter().map(|id| Arc::clone(&catalog.relations[&id]));
+    sources.chain([Arc::new(view.clone())]).collect()
 }
 
 /// The query of a view that exists, over its sources as they were when it was defined.
@@ -46,7 +54,7 @@ pub fn normal_form(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<N
     // An earlier release may have given the view's columns other types.
     let plan = if rules == Rules::Current { planned.giving(&view.columns)? } else { planned.plan };
     let stands_apart = rules == Rules::Current && catalog.reads_expiring_rows(view);
-    Ok(Normal { stands_apart, sources: view.sources(), ..normalize(plan, rules)? })
+    Ok(Normal { stands_apart, origins: origins(catalog, view), ..normalize(plan, rules)? })
 }
 
 pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
@@ -66,7 +74,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
     check_depth(tree.depth())?;
     let tree = aggregate_below_joins(tree, &mut types, rules)?;
     let query = read_clock(Query { tree, outputs }, &mut types)?;
-    Ok(Normal { query, types, rules, stands_apart: false, sources: Vec::new() })
+    Ok(Normal { query, types, rules, stands_apart: false, origins: Vec::new() })
 }
 
 fn mark_constants(plan: LogicalPlan) -> Result<LogicalPlan> {

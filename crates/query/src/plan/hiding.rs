@@ -129,7 +129,12 @@ pub(crate) fn hide_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
             {
                 (&it.input, &it.window_expr)
             }
-            LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(has_computed_key) => {
+            // A join that takes a projection in forgets which columns are constant.
+            LogicalPlan::Aggregate(it)
+                if it.aggr_expr.iter().any(has_computed_key)
+                    || it.aggr_expr.iter().any(is_ordered)
+                        && it.input.exists(|it| Ok(matches!(it, LogicalPlan::Join(_))))? =>
+            {
                 (&it.input, &it.aggr_expr)
             }
             _ => return Ok(Transformed::no(node)),

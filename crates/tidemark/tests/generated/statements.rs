@@ -25,7 +25,7 @@ const STATEMENTS_PER_SEED: usize = 100;
 const SEEDS_AT_ONCE: usize = 8;
 const ZONES: [&str; 4] = ["UTC", "Europe/Berlin", "America/New_York", "Asia/Kathmandu"];
 /// With one of these, either of two equal values may stand for both.
-const PICKING: [&str; 13] = [
+const PICKING: [&str; 14] = [
     "GROUP BY",
     "DISTINCT",
     "UNION ",
@@ -39,6 +39,7 @@ const PICKING: [&str; 13] = [
     "USING",
     "FETCH",
     "mode(",
+    "greatest(",
 ];
 
 /// The ends of each type's range, and values that are equal without being the same.
@@ -69,6 +70,8 @@ fn known_refusal(error: &tokio_postgres::Error) -> Option<&'static str> {
         "RANGE with an offset that has more",
         "a key of grouping sets in two spellings",
         "a subquery that refers to both sides of a full join",
+        "IN for a row with an expression that the query groups by",
+        "a window over tied rows in a correlated WITH query",
         "in a materialized view",
         "operators",
     ];

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::stable_hash;
-use tidemark_catalog::{Change, Expired, Kind, Refill, Relation, Standing};
+use tidemark_base::{CohortId, stable_hash};
+use tidemark_catalog::{Change, Cohort, Expired, Kind, Omission, Refill, Relation, Standing};
 use tidemark_sql::Zone;
 use tidemark_views::Planner;
 
@@ -89,6 +89,29 @@ fn an_epoch_before_a_rewiring_is_planned_after_a_later_one() {
     for catalog in [&after, &before] {
         planner.plan(catalog).unwrap();
     }
+}
+
+#[test]
+fn a_cohort_gets_one_graph_whatever_its_planner_has_seen() {
+    let mut world = crate::life::world_with(&[("by_minute", Some(3), crate::life::BY_MINUTE)]);
+    world.engine.shares_cohort = true;
+    world.create_view("total", "SELECT sum(c)::int AS c FROM by_minute");
+    let source = world.engine.id("by_minute");
+    let mut held = world.engine.catalog.successor();
+    let expired = Omission { expired_at: world.engine.now, ends: Vec::new() };
+    held.revise_holds(&[source].into(), &[].into(), expired);
+    let reader =
+        Planner::default().define(&held, "peak", "SELECT max(c) FROM by_minute", Zone::UTC);
+    let mut held = held.with(Change::Create(reader.unwrap()), |_| false).unwrap();
+    // Both readers are filled anew in one cohort.
+    let views: Vec<_> = ["total", "peak"].map(|name| held.find(name).unwrap().id).into();
+    let id = CohortId(held.cohorts.keys().last().unwrap().0 + 1);
+    held.cohorts.values_mut().for_each(|cohort| cohort.departed.extend(&views));
+    held.cohorts.insert(id, Cohort { views, layout: Cohort::LAYOUT, ..Cohort::default() });
+    let (warm, fresh) = (Planner::default(), Planner::default());
+    warm.plan(&world.engine.catalog).unwrap();
+    let explained = |planner: &Planner| planner.explain_cohorts(&held).unwrap();
+    assert_eq!(explained(&warm), explained(&fresh));
 }
 
 /// What the review says of views that were each made in a cohort of this layout.
