@@ -18,7 +18,7 @@ use super::grouping::{Grouping, collect, columns_of};
 use super::ordering::{inherit_order, take_order};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
-use super::window::{check_window_names, sort_key};
+use super::window::{check_window_names, has_aggregate_key, sort_key};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, name_parts, refuse};
 use crate::{error, identifier};
 
@@ -130,7 +130,17 @@ impl Binder<'_> {
         let aggregates = !self.lifted.is_empty()
             || self.has_aggregates && !self.is_lax
             || !collect(&exprs, |expr| matches!(expr, Expr::AggregateFunction(_))).is_empty();
-        let grouping = grouping.or((aggregates || select.having.is_some()).then(Grouping::global));
+        let mut grouping =
+            grouping.or((aggregates || select.having.is_some()).then(Grouping::global));
+        // An aggregate groups even in a window that is not used. A stored view keeps its meaning.
+        if grouping.is_none()
+            && !self.is_stored
+            && self.outer.is_empty()
+            && has_aggregate_key(&select.named_window)
+        {
+            refuse(&[(self.for_view, "an aggregate in a view's window that is not used")])?;
+            grouping = Some(Grouping::global());
+        }
         let has_windows =
             !collect(&exprs, |expr| matches!(expr, Expr::WindowFunction(_))).is_empty();
         // Only a filter or a join would lose the order of a subquery's rows.

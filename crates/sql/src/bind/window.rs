@@ -1,6 +1,7 @@
 //! Window functions and their frames.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -14,8 +15,8 @@ use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
-use super::aggregate::distinct_key;
-use super::call::{Call, no_function};
+use super::aggregate::{distinct_key, is_aggregate};
+use super::call::{Call, function_name, no_function};
 use super::expr::choose;
 use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
@@ -385,6 +386,23 @@ pub(super) fn check_window_names(named: &[ast::NamedWindowDefinition]) -> Result
         Some(name) => Err(WINDOWING_ERROR.error(format!("window \"{name}\" is already defined"))),
         None => Ok(()),
     }
+}
+
+/// Whether a WINDOW clause has an aggregate among its keys. What follows a subquery is not searched.
+pub(super) fn has_aggregate_key(named: &[ast::NamedWindowDefinition]) -> bool {
+    let find = |part: &ast::Expr| match part {
+        ast::Expr::Function(call)
+            if call.over.is_none()
+                && function_name(&call.name).is_ok_and(|it| is_aggregate(&it)) =>
+        {
+            ControlFlow::Break(true)
+        }
+        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
+            ControlFlow::Break(false)
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    named.iter().any(|window| ast::visit_expressions(window, find) == ControlFlow::Break(true))
 }
 
 fn named_window(
