@@ -119,7 +119,11 @@ impl Subscription {
         let node = self.shared.node.clone();
         tokio::select! {
             biased;
-            delta = self.next_delta() => delta,
+            // It may be in the middle of an epoch when the node is cut off.
+            delta = self.next_delta() => delta.map_err(|error| match error.code {
+                Code::NOT_READY => Code::RETRY.error(error.message),
+                _ => error,
+            }),
             error = lose_touch(&node) => Err(error),
         }
     }
