@@ -76,7 +76,7 @@ impl Node {
         let topology = cluster.topology();
         let record = current.as_ref().map(|current| &*current.record);
         let clock = cluster.read_clock();
-        let age = record.map(|record| clock.without_jump().since(record.pinned_at));
+        let age = cluster.epoch_age();
         let mut problems =
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
         problems.extend(current.iter().flat_map(|current| catalog_problems(&current.catalog)));

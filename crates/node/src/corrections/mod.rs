@@ -145,6 +145,12 @@ impl Deletions {
         Ok(())
     }
 
+    /// The identities of those of one stream.
+    pub fn rows_of(&self, stream: RelationId) -> RowSet {
+        let own = self.rows.iter().filter(|((id, _), _)| *id == stream).flat_map(|(_, rows)| rows);
+        own.map(|(at, ordinals)| (*at, ordinals.iter().copied().collect())).collect()
+    }
+
     /// The write's note, and the rows that each region must bury.
     fn finish(self) -> (Envelope, BTreeMap<Place, RowSet>) {
         let set = |(place, rows): (Place, Map<WriteAt, Vec<u32>>)| {

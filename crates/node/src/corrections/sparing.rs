@@ -9,11 +9,10 @@ use std::collections::BTreeMap;
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CohortId, Error, Ordinals, RelationId, Result, RowSet};
+use tidemark_base::{CohortId, Error, Ordinals, RelationId, Result};
 use tidemark_catalog::{Catalog, Op, Relation};
 use tidemark_storage::SavedWrite;
 
-use super::Deletions;
 use crate::Cutoff;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -23,14 +22,6 @@ pub(crate) struct Spared(BTreeMap<RelationId, OfStream>);
 struct OfStream {
     deleted: u32,
     lacking: BTreeMap<CohortId, Ordinals>,
-}
-
-impl Deletions {
-    /// The identities of those that it deletes from one stream.
-    pub fn rows_of(&self, stream: RelationId) -> RowSet {
-        let own = self.rows.iter().filter(|((id, _), _)| *id == stream).flat_map(|(_, rows)| rows);
-        own.map(|(at, ordinals)| (*at, ordinals.iter().copied().collect())).collect()
-    }
 }
 
 impl Spared {
