@@ -15,6 +15,8 @@ const KEPT_DIVISOR: usize = 5;
 /// An operator is small if this many like it fit in what is kept.
 const SMALL_OPERATORS: usize = 4;
 const TINY_OPERATORS: usize = 16;
+/// A large merge leaves one part in this many.
+const READER_DIVISOR: usize = 6;
 
 #[derive(Debug)]
 pub(crate) struct Pool {
@@ -67,7 +69,11 @@ impl MemoryPool for Pool {
         }
         let limit = self.budget.limit_bytes() - if is_small { 0 } else { kept };
         let spills = consumer.can_spill() && self.should_spill(reservation.size(), bytes);
-        if spills || used + bytes > limit || reserved.try_grow(bytes).is_err() {
+        // A sort's merge opens all the runs that it is given room for, and its reader needs some too.
+        let crowds = consumer.name().starts_with("ExternalSorterMerge")
+            && reservation.size() > limit / 2
+            && used + bytes > limit - limit / READER_DIVISOR;
+        if spills || crowds || used + bytes > limit || reserved.try_grow(bytes).is_err() {
             return Err(DataFusionError::ResourcesExhausted(format!(
                 "{} needs {bytes} more bytes, and queries use {used} of their {limit}",
                 consumer.name()
@@ -115,6 +121,16 @@ mod tests {
         sort().try_grow(1).unwrap_err();
         drop((join, sorts));
         assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn a_large_merge_leaves_room_for_its_reader() {
+        let budget = Budget::new("tests", 1000);
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(&budget, false));
+        let merge = MemoryConsumer::new("ExternalSorterMerge[0]").register(&pool);
+        let runs = (0..4).take_while(|_| merge.try_grow(250).is_ok()).count();
+        assert_eq!(runs, 2);
+        MemoryConsumer::new("a window").register(&pool).try_grow(130).unwrap();
     }
 
     #[test]

@@ -356,8 +356,7 @@ async fn generated_doubles_match_postgres() {
     let cluster = Cluster::start(&["--nodes", "1"]).await;
     let (ours, postgres) = (cluster.connect(0).await, judge().await);
     let calls = [
-        "cbrt(n * n * n), ||/ -x, sqrt(x), exp(x), ln(x), log(x), power(x, x), sin(x), cos(x), tan(x)",
-        "asin(x / 143), acos(x / 143), atan(x), atan2(x, 3), degrees(x), radians(x)",
+        "cbrt(n * n * n), ||/ -x, sqrt(x), degrees(x), radians(x)",
         "(2 ^ (n - 500))::text, (1e15::float8 + n / 4.0)::text, (n * 1e20::float8)::text",
         "(3e7 + n * 5002)::real::text, (1e6 + n / 8.0)::real::text, (x / 1e9)::real::text",
         "to_char(x, '990.99'), to_char('NaN' * x, '990.99'), to_char('inf' * x, '999999990.99')",
@@ -373,6 +372,38 @@ async fn generated_doubles_match_postgres() {
     let (_, found) = answer(&ours, &statement).await.unwrap();
     let (_, expected) = answer(&postgres, &statement).await.unwrap();
     found.iter().zip_eq(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+}
+
+/// PostgreSQL takes these from the C library, which may miss the nearest double by one. Where it also
+/// computes them as numerics, ours must be the nearest to that.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn generated_sines_and_logarithms_are_the_nearest_doubles() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let (ours, postgres) = (cluster.connect(0).await, judge().await);
+    let bits = async |client: &Client, call: &str, of_type: &str| {
+        let sql = format!(
+            "SELECT ({call})::float8 FROM (SELECT n, (n * 0.0625)::{of_type} AS x
+               FROM generate_series(1, 999) n) y ORDER BY n"
+        );
+        let rows = client.query(&sql, &[]).await.unwrap();
+        rows.iter().map(|row| row.get::<_, f64>(0).to_bits()).collect_vec()
+    };
+    for call in ["exp(x)", "ln(x)", "log(x)", "power(x, x / 4)"] {
+        let exact = bits(&postgres, call, "numeric(70,60)").await;
+        assert_eq!(bits(&ours, call, "float8").await, exact, "{call}");
+    }
+    for call in
+        ["sin(x)", "cos(x)", "tan(x)", "asin(x / 63)", "acos(x / 63)", "atan(x)", "atan2(x, 3)"]
+    {
+        let (found, theirs) =
+            (bits(&ours, call, "float8").await, bits(&postgres, call, "float8").await);
+        let distances = found.iter().zip_eq(theirs).map(|(a, b)| a.abs_diff(b)).collect_vec();
+        assert!(
+            distances.iter().all(|it| *it <= 1) && distances.iter().sum::<u64>() <= 10,
+            "{call}"
+        );
+    }
 }
 
 #[tokio::test]
