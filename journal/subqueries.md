@@ -135,3 +135,26 @@ The binder folds as it goes, so it cannot keep them apart, and refuses them. See
 
 With both mended, 1,000 fresh seeds made 105,065 comparisons, of which 100,107 were equal and 438 failed on a value only here. Three differed, and all are
 PostgreSQL 15's. In 734017 and 738002 it again takes a key for constant, and so skips a sort or drops a total. In 735020 it shows a key in a set that lacks it.
+
+## With parameters, reals, zones and nested windows
+
+The grammar gained parameters and lists, `real` values, both zeros, four time zones, `RANGE` over times and floats, and two windows under a
+`LIMIT`. The judge now compares scales and the signs of zeros unless a statement picks among equal values, and takes any refusal that the
+manual does not list for a fault. That found [a key in two types](bugs/two_casts_of_a_join_key.md),
+[untyped parameters](bugs/parameter_between_two_types.md) and [a constant order](bugs/constant_order_of_an_aggregate.md). One of the seeds from
+2000 to 2500 crashes PostgreSQL 15.
+
+With those mended, seeds 10000 to 11040 ran 104,000 statements on a development build, and made 107,851 comparisons:
+
+| outcome | count |
+|---|---|
+| Equal | 102,992 |
+| An error in PostgreSQL | 4,211 |
+| An overflow of extreme values, or a scalar's second row, only here | 368 |
+| A refusal that the manual lists | 275 |
+| [Another refusal](bugs/rare_orders_are_refused.md) | 4 |
+| Other rows | 1 |
+
+The last is PostgreSQL's. In seed 10553 it folds a parameter, takes two keys of a `ROLLUP` for one, and shows a key in a set that lacks it.
+Of the 368, the eight shortest were read. Each fails on a value that the result does not need, such as the list of an `EXISTS` or the left
+side of an `IN` with nothing on its right. The others were not checked.
