@@ -18,6 +18,10 @@ const TINY_OPERATORS: usize = 16;
 /// A large merge leaves one part in this many.
 const READER_DIVISOR: usize = 6;
 
+/// The gateway's merge of its tasks' rows. It may use what is kept: its own tasks can fill the rest,
+/// and a query that has sent rows cannot be tried again.
+pub(crate) const LAST_MERGE: &str = "a merge";
+
 #[derive(Debug)]
 pub(crate) struct Pool {
     budget: Budget,
@@ -67,7 +71,8 @@ impl MemoryPool for Pool {
             reserved.resize(total);
             return Ok(());
         }
-        let limit = self.budget.limit_bytes() - if is_small { 0 } else { kept };
+        let is_last = consumer.name() == LAST_MERGE;
+        let limit = self.budget.limit_bytes() - if is_small || is_last { 0 } else { kept };
         let spills = consumer.can_spill() && self.should_spill(reservation.size(), bytes);
         // A sort's merge opens all the runs that it is given room for, and its reader needs some too.
         let crowds = consumer.name().starts_with("ExternalSorterMerge")
@@ -131,6 +136,17 @@ mod tests {
         let runs = (0..4).take_while(|_| merge.try_grow(250).is_ok()).count();
         assert_eq!(runs, 2);
         MemoryConsumer::new("a window").register(&pool).try_grow(130).unwrap();
+    }
+
+    #[test]
+    fn the_last_merge_gets_memory_when_its_tasks_have_all_the_rest() {
+        let budget = Budget::new("tests", 1000);
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(&budget, false));
+        let [tasks, merge] =
+            ["a join", LAST_MERGE].map(|it| MemoryConsumer::new(it).register(&pool));
+        tasks.try_grow(800).unwrap();
+        merge.try_grow(200).unwrap();
+        merge.try_grow(1).unwrap_err();
     }
 
     #[test]

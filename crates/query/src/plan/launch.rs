@@ -17,6 +17,7 @@ use super::fragment::Fragment;
 use super::held::Held;
 use crate::explain::Stage;
 use crate::leaf::{Leaf, adapted, keeping, positional};
+use crate::memory::LAST_MERGE;
 use crate::run::Context;
 use crate::task::dispatch::{self, Finished};
 use crate::task::holdings::FETCHES_AT_ONCE;
@@ -194,7 +195,7 @@ impl Launch {
             .with_expressions(&order)
             .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
             .with_batch_size(blocks::BATCH_ROWS)
-            .with_reservation(self.context.lane().reservation("a merge"))
+            .with_reservation(self.context.lane().reservation(LAST_MERGE))
             .build();
         Ok(merged.map_err(error)?.map_err(error).boxed())
     }
