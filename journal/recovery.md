@@ -19,7 +19,8 @@ intents is lost, or if it changed a row that such a write had written.
 - **Keyed tables are made anew from the common epoch**, with the standing writes in the order of their
   epochs. That drops lost writes' rows, and also mends a partition that lags.
 - **Where the meta group has lost the records**, the order comes from what each write had read, and
-  from the value that the newest version shows.
+  from the value that the newest version shows. If neither tells a key's last write, nor does one
+  region's log, the table is named.
 - **The halt is a revived group's first new entry.** A revived meta group would otherwise begin an
   attempt at once, under a number that partitions may hold with other contents. A region's halt also
   records where its log ended, which the padding then hides. The plan is logged before any region

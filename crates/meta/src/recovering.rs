@@ -60,6 +60,8 @@ pub struct RecoveryPlan {
     pub revoked_in: BTreeSet<RelationId>,
     /// The tables that cannot return to `kept`, and stay as each survivor has them.
     pub stuck: BTreeSet<RelationId>,
+    /// The other tables in which nothing tells which write of some key was the last.
+    pub unordered: BTreeSet<RelationId>,
     /// The tables and views that were defined or dropped after `kept`.
     pub redefined: BTreeSet<String>,
     /// The tables that some region knows to be dropped.

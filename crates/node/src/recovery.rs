@@ -61,6 +61,8 @@ pub struct Recovery {
     pub forgetful_views: Vec<String>,
     /// The tables that could not return to that epoch, and may have part of a write.
     pub inconsistent_tables: Vec<String>,
+    /// The tables in which a key may have the value of an earlier write than its last.
+    pub unordered_tables: Vec<String>,
     /// The tables and views that keep a later definition or drop, perhaps without the rows of its transaction.
     pub redefined_tables: Vec<String>,
 }
@@ -259,6 +261,7 @@ impl Node {
         recovery.kept_epoch = Some(plan.kept.epoch);
         recovery.revoked = (plan.revoked.len(), names(&plan.revoked_in));
         recovery.inconsistent_tables = names(&plan.stuck);
+        recovery.unordered_tables = names(&plan.unordered);
         recovery.redefined_tables = plan.redefined.iter().cloned().collect();
         recovery.rebuilds_views = plan.rebuilds_views;
         if plan.rebuilds_views {

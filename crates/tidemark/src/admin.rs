@@ -199,6 +199,7 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         rebuilds_views,
         forgetful_views,
         inconsistent_tables,
+        unordered_tables,
         redefined_tables,
     } = first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret))
         .await
@@ -227,6 +228,13 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
             "these tables could not be returned to it, and may be inconsistent, with part of a \
              write or with rows missing or doubled: {}",
             inconsistent_tables.join(", ")
+        ));
+    }
+    if !unordered_tables.is_empty() {
+        say(format_args!(
+            "the order of some later writes is lost, so a key that was written more than once may \
+             have an earlier value in: {}",
+            unordered_tables.join(", ")
         ));
     }
     if !redefined_tables.is_empty() {

@@ -158,7 +158,7 @@ impl Later {
             let is_delete = matches!(part.op, Op::Delete { .. });
             for (key, rest) in encode_keyed_rows(table, &part.decode(table)?)? {
                 let (key, rest) = ((table.id, key), (!is_delete).then_some(rest));
-                write.rows.push(Row { key, rest, doubted: read_at(part) });
+                write.rows.push(Row { key, rest, read_at: read_at(part), doubted: read_at(part) });
             }
         }
         // A truncation takes its rows whatever they are.

@@ -293,7 +293,9 @@ impl Node {
         };
         let mut requests =
             Vec::from_iter((0..).zip(staged.iter().zip(&kept.staged)).map(take_back));
-        for ((table, key), edit) in sifted.last_edits(newest.epoch, &sightings) {
+        let mut unordered = BTreeSet::new();
+        for ((table, key), edit, is_sure) in sifted.last_edits(newest.epoch, &sightings) {
+            unordered.extend(returning.get(table).filter(|_| !is_sure).copied());
             let (index, epoch) = (partition_of(key, count).index(), edit.write.epoch);
             if returning.contains(table)
                 || !survivors.partitions[index].has(later.versions[&epoch][index].version)
@@ -347,6 +349,7 @@ impl Node {
             ends,
             staged,
             stuck,
+            unordered,
             widths,
         })
     }

@@ -46,7 +46,9 @@ pub(super) struct Row {
     pub key: Key,
     /// Absent in a delete.
     pub rest: Option<Vec<u8>>,
-    /// The epoch whose row it rests on, if a lost write may have written that.
+    /// The epoch whose row it rests on, if it is guarded.
+    pub read_at: Option<Epoch>,
+    /// The same, if a lost write may have written that row.
     pub doubted: Option<Epoch>,
 }
 
@@ -70,9 +72,17 @@ pub(super) type Sightings = BTreeMap<(Key, Epoch), Sighting>;
 pub(super) struct Edit<'a> {
     pub write: &'a Write,
     pub rest: Option<&'a [u8]>,
+    read_at: Option<Epoch>,
 }
 
 impl Edit<'_> {
+    /// Whether a region's log, or the epochs that both have read, put it after another.
+    fn follows(&self, other: &Edit) -> bool {
+        let (own, at) = (self.write.at, other.write.at);
+        own.region == at.region && own.position >= at.position
+            || other.read_at.is_some() && self.read_at > other.read_at
+    }
+
     fn explains(&self, sighting: Sighting) -> bool {
         match (sighting, self.rest) {
             (Sighting::Row { hash, .. }, Some(rest)) if self.write.is_undated => {
@@ -94,7 +104,7 @@ pub(super) struct Sifted<'a> {
 }
 
 impl<'a> Sifted<'a> {
-    /// No write falls for the sake of a `stuck` table, since that keeps its part in any case.
+    /// A `stuck` table keeps its part of a write in any case, so a write to those alone never falls.
     pub fn of(
         writes: &'a [Write],
         common: Epoch,
@@ -119,7 +129,7 @@ impl<'a> Sifted<'a> {
                 }
             };
             let is_whole = !write.is_broken && write.claims.is_disjoint(&fallen);
-            if (is_whole || !write.tables.is_disjoint(stuck)) && write.rows.iter().all(is_sound) {
+            if (is_whole || write.tables.is_subset(stuck)) && write.rows.iter().all(is_sound) {
                 sifted.take(write);
             } else {
                 fallen.insert(write.at);
@@ -140,22 +150,29 @@ impl<'a> Sifted<'a> {
         }
         for row in &write.rows {
             let edits = self.edits.entry(&row.key).or_default();
-            edits.push(Edit { write, rest: row.rest.as_deref() });
+            edits.push(Edit { write, rest: row.rest.as_deref(), read_at: row.read_at });
         }
         self.standing.push(write);
     }
 
-    /// Each key's last edit. Where the order is lost, it is the one that the `newest` epoch shows.
+    /// Each key's last edit, and whether it is sure to be that. Where the records are lost, it is the
+    /// one that the `newest` epoch shows, or else one that is known to follow all that differ.
     pub fn last_edits(
         &self,
         newest: Epoch,
         sightings: &Sightings,
-    ) -> impl Iterator<Item = (&'a Key, Edit<'a>)> {
+    ) -> impl Iterator<Item = (&'a Key, Edit<'a>, bool)> {
         self.edits.iter().map(move |(&key, edits)| {
-            let mut undated = edits.iter().rev().take_while(|it| it.write.is_undated);
+            let last = &edits[edits.len() - 1];
+            let dated = edits.iter().rposition(|it| !it.write.is_undated);
+            let undated = &edits[dated.map_or(0, |index| index + 1)..];
             let shown = sightings.get(&(key.clone(), newest));
-            let shown = shown.and_then(|shown| undated.find(|it| it.explains(*shown)));
-            (key, *shown.unwrap_or(&edits[edits.len() - 1]))
+            let shown = shown.and_then(|shown| undated.iter().rfind(|it| it.explains(*shown)));
+            let is_last =
+                |edit: &&Edit| undated.iter().all(|it| it.rest == edit.rest || edit.follows(it));
+            let last_logged = undated.iter().max_by_key(|it| it.write.at);
+            let sure = shown.or_else(|| last_logged.into_iter().chain([last]).find(is_last));
+            (key, *sure.unwrap_or(last), sure.is_some())
         })
     }
 }
@@ -191,7 +208,7 @@ mod tests {
             epoch: Epoch(epoch),
             read_at: doubted.unwrap_or_default(),
             tables: [TABLE].into(),
-            rows: vec![Row { key: (TABLE, vec![key]), rest, doubted }],
+            rows: vec![Row { key: (TABLE, vec![key]), rest, read_at: doubted, doubted }],
             ..Write::new(WriteAt { region: RegionId(region.into()), position: Position(1) })
         }
     }
@@ -211,7 +228,7 @@ mod tests {
         assert!(questions(writes, NEWEST).into_iter().eq(seen.keys().map(|it| (&it.0, it.1))));
         let sifted = Sifted::of(writes, COMMON, &stuck.iter().copied().collect(), &seen);
         let values = sifted.last_edits(NEWEST, &seen);
-        let values = values.map(|(key, edit)| (key.1[0], edit.rest.unwrap()[0]));
+        let values = values.map(|(key, edit, _)| (key.1[0], edit.rest.unwrap()[0]));
         (sifted.fallen.iter().map(|it| it.at.region.0).collect(), values.collect())
     }
 
@@ -244,6 +261,48 @@ mod tests {
         let mut writes = [1, 2, 3].map(|it| write(it, 10 + u64::from(it), it, None));
         (writes[0].is_broken, writes[1].claims) = (true, [writes[0].at].into());
         assert_eq!(sift(&writes, &[], &[]), (vec![1, 2], vec![(3, 3)]));
+    }
+
+    #[test]
+    fn a_broken_write_falls_unless_all_its_tables_are_stuck() {
+        let (mut writes, other) = ([write(1, 11, 1, None)], RelationId(2));
+        (writes[0].is_broken, writes[0].tables) = (true, [TABLE, other].into());
+        assert_eq!(sift(&writes, &[TABLE], &[]).0, [1]);
+        assert_eq!(sift(&writes, &[other], &[]), (vec![1], vec![]));
+        assert_eq!(sift(&writes, &[TABLE, other], &[]), (vec![], vec![(1, 1)]));
+    }
+
+    /// The value that some undated writes leave in key 1, unless that is a guess.
+    fn sure_value(writes: [Write; 2], newest: Sighting) -> Option<u8> {
+        let writes = writes.map(|mut write| {
+            (write.is_undated, write.rows[0].doubted) = (true, None);
+            write
+        });
+        let seen = Sightings::from([(((TABLE, vec![1]), NEWEST), newest)]);
+        let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
+        let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen).next().unwrap();
+        is_sure.then_some(edit.rest.unwrap()[0])
+    }
+
+    #[test]
+    fn an_order_that_nothing_tells_is_known_as_a_guess() {
+        let pair = |first, second| [write(1, 20, 1, first), write(2, 20, 1, second)];
+        assert_eq!(sure_value(pair(None, None), row(19, 1)), Some(1));
+        assert_eq!(sure_value(pair(None, None), Sighting::Unknown), None);
+        // The newest value is a lost write's.
+        assert_eq!(sure_value(pair(None, None), row(19, 7)), None);
+        assert_eq!(sure_value(pair(Some(12), None), Sighting::Unknown), None);
+        assert_eq!(sure_value(pair(Some(15), Some(12)), Sighting::Unknown), Some(1));
+        let mut alike = pair(None, None);
+        alike[1].rows[0].rest = Some(vec![1]);
+        assert_eq!(sure_value(alike, Sighting::Unknown), Some(1));
+    }
+
+    #[test]
+    fn an_undated_insert_follows_an_earlier_update_in_its_region() {
+        let mut writes = [write(1, 20, 1, Some(12)), write(2, 20, 1, None)];
+        writes[1].at = WriteAt { position: Position(2), ..writes[0].at };
+        assert_eq!(sure_value(writes, Sighting::Unknown), Some(2));
     }
 
     #[test]
