@@ -24,10 +24,14 @@ impl Pedigree {
         Self::of_some(log, |_| true)
     }
 
-    /// Of the replicas in which `node` is the only voter, with no change to that under way.
+    /// Of the replicas in which `node` is the only voter, with no change to that under way. One
+    /// that is half fetched does not count, as it never leads.
     pub fn of_sole_voters(log: &dyn Log, node: NodeId) -> Self {
-        Self::of_some(log, |Record { id, membership, shape, .. }| {
-            id.node == node && membership.is_sole_voter(*id) && shape.changes.is_empty()
+        Self::of_some(log, |Record { id, membership, shape, has_followed, .. }| {
+            id.node == node
+                && membership.is_sole_voter(*id)
+                && shape.changes.is_empty()
+                && !has_followed
         })
     }
 

@@ -38,6 +38,10 @@ pub(crate) struct Record {
     pub contacts: Vec<NodeId>,
     /// A checkpoint that is being installed. It counts if the machine is found at its position.
     pub installing: Option<Base>,
+    /// It has heard another replica lead since its group was founded or revived. A group never
+    /// shrinks to one voter, so if `membership` has only this one, the log is half fetched.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub has_followed: bool,
 }
 
 /// Where a log starts when a checkpoint takes the place of its entries.
@@ -62,6 +66,7 @@ impl Record {
             membership,
             contacts,
             installing,
+            has_followed: false,
         }
     }
 
@@ -100,7 +105,7 @@ impl Record {
         let entry = new_entry(at, true, codec::to_vec(&membership).into());
         self.shape.push(&entry);
         self.shape.changes.clear();
-        (self.commit, self.membership) = (at.position, membership);
+        (self.commit, self.membership, self.has_followed) = (at.position, membership, false);
         entry
     }
 

@@ -293,6 +293,11 @@ impl Replica {
             let state = if self.last_position() == 0 { "is empty" } else { "has no vote" };
             return Some(format!("this replica {state}, and no leader has reached it"));
         }
+        if self.is_half_fetched() {
+            let why =
+                "this replica has fetched only a part of its log, and no leader has reached it";
+            return Some(why.into());
+        }
         if self.election.has_lost_majority {
             return Some(LOST_MAJORITY.into());
         }

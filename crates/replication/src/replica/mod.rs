@@ -69,6 +69,8 @@ pub(crate) struct Replica {
     /// The last term in which it has led since it opened.
     led_term: u64,
     opened_term: u64,
+    /// See [`Record::has_followed`].
+    has_followed: bool,
     election: Election,
     /// Since it last knew a leader.
     leaderless_ticks: u32,
@@ -139,6 +141,7 @@ impl Replica {
             leader: None,
             led_term: 0,
             opened_term: record.term,
+            has_followed: record.has_followed,
             election: Election::default(),
             leaderless_ticks: u32::MAX,
             proposals: VecDeque::new(),
@@ -402,6 +405,7 @@ impl Replica {
             membership: self.membership.clone(),
             contacts: self.contacts.clone(),
             installing: None,
+            has_followed: self.has_followed,
         }
     }
 

@@ -352,8 +352,8 @@ async fn a_sole_voter_that_was_outgrown_stops_at_first_contact_and_the_others_go
     rig.settle().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_first_node_that_fetches_its_log_again_does_not_lead_alone_halfway() {
+/// Node 1 is cut off, with only the part of the log in which it was the sole voter.
+async fn half_fetch_node_1() -> Rig {
     let mut rig = Rig::found(1).await;
     rig.write(200).await;
     // Followers of this leader get one entry at a time.
@@ -370,8 +370,52 @@ async fn a_first_node_that_fetches_its_log_again_does_not_lead_alone_halfway() {
     rig.start_with(1, Disk::empty()).await;
     rig.until("halfway", |rig| rig.voters(1) == [1]).await;
     rig.isolate(1);
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_node_that_fetches_its_log_again_does_not_lead_alone_halfway() {
+    let rig = half_fetch_node_1().await;
     pass(20.0).await;
     assert_eq!((rig.voters(1), rig.status(1).leads), (vec![1], false));
     rig.network.heal();
     rig.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_half_fetched_first_node_takes_no_write_after_a_restart_and_votes_for_the_others() {
+    let mut rig = half_fetch_node_1().await;
+    pass(1.0).await;
+    for node in [1, 2, 3] {
+        rig.kill(node).await;
+    }
+    rig.network.heal();
+    for _ in 0..2 {
+        rig.start(1).await;
+        pass(20.0).await;
+        assert_eq!((rig.voters(1), rig.status(1).leads), (vec![1], false));
+        assert!(rig.hosts[&1].propose(GROUP, vec!["alone".into()]).await.is_err());
+        assert!(waits_for(&rig, 1, "has fetched only a part"));
+        rig.kill(1).await;
+    }
+    for node in [1, 2, 3] {
+        rig.start(node).await;
+    }
+    rig.write(1).await;
+    rig.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_went_on_alone_leads_after_a_restart() {
+    let mut rig = Rig::found(3).await;
+    rig.kill(1).await;
+    rig.kill(2).await;
+    pass(20.0).await;
+    rig.hosts[&3].accept_risk(GROUP, Position(0)).await.unwrap();
+    rig.write(1).await;
+    rig.kill(3).await;
+    rig.start(3).await;
+    rig.write(1).await;
+    assert_eq!(rig.voters(3), [3]);
+    assert_eq!(rig.lister(3).unwrap().entries(), rig.saved);
 }

@@ -23,7 +23,6 @@ pub(in crate::replica) struct Dispute {
     is_outgrown: bool,
     /// Another replica has refused its vote for a dispute. It only explains the wait.
     witness: Option<NodeId>,
-    has_followed: bool,
 }
 
 impl Dispute {
@@ -65,7 +64,7 @@ impl Replica {
         }
         if !self.is_disputed() {
             if is_from_leader {
-                (self.election.dispute.has_followed, self.election.dispute.witness) = (true, None);
+                (self.has_followed, self.election.dispute.witness) = (true, None);
             }
             return false;
         }
@@ -84,11 +83,13 @@ impl Replica {
         self.election.dispute.rival.is_some() || self.election.dispute.is_outgrown
     }
 
-    /// One that is fetching its group's log from the start is a sole voter for a part of the way.
     pub(super) fn may_campaign(&self) -> bool {
-        let is_replaying =
-            self.election.dispute.has_followed && self.membership.is_sole_voter(self.id);
-        !self.is_disputed() && !is_replaying
+        !self.is_disputed() && !self.is_half_fetched()
+    }
+
+    /// One that is fetching its group's log from the start is a sole voter for a part of the way.
+    pub(super) fn is_half_fetched(&self) -> bool {
+        self.has_followed && self.membership.is_sole_voter(self.id)
     }
 
     fn has_led_alone(&self) -> bool {
