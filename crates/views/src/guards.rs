@@ -4,7 +4,7 @@
 //! row says in a column whether it needs the subquery, and whatever can fail there waits for that.
 
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::logical_expr::expr::{AggregateFunction, InSubquery};
+use datafusion::logical_expr::expr::{AggregateFunction, InList, InSubquery};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, Subquery, binary_expr, lit};
 use tidemark_base::Result;
 
@@ -150,13 +150,12 @@ impl Converter {
         match &mut tree.op {
             Op::Filter(terms) | Op::Join { on: terms, .. } => {
                 for term in terms.iter_mut().filter(|it| self.depends_on_row(it, &own)) {
-                    match term {
-                        // Each side by itself, so that it stays a key.
-                        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
-                            values.extend([&mut **left, &mut **right]);
-                        }
-                        _ => *term = term_after(is_needed.clone(), term.clone()),
+                    if sides_of_equality(term).is_none() {
+                        *term = term_after(is_needed.clone(), term.clone());
+                        continue;
                     }
+                    // Each side by itself, so that it stays a key.
+                    values.extend(sides_of_equality(term).into_iter().flatten());
                 }
             }
             op => {
@@ -193,6 +192,22 @@ impl Converter {
     fn only_if(&self, guard: &Expr, value: Expr) -> Result<Expr> {
         let null = self.types.null(&value)?;
         Ok(case(vec![(guard.clone(), value)], null))
+    }
+}
+
+/// The two values that a term equates, however it is written.
+fn sides_of_equality(term: &mut Expr) -> Option<[&mut Expr; 2]> {
+    let (term, wanted) = match term {
+        Expr::Not(inner) => (&mut **inner, [Operator::NotEq, Operator::IsDistinctFrom]),
+        term => (term, [Operator::Eq, Operator::IsNotDistinctFrom]),
+    };
+    match term {
+        Expr::BinaryExpr(it) if wanted.contains(&it.op) => Some([&mut it.left, &mut it.right]),
+        Expr::InList(InList { expr, list, .. }) => match &mut list[..] {
+            [only] => Some([expr, only]),
+            _ => None,
+        },
+        _ => None,
     }
 }
 

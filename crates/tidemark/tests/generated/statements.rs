@@ -72,8 +72,8 @@ fn known_refusal(error: &tokio_postgres::Error) -> Option<&'static str> {
         "a subquery that refers to both sides of a full join",
         "IN for a row with an expression that the query groups by",
         "a window over tied rows in a correlated WITH query",
-        "in a materialized view",
-        "operators",
+        "the query needs more than",
+        "the view needs more than",
     ];
     refusals.into_iter().find(|refusal| error.message().contains(refusal))
 }

@@ -62,6 +62,25 @@ async fn a_boolean_case_is_planned_as_it_is_written() {
     assert_eq!(rows(&client, &query(12_000)).await.unwrap(), ["-1"]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_guarded_subquery_keeps_the_key_of_its_join() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t AS SELECT generate_series(0, 9) AS k").await.unwrap();
+    for term in ["u.k IS NOT DISTINCT FROM #", "u.k IN (#)", "NOT u.k <> #", "u.k = #"] {
+        let term = term.replace('#', "18 / t.k");
+        let sql =
+            format!("SELECT count(*) FROM t WHERE k = 0 OR EXISTS (SELECT FROM t u WHERE {term})");
+        assert_eq!(rows(&client, &sql).await.unwrap(), ["9"], "{term}");
+        let plan = rows(&client, &format!("EXPLAIN ANALYZE {sql}")).await.unwrap().join("\n");
+        let mut joins = plan.lines().filter(|line| line.contains("Join:"));
+        assert!(
+            plan.contains("Join:") && joins.all(|it| !it.contains("Int32(0) END = ")),
+            "{plan}"
+        );
+    }
+}
+
 async fn texts(client: &Client, sql: &str, values: &[&(dyn ToSql + Sync)]) -> String {
     let found = client.query(sql, values).await.unwrap();
     let text = |row: &tokio_postgres::Row| row.get::<_, Option<String>>(0).unwrap_or("NULL".into());

@@ -1,0 +1,49 @@
+"""After `recover`, "writes that the survivors have whole stay, in their order", in every table
+that the command does not name (docs/operations.md).
+
+Trigger: seven nodes. While node 1 is cut off, one client writes each of 30 keys three times,
+one after another and under different producers' names. Each transaction also logs itself in a
+stream. Nodes 2 and 3 are then lost, which strands the meta group and some partitions, and
+`recover` is run. In the control node 1 is not cut off.
+Expected: each key has the value of its last write that the stream shows, or the table is named.
+Comes: keys have older values, though the later write has survived whole, and nothing is named.
+"""
+
+import sys
+import time
+
+from lab import Cluster
+
+with Cluster(
+    sys.argv[1], nodes=7, memory="256MiB", init=("--partitions", "7", "--regions", "7")
+) as cluster:
+    db = cluster.connect(5)
+    db.execute("CREATE TABLE latest (id int PRIMARY KEY, v int)")
+    db.execute("CREATE TABLE journal (id int, v int)")
+    time.sleep(2)
+    if "--control" not in sys.argv:
+        cluster.split(1)
+    time.sleep(8)
+    for key in range(30):
+        for v in (1, 2, 3):
+            db.execute(f"SET write_id = 'clerk-{key}-{v}:1'")
+            row = f"VALUES ({key}, {v})"
+            db.execute(f"BEGIN; INSERT INTO latest {row}; INSERT INTO journal {row}; COMMIT")
+    assert db.execute("SELECT DISTINCT v FROM latest").fetchall() == [(3,)]
+    time.sleep(1)
+    cluster.kill(2, 3)
+    cluster.heal()
+    time.sleep(5)
+    done = cluster.command("recover", "--accept-data-loss")
+    print(done.stdout + done.stderr, end="")
+    assert done.returncode == 0
+    db = cluster.connect(5)
+    db.execute("FLUSH")
+    expected = dict(db.execute("SELECT id, max(v) FROM journal GROUP BY id").fetchall())
+    got = dict(db.execute("SELECT * FROM latest").fetchall())
+
+wrong = {key: (v, got.get(key)) for key, v in sorted(expected.items()) if got.get(key) != v}
+if wrong and "latest" not in done.stdout:
+    print(f"BUG: keys with (last surviving write, value), and no warning: {wrong}")
+    sys.exit(1)
+print(f"HOLDS: {len(wrong)} keys differ")
