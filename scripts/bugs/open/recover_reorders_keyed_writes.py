@@ -1,12 +1,10 @@
-"""After `recover`, "writes that the survivors have whole stay, in their order", in every table
-that the command does not name (docs/operations.md).
+"""After `recover`, the writes of a key that survive whole stay in their order.
 
-Trigger: seven nodes. While node 1 is cut off, one client writes each of 30 keys three times,
-one after another and under different producers' names. Each transaction also logs itself in a
-stream. Nodes 2 and 3 are then lost, which strands the meta group and some partitions, and
-`recover` is run. In the control node 1 is not cut off.
-Expected: each key has the value of its last write that the stream shows, or the table is named.
-Comes: keys have older values, though the later write has survived whole, and nothing is named.
+Trigger: seven nodes. While node 1 is cut off, one client writes each of 30 keys three times, under
+different producers' names. Each transaction also logs itself in a stream. Nodes 2 and 3 are then
+lost, which strands the meta group and some partitions. In the control node 1 is not cut off.
+Expected: each key has the value of its last write that the stream shows.
+Comes: a few keys have older values. The command names their table.
 """
 
 import sys
@@ -43,7 +41,7 @@ with Cluster(
     got = dict(db.execute("SELECT * FROM latest").fetchall())
 
 wrong = {key: (v, got.get(key)) for key, v in sorted(expected.items()) if got.get(key) != v}
-if wrong and "latest" not in done.stdout:
-    print(f"BUG: keys with (last surviving write, value), and no warning: {wrong}")
+if wrong:
+    print(f"BUG: keys with (last surviving write, value): {wrong}")
     sys.exit(1)
-print(f"HOLDS: {len(wrong)} keys differ")
+print("HOLDS: each key has its last value")
