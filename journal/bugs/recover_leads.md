@@ -8,7 +8,7 @@
 | A lagging replica is preferred to a fuller one that does not open. | It still is, but first takes the other's later entries, if their logs meet. | `a_survivor_that_lags_goes_on_with_the_log_of_one_that_does_not_open` (replication) |
 | Settings are lost if the meta group's survivor lags. | The halt carries the newest that any node has heard. | `uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once` (healing) |
 | A transaction's `DROP` or view stays without its rows, unnamed. | The command names those too. | The same. |
-| `now()` lags by the outage if several nodes survive, but not most. | Time goes on from the median of the survivors' clocks. After a later restart it catches up with all the clocks that are heard, once the others have been silent for a minute. | `time_goes_on_from_a_recovery_though_most_nodes_are_silent` (cluster) |
+| `now()` lags by the outage if several nodes survive, but not most. | Time goes on from the median of the survivors' clocks. A rule for catching up after a later restart [lost data, and is gone](two_clocks_of_five_expire_all_rows.md). | `time_goes_on_from_a_recovery_though_most_nodes_are_silent` (cluster) |
 | An intent's deadline, and the views that `recover` names, go by one node's clock. | The first goes by the newest epoch's time, and the second by that median. | None of their own. |
 
 A definition or revocation that only restarted nodes had heard of is still lost. Only the lost nodes had it stored, which is the loss that the operator accepts.

@@ -90,7 +90,6 @@ impl Witness {
 pub(crate) struct Clocks {
     at_least: Option<Timestamp>,
     at_most: Option<Timestamp>,
-    earliest_of_several: Option<Timestamp>,
 }
 
 impl Clocks {
@@ -101,19 +100,13 @@ impl Clocks {
         let middle = clocks.len().saturating_sub(1) / 2;
         let unknown = clocks.partition_point(Option::is_none);
         let at = |index: usize| clocks.get(index).copied().flatten();
-        let earliest_of_several = at(unknown + 1).and(at(unknown));
-        Self { at_least: at(middle), at_most: at(middle + unknown), earliest_of_several }
+        Self { at_least: at(middle), at_most: at(middle + unknown) }
     }
 
     /// The time that the median may have, and that is nearest to `expected`.
     pub fn nearest(&self, expected: Timestamp) -> Timestamp {
         let time = self.at_most.map_or(expected, |most| most.min(expected));
         self.at_least.map_or(time, |least| least.max(time))
-    }
-
-    /// The earliest clock, if more than one is known.
-    pub fn earliest_of_several(&self) -> Option<Timestamp> {
-        self.earliest_of_several
     }
 
     /// The median, if most clocks are known.

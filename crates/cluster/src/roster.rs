@@ -23,8 +23,6 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
 /// A node's holds on old epochs count for this long after its last report. It is less than the
 /// default history, so that a node which dies holding only its current epoch keeps nothing extra.
 const HOLDS_LAST: Duration = Duration::from_secs(45);
-/// How long a new leader waits for most nodes' clocks.
-const CLOCKS_AWAITED_FOR: Duration = Duration::from_secs(60);
 /// A region's heat is its traffic over about this long, so that bursts move nothing.
 const HEAT_FADES_OVER: Duration = Duration::from_secs(60);
 
@@ -206,9 +204,7 @@ impl Roster {
         };
         let clocks = Clocks::new(topology.nodes.iter().filter_map(clock));
         let expected = self.agreed.map_or(last_pinned, |(time, at)| run_on(time, at));
-        let has_waited = self.since.elapsed() >= CLOCKS_AWAITED_FOR;
-        let earliest = clocks.earliest_of_several().filter(|_| has_waited).unwrap_or_default();
-        let agreed = clocks.nearest(expected.max(recovered_at).max(earliest));
+        let agreed = clocks.nearest(expected.max(recovered_at));
         self.agreed = Some((agreed, Instant::now()));
         Clocks::prefer(own, agreed)
     }
@@ -440,8 +436,8 @@ mod tests {
         assert_eq!(time_of(roster, &topology, HOUR, &[HOUR]), HOUR / 2);
         let timing = Timing { recovered_at: Timestamp(HOUR), ..timing(HOUR) };
         assert_eq!(roster.wall_clock(&topology, NodeId(1), timing), Timestamp(HOUR));
-        tokio::time::advance(CLOCKS_AWAITED_FOR).await;
-        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[2 * HOUR]), 2 * HOUR);
+        tokio::time::advance(Duration::from_secs(3600)).await;
+        assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR]), 2 * HOUR);
     }
 
     #[tokio::test(start_paused = true)]
