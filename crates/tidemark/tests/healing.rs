@@ -88,7 +88,14 @@ async fn a_slow_epoch_is_listed_with_the_node_that_it_waited_for() {
         AND step = 'failure' AND step_node_id = {} AND step_ms > total_ms / 2",
         frozen.id
     );
+    let regions = format!("SELECT count(*) FROM system.regions WHERE leader_id = {}", frozen.id);
     eventually("an attempt waits for the frozen node", async || {
+        // Only an owner's silence fails an attempt. A node owns the partitions that it leads, and
+        // must be left to run until it has been given some.
+        let status = cluster.status().await;
+        let node = status["nodes"].as_array()?.iter().find(|node| node["id"] == frozen.id)?;
+        let led_regions: u64 = rows(&client, &regions).await.ok()?[0].parse().unwrap();
+        (node["leaderships"].as_u64()? > led_regions).then_some(())?;
         frozen.signal(Signal::SIGSTOP);
         let flushed = client.batch_execute("FLUSH").await;
         frozen.signal(Signal::SIGCONT);
