@@ -8,7 +8,7 @@ warning. A later `DELETE` was saved, though the program rolled it back.
 **Cause.** The driver asks once whether there are transactions, and [takes a failure for a no](adbc_connects_into_autocommit.md). Without a
 handshake, nothing else fails.
 
-**Fix.** The driver takes its authorization from any reply. The answer to that question gives it back with a mark. A write is refused if
+**Fix.** The driver takes its authorization from replies ([not always](adbc_misses_its_mark.md)). The answer to that question gives it back with a mark. A write is refused if
 it comes from this driver, by its user agent, with neither that mark nor a token.
 
 **Wrong guesses.** That the server cannot tell, as it never sees the failed call. It does see that the call is missing.

@@ -153,6 +153,20 @@ def test_autocommit_without_a_handshake_outlives_its_socket(
             assert writer.adbc_ingest("t", TABLE) == 2
 
 
+@pytest.mark.parametrize("timeout", [{}, {"adbc.flight.sql.rpc.timeout_seconds.fetch": "600"}])
+def test_a_driver_that_misses_its_mark_can_write(
+    nodes: Cluster, cursor: dbapi.Cursor, timeout: dict[str, str]
+) -> None:
+    login = basic_login("tidemark", urlsplit(nodes.url(0)).password)
+    [basic] = login.values()
+    with dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login | timeout, autocommit=True) as db:
+        # This header goes before the one that the driver took from the node's answer.
+        db.adbc_connection.set_options(**{"adbc.flight.sql.rpc.call_header.authorization": basic})
+        with db.cursor() as writer:
+            assert writer.adbc_ingest("t", TABLE) == 2
+    assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(2,)]
+
+
 def test_an_ingest_into_another_catalog_is_refused(cursor: dbapi.Cursor) -> None:
     cursor.adbc_ingest("t", TABLE, catalog_name="tidemark")
     with pytest.raises(dbapi.Error):

@@ -1,11 +1,19 @@
 //! Whether ADBC's driver knows that there are transactions.
 //!
 //! It asks once, as it connects. If the node is down then and there is no handshake to fail, it takes
-//! the answer for a no, and `rollback()` does nothing. The socket cannot remember who has been told,
-//! as gRPC reconnects. But the driver takes its authorization from any reply, so the answer marks that.
+//! the answer for a no, and `rollback()` does nothing. The socket alone cannot remember who has been
+//! told, as gRPC reconnects. But the driver takes its authorization from replies, so the answer marks
+//! that. Now and then it misses the headers of a stream such as that answer. So the socket remembers
+//! too, and repeats the mark in replies that are no streams.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use arrow_flight::sql::{CommandGetSqlInfo, SqlInfo};
+use tokio::time::Instant;
 use tonic::codegen::http::header::{AUTHORIZATION, USER_AGENT};
+use tonic::codegen::http::request::Parts;
 use tonic::codegen::http::{HeaderMap, HeaderValue};
 use tonic::metadata::MetadataMap;
 
@@ -19,21 +27,88 @@ fn needs_mark(call: &HeaderMap) -> bool {
     begins(USER_AGENT, DRIVER) && !begins(AUTHORIZATION, b"Bearer ")
 }
 
+/// The headers that give a call's authorization back with the mark.
+fn marked(call: &HeaderMap) -> HeaderMap {
+    let login = call.get(AUTHORIZATION).map(HeaderValue::as_bytes).unwrap_or_default();
+    let mut headers = HeaderMap::new();
+    if let Ok(mut marked) = HeaderValue::from_bytes([MARK, login].join(&b' ').trim_ascii()) {
+        marked.set_sensitive(true);
+        headers.insert(AUTHORIZATION, marked);
+    }
+    headers
+}
+
 /// The headers of the answer to a question about the server.
 pub fn answer_headers(question: &CommandGetSqlInfo, call: &MetadataMap) -> MetadataMap {
-    let (call, mut answer) = (call.as_ref(), HeaderMap::new());
-    if question.info == [SqlInfo::FlightSqlServerTransaction as u32] && needs_mark(call) {
-        let login = call.get(AUTHORIZATION).map(HeaderValue::as_bytes).unwrap_or_default();
-        if let Ok(mut marked) = HeaderValue::from_bytes([MARK, login].join(&b' ').trim_ascii()) {
-            marked.set_sensitive(true);
-            answer.insert(AUTHORIZATION, marked);
+    let call = call.as_ref();
+    let tells = question.info == [SqlInfo::FlightSqlServerTransaction as u32] && needs_mark(call);
+    MetadataMap::from_headers(if tells { marked(call) } else { HeaderMap::new() })
+}
+
+/// Whether the driver has been told on one socket.
+#[derive(Clone)]
+pub struct Told {
+    opened: Instant,
+    is_told: Arc<AtomicBool>,
+}
+
+impl Default for Told {
+    fn default() -> Self {
+        Self { opened: Instant::now(), is_told: Arc::default() }
+    }
+}
+
+/// What one call shows of that.
+pub struct Marking {
+    pub is_untold: bool,
+    socket: Told,
+    /// After this long the driver gives the call up.
+    patience: Duration,
+    repeated: HeaderMap,
+}
+
+impl Marking {
+    /// Takes the mark off the call.
+    pub fn take(call: &mut Parts) -> Self {
+        let socket = call.extensions.get::<Told>().cloned().unwrap_or_default();
+        let (lacks_mark, was_told) = (take_mark(&mut call.headers), socket.is_told.load(SeqCst));
+        let repeats = lacks_mark && was_told && call.uri.path().ends_with("/GetFlightInfo");
+        Self {
+            is_untold: lacks_mark && !was_told,
+            socket,
+            patience: call
+                .headers
+                .get("grpc-timeout")
+                .map_or(Duration::MAX, |it| timeout_in(it).unwrap_or_default()),
+            repeated: if repeats { marked(&call.headers) } else { HeaderMap::new() },
         }
     }
-    MetadataMap::from_headers(answer)
+
+    pub fn finish(self, reply: &mut HeaderMap) {
+        let tells = reply.get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(MARK));
+        // A late answer tells the driver nothing. The call is no older than its socket.
+        let is_in_time = self.socket.opened.elapsed() < self.patience / 2;
+        self.socket.is_told.fetch_or(tells && is_in_time, SeqCst);
+        reply.extend(self.repeated);
+    }
+}
+
+fn timeout_in(header: &HeaderValue) -> Option<Duration> {
+    let (unit, count) = header.as_bytes().split_last()?;
+    let unit = match unit {
+        b'H' => Duration::from_secs(3600),
+        b'M' => Duration::from_secs(60),
+        b'S' => Duration::from_secs(1),
+        b'm' => Duration::from_millis(1),
+        b'u' => Duration::from_micros(1),
+        b'n' => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(str::from_utf8(count).ok()?.parse().ok()?)
 }
 
 /// Takes the mark off a call, and says whether it lacks one that it needs.
-pub fn take_mark(call: &mut HeaderMap) -> bool {
+fn take_mark(call: &mut HeaderMap) -> bool {
     let login = call.get(AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(MARK));
     let Some(login) = login else { return needs_mark(call) };
     match HeaderValue::from_bytes(login.trim_ascii()).ok().filter(|it| !it.is_empty()) {

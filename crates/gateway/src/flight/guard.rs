@@ -52,7 +52,8 @@ where
         Box::pin(async move {
             let (mut head, body) = request.into_parts();
             let (purpose, body) = find_purpose(head.uri.path(), body).await;
-            let is_untold = adbc::take_mark(&mut head.headers);
+            let marking = adbc::Marking::take(&mut head);
+            let is_untold = marking.is_untold;
             let peer = match Caller::admit(&head, purpose).await {
                 Ok(peer) => peer,
                 Err(error) => return Ok(status(error).into_http()),
@@ -65,6 +66,7 @@ where
                 head.extensions.insert(peer);
             }
             let mut reply = service.call(http::Request::from_parts(head, body)).await?;
+            marking.finish(reply.headers_mut());
             // On a new socket, ADBC's ingest would be saved outside its transaction, or without its
             // name. The driver takes a token from any reply, and that is refused there.
             let has_state =

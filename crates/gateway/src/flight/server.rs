@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
 
+use super::adbc::Told;
 use super::receipt::Receipt;
 use super::socket::Caller;
 use crate::Shared;
@@ -63,6 +64,7 @@ where
     let (caller, place) = (Caller::new(&socket, shared.clone()), batching.place().clone());
     let calls = Calls { place: place.clone(), running: Arc::default() };
     let (batching, called_at) = (Arc::new(Mutex::new(batching)), Mutex::new(Instant::now()));
+    let told = Told::default();
     let call = |mut request: http::Request<Incoming>| {
         *called_at.lock() = Instant::now();
         if request.uri().path() != DO_PUT {
@@ -70,6 +72,7 @@ where
         }
         let (receipt, bytes) = (Receipt::new(place.clone()), Arc::new(AtomicUsize::new(0)));
         request.extensions_mut().insert(caller.clone());
+        request.extensions_mut().insert(told.clone());
         request.extensions_mut().insert(receipt.clone());
         let request = request.map(|body| counted(body, bytes.clone(), place.clone()));
         let (response, batching, calls) =
