@@ -8,8 +8,8 @@ import { resultTable, table } from "./table.js";
 const MAX_ROWS = 1000;
 const WRITE = /^(INSERT|UPDATE|DELETE) /;
 const BEGIN = /^(BEGIN|START)/;
-/** If such a statement removes anything, the definitions from there on wait for the commit. */
-const REMOVAL = /^(DROP (TABLE|MATERIALIZED|VIEW|OWNED)|TRUNCATE)/;
+/** Outside a block these wait for the commit, unless a later statement needs them. */
+const DEFINITION = /^(CREATE|ALTER|DROP|TRUNCATE|GRANT|REVOKE)/;
 const CANCEL_AGAIN_MS = 200;
 
 const text = h("textarea", { "aria-label": "SQL", spellcheck: "false", rows: 9 });
@@ -69,7 +69,7 @@ function settled({ results, error }) {
     const isInBlock = BEGIN.test(since.findLast((it) => BEGIN.test(it) || it === "ROLLBACK") ?? "");
     if (at < open || result.tag === "ROLLBACK") return result;
     if (isInBlock || WRITE.test(result.tag)) return { ...result, tag: `${result.tag}: ${fate}` };
-    const isInDoubt = since.some((tag) => BEGIN.test(tag) || REMOVAL.test(tag));
+    const isInDoubt = DEFINITION.test(result.tag) || since.some((tag) => BEGIN.test(tag));
     return isInDoubt ? { ...result, tag: `${result.tag}: may have been rolled back` } : result;
   });
 }

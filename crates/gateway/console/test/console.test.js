@@ -241,14 +241,17 @@ test("rows that an error took back are not reported as saved", async (context) =
   assert.deepEqual((await post(page, "FLUSH; SELECT max(n) FROM once")).results[1].rows, [["3"]]);
 });
 
-test("definitions that an error leaves are not reported as rolled back", async (context) => {
+test("definitions before an error are reported neither as made nor as undone", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   await run(page, "CREATE ROLE brief");
   await run(
     page,
     "DROP ROLE brief; DROP TABLE IF EXISTS absent; CREATE TABLE kept (n int); SELECT 1 / 0",
   );
-  assert.equal(await page.getByText("DROP ROLE", { exact: true }).count(), 1);
+  assert.equal(await page.getByText("may have been rolled back").count(), 3);
+  assert.equal((await post(page, "DROP ROLE brief")).error, null);
+  await run(page, "CREATE TABLE kept (n int); SELECT * FROM kept; SELECT 1 / 0");
+  await page.getByText("CREATE TABLE: may have been rolled back").waitFor();
   assert.equal(await page.getByText("not saved").count(), 0);
   await run(page, "BEGIN; INSERT INTO kept VALUES (1); SAVEPOINT a; ROLLBACK TO a; SELECT 1 / 0");
   await page.getByText("INSERT 0 1: rolled back").waitFor();

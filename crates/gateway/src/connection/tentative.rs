@@ -46,7 +46,9 @@ impl Connection {
             Action::Update(table) | Action::Delete(table) => (Some(table), None),
         };
         let read = || plan.reads.iter().chain(corrected).map(|relation| &relation.name);
-        plan.reads_system_table
+        // An epoch that is held from now on could not show them to a later statement.
+        plan.needs_snapshot && self.transaction.holds_epoch()
+            || plan.reads_system_table
             || self.reaches_draft(read())
             || self.may_have_other_rights(written.into_iter())
     }

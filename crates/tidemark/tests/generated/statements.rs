@@ -383,7 +383,7 @@ async fn generated_sines_and_logarithms_are_the_nearest_doubles() {
     let (ours, postgres) = (cluster.connect(0).await, judge().await);
     let bits = async |client: &Client, call: &str, of_type: &str| {
         let sql = format!(
-            "SELECT ({call})::float8 FROM (SELECT n, (n * 0.0625)::{of_type} AS x
+            "SELECT ({call})::float8 FROM (SELECT n, (n * 0.0625)::{of_type} AS x, n / 7.001::float8 AS z
                FROM generate_series(1, 999) n) y ORDER BY n"
         );
         let rows = client.query(&sql, &[]).await.unwrap();
@@ -393,9 +393,9 @@ async fn generated_sines_and_logarithms_are_the_nearest_doubles() {
         let exact = bits(&postgres, call, "numeric(70,60)").await;
         assert_eq!(bits(&ours, call, "float8").await, exact, "{call}");
     }
-    for call in
-        ["sin(x)", "cos(x)", "tan(x)", "asin(x / 63)", "acos(x / 63)", "atan(x)", "atan2(x, 3)"]
-    {
+    let circular =
+        ["sin(z)", "cos(z)", "tan(z)", "asin(z / 143)", "acos(z / 143)", "atan(z)", "atan2(z, 3)"];
+    for call in circular.into_iter().chain(["exp(z)", "ln(z)", "power(z, z)"]) {
         let (found, theirs) =
             (bits(&ours, call, "float8").await, bits(&postgres, call, "float8").await);
         let distances = found.iter().zip_eq(theirs).map(|(a, b)| a.abs_diff(b)).collect_vec();
