@@ -7,15 +7,17 @@
 //! then tries again in the next epoch, unless it needs so much that its views are suspended. They
 //! also are if one of its expressions is still running at the limit of one step.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, new_null_array};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Reservation, Result, stop};
 use tidemark_catalog::SUSPENDED;
 use tidemark_sql::batch::columns_bytes;
+use tidemark_sql::repeats::{Tally, tallying};
 
 use crate::batch::joined;
 use crate::cpu::Stopwatch;
@@ -57,6 +59,7 @@ pub(crate) struct Meter {
     /// More of its input waits than it was given.
     expects_more: Cell<bool>,
     working: RefCell<Working>,
+    repeats: OnceCell<(Tally, Arc<Mutex<Loan>>)>,
     has_stopped: Cell<bool>,
     has_overrun: Cell<bool>,
     /// An expression was given up, though its input cannot be divided.
@@ -80,6 +83,38 @@ struct Working {
     kept_bytes: usize,
     /// What it needed when it was refused, if no epoch is likely to have that much.
     excess_bytes: Option<usize>,
+}
+
+/// The memory for the texts that one call of a window repeats.
+struct Loan {
+    asked_bytes: usize,
+    reservation: Reservation,
+    was_refused: bool,
+}
+
+impl Loan {
+    fn from(limits: &Limits) -> (Tally, Arc<Mutex<Self>>) {
+        let (reservation, free_bytes) = (limits.memory.charge(0), limits.free_bytes);
+        let loan = Arc::new(Mutex::new(Self { asked_bytes: 0, reservation, was_refused: false }));
+        let shared = Arc::clone(&loan);
+        let tally = move |bytes: usize| {
+            let loan = &mut *shared.lock();
+            loan.asked_bytes = loan.asked_bytes.saturating_add(bytes);
+            let lacking = loan.asked_bytes.saturating_sub(free_bytes + loan.reservation.bytes());
+            let grown = if lacking == 0 { Ok(()) } else { loan.reservation.try_grow(lacking) };
+            grown.inspect_err(|_| loan.was_refused = true).map_err(tidemark_sql::external)
+        };
+        (Arc::new(tally), loan)
+    }
+
+    /// Gives the memory back, and says how much was asked for if that was refused.
+    fn end(&mut self) -> Option<usize> {
+        if self.reservation.bytes() > 0 {
+            self.reservation.resize(0);
+        }
+        let asked_bytes = std::mem::take(&mut self.asked_bytes);
+        std::mem::take(&mut self.was_refused).then_some(asked_bytes)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -117,6 +152,7 @@ impl Meter {
             can_wait: Cell::new(false),
             expects_more: Cell::new(false),
             working: RefCell::default(),
+            repeats: OnceCell::new(),
             has_stopped: Cell::new(false),
             has_overrun: Cell::new(false),
             is_endless: Cell::new(false),
@@ -277,7 +313,19 @@ impl Meter {
         !self.has_stopped()
     }
 
-    /// The same for rows of this size that it has made already, and passes on.
+    /// Computes a window's results, unless there is no memory for the texts that they repeat.
+    pub fn repeating<T>(&self, compute: impl FnOnce() -> T) -> Option<T> {
+        if self.has_stopped() || !self.can_wait.get() {
+            return (!self.has_stopped()).then(compute);
+        }
+        let (tally, loan) = self.repeats.get_or_init(|| Loan::from(&self.allowance.limits));
+        let outcome = tallying(tally, compute);
+        let Some(asked_bytes) = loan.lock().end() else { return Some(outcome) };
+        self.refuse(asked_bytes);
+        None
+    }
+
+    /// As [`Self::hold`], for rows of this size that it has made already, and passes on.
     pub fn keep(&self, bytes: usize) -> bool {
         let bytes = bytes.saturating_sub(self.free_bytes());
         match self.allowance.reserve(bytes) || bytes == 0 {

@@ -347,8 +347,8 @@ impl Context {
             let plan = hiding::hide_sort_keys(packing::pack_group_keys(hiding::hide_list_items(
                 plan.clone(),
             )?)?)?;
-            let plan = hiding::short_circuits(hiding::measure_ranges(plan)?)?;
-            let plan = stopping::guard_conditions(metering::meter_repeats(plan)?)?;
+            let plan = hiding::measure_ranges(metering::meter_repeats(plan)?)?;
+            let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_operators(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())

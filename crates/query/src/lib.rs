@@ -14,6 +14,7 @@
 mod batching;
 mod direct;
 mod explain;
+mod joining;
 mod lanes;
 mod leaf;
 mod loads;

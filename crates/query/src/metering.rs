@@ -1,5 +1,6 @@
 //! DataFusion's windows keep rows without reserving memory, up to all of their input. Here the rows
-//! that have gone into one and not yet come out are reserved for.
+//! that have gone into one and not yet come out are reserved for, and so are the texts that it has
+//! repeated for them.
 
 use std::sync::Arc;
 
@@ -17,24 +18,33 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::error;
+use tidemark_sql::repeats::{self, RESULT_COPIES, Tally, tallying};
 
 use crate::batching;
 use crate::leaf::Leaf;
 
 /// A window copies the rows that it keeps into one batch.
 const COPIES: usize = 2;
+/// A window that gives text takes so many rows at a time, as each may get a long one.
+const TEXT_BATCH_ROWS: usize = 1024;
+/// It may repeat this much without a reservation, as any batch may be that large.
+const ORDINARY_BYTES: usize = 4 << 20;
+/// Memory for repeats is reserved in steps of this size.
+const GRANT_BYTES: usize = 256 << 10;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// Has the windows whose results are text reserve for one that they repeat.
+/// Has the windows whose results are text tally those that they repeat.
 pub(crate) fn meter_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
     let metered = plan.transform_up(|node| {
         let LogicalPlan::Window(mut window) = node else { return Ok(Transformed::no(node)) };
         let results = window.schema.fields().iter().skip(window.input.schema().fields().len());
         for (expr, result) in window.window_expr.iter_mut().zip(results) {
-            let call = if let Expr::Alias(alias) = expr { &mut *alias.expr } else { expr };
-            if let (Expr::WindowFunction(call), DataType::Utf8) = (call, result.data_type()) {
-                tidemark_sql::reserve_repeats(call);
+            if let (Expr::WindowFunction(mut call), DataType::Utf8) =
+                (expr.clone().unalias(), result.data_type())
+            {
+                repeats::tally_results(&mut call);
+                *expr = Expr::WindowFunction(call).alias(result.name());
             }
         }
         Ok(Transformed::yes(LogicalPlan::Window(window)))
@@ -50,13 +60,18 @@ pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Pla
         }
         let meter = |_| {
             let memory = MemoryConsumer::new("a window").register(task.memory_pool());
-            Mutex::new(Meter { rows: 0, memory })
+            Mutex::new(Meter { rows: 0, repeated_bytes: 0, repeats: memory.new_empty(), memory })
         };
         let partitions = node.properties().partitioning.partition_count();
         let meters: Arc<[_]> = (0..partitions).map(meter).collect();
-        let input = batching::in_pieces(node.children()[0], task);
+        let (input, schema) = (node.children()[0], node.schema());
+        let mut results = schema.fields().iter().skip(input.schema().fields().len());
+        let gives_text = results.any(|result| result.data_type().is_string());
+        let input =
+            batching::in_pieces(input, task, if gives_text { TEXT_BATCH_ROWS } else { usize::MAX });
         let input = watched(input, task, meters.clone(), Meter::enter);
         let window = replace_children_if_necessary(node, vec![input])?;
+        let window = if gives_text { tallied(window, task, meters.clone()) } else { window };
         Ok(Transformed::yes(watched(window, task, meters, Meter::leave)))
     });
     Ok(metered?.data)
@@ -79,9 +94,21 @@ fn watched(
     Arc::new(Leaf::like(properties, Arc::new(open)))
 }
 
+/// The same window, with the texts that each partition repeats shown to its meter.
+fn tallied(window: Plan, task: &Arc<TaskContext>, meters: Arc<[Mutex<Meter>]>) -> Plan {
+    let task = task.clone();
+    batching::leaf_like(&window.clone(), move |partition| {
+        let (mut rows, meters) = (batching::rows_of(&window, partition, &task), meters.clone());
+        let tally: Tally = Arc::new(move |bytes| meters[partition].lock().repeat(bytes));
+        stream::poll_fn(move |waker| tallying(&tally, || rows.poll_next_unpin(waker))).boxed()
+    })
+}
+
 struct Meter {
     rows: usize,
     memory: MemoryReservation,
+    repeated_bytes: usize,
+    repeats: MemoryReservation,
 }
 
 impl Meter {
@@ -90,11 +117,23 @@ impl Meter {
         self.memory.try_grow(size_bytes(batch) * COPIES)
     }
 
+    fn repeat(&mut self, bytes: usize) -> Result<()> {
+        self.repeated_bytes = self.repeated_bytes.saturating_add(bytes);
+        let wanted = self.repeated_bytes.saturating_sub(ORDINARY_BYTES * RESULT_COPIES);
+        match wanted.checked_sub(self.repeats.size()) {
+            Some(lacking @ 1..) => self.repeats.try_grow(lacking.max(GRANT_BYTES)),
+            _ => Ok(()),
+        }
+    }
+
     fn leave(&mut self, batch: &RecordBatch) -> Result<()> {
-        let rows = batch.num_rows().min(self.rows);
-        let share = self.memory.size() as u128 * rows as u128 / self.rows.max(1) as u128;
+        let (rows, all) = (batch.num_rows().min(self.rows), self.rows.max(1));
+        let share = |bytes: usize| (bytes as u128 * rows as u128 / all as u128) as usize;
         self.rows -= rows;
-        self.memory.shrink(share as usize);
+        self.repeated_bytes -= share(self.repeated_bytes);
+        for memory in [&self.memory, &self.repeats] {
+            memory.shrink(share(memory.size()));
+        }
         Ok(())
     }
 }

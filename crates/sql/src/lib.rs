@@ -28,7 +28,7 @@ pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
     Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
     interpolate, is_measured, is_recomputed, mark_if_cut, measured, numerics_as_text, opaque,
-    ordered_set, percentile_cont, ranking, recomputed, reserve_repeats, running_text,
+    ordered_set, percentile_cont, ranking, recomputed, repeats, running_text,
 };
 pub use lower::{
     Arguments, compile, converted, evaluate_constant, failing, fenced, folded, has_varying_list,

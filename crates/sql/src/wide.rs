@@ -4,8 +4,10 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::{BinaryExpr, Expr, Like, Operator};
+use tidemark_base::Code;
 use tidemark_catalog::ColumnType::{Boolean, Text};
 
+use crate::external;
 use crate::functions::{Concat, Function, Kernel, opaque, running_text};
 
 /// A constant that is longer makes a wide column when it is repeated for each row of a batch.
@@ -63,6 +65,7 @@ pub(crate) fn like(text: Expr, pattern: Expr) -> Expr {
 /// DataFusion would repeat for each row is hidden from it, and repeated within the budget.
 pub(crate) fn with_constants(expr: Expr) -> Result<Transformed<Expr>> {
     let kernel = Function::of(&expr).map(|function| function.kernel);
+    check_delimiter(&expr)?;
     match expr {
         Expr::ScalarFunction(mut call) if kernel == Some(Kernel::Like) => {
             Ok(Transformed::yes(like(call.args.remove(0), call.args.remove(0))))
@@ -83,11 +86,33 @@ pub(crate) fn with_constants(expr: Expr) -> Result<Transformed<Expr>> {
             *first = hidden(std::mem::take(first))?.data;
             Ok(Transformed::yes(Expr::AggregateFunction(call)))
         }
-        Expr::WindowFunction(mut call) if call.fun.name() == "string_agg" => {
-            call.fun = running_text().into();
+        Expr::WindowFunction(mut call) => {
+            if let Some(first) = call.params.args.first_mut() {
+                *first = hidden(std::mem::take(first))?.data;
+            }
+            if call.fun.name() == "string_agg" {
+                call.fun = running_text().into();
+            }
             Ok(Transformed::yes(Expr::WindowFunction(call)))
         }
         other => Ok(Transformed::no(other)),
+    }
+}
+
+/// DataFusion repeats the delimiter of a `string_agg` for each row, and must see that it is a constant.
+fn check_delimiter(expr: &Expr) -> Result<()> {
+    let (name, args) = match expr {
+        Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
+        Expr::WindowFunction(call) => (call.fun.name(), &call.params.args),
+        _ => return Ok(()),
+    };
+    let delimiter = args.get(1).filter(|_| name == "string_agg").and_then(constant_text);
+    match delimiter.is_some_and(|text| text.len() > MAX_NARROW_BYTES) {
+        true => Err(external(
+            Code::LIMIT_EXCEEDED
+                .error(format!("the delimiter of string_agg has over {MAX_NARROW_BYTES} bytes")),
+        )),
+        false => Ok(()),
     }
 }
 

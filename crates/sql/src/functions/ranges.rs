@@ -24,6 +24,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::expressions::{Column, Literal};
 
+use super::repeats::Run;
 use super::time::shifted;
 use crate::{Zone, external};
 
@@ -206,8 +207,10 @@ fn pick(name: &str, args: &[ArrayRef], frames: Vec<Range<usize>>) -> Result<Arra
         "last_value" => frame.next_back(),
         _ => frame.nth(skipped),
     };
-    let rows = frames.into_iter().map(|frame| row(frame).map(|row| row as u64));
-    Ok(take(&args[0], &rows.collect::<UInt64Array>(), None)?)
+    let rows = frames.into_iter().map(row);
+    Run::default().add_picks(&args[0], rows.clone(), &ScalarValue::Null)?;
+    let rows: UInt64Array = rows.map(|row| row.map(|row| row as u64)).collect();
+    Ok(take(&args[0], &rows, None)?)
 }
 
 /// A key, or a bound among the keys. Times and numerics are counts of their units.

@@ -245,6 +245,8 @@ async fn a_long_text_that_a_view_or_a_result_would_repeat_is_refused() {
     assert_eq!(rows(&client, "SELECT * FROM v").await.unwrap(), ["1"]);
 
     let columns = |count| format!("SELECT {} FROM t", vec!["b"; count].join(", "));
+    let joined = "SELECT string_agg('', repeat('y', 100000)) FROM generate_series(1, 8000)";
+    assert_eq!(refusal(&client, joined).await, "54000");
     assert_eq!(refusal(&client, &columns(1600)).await, "53200");
     assert_eq!(rows(&client, &columns(2)).await.unwrap()[0].len(), 2_000_001);
     assert_within_cap(&cluster, "after repeated texts");
@@ -271,6 +273,11 @@ async fn a_long_text_that_a_window_or_a_subquery_gives_to_many_rows_is_refused()
         "last_value(note) OVER (ORDER BY id DESC ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
         "max(note) OVER ()",
         "max(note) OVER (ORDER BY id)",
+        "max(note) FILTER (WHERE id = 0) OVER ()",
+        "max(note) OVER (ORDER BY to_timestamp(id) RANGE '1 day' PRECEDING)",
+        "first_value(note) OVER (ORDER BY to_timestamp(id) RANGE '1 day' PRECEDING)",
+        "first_value(repeat('z', 100000)) OVER (ORDER BY id)",
+        "lag(note, 9000, repeat('z', 100000)) OVER (ORDER BY id)",
         "CASE WHEN id >= 0 THEN (SELECT max(note) FROM t) ELSE note END",
     ] {
         assert_eq!(refusal(&client, &total(value, 9000)).await, "53200", "{value}");
@@ -279,5 +286,106 @@ async fn a_long_text_that_a_window_or_a_subquery_gives_to_many_rows_is_refused()
     }
     for value in ["last_value(note) OVER (ORDER BY id)", "max(note) OVER (PARTITION BY id)"] {
         assert_eq!(rows(&client, &total(value, 9000)).await.unwrap(), ["169787"], "{value}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn the_repeats_of_all_window_partitions_count_together() {
+    let (cluster, client) = small_node().await;
+    let setup = [
+        "CREATE TABLE t (k int, note text)",
+        "INSERT INTO t SELECT g % 200, 'n' FROM generate_series(1, 100000) g",
+        "INSERT INTO t SELECT g, repeat('z', 5000) FROM generate_series(0, 199) g",
+        "FLUSH",
+    ];
+    run(&client, &setup).await;
+    let total = |partitions: u32| {
+        let each = "max(note) OVER (PARTITION BY k) AS m, count(*) OVER (PARTITION BY k) AS n";
+        format!("SELECT sum(length(m) + n) FROM (SELECT {each} FROM t WHERE k < {partitions}) s")
+    };
+    match rows(&client, &total(200)).await {
+        Ok(answer) => assert_eq!(answer, [(200 * 501 * 5501).to_string()]),
+        Err(error) => assert_eq!(code(&error), "53200"),
+    }
+    assert_eq!(rows(&client, &total(1)).await.unwrap(), [(501 * 5501).to_string()]);
+    assert_within_cap(&cluster, "after many partitions");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_view_whose_window_repeats_a_long_text_is_suspended_within_the_cap() {
+    let (cluster, client) = small_node().await;
+    for (number, value) in [
+        "max(note) OVER ()",
+        "first_value(note) OVER (ORDER BY id)",
+        "max(note) OVER (ORDER BY id)",
+        "nth_value(note, 1) OVER (ORDER BY id)",
+        "max(note) OVER (ORDER BY to_timestamp(id) RANGE '1 day' PRECEDING)",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let setup = format!(
+            "CREATE TABLE t{number} (id int, note text);
+             CREATE MATERIALIZED VIEW v{number} AS SELECT id, {value} AS m FROM t{number};
+             INSERT INTO t{number} SELECT g, 'n' FROM generate_series(1, 120) g; FLUSH"
+        );
+        run(&client, &setup.split(';').collect::<Vec<_>>()).await;
+        let total = format!("SELECT sum(length(m)) FROM v{number}");
+        assert_eq!(rows(&client, &total).await.unwrap(), ["120"], "{value}");
+        let long = format!("INSERT INTO t{number} VALUES (0, repeat('z', 2000000))");
+        run(&client, &[&long, "FLUSH"]).await;
+        assert_eq!(refusal(&client, &total).await, "53400", "{value}");
+        assert_within_cap(&cluster, value);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_view_whose_window_gives_a_text_to_thousands_of_rows_does_so_in_slices() {
+    let (cluster, client) = small_node().await;
+    let setup = [
+        "CREATE TABLE t (id int, note text)",
+        "CREATE MATERIALIZED VIEW v AS SELECT id, length(max(note) OVER (ORDER BY id)) AS n FROM t",
+        "INSERT INTO t SELECT g, 'n' FROM generate_series(1, 8000) g",
+        "FLUSH",
+        "INSERT INTO t VALUES (0, repeat('z', 40000))",
+        "FLUSH",
+    ];
+    run(&client, &setup).await;
+    let total = async || match rows(&client, "SELECT sum(n) FROM v").await {
+        Err(error) if code(&error) == "40001" => None,
+        answer => Some(answer.unwrap()),
+    };
+    assert_eq!(eventually("the view catches up", total).await, ["320040000"]);
+    assert_within_cap(&cluster, "after the window");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_long_text_late_in_a_join_reaches_all_its_matches_within_the_cap() {
+    let (cluster, client) = small_node().await;
+    let setup = [
+        "CREATE TABLE large (k int, note text)",
+        "CREATE TABLE small (k int, n int)",
+        "INSERT INTO small SELECT 0, 1 FROM generate_series(1, 2000)",
+        "INSERT INTO small VALUES (5, 1), (99999, 1), (-1, 1)",
+        "INSERT INTO large SELECT g, 'n' FROM generate_series(1, 50000) g",
+        "INSERT INTO large VALUES (0, repeat('z', 200000))",
+        "INSERT INTO large SELECT g, 'n' FROM generate_series(50001, 100000) g",
+        "FLUSH",
+    ];
+    run(&client, &setup).await;
+    for (join, answer) in [
+        ("large l JOIN small s ON l.k = s.k", "2002 400000002"),
+        ("large l LEFT JOIN small s ON l.k = s.k", "102000 400000002"),
+        ("small s LEFT JOIN large l ON l.k = s.k", "2003 400000002"),
+        ("small s FULL JOIN large l ON l.k = s.k", "102001 400000002"),
+        ("small s LEFT JOIN large l ON l.k = s.k AND length(note) > n", "2003 400000000"),
+    ] {
+        let query = format!("SELECT count(*), sum(length(note) * n) FROM {join}");
+        assert_eq!(rows(&client, &query).await.unwrap(), [answer], "{join}");
+        assert_within_cap(&cluster, join);
     }
 }

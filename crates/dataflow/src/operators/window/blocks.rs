@@ -46,6 +46,11 @@ impl Block {
         key_of(partition, self.end.as_deref())
     }
 
+    /// Those of its setting, which may have a long text.
+    pub fn size_bytes(&self) -> usize {
+        self.setting.carried.iter().chain(&self.setting.totals).map(Vec::len).sum()
+    }
+
     pub fn save(&self, partition: &[u8], edits: &mut Edits) {
         edits.put_with(&self.key(partition), |value| {
             codec::put_bytes(value, &self.start);

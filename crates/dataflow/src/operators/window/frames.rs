@@ -5,13 +5,15 @@
 //! when it shrinks.
 
 use arrow::array::{AsArray, RecordBatch};
-use datafusion::common::ScalarValue::UInt64;
+use datafusion::common::ScalarValue::{self, Int64, UInt64};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Expr, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
 };
 use tidemark_base::{Code, Result};
+use tidemark_sql::repeats::Run;
 
+use super::Computed;
 use crate::position_of;
 
 /// How many rows all of a partition's frames may have, if each is aggregated anew.
@@ -27,6 +29,8 @@ pub(super) struct Frames {
     concatenates: bool,
     /// The arguments that go into a result which is text.
     texts: Vec<Expr>,
+    /// The default of a `lag` or `lead`, and how many rows may get it.
+    default: Option<(ScalarValue, usize)>,
 }
 
 impl Frames {
@@ -45,12 +49,23 @@ impl Frames {
             if tidemark_sql::is_recomputed(function));
         // These copy each value once.
         let shifts = matches!(call.fun.name(), "lag" | "lead");
+        let default = match &call.params.args[..] {
+            [_, Expr::Literal(Int64(Some(by)), _), Expr::Literal(value, _)] if shifts => {
+                Some((value.clone(), by.unsigned_abs() as usize))
+            }
+            _ => None,
+        };
         Self {
+            default,
             span,
             is_recomputed: is_recomputed && (span.is_some() || frame.end_bound.is_unbounded()),
             concatenates: call.fun.name() == "string_agg",
             texts: if gives_text && !shifts { call.params.args.clone() } else { Vec::new() },
         }
+    }
+
+    pub fn tally_default(&self, rows: usize) -> Computed<()> {
+        self.default.iter().try_for_each(|(value, most)| Run::default().add(value, rows.min(*most)))
     }
 
     pub fn check(&self, partition: &RecordBatch) -> Result<()> {

@@ -76,11 +76,15 @@ impl Describe for Window {
         let mut types = inputs[0].types.clone();
         let schema = schema_of(&types);
         let rows = Sorted::new(&types, &self.partition, &self.order, false);
-        let calls = self.calls.iter().map(|call| Call::new(call, &schema));
-        let calls = calls.collect::<Computed<Vec<_>>>().map_err(tidemark_sql::error)?;
+        let plan = |is_whole| {
+            let calls = self.calls.iter().map(|call| Call::new(call, &schema, is_whole));
+            calls.collect::<Computed<Vec<_>>>().map_err(tidemark_sql::error)
+        };
+        let calls = plan(false)?;
         let method = (Piecewise::of(&self.calls, &calls).map(Method::Piecewise))
             .or_else(|| Percentiles::of(&self.calls, &types).map(Method::Percentiles))
             .unwrap_or(Method::Whole);
+        let calls = if matches!(method, Method::Whole) { plan(true)? } else { calls };
         for call in &calls {
             types.push(call.data_type().map_err(tidemark_sql::error)?);
         }

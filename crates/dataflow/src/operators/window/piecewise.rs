@@ -21,6 +21,7 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use datafusion::physical_plan::WindowExpr;
 use itertools::Itertools;
+use tidemark_sql::repeats::Run;
 use tidemark_sql::{Phase, external};
 
 use super::frames::Frames;
@@ -329,12 +330,17 @@ impl Call {
         [carried, total]: [&[u8]; 2],
     ) -> Computed<ArrayRef> {
         let picked = |default: &ScalarValue, pick: &dyn Fn(usize) -> Option<usize>| {
+            Run::default().add_picks(&operands.args[0], piece.clone().map(pick), default)?;
             let picks = piece.clone().map(|row| pick(row).map_or((1, 0), |row| (0, row)));
             Ok(interleave(&[&operands.args[0], &default.to_array()?], &picks.collect_vec())?)
         };
+        let for_all = |value: ScalarValue| {
+            Run::default().add(&value, piece.len())?;
+            value.to_array_of_size(piece.len())
+        };
         let repeated = |bytes: &[u8]| {
             let value = decoded(operands.args[0].data_type(), bytes.get(1..).unwrap_or_default())?;
-            ScalarValue::try_from_array(&value, 0)?.to_array_of_size(piece.len())
+            for_all(ScalarValue::try_from_array(&value, 0)?)
         };
         match &self.kind {
             Kind::Shift(by, default) => picked(default, &|row| {
@@ -349,9 +355,7 @@ impl Call {
             }),
             Kind::First => repeated(&self.carry((rows, operands), piece, carried)?),
             Kind::Last => repeated(total),
-            Kind::Total(aggregate) => {
-                resumed(aggregate, total)?.evaluate()?.to_array_of_size(piece.len())
-            }
+            Kind::Total(aggregate) => for_all(resumed(aggregate, total)?.evaluate()?),
             Kind::Running(aggregate) => running(resumed(aggregate, carried)?, operands, piece),
             Kind::Sliding(aggregate) => sliding(aggregate, operands, piece),
             _ => Ok(self.numbers(rows, piece, count(carried)?, count(total)?)),
@@ -481,12 +485,15 @@ fn running(
     piece: &Range<usize>,
 ) -> Computed<ArrayRef> {
     let (mut end, mut results) = (piece.start, Vec::with_capacity(piece.len()));
+    let mut run = Run::default();
     for frame in &operands.frames[piece.clone()] {
         if frame.end > end {
             accumulator.update_batch(&operands.of(end..frame.end)?)?;
             end = frame.end;
         }
-        results.push(accumulator.evaluate()?);
+        let result = accumulator.evaluate()?;
+        run.add(&result, 1)?;
+        results.push(result);
     }
     ScalarValue::iter_to_array(results)
 }
@@ -500,6 +507,7 @@ fn sliding(
     let (first, mut results) =
         (operands.frames[piece.start].start, Vec::with_capacity(piece.len()));
     let mut held = first..first;
+    let mut run = Run::default();
     for frame in &operands.frames[piece.clone()] {
         if frame.is_empty() {
             results.push(aggregate.default_value(aggregate.field().data_type())?);
@@ -512,7 +520,9 @@ fn sliding(
             accumulator.retract_batch(&operands.of(held.start..frame.start)?)?;
         }
         held = frame.clone();
-        results.push(accumulator.evaluate()?);
+        let result = accumulator.evaluate()?;
+        run.add(&result, 1)?;
+        results.push(result);
     }
     ScalarValue::iter_to_array(results)
 }

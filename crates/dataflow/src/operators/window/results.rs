@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat;
 use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
 use tidemark_sql::batch::batch_of;
+use tidemark_sql::repeats::RESULT_COPIES;
 
 use super::{Computed, Windower};
 use crate::operators::sorted::Revision;
@@ -52,31 +53,40 @@ pub(super) struct Results {
     sign: i64,
     rows: Vec<u32>,
     pieces: Vec<Vec<ArrayRef>>,
+    pub text_bytes: usize,
 }
 
 impl Results {
     /// For the rows before a change, and for those after it.
     pub fn pair() -> [Self; 2] {
-        [-1, 1].map(|sign| Self { sign, rows: Vec::new(), pieces: Vec::new() })
+        [-1, 1].map(|sign| Self { sign, rows: Vec::new(), pieces: Vec::new(), text_bytes: 0 })
     }
 
     /// Adds what `compute` gives for these rows, or for the first of them, and says whether it has.
-    /// If it fails they give no rows, and an error.
+    /// If it fails they give no rows, and an error. Lack of memory stops the meter instead.
     pub fn add(
         &mut self,
         context: &mut Context,
         places: &[u32],
         compute: impl FnOnce() -> Computed<Vec<ArrayRef>>,
     ) -> bool {
+        let meter = context.meter;
         let values = match places.len() {
             0 => return false,
-            1..=MAX_PIECE_ROWS => compute().map_err(tidemark_sql::error),
+            1..=MAX_PIECE_ROWS => match meter.repeating(compute) {
+                Some(values) => values.map_err(tidemark_sql::error),
+                None => return false,
+            },
             _ => Err(Code::LIMIT_EXCEEDED
                 .error(format!("a window partition or group has over {MAX_PIECE_ROWS} rows"))),
         };
         let Ok(values) = values.map_err(|error| context.raise(error, self.sign)) else {
             return false;
         };
+        let texts = values.iter().filter_map(|it| it.as_string_opt::<i32>());
+        let text_bytes: usize = texts.map(|it| it.offsets().lengths().sum::<usize>()).sum();
+        self.text_bytes += text_bytes;
+        meter.hold(text_bytes * RESULT_COPIES);
         self.rows.extend_from_slice(&places[..values[0].len()]);
         self.pieces.push(values);
         true

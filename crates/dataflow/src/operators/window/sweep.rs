@@ -118,6 +118,7 @@ impl Sweep<'_, '_> {
             let mut progress = Progress { changes: span_of(&changes.keys, partition), floor: None };
             let mut margin = self.margin;
             while !progress.changes.is_empty() && meter.has_time() {
+                let made_bytes = self.output_bytes;
                 let mut attempt = || {
                     meter.briefly(|| {
                         self.apply_some(&partition.start, &changes, &mut progress, margin)
@@ -128,6 +129,7 @@ impl Sweep<'_, '_> {
                     true => (is_first, margin) = (false, self.margin.max(margin / 2)),
                     false => margin = (margin * 2).max(1),
                 }
+                meter.hold(self.output_bytes - made_bytes);
             }
         }
         self.write();
@@ -199,15 +201,18 @@ impl Sweep<'_, '_> {
         progress: &mut Progress,
         margin: usize,
     ) -> Result<bool> {
-        let list = self.context.arrangement(BLOCKS);
+        let (meter, list) = (self.context.meter, self.context.arrangement(BLOCKS));
         let first = &changes.keys.get(progress.changes.start)[partition.len()..];
         let after_first = key_of(partition, Some(&[first, &[0]].concat()));
         let mut unchanged = 0;
         let mut later = Block::scan(&list, (partition, &after_first), |block| {
             let is_changed = !span_of(&changes.keys, &rows_of(partition, block, block)).is_empty();
             unchanged = if is_changed { 0 } else { unchanged + 1 };
-            unchanged <= margin
+            meter.hold(block.size_bytes()) && unchanged <= margin
         })?;
+        if meter.has_stopped() {
+            return Ok(true);
+        }
         // One block more than the margin is wanted only for its setting.
         let beyond = later.pop_if(|_| unchanged > margin);
         let mut blocks =
@@ -304,12 +309,19 @@ impl Sweep<'_, '_> {
             let handed_on = self.carry(side, &(first..next), &carried)?;
             let setting = Setting { carried, totals: States::new() };
             let next_start = end.clone().unwrap_or_default();
-            pieces.push((first..next, Block { start, end, setting }));
+            let block = Block { start, end, setting };
+            if !self.context.meter.hold(block.size_bytes()) {
+                return Ok(Setting::default());
+            }
+            pieces.push((first..next, block));
             (start, first, carried) = (next_start, next, handed_on);
         }
         let totals = if is_whole { self.calls.totals(&carried) } else { block.setting.totals };
         for (entries, mut block) in pieces {
             block.setting.totals.clone_from(&totals);
+            if !self.context.meter.hold(block.size_bytes()) {
+                break;
+            }
             self.compute(results, side, &entries, &block.setting);
             block.save(partition, &mut self.blocks);
         }
@@ -438,10 +450,11 @@ impl Sweep<'_, '_> {
         stride: usize,
         wanted: &mut Option<Setting>,
     ) -> Result<Option<Passed>> {
-        let (list, mut left) = (self.context.arrangement(BLOCKS), stride + self.margin);
-        let later = Block::scan(&list, (partition, from), |_| {
+        let (meter, mut left) = (self.context.meter, stride + self.margin);
+        let list = self.context.arrangement(BLOCKS);
+        let later = Block::scan(&list, (partition, from), |block| {
             left -= 1;
-            left > 0
+            meter.hold(block.size_bytes()) && left > 0
         })?;
         let mut passed = Passed { last: None, is_settled: false };
         let Some(first) = later.first() else { return Ok(Some(passed)) };
@@ -474,6 +487,11 @@ impl Sweep<'_, '_> {
             let block = passed.last.insert(Block { setting, ..block.clone() });
             if is_new {
                 block.save(partition, &mut self.blocks);
+            }
+            // A stride's results may be far wider than those of the one before.
+            let text_bytes = results[0].text_bytes + results[1].text_bytes;
+            if text_bytes > 0 && !meter.may_go_on(self.output_bytes + text_bytes) {
+                break;
             }
         }
         self.pass_on(&revision, results).map(|()| Some(passed))

@@ -12,6 +12,7 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::filter::batch_filter;
 use datafusion::physical_planner::create_window_expr_with_name;
 use tidemark_base::Result;
+use tidemark_sql::repeats;
 use tidemark_state::KeyRange;
 
 use super::frames::Frames;
@@ -72,7 +73,8 @@ impl Windower {
 }
 
 impl Call {
-    pub fn new(call: &Expr, schema: &DFSchema) -> Computed<Self> {
+    /// `is_whole` if it is to be evaluated here, and not [in pieces](super::piecewise).
+    pub fn new(call: &Expr, schema: &DFSchema, is_whole: bool) -> Computed<Self> {
         let (properties, planning) = (Default::default(), Default::default());
         Ok(match call {
             Expr::AggregateFunction(_) => Self::Whole(
@@ -91,6 +93,9 @@ impl Call {
                 for key in &mut by_value.params.order_by {
                     key.expr =
                         tidemark_sql::canonical(key.expr.clone(), &key.expr.get_type(schema)?);
+                }
+                if is_whole && call.get_type(schema)?.is_string() {
+                    repeats::tally_results(&mut by_value);
                 }
                 if tidemark_sql::is_measured(&function.params.window_frame) {
                     *by_value = tidemark_sql::measured(&by_value, schema)?;
@@ -116,6 +121,7 @@ impl Call {
         let LoweredAggregate { aggregate, filter, .. } = match self {
             Self::EachRow(call, frames) => {
                 frames.check(partition).map_err(tidemark_sql::external)?;
+                frames.tally_default(partition.num_rows())?;
                 return call.evaluate(partition);
             }
             Self::Whole(call) => call,
