@@ -16,7 +16,6 @@ import psycopg
 
 from measure import cluster
 
-LIMIT_PER_CAP = 1.25
 PROCESSES = multiprocessing.get_context("spawn")
 Connection = psycopg.Connection[tuple[Any, ...]]
 
@@ -109,7 +108,7 @@ class Limited:
     def start(self) -> None:
         for node, group in zip(self.cluster.nodes, self.groups, strict=True):
             log = self.folder / f"node{node['id']}.log"
-            self.running.append(Node(node["argv"], log, self.cap_mib * LIMIT_PER_CAP, group))
+            self.running.append(Node(node["argv"], log, self.cap_mib, group))
         self.every_node += self.running
         self.sql("CREATE TABLE IF NOT EXISTS beats (at float8)")
         self.sql("CREATE MATERIALIZED VIEW IF NOT EXISTS latest AS SELECT max(at) FROM beats")

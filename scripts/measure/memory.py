@@ -1,6 +1,6 @@
 """Gives a cluster work that is far too large for its memory, and prints what each case does to it.
 
-Each case gets three fresh nodes, each in a cgroup that is limited to 1.25 times its --memory. Where
+Each case gets three fresh nodes, each in a cgroup that is limited to its --memory. Where
 no cgroup can be made, a node is killed when its resident memory passes that. The table has the
 fullest node's peak resident memory, and the worst freshness of an unrelated view. The command fails
 if a node dies, an answer is wrong, a peak passes the limit, or that view is over 3 s behind.
@@ -19,7 +19,7 @@ from tempfile import TemporaryDirectory
 import psycopg
 
 from measure import binary
-from measure.limited import LIMIT_PER_CAP, CaseError, Limited, cgroup
+from measure.limited import CaseError, Limited, cgroup
 from measure.memory_cases import CASES
 
 MAX_STALL_S = 3
@@ -38,11 +38,10 @@ def run(options: argparse.Namespace, name: str, scale: float | None) -> bool:
     """Prints a row. Without a scale it runs the small version, and does not judge the stall."""
     case = CASES[name]
     cap_mib, size = (case.cap_mib, round(case.size * scale)) if scale else (256, case.small_size)
-    limit_mib = cap_mib * LIMIT_PER_CAP
     with ExitStack() as stack:
         folder = Path(stack.enter_context(TemporaryDirectory(dir=options.dir)))
         groups = [
-            stack.enter_context(cgroup(f"{name}-{scale}-{node}", limit_mib))
+            stack.enter_context(cgroup(f"{name}-{scale}-{node}", cap_mib))
             if options.has_cgroups
             else None
             for node in range(3)
@@ -62,7 +61,7 @@ def run(options: argparse.Namespace, name: str, scale: float | None) -> bool:
         peak_mib, stall_s, took_s = nodes.peak_mib(), nodes.note_stall(), time.time() - started
     figures = f"{size:,} | {cap_mib} | {peak_mib} | {stall_s:.1f} | {took_s:.0f}"
     print(f"| {name} | {figures} | {os.getloadavg()[0]:.0f} | {outcome} |", flush=True)
-    return is_sound and peak_mib <= limit_mib and (not scale or stall_s <= MAX_STALL_S)
+    return is_sound and peak_mib <= cap_mib and (not scale or stall_s <= MAX_STALL_S)
 
 
 def main() -> None:

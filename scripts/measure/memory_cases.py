@@ -21,8 +21,7 @@ TABLES = """CREATE TABLE s (ts timestamptz, k int, n int, x text);
 CREATE TABLE d (k int PRIMARY KEY, price int, note text); CREATE TABLE t (n int, k int)"""
 SLOW_LENGTH = "length(replace(repeat(n::text, 20000), '1', '22'))"
 SQLSTATE = psycopg.pq.DiagnosticField.SQLSTATE
-# Out of memory, and past a stated limit.
-REFUSALS = ("53200", "54000", "54001")
+MESSAGE = psycopg.pq.DiagnosticField.MESSAGE_PRIMARY
 
 
 @dataclass
@@ -51,11 +50,11 @@ def expect(got: object, wanted: object) -> str:
     return "right"
 
 
-def right_or_refused(nodes: Limited, query: str, wanted: object, *more_codes: str) -> str:
+def right_or_refused(nodes: Limited, query: str, wanted: object, code: str = "53200") -> str:
     try:
         return expect(nodes.sql(query), wanted)
     except psycopg.Error as error:
-        if error.sqlstate not in REFUSALS + more_codes:
+        if error.sqlstate != code:
             raise
         return f"`{error.sqlstate}`"
 
@@ -191,16 +190,14 @@ def new_price(nodes: Limited, rows: int) -> str:
 
 @case(1_500_000, 1_500_000)
 def large_pattern(nodes: Limited, parts: int) -> str:
-    # PostgreSQL too calls a pattern that is too complex invalid.
-    return right_or_refused(nodes, f"SELECT 'q' ~ repeat('ab.c', {parts})", False, "2201B")
+    return right_or_refused(nodes, f"SELECT 'q' ~ repeat('ab.c', {parts})", False, "54000")
 
 
 @case(8_192, 200)
 def pattern_per_row(nodes: Limited, rows: int) -> str:
     matches = "g::text ~ (repeat('[a-z]{1,20}.c', 100) || g)"
-    return right_or_refused(
-        nodes, f"SELECT count(*) FROM generate_series(1, {rows}) g WHERE {matches}", 0, "2201B"
-    )
+    query = f"SELECT count(*) FROM generate_series(1, {rows}) g WHERE {matches}"
+    return expect(nodes.sql(query), 0)
 
 
 @case(8_192, 8_192, cap_mib=512)
@@ -227,7 +224,7 @@ def chained_ctes(nodes: Limited, depth: int) -> str:
     step = "SELECT CASE WHEN n > 0 THEN n + 1 ELSE n - 1 END AS n FROM"
     ctes = "".join(f", c{level + 1} AS ({step} c{level})" for level in range(depth))
     query = f"WITH c0 AS (SELECT n FROM t){ctes} SELECT n FROM c{depth} WHERE n > 0"
-    return right_or_refused(nodes, query, depth + 1)
+    return expect(nodes.sql(query), depth + 1)
 
 
 @case(600, 100, cap_mib=512)
@@ -253,8 +250,9 @@ def write_names(nodes: Limited, count: int) -> str:
                 one = "SET write_id = '{}'; BEGIN; INSERT INTO t VALUES (1, 1); COMMIT;"
                 text = "".join(map(one.format, names)).encode()
                 # The driver's own handling of each result would set the pace.
-                while code := connection.pgconn.exec_(text).error_field(SQLSTATE):
-                    expect(code, b"40001")
+                while code := (result := connection.pgconn.exec_(text)).error_field(SQLSTATE):
+                    if code != b"40001":
+                        raise CaseError(f"{code!r}: {result.error_field(MESSAGE)!r}")
 
     def write_all(numbers: range, writers: int = max(128, count // 25_000)) -> None:
         with ThreadPoolExecutor(writers) as pool:
@@ -314,8 +312,16 @@ def many_copies(nodes: Limited, count: int) -> str:
 @case(40, 20, cap_mib=256)
 def large_messages(nodes: Limited, count: int) -> str:
     query = f"SELECT 1 -- {'x' * 20_000_000}"
+
+    def send(_: int) -> str:
+        # Only a message for which there is memory is seen to be over the limit on statements.
+        try:
+            return right_or_refused(nodes, query, 1, "54000")
+        except psycopg.errors.OutOfMemory:
+            return "`53200`"
+
     with ThreadPoolExecutor(min(count, 100)) as pool:
-        outcomes = set(pool.map(lambda _: right_or_refused(nodes, query, 1), range(count)))
+        outcomes = set(pool.map(send, range(count)))
     return " or ".join(sorted(outcomes))
 
 
@@ -403,6 +409,28 @@ def wide_delete(nodes: Limited, rows: int) -> str:
     return outcome
 
 
+@case(8_000, 600, cap_mib=256, disk_gb=0.3)
+def wide_views(nodes: Limited, rows: int) -> str:
+    """Equal values of 100 kB go into six views, of which five keep them all in one partition."""
+    others = (
+        f"CREATE MATERIALIZED VIEW w{at} AS SELECT x, n + {at} AS n FROM s" for at in range(5)
+    )
+    create(nodes, "SELECT n, x FROM s", *others)
+    insert(nodes, "s", "now(), 1, n, repeat('x', 100000)", rows, each=40)
+    expect(nodes.sql("SELECT count(*) FROM w4"), rows)
+    return expect(nodes.sql("SELECT sum(length(x)) FROM v"), rows * 100_000)
+
+
+@case(4_000, 600, cap_mib=256, disk_gb=0.3)
+def wide_fill(nodes: Limited, rows: int) -> str:
+    """A view is filled from a keyed table's values of 100 kB, which all fall in one group."""
+    create(nodes, None)
+    insert(nodes, "d", "n, 1, repeat(md5(n::text), 3125)", rows, each=20)
+    nodes.sql("CREATE MATERIALIZED VIEW v AS SELECT price, max(note) AS note FROM d GROUP BY 1")
+    last = max(hashlib.md5(b"%d" % n).hexdigest() for n in range(1, rows + 1))
+    return expect(nodes.sql("SELECT left(note, 32) FROM v"), last)
+
+
 @case(900_000, 300_000, disk_gb=0.3)
 def replaced_view(nodes: Limited, rows: int) -> str:
     """A view gets another query under a reader that has history."""
@@ -417,7 +445,7 @@ def replaced_view(nodes: Limited, rows: int) -> str:
     time.sleep(2)
     begin(nodes)
     replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, k * 2 AS k FROM t"
-    outcome = right_or_refused(nodes, replace, None, "55000")
+    outcome = right_or_refused(nodes, replace, None)
     expect(nodes.sql("SELECT n FROM total"), 7 + rows * (2 if outcome == "right" else 1))
     return outcome
 
@@ -445,7 +473,7 @@ def right_or_suspended(nodes: Limited, query: str, wanted: object) -> str:
 @case(3_000_000, 100_000, disk_gb=3)
 def window_partition(nodes: Limited, rows: int) -> str:
     create(nodes, "SELECT n, x, rank() OVER (ORDER BY n) AS r FROM s")
-    insert(nodes, "s", "now(), 1, n, md5(n::text)", rows, each=50_000)
+    insert(nodes, "s", "now(), 1, n, md5(n::text)", rows)
     expect(nodes.sql("SELECT max(r) FROM v"), rows)
     nodes.sql("INSERT INTO s VALUES (now(), 1, 0, 'before all the others'); FLUSH")
     return expect(nodes.sql("SELECT sum(r - n) FROM v"), rows + 1)
@@ -515,15 +543,15 @@ def slow_readers(nodes: Limited, count: int) -> str:
 
 @case(200, 60, cap_mib=256)
 def wide_tables(nodes: Limited, count: int) -> str:
-    """Tables of 1,600 columns, and a restart."""
+    """Tables of 1,600 columns, each with a row, and a restart."""
     columns, made = ", ".join(f"column_{number} int" for number in range(1600)), 0
     with suppress(psycopg.errors.OutOfMemory):
         while made < count:
             nodes.sql(f"CREATE TABLE t{made} ({columns})")
             made += 1
-    nodes.sql("INSERT INTO t0 VALUES (1)")
+            expect(right_or_refused(nodes, f"INSERT INTO t{made - 1} VALUES (1)", None), "right")
     nodes.restart()
-    expect(nodes.sql("SELECT count(*) FROM t0"), 1)
+    expect([nodes.sql(f"SELECT count(*) FROM t{number}") for number in range(made)], [1] * made)
     return how_many(made, count, 30)
 
 

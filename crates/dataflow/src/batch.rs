@@ -9,6 +9,8 @@ use tidemark_base::Map;
 
 use crate::codec;
 
+const WIDE_ROW_BYTES: usize = 1 << 10;
+
 /// Changes to a multiset. A weight of 2 adds two copies of its row, and -1 removes one.
 ///
 /// The order of rows means nothing. A row may appear several times, with weights that cancel.
@@ -83,6 +85,11 @@ impl Batch {
                 self.columns.iter().map(|column| column.slice(piece * rows, weights.len()));
             Self::new(columns.collect(), weights.to_vec())
         })
+    }
+
+    /// Whether its rows are so long that their size counts for more than their number.
+    pub(crate) fn is_wide(&self) -> bool {
+        !self.is_empty() && self.size_bytes() >= self.len() * WIDE_ROW_BYTES
     }
 
     #[must_use]

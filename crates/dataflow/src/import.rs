@@ -215,11 +215,14 @@ impl Import {
         mut entries: u64,
         batches: &mut Vec<Batch>,
     ) -> Result<Option<Vec<u8>>> {
+        // All partitions' slices may be for one key.
+        let limits = &context.meter.allowance().limits;
+        let most_bytes = (limits.free_bytes + limits.bytes / 2).clamp(1, MAX_SLICE_BYTES);
         let (source, mut next, mut bytes) =
             (context.overlay.arrangement(self.stored.state), None, 0);
         batches.push(self.stored.scan(&source, |visit| {
             source.scan(&[KeyRange { start, end: None }], |range, key, value| {
-                if entries == 0 || bytes >= MAX_SLICE_BYTES {
+                if entries == 0 || bytes >= most_bytes {
                     next = Some(key.to_vec());
                     return Next::Stop;
                 }

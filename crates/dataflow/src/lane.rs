@@ -22,6 +22,9 @@ use crate::{Batch, Errors, Step, codec, errors};
 
 /// Wide rows make a batch at this size, however few they are.
 const MAX_WAITING_BYTES: usize = 4 << 20;
+const WIDE_BATCHES_PER_SPOOL: usize = 16;
+/// Wide rows are copied whole at every step, and so count this many times.
+const WIDE_WEIGHT: usize = 3;
 /// One partition may get twice its share of what a spool sends, and one part in this many of the
 /// spool's limit more. Every thread of every reader may send that much.
 const SKEW_DIVISOR: usize = 32;
@@ -125,11 +128,13 @@ impl Spread {
 #[derive(Default)]
 pub(crate) struct Lane {
     only: Option<CohortId>,
+    /// Its rows are of a correction, or were forwarded, and do not wait for being wide.
+    is_due: bool,
     deletes: bool,
     entry: Option<Entry>,
     /// Its rows are of a write that is wider than an epoch should be.
     pub is_in_huge_write: bool,
-    /// How much of such rows its tasks have sent or queued.
+    /// How much of such rows, and of wide ones, its tasks have sent or queued.
     huge_bytes: usize,
     /// The cohorts whose unions or groups are too much, and that get no more rows in this epoch.
     overgrown: BTreeSet<Option<CohortId>>,
@@ -149,17 +154,17 @@ pub(crate) struct Lane {
 impl Lane {
     /// For one part of a guarded write.
     pub fn guarded(deletes: bool) -> Self {
-        Self { deletes, ..Self::default() }
+        Self { is_due: true, deletes, ..Self::default() }
     }
 
     /// For those rows of a deletion that one cohort has.
     pub fn deleting_from(cohort: CohortId) -> Self {
-        Self { deletes: true, ..Self::of(cohort) }
+        Self { only: Some(cohort), ..Self::guarded(true) }
     }
 
     /// For forwarded rows, which these may defer.
     pub fn deferring(splitters: BTreeMap<TaskId, Splitter>) -> Self {
-        Self { splitters, ..Self::default() }
+        Self { splitters, is_due: true, ..Self::default() }
     }
 
     /// For rows that only one cohort sees.
@@ -218,7 +223,12 @@ impl Lane {
         let plan = &desk.step.plan;
         let (route, (batches, ..)) =
             (&plan.routes[&stream], self.waiting.remove(&stream).unwrap_or_default());
-        for rows in Batch::concat(&plan.tasks[route[0]].types, batches).split(BATCH_ROWS) {
+        let all = Batch::concat(&plan.tasks[route[0]].types, batches);
+        // The limits on what is sent are tested between batches.
+        let most_bytes = (desk.step.duties.limits.spool_bytes / WIDE_BATCHES_PER_SPOOL).max(1);
+        let pieces = if all.is_wide() { all.size_bytes().div_ceil(most_bytes) } else { 1 };
+        let each = if pieces > 1 { all.len().div_ceil(pieces).min(BATCH_ROWS) } else { BATCH_ROWS };
+        for rows in all.split(each) {
             self.run(desk, route, &rows);
         }
     }
@@ -335,10 +345,12 @@ impl Lane {
         may_send
     }
 
-    /// Once a huge write has been passed on too often, the rest of it waits packed, once a cohort.
+    /// Once a huge write or wide rows have been passed on too often, the rest waits packed, once a cohort.
     fn count_sent(&mut self, step: &Step, task: TaskId, rows: &Batch) {
-        if self.is_in_huge_write {
-            self.huge_bytes += rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES;
+        let is_wide = rows.is_wide() && self.entry.is_none() && !self.is_due;
+        if self.is_in_huge_write || is_wide {
+            let bytes = rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES;
+            self.huge_bytes += bytes * if is_wide { WIDE_WEIGHT } else { 1 };
             if self.huge_bytes > step.duties.limits.spool_bytes / 2 * 3 {
                 self.overgrown.insert(step.plan.tasks[task].cohort);
             }

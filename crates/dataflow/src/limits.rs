@@ -103,6 +103,7 @@ pub(crate) struct Allowance {
     witness: Option<Arc<dyn Witness>>,
     overruns: AtomicU32,
     exchanged_bytes: AtomicUsize,
+    excess_bytes: AtomicUsize,
     reserved: Mutex<Reservation>,
     spare: Mutex<Reservation>,
 }
@@ -111,8 +112,8 @@ impl Allowance {
     pub fn new(limits: Limits, witness: Option<Arc<dyn Witness>>) -> Arc<Self> {
         let reserved = Mutex::new(limits.memory.charge(0));
         let spare = Mutex::new(limits.spare_memory.charge(0));
-        let (overruns, exchanged_bytes) = Default::default();
-        Arc::new(Self { limits, witness, overruns, exchanged_bytes, reserved, spare })
+        let (overruns, exchanged_bytes, excess_bytes) = Default::default();
+        Arc::new(Self { limits, witness, overruns, exchanged_bytes, excess_bytes, reserved, spare })
     }
 
     /// Does the work that a queue is for, in sight of the witness if there is one.
@@ -135,6 +136,16 @@ impl Allowance {
     pub fn may_exchange(&self, bytes: usize) -> bool {
         let earlier = self.exchanged_bytes.fetch_add(bytes, Relaxed);
         earlier + bytes <= self.limits.memory.limit_bytes() / COPIES
+    }
+
+    /// Whether a slice may be taken whose last row or chunk makes it so much too large. Every
+    /// partition may have one, and all may be for one key. The first is always taken.
+    pub fn admits_excess(&self, bytes: usize) -> bool {
+        let bytes = bytes.saturating_sub(self.limits.free_bytes);
+        let earlier = self.excess_bytes.fetch_add(bytes, Relaxed);
+        bytes == 0
+            || earlier == 0
+            || earlier + bytes <= self.limits.memory.limit_bytes() / COPIES / 4
     }
 
     /// Sets memory aside, until the attempt ends, for rows of this size.

@@ -143,6 +143,9 @@ pub(crate) fn work_off_backlogs(
         }
         let meter = Meter::for_slice(&step.allowance, ledger.active);
         let slice = header.slice(overlay, gate, &meter)?;
+        if !step.allowance.admits_excess(slice.excess_bytes) {
+            continue;
+        }
         let mut lane = Lane::of_slice(step, id, meter.can_stop());
         let mut bill = Bill::with(gate.task, meter);
         let desk = &mut Desk { step, outbox, bill: &mut bill };

@@ -15,6 +15,8 @@ use tidemark_base::{Budget, Code, Error, Reservation, Result, stop};
 const MAX_TEXT_BYTES: usize = 64 << 20;
 /// A batch's column may be this large without a reservation, as the operators expect of any.
 const ORDINARY_BYTES: usize = 4 << 20;
+/// What takes a view's wide result may copy it without asking.
+const LOANED_COPIES: usize = 2;
 
 static BUDGET: OnceLock<Budget> = OnceLock::new();
 
@@ -76,7 +78,7 @@ impl Allowance {
                 return self.grow(more_bytes);
             };
             let reservation = self.reservation.get_or_insert_with(|| loan.budget.charge(0));
-            let lacking_bytes = bytes - reservation.bytes();
+            let lacking_bytes = bytes * LOANED_COPIES - reservation.bytes();
             loan.asked_bytes += lacking_bytes;
             reservation.try_grow(lacking_bytes).inspect_err(|_| loan.was_refused = true)?;
             self.bytes = bytes;

@@ -42,7 +42,7 @@ impl RunWriter {
     /// Writes what the builder has closed, if that is enough.
     #[inline]
     pub fn write_if_due(&mut self, files: &mut Files) -> Result<()> {
-        if self.builder.closed().len() > MAX_BUFFERED_BYTES { self.write(files) } else { Ok(()) }
+        if self.builder.closed_bytes() > MAX_BUFFERED_BYTES { self.write(files) } else { Ok(()) }
     }
 
     fn write(&mut self, files: &mut Files) -> Result<()> {

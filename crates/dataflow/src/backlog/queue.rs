@@ -28,7 +28,8 @@ const LONGEST_KEY_ROW_BYTES: usize = 128;
 /// A slice is held as it was read, as columns, and as the edits that take it off its queue.
 const SLICE_COPIES: usize = 4;
 /// A slice has at least one chunk, so wide rows make smaller ones.
-const MAX_PACKED_BYTES: usize = 1 << 20;
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+const MAX_WIDE_CHUNK_BYTES: usize = 256 << 10;
 /// Set in a key's first byte if a group follows.
 const GROUPED: u8 = 0x80;
 /// Set there if it is a packed chunk's.
@@ -79,6 +80,8 @@ pub(crate) struct Extent {
 pub(crate) struct Slice {
     pub queued: Queued,
     pub groups: usize,
+    /// How far its rows, once they are read, go past the size that was asked for.
+    pub excess_bytes: usize,
     /// Where the next slice starts, so that no scan goes over what the last ones deleted.
     pub next: Vec<u8>,
 }
@@ -90,12 +93,16 @@ impl Layout {
     }
 
     pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {
+        let most_bytes = if rows.is_wide() { MAX_WIDE_CHUNK_BYTES } else { MAX_CHUNK_BYTES };
+        if (self.packed.is_some() || self.is_chunked)
+            && rows.len() > 1
+            && rows.size_bytes() > most_bytes
+        {
+            return rows
+                .split(rows.len().div_ceil(2))
+                .for_each(|it| self.encode(input, &it, queued));
+        }
         if let Some(types) = &self.packed {
-            if rows.len() > 1 && rows.size_bytes() > MAX_PACKED_BYTES {
-                return rows
-                    .split(rows.len().div_ceil(2))
-                    .for_each(|it| self.encode(input, &it, queued));
-            }
             let (chunk, mut key) = (packed::pack(types, rows), vec![PACKED]);
             codec::put_varint(
                 &mut key,
@@ -347,6 +354,7 @@ impl Extent {
                 })?;
             }
         }
+        slice.excess_bytes = taken_bytes.saturating_sub(bytes);
         next.map(|_| if meter.has_stopped() { Slice::default() } else { slice })
     }
 }

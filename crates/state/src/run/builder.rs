@@ -11,6 +11,8 @@ use super::{Run, filter, malformed};
 
 /// The size at which a block is closed, before compression.
 pub const BLOCK_BYTES: usize = if cfg!(test) { 128 } else { 16 << 10 };
+/// An index is copied twice more on its way to a file.
+const INDEX_WEIGHT: usize = if cfg!(test) { 0 } else { 3 };
 
 /// Takes puts and deletes in strictly ascending key order, and panics on any other.
 #[derive(Default)]
@@ -135,6 +137,11 @@ impl RunBuilder {
     /// The closed blocks that have not been drained.
     pub(crate) fn closed(&self) -> &[u8] {
         &self.encoded[..self.encoded.len() - self.open.value_bytes]
+    }
+
+    /// What the closed blocks take with their index, which is most of it if long keys compress well.
+    pub(crate) fn closed_bytes(&self) -> usize {
+        self.closed().len() + self.index.heap_bytes() * INDEX_WEIGHT
     }
 
     /// Forgets the closed blocks, which the caller has written to a file.

@@ -7,6 +7,7 @@
 
 #![allow(unsafe_code)]
 
+mod program;
 mod recent;
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -47,6 +48,8 @@ const MAPPED_FRACTION: u64 = 4096;
 const PURGE_EVERY_MS: &str = "600000";
 const TRIM_SYSTEM_EVERY: Duration = Duration::from_millis(100);
 const TRIM_MIMALLOC_EVERY: Duration = Duration::from_secs(2);
+/// The program's own pages are given back once they take one part in this many of the cap.
+const PROGRAM_DIVISOR: u64 = 4;
 /// A node that is far from its cap looks only as often as it could get there at this rate.
 const FASTEST_GROWTH_BYTES_PER_S: f64 = 3e9;
 
@@ -179,6 +182,9 @@ fn keep_trimming(memory_bytes: u64) {
     loop {
         let to_fill = Duration::from_secs_f64(room_bytes as f64 / FASTEST_GROWTH_BYTES_PER_S);
         std::thread::sleep(to_fill.clamp(period, TRIM_MIMALLOC_EVERY));
+        if program::resident_bytes() > memory_bytes / PROGRAM_DIVISOR {
+            program::release();
+        }
         room_bytes = (memory_bytes / 3 * 2).saturating_sub(tidemark_node::resident_bytes());
         if room_bytes == 0 {
             trim_system();
