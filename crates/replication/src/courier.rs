@@ -46,10 +46,6 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub(crate) fn manifest(&self) -> &Bytes {
-        &self.manifest
-    }
-
     pub fn bytes(&self) -> usize {
         self.files.iter().map(|(_, length)| *length as usize).sum()
     }

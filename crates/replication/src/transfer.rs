@@ -7,10 +7,12 @@
 //! The follower fetches only the files that it lacks. If the log has moved past a long transfer's
 //! checkpoint, the next one is of what was written meanwhile, so they get shorter until one meets it.
 
+use std::mem::take;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::machine::{Checkpoint, Shipment, StateMachine};
 use tidemark_base::{Code, GroupId, NodeId, Position, Result, env};
 use tidemark_net::{Lane, Net, Request, Service};
 use tokio::sync::Semaphore;
@@ -31,6 +33,8 @@ pub(crate) struct Offer {
     pub to: ReplicaId,
     pub term: u64,
     pub base: Base,
+    /// Its one file is the checkpoint's manifest, which may be too large for a message.
+    manifest: Loan,
     loan: Loan,
 }
 
@@ -54,10 +58,15 @@ impl Transfers {
     }
 
     /// Resolves when the follower's log goes on from the checkpoint.
-    pub async fn send(self, errand: Errand, base: Base, checkpoint: Checkpoint) -> Result<()> {
+    pub async fn send(self, errand: Errand, base: Base, mut checkpoint: Checkpoint) -> Result<()> {
         let Errand { group, to, term, .. } = errand;
-        let offer = |loan| self.net.call(to.node, Offer { group, to, term, base, loan });
-        self.courier.lend(checkpoint, offer).await
+        let (position, files) = (checkpoint.position, vec![take(&mut checkpoint.manifest)]);
+        let lend_files = |manifest| {
+            let offer = move |loan| Offer { group, to, term, base, manifest, loan };
+            self.courier.lend(checkpoint, |loan| self.net.call(to.node, offer(loan)))
+        };
+        let manifest = Shipment { position, manifest: Bytes::new(), files };
+        self.courier.lend_shipment(manifest, lend_files).await
     }
 
     /// Fetches what `machine` and earlier transfers lack of an offer, and has it installed.
@@ -69,9 +78,11 @@ impl Transfers {
     ) -> Result<()> {
         offer.base.membership.check()?;
         let turn = self.receiving.acquire().await.expect("it is never closed");
-        let (group, manifest) = (offer.group, offer.loan.manifest().clone());
+        let mut shipment = self.courier.fetch_shipment(from, offer.manifest.clone()).await?;
+        let (group, manifest) = (offer.group, shipment.files.pop().unwrap_or_default());
         let known = match machine.await.filter(|_| offer.loan.bytes() > 0) {
             Some((machine, is_trusted)) => {
+                let manifest = manifest.clone();
                 let mut known = env::blocking(move || machine.recognize(&manifest)).await?;
                 known.iter_mut().filter(|_| !is_trusted).for_each(|file| file.own = None);
                 known
@@ -95,7 +106,7 @@ impl Transfers {
         tracing::info!(%group, fetched_bytes, spared_bytes, "a checkpoint has arrived");
         // What is left of its files is deleted off the driver's thread.
         let (hold, position) = (fetched.hold.clone(), Position(offer.base.mark.position));
-        let installed = install(offer, Checkpoint { position, ..fetched }).await;
+        let installed = install(offer, Checkpoint { position, manifest, ..fetched }).await;
         env::blocking(|| drop(hold)).await;
         clear(!installed.as_ref().is_err_and(|error| error.code == Code::RETRY)).await;
         match installed {

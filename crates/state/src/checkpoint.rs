@@ -19,8 +19,6 @@ use crate::version::{Stack, Version, distinct_layers};
 
 /// A file with less than this in use is not worth keeping open.
 const MIN_LIVE_BYTES: u64 = if cfg!(test) { 300 } else { 256 << 10 };
-/// A manifest travels as one message, and each of its layers is opened at a restart.
-const MAX_HISTORY_LAYERS: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
@@ -62,20 +60,6 @@ impl Saved {
             Extent::new(file.clone(), at.offset, at.bytes)
         };
         manifest.layers.into_iter().map(extent).collect()
-    }
-}
-
-impl Image {
-    /// Adds older versions, unless saving them would write more than `room_bytes`.
-    pub fn add_history(&mut self, mut history: BTreeMap<Attempt, Arc<Version>>, room_bytes: u64) {
-        history.values_mut().for_each(|version| *version = version.as_history());
-        let (own, mut layers) =
-            (addresses(self.versions.values()), distinct_layers(history.values()));
-        let is_listable = layers.len() <= MAX_HISTORY_LAYERS;
-        layers.retain(|layer| layer.extent().is_none() && !own.contains(&Arc::as_ptr(layer)));
-        if is_listable && layers.iter().map(|layer| layer.bytes).sum::<u64>() <= room_bytes {
-            self.versions.append(&mut history);
-        }
     }
 }
 

@@ -34,12 +34,6 @@ const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 64 << 20 };
 const MAX_LOG_BYTES: usize = 512 << 20;
 const MAX_LOG_ENTRIES: u64 = 4096;
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(60);
-/// A checkpoint holds the history, which writes every run a second time, unless the log grows faster
-/// than this. Then it would slow the disk that epochs wait for, so only this much is written.
-const MAX_HISTORY_LOG_BYTES_PER_S: f64 = 3e6;
-const BUSY_HISTORY_BYTES: u64 = 16 << 20;
-/// A burst counts as spread over at least this long.
-const MIN_RATE_PERIOD: Duration = Duration::from_secs(15);
 
 pub struct Store {
     ledger: Mutex<Ledger>,
@@ -107,13 +101,6 @@ impl Mark {
         Self { at: Instant::now(), applied: ledger.applied(), logged_bytes, attempts, patience }
     }
 
-    /// How much a checkpoint at `next` may write to save the history.
-    fn history_room_bytes(&self, next: &Mark) -> u64 {
-        let seconds = (next.at - self.at).max(MIN_RATE_PERIOD).as_secs_f64();
-        let bytes_per_s = (next.logged_bytes - self.logged_bytes) as f64 / seconds;
-        if bytes_per_s > MAX_HISTORY_LOG_BYTES_PER_S { BUSY_HISTORY_BYTES } else { u64::MAX }
-    }
-
     fn is_checkpoint_due(&self, ledger: &Ledger) -> bool {
         let passes = |count: usize, limit: usize| count as f64 >= limit as f64 * self.patience;
         let (bytes, entries) =
@@ -165,8 +152,7 @@ impl Store {
 
     /// A version, which may be the pending one. It stays readable for as long as it is held.
     ///
-    /// Fails with `72000` if it has expired, or is not in the checkpoint that this replica started
-    /// from.
+    /// Fails with `72000` if it has expired.
     pub fn at(&self, version: Attempt) -> Result<Arc<dyn StateRead>> {
         Ok(self.ledger.lock().at(version)?)
     }
@@ -259,7 +245,8 @@ impl Store {
         let ledger = self.ledger.lock();
         let (mut image, history, mark) = (ledger.image(), ledger.history(), Mark::of(&ledger));
         drop(ledger);
-        image.add_history(history, upkeep.last_checkpoint.history_room_bytes(&mark));
+        // The log before the checkpoint goes, and no other replica is sure to keep these.
+        image.versions.extend(history.iter().map(|(attempt, it)| (*attempt, it.as_history())));
         let saved = checkpoint::save(&image, &mut upkeep.files)?;
         self.commit(upkeep, &saved, mark)?;
         Ok((image.progress.applied, saved))

@@ -358,6 +358,35 @@ fn a_checkpoint_between_an_attempts_entries_keeps_them() {
     }
 }
 
+/// Over 50 MB between two checkpoints, and then over 100,000 layers.
+#[test]
+fn history_of_any_size_outlasts_a_restart_and_a_rebuild() {
+    for (arrangements, value_bytes) in [(1, 1 << 20), (2100, 1)] {
+        let (mut harness, mut random) = (Harness::new(1 << 30), Rng::with_seed(1));
+        let mut values = Vec::new();
+        for attempt in 1..=52 {
+            let value = Vec::from_iter(std::iter::repeat_with(|| random.u8(..)).take(value_bytes));
+            let run = one_run(0..1, Some(&value)).runs[&ArrangementId(0)].clone();
+            let runs = (0..arrangements).map(|id| (ArrangementId(id), run.clone())).collect();
+            let entries =
+                Changes { runs, ..<_>::default() }.entries(Attempt(attempt), Attempt(attempt - 1));
+            apply_all(&harness.store, &mut harness.log, &entries);
+            values.push((Attempt(attempt), value));
+        }
+        harness.run(Op::Checkpoint);
+        for interruption in [Op::Reopen, Op::Restore] {
+            harness.run(interruption);
+            for (version, value) in &values {
+                let (state, mut seen) = (harness.store.at(*version).unwrap(), Vec::new());
+                state
+                    .get_many(ArrangementId(0), &[&key(0)], &mut |_, it| seen = it.to_vec())
+                    .unwrap();
+                assert!(seen == *value, "{version}");
+            }
+        }
+    }
+}
+
 #[test]
 fn history_gives_up_internal_arrangements_and_says_so() {
     let dir = TempDir::new().unwrap();

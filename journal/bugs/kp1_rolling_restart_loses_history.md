@@ -1,0 +1,19 @@
+# A rolling restart under load lost old epochs
+
+**Found by** the history check, and shown on a cluster by an independent test of the promises, run by a model.
+
+**How it showed.** A keyed table took several MB a second, and the three nodes were restarted in turn. An epoch that was 16 s old then gave
+`72000`, with an `epoch_history` of five minutes. A rebuilt replica lacked such epochs too.
+
+**Cause.** A checkpoint of view state left the history out if its partition logged over 3 MB/s, or if the history had over 100,000 layers. That spared
+the disk, and kept the manifest within one message.
+
+**Fix.** Both exceptions are gone. A manifest is now pulled in chunks like the files, so its size is no limit.
+
+**Rejected.** Saving history only at SIGTERM leaves kills and rebuilds. Saving it while another replica is away leaves power cuts, and
+writes a minute of changes at once in the middle of a failover.
+
+**Cost.** A busy partition writes its views' changes a second time, which [was estimated](../archives.md) at 120 MB/s for a node in `dense`. It keeps them
+on disk for the length of the history. A replica that is rebuilt, or was away for over 128 MiB of log, copies them all.
+
+**Test.** `history_of_any_size_outlasts_a_restart_and_a_rebuild` in `state`.
