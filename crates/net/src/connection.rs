@@ -21,7 +21,7 @@ use crate::link::{Expecting, Link};
 use crate::liveness::{Liveness, LivenessCell};
 use crate::router::{self, Router, Target};
 use crate::transport::{Listener, Stream};
-use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service, traffic};
+use crate::{Lane, MAX_PAYLOAD_BYTES, Pace, Service, detour, traffic};
 
 const TICK: Duration = Duration::from_millis(250);
 /// A peer that is silent for this many ticks fails its calls.
@@ -93,22 +93,44 @@ impl Outgoing {
         if let Some(not_before) = not_before {
             sleep_until(not_before).await;
         }
-        let dialed = self.router.dialer.dial(&self.router.address, address).await;
-        let wanted = if let Target::Node(node) = self.to { Some(node) } else { None };
+        let stream = match self.to {
+            Target::Address(_) => self.dial(address, None).await,
+            Target::Node(node) => self.reach(address, node).await,
+        };
+        let (stream, on_bytes) = (stream?, || {
+            self.link.heard();
+            self.peer.set(Liveness::Presumed);
+        });
+        self.peer.set(Liveness::Presumed);
+        pump(stream, &self.link, on_bytes, |frame| self.handle(frame)).await
+    }
+
+    /// Dials a node directly, unless or until a detour to it is known.
+    async fn reach(&self, address: &str, node: NodeId) -> Result<Stream> {
+        let reached = tokio::select! {
+            biased;
+            through = self.router.detours.known(node) => {
+                _ = self.link.through.set(through);
+                self.link.progressed();
+                detour::dial(&self.router, through, node, self.lane).await
+            }
+            dialed = self.dial(address, Some(node)) => dialed,
+        };
+        reached.inspect_err(|_| detour::note_failure(&self.router, node, &self.link))
+    }
+
+    async fn dial(&self, address: &str, wanted: Option<NodeId>) -> Result<Stream> {
+        let on_answer = || self.link.progressed();
+        let dialed = self.router.dialer.dial(&self.router.address, address, on_answer).await;
         if dialed.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
         {
             self.router.refused.lock().extend(wanted);
             self.peer.set(Liveness::Suspected);
         }
         let mut stream = dialed.map_err(frame::broken)?;
-        handshake::dial(&self.router, &mut stream, wanted, self.lane, || self.link.progressed())
-            .await?;
-        let on_bytes = || {
-            self.link.heard();
-            self.peer.set(Liveness::Presumed);
-        };
-        self.peer.set(Liveness::Presumed);
-        pump(stream, &self.link, on_bytes, |frame| self.handle(frame)).await
+        let hello = Hello::new(&self.router, wanted, self.lane);
+        handshake::dial(&self.router, &mut stream, hello, on_answer).await?;
+        Ok(stream)
     }
 
     fn handle(&self, frame: Frame) -> Result<()> {
@@ -150,6 +172,7 @@ impl Outgoing {
             if ticks >= limit {
                 if let Target::Node(node) = self.to {
                     self.router.doubt(node, Liveness::Silent);
+                    detour::note_failure(&self.router, node, &self.link);
                 }
                 return Code::CONNECTION_FAILURE.error("it is silent");
             }
@@ -200,6 +223,9 @@ async fn greet(router: Arc<Router>, stream: Stream, _turn: OwnedSemaphorePermit)
     });
     let Some(hello) = router.stopped.run_until_cancelled(hello).await else { return };
     match hello.unwrap_or_else(|_| Err(frame::violation("the handshake took too long"))) {
+        Ok((hello, stream)) if hello.onward.is_some() => {
+            drop(router.runtime(hello.lane).spawn(detour::pass_on(router, stream, hello)))
+        }
         Ok((hello, stream)) => {
             drop(router.runtime(hello.lane).spawn(incoming(router, stream, hello)))
         }

@@ -8,6 +8,8 @@
 //! ```
 //! Fresh nonces rule out replays and the labels rule out reflection. The listener says nothing of
 //! itself before the dialer's proof.
+//!
+//! A hello may name a node to be [passed on](crate::detour) to.
 
 use bytes::Bytes;
 use ring::hmac;
@@ -34,17 +36,17 @@ pub struct Hello {
     pub address: String,
     wanted: Option<NodeId>,
     pub lane: Lane,
+    /// The node that the listener is to pass this connection on to.
+    pub onward: Option<NodeId>,
 }
 
 pub async fn dial(
     router: &Router,
     stream: &mut Stream,
-    wanted: Option<NodeId>,
-    lane: Lane,
+    hello: Hello,
     mut on_answer: impl FnMut(),
 ) -> Result<()> {
-    let (identity, address) = (router.identity(), router.address.clone());
-    let hello = Hello { nonce: nonce()?, identity, address, wanted, lane };
+    let hello = Hello { nonce: nonce()?, ..hello };
     send(stream, &hello).await?;
     let challenge = (receive(stream).await?, stream.binding()?);
     on_answer();
@@ -73,6 +75,25 @@ pub async fn accept(router: &Router, stream: &mut Stream) -> Result<Hello> {
 }
 
 impl Hello {
+    pub fn new(router: &Router, wanted: Option<NodeId>, lane: Lane) -> Self {
+        let (identity, address) = (router.identity(), router.address.clone());
+        Self { nonce: Nonce::default(), identity, address, wanted, lane, onward: None }
+    }
+
+    /// The same, for a node that is to pass it on.
+    pub fn through(self, node: NodeId) -> Self {
+        Self { wanted: Some(node), onward: self.wanted, ..self }
+    }
+
+    /// What that node then says in the dialer's name.
+    pub fn passed_on(self) -> Self {
+        Self { wanted: self.onward, onward: None, ..self }
+    }
+
+    pub fn wanted(&self) -> Option<NodeId> {
+        self.wanted
+    }
+
     /// Whether the dialer may talk to a node with this identity.
     pub fn check(&self, listener: Option<(ClusterId, NodeId)>) -> Result<()> {
         let refuse = |why: String| Err(Code::CONNECTION_FAILURE.error(why));
@@ -112,12 +133,12 @@ fn nonce() -> Result<Nonce> {
     Ok(nonce)
 }
 
-async fn send(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
+pub async fn send(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
     let frame = Frame::bare(Kind::Handshake, vec![codec::to_vec(value).into()]);
     frame::write(&mut stream.halves().1, &[&frame]).await
 }
 
-async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+pub async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
     match frame::read(&mut stream.halves().0, MAX_HANDSHAKE_BYTES, || ()).await? {
         frame if frame.kind == Kind::Handshake => codec::from_slice(&frame.into_payload()),
         _ => Err(frame::violation("a frame came before the handshake ended")),

@@ -10,9 +10,11 @@
 //! - A call's handler runs at most once, and runs to its end even if the caller goes away. The
 //!   call fails with `08006` when its connection breaks or the peer falls silent. A peer that is
 //!   already in doubt ([`Liveness`]) has less time to give a sign of life.
+//! - A peer that cannot be reached is reached through a third node, if one can do that.
 //! - Both ends prove the cluster's secret. Traffic is checksummed, and encrypted off loopback.
 
 mod connection;
+mod detour;
 mod frame;
 mod gather;
 mod handshake;

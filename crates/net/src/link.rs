@@ -3,12 +3,12 @@
 //! A link is never reopened. When it closes, its queue is lost and all its calls fail.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, NodeId, Result};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -38,6 +38,8 @@ pub struct Link {
     /// Wakes an idle watchdog.
     pub used: Notify,
     pub closed: CancellationToken,
+    /// The node that it goes through, if it takes a detour.
+    pub through: OnceLock<NodeId>,
 }
 
 #[derive(Default)]
@@ -65,8 +67,8 @@ impl Link {
     pub fn new() -> Arc<Self> {
         let queue = Gather::new(PATIENT_SPACING, BATCH_LINGER);
         let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        let (state, used, closed) = Default::default();
-        Arc::new(Self { queue, room, state, used, closed })
+        let (state, used, closed, through) = Default::default();
+        Arc::new(Self { queue, room, state, used, closed, through })
     }
 
     pub fn try_send(&self, frame: Frame) -> bool {

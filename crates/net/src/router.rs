@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::detour::Detours;
 use crate::frame::Frame;
 use crate::link::Link;
 use crate::liveness::{Liveness, LivenessCell};
@@ -59,6 +60,7 @@ pub struct Router {
     /// The peers whose hosts have refused a connection, since this was last emptied.
     pub refused: Mutex<BTreeSet<NodeId>>,
     handlers: RwLock<Handlers>,
+    pub detours: Detours,
 }
 
 #[derive(Default)]
@@ -92,7 +94,7 @@ impl Router {
     pub fn new(dialer: Dialer, address: String, secret: &[u8]) -> Arc<Self> {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let runtime = Handle::try_current().ok();
-        let (stopped, raft_runtime, routes, refused, handlers) = Default::default();
+        let (stopped, raft_runtime, routes, refused, handlers, detours) = Default::default();
         let started = Instant::now();
         Arc::new(Self {
             address,
@@ -105,6 +107,7 @@ impl Router {
             routes,
             refused,
             handlers,
+            detours,
         })
     }
 
@@ -145,6 +148,22 @@ impl Router {
                 link.close(Code::CONNECTION_FAILURE.error(format!("node {node} has moved")));
             }
         }
+    }
+
+    /// Where another node listens.
+    pub fn peer_address(&self, node: NodeId) -> Result<String> {
+        let address = self.routes.read().address_of(&Target::Node(node))?;
+        address.ok_or_else(|| Code::CONNECTION_FAILURE.error("a node does not dial itself"))
+    }
+
+    /// The other nodes that nothing speaks against.
+    pub fn presumed_peers(&self) -> Vec<NodeId> {
+        let Routes { identity, peers, liveness, .. } = &*self.routes.read();
+        let is_presumed = |node: &NodeId| {
+            identity.is_some_and(|(_, own)| own != *node)
+                && liveness.get(node).is_none_or(|it| it.get() == Liveness::Presumed)
+        };
+        peers.keys().copied().filter(is_presumed).collect()
     }
 
     pub fn learn_peer(&self, cluster: ClusterId, node: NodeId, address: &str) {
@@ -226,6 +245,12 @@ impl Router {
     /// Takes an idle link out of use.
     pub fn retire(&self, link: &Arc<Link>) {
         self.routes.write().links.retain(|_, other| !Arc::ptr_eq(link, other));
+    }
+
+    /// Takes the links that reach a node through another out of use. Their calls go on.
+    pub fn retire_detours(&self, node: NodeId) {
+        let links = &mut self.routes.write().links;
+        links.extract_if(lanes_to(node), |_, link| link.through.get().is_some()).for_each(drop);
     }
 
     pub fn set_message_handler(&self, service: Service, handler: MessageHandler) {

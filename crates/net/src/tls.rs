@@ -14,6 +14,8 @@ use tidemark_base::{Error, Result};
 pub use tidemark_tls::FIRST_BYTE;
 use tidemark_tls::{PROVIDER, Trust};
 use tokio::net::TcpStream;
+use tokio_rustls::rustls::crypto::CryptoProvider;
+use tokio_rustls::rustls::crypto::ring::kx_group::X25519;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::rustls::version::TLS13;
@@ -40,7 +42,9 @@ static LISTENER: LazyLock<Result<Arc<ServerConfig>>> = LazyLock::new(|| {
 });
 
 static CONNECTOR: LazyLock<Result<TlsConnector>> = LazyLock::new(|| {
-    let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
+    // A listener that is offered P-384 asks for it, at the price of a round trip and of milliseconds.
+    let provider = CryptoProvider { kx_groups: vec![X25519], ..CryptoProvider::clone(&PROVIDER) };
+    let builder = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&TLS13])
         .map_err(Error::internal)?;
     let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(Trust::Anyone));

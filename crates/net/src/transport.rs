@@ -136,16 +136,20 @@ impl Dialer {
         Self::Tcp { is_local: is_loopback(listener) }
     }
 
-    pub async fn dial(&self, from: &str, to: &str) -> io::Result<Stream> {
+    /// Calls `on_answer` after each round trip.
+    pub async fn dial(&self, from: &str, to: &str, on_answer: impl Fn()) -> io::Result<Stream> {
         let is_local = match self {
             Self::Tcp { is_local } => *is_local,
             Self::Simulated(network) => return network.dial(from, to).await,
         };
         let stream = tuned(connect(to).await?)?;
-        match is_local && is_loopback(stream.peer_addr()?) {
-            true => Ok(Stream::Tcp(stream)),
-            false => Ok(Stream::Tls(tls::connect(stream).await?.into())),
+        on_answer();
+        if is_local && is_loopback(stream.peer_addr()?) {
+            return Ok(Stream::Tcp(stream));
         }
+        let stream = tls::connect(stream).await?;
+        on_answer();
+        Ok(Stream::Tls(stream.into()))
     }
 }
 

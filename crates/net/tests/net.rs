@@ -175,6 +175,30 @@ async fn a_frame_that_takes_seconds_is_not_silence() {
     }
 }
 
+/// The TLS handshake and the first answer after it together take longer than silence may.
+#[tokio::test]
+async fn a_peer_behind_a_slow_link_can_be_dialed() {
+    let two = node("127.0.0.1:0", 7, TWO).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (client, address) = (Net::client(b"secret"), proxy.local_addr().unwrap().to_string());
+    let delay = async {
+        let (mut near_in, mut near_out) = proxy.accept().await.unwrap().0.into_split();
+        let (mut far_in, mut far_out) =
+            TcpStream::connect(two.address()).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut near_in, &mut far_out).await });
+        for pause_ms in [1000, 1000].into_iter().chain(std::iter::repeat(0)) {
+            let mut bytes = vec![0; 1 << 16];
+            sleep(Duration::from_millis(pause_ms)).await;
+            let length = far_in.read(&mut bytes).await.unwrap();
+            near_out.write_all(&bytes[..length]).await.unwrap();
+        }
+    };
+    tokio::select! {
+        reply = client.call_address(&address, hello()) => assert_eq!(reply.unwrap().1, "hello"),
+        () = delay => {}
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_call_outlasts_slowness_and_pauses_but_not_silence() {
     let network = Network::new(0);
@@ -257,4 +281,42 @@ fn a_seed_replays_and_no_call_hangs_or_runs_twice() {
         };
         assert!(!has_repeat(true) && has_repeat(false));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_cut_off_is_reached_through_any_node_that_can() {
+    let network = Network::new(0);
+    let [one, two, three, four] = [1, 2, 3, 4].map(|id| network.node(NodeId(id)));
+    two.serve(answer);
+    let cut = |a: &Net, b: &Net| network.cut(a.address(), b.address());
+    let await_answer = async || {
+        let start = Instant::now();
+        while one.call(TWO, hello()).await.ok() != Some((ONE, "hello".into())) {
+            assert!(start.elapsed() < Duration::from_secs(4));
+        }
+    };
+    await_answer().await;
+    cut(&one, &two);
+    cut(&two, &four);
+    await_answer().await;
+    one.call(TWO, Ask::Sleep(Duration::from_secs(1000))).await.unwrap();
+
+    // The only way is now through the other.
+    network.heal();
+    cut(&one, &two);
+    cut(&three, &one);
+    await_answer().await;
+
+    // After the healing, nothing depends on the third node.
+    network.heal();
+    sleep(Duration::from_secs(3)).await;
+    four.shutdown();
+    one.call(TWO, hello()).await.unwrap();
+
+    cut(&one, &two);
+    cut(&three, &two);
+    for _ in 0..20 {
+        assert_eq!(one.call(TWO, hello()).await.unwrap_err().code, Code::CONNECTION_FAILURE);
+    }
+    assert_eq!(one.liveness(TWO), Liveness::Silent);
 }

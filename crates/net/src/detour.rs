@@ -1,0 +1,164 @@
+//! Reaching a peer through a third node, while the way between the two is cut.
+//!
+//! An epoch needs all its nodes to reach each other, and a partial partition may leave no such
+//! choice of them. So when a dial fails or a peer falls silent, a few others are asked to pass a
+//! connection on. If one can, and the peer still cannot be dialed, new links go through that one until
+//! it can. Such a node only copies frames, so pings and silence are still judged from end to end.
+//! It always dials directly, so a detour has two hops.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidemark_base::{NodeId, Result, env};
+use tokio::io::copy;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::frame::{broken, violation};
+use crate::handshake::{self, Hello};
+use crate::link::Link;
+use crate::router::Router;
+use crate::transport::Stream;
+use crate::{Lane, Liveness};
+
+/// A search takes this long, and asks this many nodes.
+const SEARCH_TIME: Duration = Duration::from_secs(1);
+const NODES_PER_SEARCH: usize = 3;
+/// When a whole zone is gone, the searches for its nodes must not keep the others busy.
+const MAX_SEARCHES: usize = 4;
+/// A peer that takes a direct dial within this time needs no detour.
+const DIRECT_WITHIN: Duration = Duration::from_millis(500);
+const TRY_DIRECT_EVERY: Duration = Duration::from_secs(2);
+/// A detour that has carried nothing for this long is forgotten.
+const UNUSED_FOR: Duration = Duration::from_secs(120);
+
+pub struct Detours {
+    /// The node through which each peer is reached.
+    known: watch::Sender<BTreeMap<NodeId, NodeId>>,
+    /// The peers that a task is seeing to.
+    tended: Mutex<BTreeSet<NodeId>>,
+    searches: Semaphore,
+}
+
+impl Default for Detours {
+    fn default() -> Self {
+        let (known, tended) = Default::default();
+        Self { known, tended, searches: Semaphore::new(MAX_SEARCHES) }
+    }
+}
+
+impl Detours {
+    /// Waits until there is a node through which to reach a peer.
+    pub async fn known(&self, peer: NodeId) -> NodeId {
+        let mut known = self.known.subscribe();
+        known.wait_for(|it| it.contains_key(&peer)).await.expect("this has the sender")[&peer]
+    }
+
+    async fn until_forgotten(&self, peer: NodeId) {
+        _ = self.known.subscribe().wait_for(|it| !it.contains_key(&peer)).await;
+    }
+
+    fn forget(&self, peer: NodeId, through: NodeId) {
+        self.known
+            .send_if_modified(|it| it.get(&peer) == Some(&through) && it.remove(&peer).is_some());
+    }
+}
+
+/// Gives up the way that a link took to a peer, and looks for another.
+pub fn note_failure(router: &Arc<Router>, peer: NodeId, link: &Link) {
+    link.through.get().inspect(|through| router.detours.forget(peer, **through));
+    if router.detours.tended.lock().insert(peer) {
+        let router = router.clone();
+        router.runtime(Lane::Control).spawn(async move {
+            router.stopped.run_until_cancelled(tend(&router, peer)).await;
+            router.detours.tended.lock().remove(&peer);
+        });
+    }
+}
+
+/// Returns when no detour is found, or none is needed any more.
+async fn tend(router: &Router, peer: NodeId) {
+    while let Some(through) = search(router, peer).await {
+        tracing::warn!(%peer, %through, "a node cannot be reached, and is reached through another");
+        router.detours.known.send_modify(|known| _ = known.insert(peer, through));
+        let until_needless = async {
+            sleep(TRY_DIRECT_EVERY).await;
+            while router.has_heard(peer, UNUSED_FOR) && !is_in_reach(router, peer).await {
+                sleep(TRY_DIRECT_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = router.detours.until_forgotten(peer) => router.retire_detours(peer),
+            () = until_needless => {
+                tracing::info!(%peer, "a node is dialed directly again");
+                router.detours.forget(peer, through);
+                return router.retire_detours(peer);
+            }
+        }
+    }
+}
+
+async fn search(router: &Router, peer: NodeId) -> Option<NodeId> {
+    let _turn = router.detours.searches.acquire().await;
+    let (ends_at, mut others) = (Instant::now() + SEARCH_TIME, router.presumed_peers());
+    others.retain(|node| *node != peer && !router.detours.known.borrow().contains_key(node));
+    others.sort_by_cached_key(|_| env::random());
+    let ask = |through| async move {
+        let dialed = timeout(SEARCH_TIME, dial(router, through, peer, Lane::Control)).await;
+        matches!(dialed, Ok(Ok(_))).then_some(through)
+    };
+    let asked = FuturesUnordered::from_iter(others.into_iter().take(NODES_PER_SEARCH).map(ask));
+    let found = asked.filter_map(ready).next().await;
+    // The peer may just have come back, for everybody.
+    if found.is_some() && !is_in_reach(router, peer).await {
+        return found;
+    }
+    sleep_until(ends_at).await;
+    None
+}
+
+async fn is_in_reach(router: &Router, peer: NodeId) -> bool {
+    let hello = Hello::new(router, Some(peer), Lane::Control);
+    matches!(timeout(DIRECT_WITHIN, dial_directly(router, hello)).await, Ok(Ok(_)))
+}
+
+async fn dial_directly(router: &Router, hello: Hello) -> Result<Stream> {
+    let node = hello.wanted().ok_or_else(|| violation("a detour leads to no node"))?;
+    let address = router.peer_address(node)?;
+    let mut stream = router.dialer.dial(&router.address, &address, || ()).await.map_err(broken)?;
+    handshake::dial(router, &mut stream, hello, || ()).await?;
+    Ok(stream)
+}
+
+/// A connection to a peer through another node, once both hops stand.
+pub async fn dial(router: &Router, through: NodeId, peer: NodeId, lane: Lane) -> Result<Stream> {
+    let hello = Hello::new(router, Some(peer), lane).through(through);
+    let mut stream = dial_directly(router, hello).await?;
+    handshake::receive::<()>(&mut stream).await?;
+    Ok(stream)
+}
+
+/// Does the third node's part, until either end closes.
+pub async fn pass_on(router: Arc<Router>, near: Stream, hello: Hello) {
+    let work = async {
+        // A node that is slow for everybody must not be dialed by everybody yet again.
+        hello.onward.filter(|peer| router.liveness(*peer).get() == Liveness::Presumed)?;
+        let mut near = near.move_here().ok()?;
+        let far = timeout(SEARCH_TIME, dial_directly(&router, hello.passed_on())).await;
+        let mut far = far.ok()?.ok()?;
+        handshake::send(&mut near, &()).await.ok()?;
+        let ((mut near_in, mut near_out), (mut far_in, mut far_out)) =
+            (near.halves(), far.halves());
+        // Either copy's end is the end of both, and neither may starve the other.
+        let out = async { Err::<(), _>(copy(&mut near_in, &mut far_out).await) };
+        let back = async { Err::<(), _>(copy(&mut far_in, &mut near_out).await) };
+        tokio::try_join!(out, back).ok()
+    };
+    router.stopped.run_until_cancelled(work).await;
+}
