@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_meta::{MetaState, NodeRecord};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::roster::Roster;
 use crate::routing::PATIENCE;
@@ -55,13 +55,18 @@ impl Cluster {
             let most = most.min(topology.nodes.len() - 1);
             let fits = |nodes: &Vec<NodeId>| roster.unwell(topology, nodes) + nodes.len() <= most;
             let chosen = [mates, vec![node]].into_iter().find(fits).unwrap_or_default();
-            chosen.iter().for_each(|node| roster.note_rest(*node));
+            chosen.iter().for_each(|node| roster.note_rest(*node, period));
             chosen
         };
         let resting = self.as_leader(choose).unwrap_or_default();
         for node in resting.iter().copied() {
-            let cluster = self.clone();
-            tokio::spawn(async move { cluster.net.call(node, Rest(period)).await });
+            let (cluster, until) = (self.clone(), Instant::now() + period);
+            // Its link may be what is wrong with it.
+            tokio::spawn(timeout_at(until, async move {
+                while cluster.net.call(node, Rest(until - Instant::now())).await.is_err() {
+                    sleep(LIMPING_POLL).await;
+                }
+            }));
         }
         resting
     }

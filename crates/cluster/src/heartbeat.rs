@@ -254,6 +254,11 @@ impl Cluster {
         );
         self.answer(|cluster, _, Survey { with_groups }| async move {
             cluster.hear_from_all().await;
+            while with_groups
+                && cluster.as_leader(|it, roster| roster.awaits_leaders(&it.topology))?
+            {
+                sleep(REPORT_EVERY / 2).await;
+            }
             cluster.survey(with_groups)
         });
         self.answer(|cluster, _, _: FetchTopology| async move {

@@ -112,6 +112,8 @@ pub(crate) struct Roster {
     vacated: Map<GroupId, (Instant, NodeId, Led)>,
     /// Each region's bytes a second, as of a time.
     heat: Map<GroupId, (Instant, f64)>,
+    /// The nodes that are to rest and have yet to report that they do, and until when.
+    sent_to_rest: BTreeMap<NodeId, Instant>,
     /// The time of day as last agreed, and when that was.
     agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
@@ -122,10 +124,26 @@ impl Roster {
     pub fn new(term: u64, absent: BTreeSet<NodeId>) -> Self {
         let (reports, vacated, heat, agreed, digest) = Default::default();
         let (since, down_after) = (Instant::now(), DOWN_AFTER);
-        Self { term, since, down_after, reports, absent, vacated, heat, agreed, digest }
+        let sent_to_rest = BTreeMap::new();
+        Self {
+            term,
+            since,
+            down_after,
+            reports,
+            absent,
+            vacated,
+            heat,
+            sent_to_rest,
+            agreed,
+            digest,
+        }
     }
 
-    pub fn hear(&mut self, node: NodeId, report: Report) {
+    pub fn hear(&mut self, node: NodeId, mut report: Report) {
+        if report.resting {
+            self.sent_to_rest.remove(&node);
+        }
+        report.resting |= self.sent_to_rest.get(&node).is_some_and(|until| Instant::now() < *until);
         for (&group, &bytes) in &report.taken_bytes {
             let heat = self.heat_of(group) + bytes as f64 / HEAT_FADES_OVER.as_secs_f64();
             self.heat.insert(group, (Instant::now(), heat));
@@ -241,8 +259,9 @@ impl Roster {
         topology.nodes.iter().filter(|(id, _)| !apart.contains(id)).filter(is_unwell).count()
     }
 
-    /// Counts a node as resting until its next report.
-    pub fn note_rest(&mut self, node: NodeId) {
+    /// Counts a node as resting, however long the order takes to reach it. Each order costs an attempt.
+    pub fn note_rest(&mut self, node: NodeId, period: Duration) {
+        self.sent_to_rest.insert(node, Instant::now() + period);
         self.reports.entry(node).and_modify(|(_, report)| report.resting = true);
     }
 
@@ -310,6 +329,13 @@ impl Roster {
         topology.placement.iter().map(overview).collect()
     }
 
+    /// Whether a group may only seem leaderless, because it was handed over together with the meta
+    /// group. Its old leader then never reported it here, and its new one has yet to.
+    pub fn awaits_leaders(&self, topology: &Topology) -> bool {
+        self.since.elapsed() < DOWN_AFTER
+            && self.groups(topology).iter().any(|it| it.leader.is_none())
+    }
+
     pub fn health(&self, topology: &Topology, replace_after: Duration) -> Health {
         let leaders = self.leaders();
         let is_settled = |group: GroupId, placed: &[NodeId]| {
@@ -320,6 +346,9 @@ impl Roster {
         let takes_replicas = |state| matches!(state, NodeState::Up | NodeState::CatchingUp);
         let is_usable = |(id, record): &(&NodeId, &NodeRecord)| {
             self.reports.contains_key(id) && takes_replicas(self.state(**id, record))
+        };
+        let is_drained = |(id, record): &(&NodeId, &NodeRecord)| {
+            !record.leaving && self.state(**id, record) == NodeState::Draining
         };
         let is_lost = |node: &NodeId| self.silence(*node) >= replace_after.max(self.down_after);
         let unsettled = topology.placement.iter().filter(|(id, placed)| !is_settled(**id, placed));
@@ -337,6 +366,7 @@ impl Roster {
         Health {
             starved: placed.filter(is_starved).collect(),
             full,
+            drained: topology.nodes.iter().filter(is_drained).map(|(id, _)| *id).collect(),
             usable: topology.nodes.iter().filter(is_usable).map(|(id, _)| *id).collect(),
             lost: topology.nodes.keys().copied().filter(is_lost).collect(),
             unsettled: unsettled.map(|(group, _)| *group).collect(),
@@ -388,6 +418,39 @@ mod tests {
         assert_eq!(leader_after(200, 2, Some(2)).await, Some(2));
         assert_eq!(leader_after(200, 2, None).await, Some(2));
         assert_eq!(leader_after(2000, 2, None).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_leader_waits_a_while_for_the_groups_that_nobody_has_reported() {
+        let (mut roster, topology) = (Roster::new(1, BTreeSet::new()), listed(1));
+        let mut awaits_after = async |millis, groups| {
+            tokio::time::advance(Duration::from_millis(millis)).await;
+            let led = topology.placement.keys().take(groups);
+            let led = led.map(|&group| Led { group, term: 1, members: Vec::new() }).collect();
+            roster.hear(NodeId(1), Report { led, ..Report::default() });
+            roster.awaits_leaders(&topology)
+        };
+        assert!(awaits_after(0, 1).await && awaits_after(1000, 2).await);
+        assert!(!awaits_after(0, 3).await);
+        assert!(!awaits_after(500, 0).await && !awaits_after(2000, 0).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_limping_node_is_sent_to_rest_once_though_the_order_is_slow_to_reach_it() {
+        let (mut roster, node) = (Roster::new(1, BTreeSet::new()), NodeId(1));
+        let is_listed = |roster: &mut Roster, resting| {
+            let led = vec![Led { group: GroupId::Meta, term: 1, members: Vec::new() }];
+            roster.hear(node, Report { led, limping: true, resting, ..Report::default() });
+            roster.limping() == [node]
+        };
+        assert!(is_listed(&mut roster, false));
+        roster.note_rest(node, Duration::from_secs(60));
+        assert!(!is_listed(&mut roster, false));
+        tokio::time::advance(Duration::from_secs(60)).await;
+        assert!(is_listed(&mut roster, false));
+        roster.note_rest(node, Duration::from_secs(60));
+        assert!(!is_listed(&mut roster, true));
+        assert!(is_listed(&mut roster, false), "it has restarted");
     }
 
     const HOUR: i64 = 3_600_000_000;

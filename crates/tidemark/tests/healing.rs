@@ -57,6 +57,18 @@ async fn a_node_is_drained_and_removed_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_ends_though_only_drained_nodes_can_take_the_replicas() {
+    let cluster = Cluster::start(&["--nodes", "4", "--regions", "4", "--partitions", "4"]).await;
+    let client = cluster.connect(0).await;
+    for order in ["DRAIN NODE 2", "REMOVE NODE 4"] {
+        client.batch_execute(&format!("ALTER SYSTEM {order}")).await.unwrap();
+    }
+    await_answer(&cluster, "SELECT count(*) FROM system.nodes", "3").await;
+    await_replaced(&cluster, 3).await;
+    await_answer(&cluster, "SELECT count(*) FROM system.regions WHERE leader_id = 2", "0").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_is_cut_off_turns_writes_away_and_lists_whom_they_waited_for() {
     let cluster = Cluster::start(&[]).await;
     let client = cluster.connect(0).await;

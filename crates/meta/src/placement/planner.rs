@@ -34,6 +34,8 @@ const LIGHT_BYTES_PER_S: u64 = HEAVY_BYTES_PER_S / 4;
 pub struct Health {
     /// Nodes that are up and take replicas.
     pub usable: BTreeSet<NodeId>,
+    /// Nodes that are up, but take a replica only if its group would otherwise be short of one.
+    pub drained: BTreeSet<NodeId>,
     /// Nodes that have been down for so long that their replicas are given up.
     pub lost: BTreeSet<NodeId>,
     /// Nodes that are short of disk space.
@@ -148,7 +150,8 @@ impl<'a> Planner<'a> {
         };
         for (&group, replicas) in &topology.placement {
             planner.count(group, replicas, 1);
-            let moving = replicas.iter().all(|node| health.usable.contains(node));
+            let is_up = |node| health.usable.contains(node) || health.drained.contains(node);
+            let moving = replicas.iter().all(is_up);
             for node in replicas.iter().filter(|_| moving && health.unsettled.contains(&group)) {
                 *planner.moves.entry(*node).or_default() += 1;
             }
@@ -230,9 +233,14 @@ impl<'a> Planner<'a> {
             && replicas.iter().all(|node| self.health.usable.contains(node) && self.is_free(*node))
     }
 
-    /// The best node to stand beside `kept`, unless all the nodes that suit it best are busy.
-    fn newcomer(&self, group: GroupId, kept: &[NodeId], old: &[NodeId]) -> Option<NodeId> {
-        let candidates = || self.health.usable.iter().copied().filter(|node| !old.contains(node));
+    /// The best of `nodes` to stand beside `kept`, unless all that suit it best are busy.
+    fn newcomer(
+        &self,
+        group: GroupId,
+        (kept, old): (&[NodeId], &[NodeId]),
+        nodes: &BTreeSet<NodeId>,
+    ) -> Option<NodeId> {
+        let candidates = || nodes.iter().copied().filter(|node| !old.contains(node));
         let unfitness = |node| {
             let is_full = self.health.full.contains(&node);
             (is_full, self.sites.overlap(kept, node), self.crowds(kept, node))
@@ -260,7 +268,11 @@ impl<'a> Planner<'a> {
         if kept.iter().all(|node| self.health.lost.contains(node)) {
             return None;
         }
-        let new = self.newcomer(group, &kept, replicas)?;
+        let Health { usable, drained, .. } = self.health;
+        let has_no_choice =
+            gone.is_some_and(|it| is_gone(&it)) && usable.iter().all(|it| replicas.contains(it));
+        let nodes = if has_no_choice { drained } else { usable };
+        let new = self.newcomer(group, (&kept, replicas), nodes)?;
         kept.push(new);
         let is_no_better = self.health.full.contains(&new) && gone.is_some_and(|it| !is_gone(&it));
         (!is_no_better).then_some(kept)
