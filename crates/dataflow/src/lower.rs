@@ -507,16 +507,19 @@ impl<'a> Lowering<'a> {
         let cohort = self.graph.cohort;
         let state = |id| state_of(cohort, id);
         let sides = ((state(facts), Arc::clone(&self.schemas[&facts])), (state(dimension), rows));
-        let rollups = Arc::new(Rollups::new(sides.0, sides.1, &members)?);
+        // Their queues are named after the first of these rollups, live or not.
+        let first = self.graph.vertices().find_map(of_pair).map_or(ids[0], |(id, _)| id);
+        let waiting_facts = Name::Facts(first).queue(cohort);
+        let rollups = Arc::new(Rollups::new(sides.0, sides.1, waiting_facts, &members)?);
         let reprobe =
             self.push(Work::Reprobe(Arc::clone(&rollups)), vec![self.tasks[&dimension]], false);
-        // Its queue is named after the first of these rollups, live or not.
-        let first = self.graph.vertices().find_map(of_pair).map_or(ids[0], |(id, _)| id);
         let gate = Gate::new(self.graph.cohort, Name::Vertex(first), reprobe, vec![layout]);
         let feeders = vec![state(dimension)];
         self.plan.gates.push(Gate { feeders, is_looked_into: true, ..gate });
         let inputs = vec![self.tasks[&facts], reprobe];
         let probe = self.push(Work::Probe(Arc::clone(&rollups)), inputs, false);
+        let gate = Gate::new(cohort, Name::Facts(first), probe, Vec::new());
+        self.plan.gates.push(Gate { feeders: vec![state(facts)], ..gate });
         let mut merges = Vec::new();
         for (member, &id) in ids.iter().enumerate() {
             merges.push(self.push(

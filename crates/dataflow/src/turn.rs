@@ -9,10 +9,11 @@ use tidemark_base::{
 };
 use tidemark_catalog::SUSPENDED;
 
-use crate::aggregate::{Audience, Combine, Gathering, Groups, rollup};
+use crate::aggregate::{Audience, Combine, Gathering, Groups, Rollups, rollup};
 use crate::arrangement::Overlay;
 use crate::backlog::{
-    Clocks, Copiers, Ledger, Parked, Passage, Terms, Times, Untaken, Verdict, combine_at_owner,
+    Clocks, Copiers, FactsGate, Ledger, Parked, Passage, Terms, Times, Untaken, Verdict,
+    combine_at_owner,
 };
 use crate::correct::{Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox, Port};
@@ -89,7 +90,8 @@ impl Tasks<'_> {
         let mut work = |flows, terms: &mut Terms, outbox: &mut Outbox| {
             self.isolated(task, || self.work(id, flows, terms, &mut mending, outbox))
         };
-        let Output { flow, errors } = match step.plan.gates.before(id) {
+        let gate = step.plan.gates.before(id).filter(|_| !matches!(task.work, Work::Probe(_)));
+        let Output { flow, errors } = match gate {
             Some(_) => self.pass_gate(id, (flows, follows_backlog), &mut terms, outbox, work)?,
             None => work(flows, &mut terms, outbox)?.unwrap_or_else(|bug| {
                 self.shared.lock().tally.lose(id, bug);
@@ -228,6 +230,26 @@ impl Tasks<'_> {
         for (gate, slice) in slices? {
             meter.absorb(&slice);
             ledger.faults.extend(slice.fault().map(|why| (gate, why)));
+        }
+        Ok(())
+    }
+
+    /// Joins the facts that pass its gate with the dimension.
+    fn probe(
+        &self,
+        (rollups, id): (&Rollups, TaskId),
+        context: &mut Context,
+        facts: Option<&Groups>,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        let untaken = self.untaken(self.step.plan.tasks[id].inputs[1]);
+        let (gate_id, mut shared) = (self.step.plan.gates.of(id).start, self.shared.lock());
+        let backlogs = (shared.ledger.headers.remove(&gate_id), shared.ledger.active);
+        drop(shared);
+        let mut gate = FactsGate::new((self.step, self.times), self.overlay, gate_id, backlogs);
+        rollups.probe(context, (facts, &mut gate), untaken.as_ref(), id, outbox)?;
+        if let Some(header) = gate.header {
+            self.shared.lock().ledger.headers.insert(gate_id, header);
         }
         Ok(())
     }
@@ -384,13 +406,8 @@ impl Turn<'_, '_> {
                     .map(|()| None);
             }
             (Work::Probe(rollups), facts) => {
-                let untaken = self.tasks.untaken(inputs[1]);
-                rollups.probe(
-                    context,
-                    (facts.map(Flow::groups), untaken.as_ref()),
-                    self.id,
-                    self.outbox,
-                )?;
+                let facts = facts.map(Flow::groups);
+                self.tasks.probe((rollups, self.id), context, facts, self.outbox)?;
                 return Ok(None);
             }
             (Work::RollupMerge { rollups, member }, _) => {

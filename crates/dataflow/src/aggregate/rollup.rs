@@ -29,8 +29,8 @@ use super::merge::Gathered;
 use super::partners::Partners;
 use super::reprobe::{as_met, within};
 use super::states::States;
-use crate::arrangement::{Chunk, Overlay, scan_chunks};
-use crate::backlog::Untaken;
+use crate::arrangement::{Chunk, Overlay};
+use crate::backlog::{DueFacts, FactsGate, Untaken, facts_as_met};
 use crate::bucket::Bucket;
 use crate::frame::{ExprId, Frame, Program, Selection};
 use crate::mail::{Address, Letters, Outbox};
@@ -41,11 +41,21 @@ const RESCAN_ENTRIES: usize = 64 << 10;
 /// An owner remembers no more than this of one dimension.
 const MAX_PARTNERS_BYTES: usize = 16 << 20;
 
+/// Places among a member's [ports](probe_ports).
+const ADDED: usize = 0;
+const REMOVED: usize = 1;
+const MENDED: usize = 2;
+
+/// Accumulators, and how they feed the facts' unless they have the same layout.
+type Sums<'a> = (&'a States, Option<&'a Mapping>);
+
 /// Every rollup of one aggregate and one dimension.
 #[derive(Debug)]
 pub(crate) struct Rollups {
     pub(super) facts: (ArrangementId, Arc<Schema>),
     pub(super) dimension: (ArrangementId, Multiset),
+    /// The queue of the probe's gate.
+    waiting_facts: ArrangementId,
     /// Over the facts' keys, then the dimension's columns.
     program: Program,
     pub members: Vec<Member>,
@@ -75,6 +85,7 @@ impl Rollups {
     pub fn new(
         facts: (ArrangementId, Arc<Schema>),
         dimension: (ArrangementId, Multiset),
+        waiting_facts: ArrangementId,
         rollups: &[&Rollup],
     ) -> Result<Self> {
         let mut program =
@@ -84,39 +95,67 @@ impl Rollups {
             .map(|rollup| Member::new(rollup, &facts.1, &mut program))
             .collect::<Result<_>>()?;
         let blends = Blend::all(&members, (&program, facts.1.key_types.len()));
-        Ok(Self { facts, dimension, program, members, blends })
+        Ok(Self { facts, dimension, waiting_facts, program, members, blends })
     }
 
     /// `untaken` is the backlog of the dimension's changes, if there is one.
     pub fn probe(
         &self,
         context: &mut Context,
-        (merged, untaken): (Option<&Groups>, Option<&Untaken>),
+        (merged, gate): (Option<&Groups>, &mut FactsGate),
+        untaken: Option<&Untaken>,
         task: usize,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let (overlay, mut partials) = (context.overlay, [None, None]);
+        let (overlay, mut partials) = (context.overlay, [None, None, None]);
+        let mut join = |port: usize, keys: &[ArrayRef], (states, mapping): Sums, targets: &[_]| {
+            if targets.is_empty() {
+                return Ok(());
+            }
+            let partials = partials[port].get_or_insert_with(|| self.partials());
+            self.join_new((overlay, task), (keys, targets), untaken, &mut |dimension, pairs| {
+                self.add_to(partials, &Joined { keys, states, mapping, dimension, pairs });
+            })
+        };
         let deferred = overlay.owed.facts.get(&self.facts.0).into_iter().flatten();
-        let deferred = deferred.map(|it| (false, &it.columns, &it.states, None, None));
+        let deferred = deferred.map(|it| (ADDED, &it.columns, &it.states, None, None));
         let merged = merged.into_iter().flat_map(|groups| &groups.facts).map(|it| {
             let Added { states, mapping, targets } = &it.states;
-            (it.are_mended, &it.key_columns, &**states, Some(&**mapping), Some(&targets[..]))
+            let port = if it.are_mended { MENDED } else { ADDED };
+            (port, &it.key_columns, &**states, Some(&**mapping), Some(&targets[..]))
         });
-        for (are_mended, keys, states, mapping, targets) in merged.chain(deferred) {
+        for (port, keys, states, mapping, targets) in merged.chain(deferred) {
             let all = || (0..states.len() as u32).map(|it| (it, it)).collect();
-            let targets: Cow<[(u32, u32)]> = targets.map_or_else(all, Cow::Borrowed);
-            if targets.is_empty() {
-                continue;
+            let mut targets: Cow<[(u32, u32)]> = targets.map_or_else(all, Cow::Borrowed);
+            if !gate.is_open() {
+                targets = gate.admit(keys, &targets)?.into();
             }
-            let partials = partials[usize::from(are_mended)].get_or_insert_with(|| self.partials());
-            self.join_new((overlay, task), (keys, &targets), untaken, &mut |dimension, pairs| {
-                self.add_to(partials, &Joined { keys, states, mapping, dimension, pairs });
-            })?;
+            join(port, keys, (states, mapping), &targets)?;
         }
-        for (partials, port) in partials.into_iter().zip([0, 2]) {
+        let DueFacts { keys, old, new } = gate.settle()?;
+        if !keys.is_empty() {
+            let keys = codec::decode_keys(&self.facts.1.key_types, &mut keys.slices())?;
+            // The reprobe may have added an old version in this epoch. A removal alone would leave
+            // its extremes.
+            for (port, versions) in [(REMOVED, &old), (MENDED, &old), (ADDED, &new)] {
+                let existing = (0..).zip(versions.iter()).filter(|it| !it.1.is_empty());
+                let targets: Vec<_> = existing.map(|(group, _)| (group, group)).collect();
+                join(port, &keys, (&self.decode(versions)?, None), &targets)?;
+            }
+        }
+        for (port, partials) in partials.into_iter().enumerate() {
             partials.into_iter().for_each(|partials| self.send_all(partials, task, port, outbox));
         }
         Ok(())
+    }
+
+    /// Stored groups of the facts. An empty one has no rows.
+    fn decode(&self, values: &ByteRows) -> Result<States> {
+        let mut states = States::new(&self.facts.1.layout, values.len());
+        for (group, mut value) in values.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            states.add_encoded(group, &mut value)?;
+        }
+        Ok(states)
     }
 
     pub(super) fn partials(&self) -> Vec<Partial> {
@@ -211,7 +250,7 @@ impl Rollups {
         Ok(())
     }
 
-    /// Joins each range of stored facts with one row of `dimension`.
+    /// Joins each range of facts, as the rollups have met them, with one row of `dimension`.
     pub(super) fn join_stored(
         &self,
         context: &mut Context,
@@ -225,13 +264,15 @@ impl Rollups {
         let (ranges, rows): (Vec<KeyRange>, Vec<u32>) = ranges.into_iter().unzip();
         let (schema, overlay) = (&self.facts.1, context.overlay);
         let state = if as_committed { overlay.committed() } else { overlay };
-        scan_chunks(
+        facts_as_met(
+            (state, self.waiting_facts),
+            &ranges,
             |visit| context.plan.scan((state, context.partitions), self.facts.0, &ranges, visit),
             |Chunk { keys, values, ranges }| {
-                let mut states = States::new(&schema.layout, keys.len());
-                for (group, mut value) in values.iter().enumerate() {
-                    states.add_encoded(group, &mut value)?;
+                if keys.is_empty() {
+                    return Ok(());
                 }
+                let states = self.decode(&values)?;
                 let keys = codec::decode_keys(&schema.key_types, &mut keys.slices())?;
                 // Only the rows that these facts meet, of which each has a stretch of them.
                 let (mut met, mut pairs) = (Vec::new(), Vec::new());
@@ -241,7 +282,7 @@ impl Rollups {
                 }
                 let dimension = Dimension::Rows(dimension.take(&met));
                 emit(&Joined { keys: &keys, states: &states, mapping: None, dimension, pairs });
-                Ok(true)
+                Ok(())
             },
         )
     }

@@ -33,6 +33,8 @@ pub(crate) enum Name {
     Clock,
     /// The [deferred](crate::deferral) rows of a stream's vertex. They have no gate.
     Deferred(VertexId),
+    /// The facts that wait for a rollup and its siblings.
+    Facts(VertexId),
 }
 
 impl Name {
@@ -45,6 +47,7 @@ impl Name {
             Self::Spool(id) => (4, id.0 as u64),
             Self::Clock => (5, 0),
             Self::Deferred(id) => (6, id.0 as u64),
+            Self::Facts(id) => (7, id.0 as u64),
         };
         let offset = number * u64::from(Context::ARRANGEMENTS);
         assert!(offset < 1 << KIND_SHIFT, "a queue's number is out of range");

@@ -35,7 +35,27 @@ struct Lineage {
     buckets: Vec<Bucket>,
 }
 
+impl Lineage {
+    fn times_in_view(&self, rows: &Batch) -> Result<Vec<Option<i64>>> {
+        let times = &rows.columns[self.column];
+        let unit = if *times.data_type() == DataType::Date32 { MICROS_PER_DAY } else { 1 };
+        let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
+        let in_view = |time: i64| {
+            self.buckets.iter().rev().fold(time.saturating_mul(unit), |at, it| it.start(at))
+        };
+        Ok(times.as_primitive::<Int64Type>().iter().map(|time| time.map(in_view)).collect())
+    }
+}
+
 impl Horizon {
+    /// For each change, whether it may reach a row that had expired when it arrived.
+    pub fn may_be_late(&self, rows: &Batch, arrival: Timestamp) -> Result<Vec<bool>> {
+        let Some(lineage) = &self.lineage else { return Ok(vec![true; rows.len()]) };
+        let oldest_kept = arrival.0.saturating_sub(self.retention_us);
+        let times = lineage.times_in_view(rows)?.into_iter();
+        Ok(times.map(|time| time.is_some_and(|time| time < oldest_kept)).collect())
+    }
+
     /// The deadline of changes that arrived at this time, and of which only some columns are there.
     pub fn deadline(
         &self,
@@ -45,14 +65,8 @@ impl Horizon {
         let oldest_kept = arrival.0.saturating_sub(self.retention_us);
         let lineage = self.lineage.as_ref().filter(|it| is_there(it.column));
         let first_to_expire = match (lineage, self.grid) {
-            (Some(Lineage { column, buckets }), _) => {
-                let times = &rows.columns[*column];
-                let unit = if *times.data_type() == DataType::Date32 { MICROS_PER_DAY } else { 1 };
-                let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
-                let in_view = |time: i64| {
-                    buckets.iter().rev().fold(time.saturating_mul(unit), |at, it| it.start(at))
-                };
-                let times = times.as_primitive::<Int64Type>().iter().flatten().map(in_view);
+            (Some(lineage), _) => {
+                let times = lineage.times_in_view(rows)?.into_iter().flatten();
                 times.filter(|&time| time >= oldest_kept).min().unwrap_or(i64::MAX)
             }
             (None, Some(grid)) => {

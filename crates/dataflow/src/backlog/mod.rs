@@ -11,6 +11,7 @@
 //! |---|---|---|
 //! | An owner's task that takes rows | in its own turn | [`Passage`] |
 //! | One [`Unit`] of the aggregates over an input | beside the new rows | [`Combining`] |
+//! | A rollup's probe, which never overruns | once their time has come | [`FactsGate`] |
 //! | A reader's task | at the owners, in stage 0 | [`reader`](crate::reader) |
 //!
 //! Invariants:
@@ -28,6 +29,7 @@
 mod clocks;
 mod combining;
 mod copies;
+mod facts;
 mod gates;
 mod horizons;
 mod later;
@@ -43,6 +45,7 @@ mod unplanned;
 pub(crate) use clocks::Clocks;
 pub(crate) use combining::{Combining, combine_at_owner};
 pub(crate) use copies::{Copiers, LONG_VALUE_BYTES};
+pub(crate) use facts::{DueFacts, FactsGate, facts_as_met};
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
 pub(crate) use horizons::{Horizon, horizons};
 pub(crate) use ledger::{Header, Ledger};

@@ -7,7 +7,7 @@
 //!
 //! Invariants: all partitions agree on each time, no time goes back, and none is after an input's.
 //!
-//! Input cannot wait apart where there is no [`Passage`](super::Passage). There it is taken at once,
+//! Input cannot wait apart at a reader's gate or a [unit](super::Unit)'s. There it is taken at once,
 //! at the task's older time, so a late change may be counted, but none that came in time is lost.
 
 use std::collections::BTreeSet;
@@ -62,8 +62,9 @@ impl Times {
             }
         }
         for (id, task) in plan.tasks.iter().enumerate().take(own.len()) {
-            // A dimension's changes meet the facts that the next task takes.
-            let facts = matches!(task.work, Work::Reprobe(_)).then(|| plan.tasks[id + 1].inputs[0]);
+            // A dimension's changes meet the facts that the next task takes, and those that wait for it.
+            let probe = matches!(task.work, Work::Reprobe(_)).then_some(id + 1);
+            let facts = probe.into_iter().flat_map(|probe| [probe, plan.tasks[probe].inputs[0]]);
             let inputs = task.inputs.iter().copied().chain(facts).map(|input| own[input]);
             own[id] = inputs.fold(own[id].min(given[id]), Ord::min);
         }

@@ -15,9 +15,12 @@ const COSTS: &str = "SELECT ts AS bucket, k, n * team AS cost FROM s JOIN t USIN
 const ROLLUP: &str = "SELECT date_trunc('minute', ts) AS bucket, team AS k, sum(n) AS cost,
                       max(n) AS most FROM s JOIN t USING (k) GROUP BY 1, 2";
 
-/// In each, the stream's rows pass a gate at the owners.
-const SHAPES: [&str; 7] = [
+/// In each, the stream's rows or their groups pass a gate at the owners.
+const SHAPES: [&str; 9] = [
     COSTS,
+    ROLLUP,
+    "SELECT bucket, n AS k, sum(n) AS cost, min(ts) AS first FROM s JOIN t USING (k)
+     GROUP BY 1, 2",
     "SELECT date_trunc('minute', ts) AS bucket, k, sum(n * team) AS cost
      FROM s LEFT JOIN t USING (k) GROUP BY 1, 2",
     "SELECT t.bucket, t.k, t.team * u.team AS cost FROM t JOIN t u ON u.k = t.team",
@@ -85,11 +88,69 @@ fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize {
 
 #[test]
 fn readers_count_what_they_would_have_without_the_backlog() {
-    // The last one's facts cannot wait, so only its dimension's changes are late.
     for (query, oldest_row_s) in SHAPES.map(|it| (it, 300)).into_iter().chain([(ROLLUP, 30)]) {
         let seeds = crate::seeds(4).into_iter();
         let behind: usize = seeds.map(|it| compare_with_unbroken(it, query, oldest_row_s)).sum();
         assert!(behind > 20, "it was behind in only {behind} epochs: {query}");
+    }
+}
+
+#[test]
+fn rollups_of_the_same_facts_each_drop_what_is_late_for_them_and_delay_no_other_view() {
+    let of_facts =
+        "SELECT k, date_trunc('minute', ts) AS bucket, sum(n), max(n) FROM s GROUP BY 1, 2";
+    let [longer, for_good] =
+        ["n > -1", "n > 1"].map(|it| ROLLUP.replace("GROUP", &format!("WHERE {it} GROUP")));
+    let views = [
+        ("v", Some(3), ROLLUP),
+        ("w", Some(6), &longer),
+        ("all", None, &for_good),
+        ("facts", None, of_facts),
+    ];
+    for seed in crate::seeds(6) {
+        let mut worlds = [(); 2].map(|()| seeded_world_with(seed, &views));
+        for world in &mut worlds {
+            world
+                .create_view("of_v", "SELECT bucket, k, sum(cost), max(most) FROM v GROUP BY 1, 2");
+            world
+                .create_view("of_w", "SELECT bucket, k, sum(cost), max(most) FROM w GROUP BY 1, 2");
+            world.engine.commit(MINUTE);
+        }
+        let (mut random, mut behind) = (fastrand::Rng::with_seed(seed), 0);
+        for epoch in 1..=90 {
+            let now = worlds[0].engine.now.0;
+            let mut row = || {
+                let at = time(now - random.i64(0..500) * 1_000_000);
+                vec![at, random.i32(0..4).into(), random.i32(0..50).into()]
+            };
+            let readings = Vec::from_iter((0..6).map(|_| row()));
+            let price = vec![random.i32(0..4).into(), random.i32(0..3).into(), time(now)];
+            let (step, elapsed) = (random.u8(..4), Duration::from_secs(random.u64(..40)));
+            worlds[1].engine.limits = little_room(random.usize(..1500));
+            if epoch % 30 == 10 {
+                for view in ["v", "w", "all"] {
+                    let id = worlds[1].engine.id(view);
+                    worlds[1].engine.alter(Change::Pause(id));
+                }
+            }
+            for world in &mut worlds {
+                match step {
+                    0 => world.delete("t", |row| row[0] == price[0] && row[1] == price[1]),
+                    1 => world.insert("t", vec![price.clone()]),
+                    _ => world.insert("s", readings.clone()),
+                }
+                world.engine.commit(elapsed);
+            }
+            behind +=
+                usize::from(worlds[1].engine.backlogs.contains_key(&worlds[1].engine.id("v")));
+            let is_due = epoch % 30 == 0;
+            is_due.then(|| worlds[1].engine.catch_up());
+            for view in &["facts", "v", "w", "all", "of_v", "of_w"][..if is_due { 6 } else { 1 }] {
+                let [unbroken, got] = worlds.each_ref().map(|world| world.show(view));
+                assert_eq!(got, unbroken, "{view} of seed {seed} in round {epoch}");
+            }
+        }
+        assert!(behind > 10, "it was behind in only {behind} epochs");
     }
 }
 
@@ -200,7 +261,7 @@ fn input_that_waits_apart_is_taken_once_under_every_strain() {
     let sliding = format!("{COSTS} WHERE ts > now() - interval '15 seconds'");
     let slow = "SELECT ts AS bucket, k, max(length(repeat('x', n))) + sum(team) AS cost
                 FROM s JOIN t USING (k) GROUP BY 1, 2";
-    for query in SHAPES.into_iter().chain([ROLLUP, &sliding, slow]) {
+    for query in SHAPES.into_iter().chain([&sliding, slow]) {
         for seed in crate::seeds(1) {
             let mut world = with_readers(seed, query);
             world.engine.is_strained = true;
