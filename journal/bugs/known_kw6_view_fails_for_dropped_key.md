@@ -9,7 +9,7 @@ and so failed, before the join.
 
 **Fix.** A sum of doubles passes a join unrounded, and the aggregate above always stays.
 
-**Still so.** Totals of intervals, and of decimals beyond 38 digits, have no such form. Nor is a total spared that only a `now()` filter hides.
+**Still so.** A total that only a `now()` filter hides is not spared. [Wide decimals](decimal_total_fails_for_dropped_key.md) were mended later.
 
 **Cost.** Such views keep a second aggregate, which was not measured. Their graphs change, so an upgrade fills them again, or lists them as outdated if they have history.
 

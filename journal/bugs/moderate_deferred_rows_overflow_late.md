@@ -9,7 +9,7 @@
 **Fix.** An aggregate that writes a sum near the limit is marked in that partition, and no more rows wait for it. In the epoch of the mark its views are
 checked whole, with the rows that wait.
 
-**Not covered.** A last expression that underflows, because waiting rows cancel all of a sum but a stored term below 1e-63. It is from reading, and was not run.
+[Sums that cancel](deferred_rows_cancel_to_a_tiny_term.md) were mended later.
 
 **Cost.** One test for each sum that is written, and one lookup for each aggregate and epoch. The mark stays until the view is filled again. Neither was measured.
 

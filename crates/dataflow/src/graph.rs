@@ -92,8 +92,8 @@ pub struct Call {
 }
 
 /// `Sum` takes integers, decimals, floats and intervals, and `Avg` and the variances floats. `Min`
-/// and `Max` take any type, so they also serve `bool_and` and `bool_or`. A `Sum` of floats whose
-/// output is text is not rounded, and another `Sum` takes that text.
+/// and `Max` take any type, so they also serve `bool_and` and `bool_or`. A `Sum` of floats or
+/// decimals whose output is text neither rounds nor overflows, and another `Sum` takes that text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Function {
     Count,

@@ -22,6 +22,9 @@ use crate::now::Comparisons;
 use crate::pushdown::take;
 use crate::tree::{Id, Ids, JoinKind, Op, Tree, Types};
 
+/// With fewer digits, it takes over ten billion of the greatest decimals to overflow their sum.
+const WIDE_DIGITS: u8 = 29;
+
 /// Aggregates below each `now()` filter, or calls' FILTER, that looks only at time buckets. It must
 /// run before predicates are pushed down, so that the lower aggregate takes in the joins.
 pub fn aggregate_below_now(tree: Tree, types: &mut Types, rules: Rules) -> Result<Tree> {
@@ -222,7 +225,7 @@ impl<'a> Lower<'a> {
         let mut argument;
         if is_below || is_count {
             whole.filter = take(&mut filter, |term| self.can_compute(term));
-            if is_unrounded && adds_floats(&whole) {
+            if is_unrounded && may_not_fit(&whole, self.types) {
                 whole.output = DataType::Utf8;
             }
             let counts_padding =
@@ -262,7 +265,7 @@ fn split_at(tree: Tree, path: &[usize], types: &mut Types, rules: Rules) -> Resu
     split_with(tree, path, types, rules, rules == Rules::Current)
 }
 
-/// With `is_unrounded`, the lower sums of floats keep all their bits for the upper ones.
+/// With `is_unrounded`, the lower sums that [`may_not_fit`] their type keep all their bits for the upper ones.
 fn split_with(
     whole: Tree,
     path: &[usize],
@@ -272,7 +275,7 @@ fn split_with(
 ) -> Result<Option<Tree>> {
     let mut tree = whole.clone();
     let Op::Aggregate { mut keys, calls } = tree.op else { return Ok(None) };
-    let is_unrounded = is_unrounded && calls.iter().any(|(_, call)| adds_floats(call));
+    let is_unrounded = is_unrounded && calls.iter().any(|(_, call)| may_not_fit(call, types));
     let mut input = tree.inputs.remove(0);
     let (mut leaf, mut is_padded, mut is_inner) = (&whole.inputs[0], false, true);
     let mut above = vec![&whole.op];
@@ -324,8 +327,14 @@ fn split_with(
     Ok(Some(input.map(keys).map(results)))
 }
 
-fn adds_floats(call: &Call) -> bool {
-    matches!(call.function, Function::Sum | Function::Avg) && call.output == DataType::Float64
+/// Whether a call's total can be more exact, or greater, than its type holds.
+fn may_not_fit(call: &Call, types: &Types) -> bool {
+    let is_wide = |it: &Expr| matches!(types.of(it), Ok(DataType::Decimal128(WIDE_DIGITS.., _)));
+    match (call.function, &call.output) {
+        (Function::Sum | Function::Avg, DataType::Float64) => true,
+        (Function::Sum, DataType::Decimal128(..)) => call.argument.as_ref().is_some_and(is_wide),
+        _ => false,
+    }
 }
 
 /// Whether an upper aggregate can be left out. Its calls are sums and extremes, so a group of one

@@ -18,6 +18,8 @@ use crate::{Call, Evaluated, Function, position_of};
 /// The greatest sums to which deferred rows are safely added.
 const MOST_REAL: f64 = 1e37;
 const MOST_DOUBLE: f64 = 1e80;
+/// Such rows may cancel all of a sum but its last bit, which must be worth 2 to this power: about 1e-80.
+const LEAST_EXPONENT: i32 = -265;
 
 /// A call over the slots of one layout.
 #[derive(Clone, Debug)]
@@ -50,6 +52,7 @@ pub(crate) fn kinds(
         (Sum, Int8 | Int16 | Int32 | Int64, Int64 | Decimal128(_, 0)) => sums(&[Value]),
         (Sum, Decimal128(_, from), Decimal128(_, to)) if from == to => sums(&[Value]),
         (Sum, Binary, Binary) | (Sum, Float64 | Utf8, Float64 | Utf8) => sums(&[Value]),
+        (Sum, Decimal128(..), Utf8) | (Sum, Utf8, Decimal128(..)) => sums(&[Value]),
         (Sum, Interval(IntervalUnit::MonthDayNano), _) if argument == output => {
             sums(&[Months, Days, Nanos])
         }
@@ -131,10 +134,12 @@ impl Finisher {
             DataType::Decimal128(precision, _) => passes(10u128.pow(u32::from(precision) - 1)),
             DataType::Float32 | DataType::Float64 => {
                 let most = if self.output == DataType::Float32 { MOST_REAL } else { MOST_DOUBLE };
-                // The terms after the first are of squares.
-                self.slots[2..].iter().zip([most, most * most, most * most]).any(|(slot, most)| {
+                let is_huge = |(slot, most): (&Slot, f64)| {
                     sum(slot).float().map_or(true, |it| it.is_finite() && it.abs() > most)
-                })
+                };
+                // The terms after the first are of squares.
+                self.slots[2..].iter().zip([most, most * most, most * most]).any(is_huge)
+                    || sum(&self.slots[2]).has_bits_below(LEAST_EXPONENT)
             }
             _ => false,
         }

@@ -3,7 +3,7 @@
 //! A view fails as a whole in the epoch in which one of its rows does. So its groups may wait only
 //! if finishing them cannot fail. To keep results within their type's range, only moderate numbers
 //! wait, and last expressions may multiply only so many of those. Once a stored sum is far from
-//! moderate, its aggregate is marked in that partition, and no more rows wait for it.
+//! moderate, or could be cancelled down to a part that is, its aggregate is marked in that partition, and no more rows wait for it.
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};

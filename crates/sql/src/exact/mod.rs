@@ -143,7 +143,13 @@ impl Sum<'_> {
         }
     }
 
-    /// A sum of `count` floats as text that loses nothing, for a column that [`Unrounded::parse`] reads.
+    /// Whether a sum of floats is no multiple of 2 to this power, which is below the fixed units.
+    pub fn has_bits_below(self, exponent: i32) -> bool {
+        let zeros = self.wide.and_then(|wide| wide.units.trailing_zeros());
+        zeros.is_some_and(|zeros| (zeros as i32) < exponent + WIDE_FRACTION_BITS)
+    }
+
+    /// A sum of `count` numbers as text that loses nothing, for a column that [`Unrounded::parse`] reads.
     /// Equal sums have one text: an odd number, `p`, and the power of two that it counts.
     pub fn unrounded(self, count: i64) -> String {
         let special = self.wide.and_then(Wide::non_finite);

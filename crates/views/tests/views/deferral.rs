@@ -330,6 +330,20 @@ fn a_view_fails_in_the_epoch_in_which_moderate_rows_take_a_group_past_its_limit(
 }
 
 #[test]
+fn a_view_fails_in_the_epoch_in_which_moderate_rows_cancel_all_of_a_sum_but_a_tiny_term() {
+    let mut world = world(1, "", false);
+    let query = "SELECT k, date_trunc('hour', ts), sum(f) * sum(f) FROM s GROUP BY 1, 2";
+    world.create_view("v", query);
+    let row = |&f: &f64| vec![time(START.0), 1.into(), 1i16.into(), 1.into(), f.into()];
+    for values in [[0.0; 2], [1.0, 1e-200], [0.0; 2], [-0.5; 2]] {
+        assert!(world.engine.errors.is_empty());
+        world.insert("s", values.iter().map(row).collect());
+        world.engine.commit(SECOND);
+    }
+    assert!(world.engine.errors.contains_key(&world.engine.id("v")));
+}
+
+#[test]
 fn a_group_that_overflows_only_without_its_deferred_rows_fails_no_view() {
     let mut world = world(1, "", false);
     let share = "sum(f) / nullif(sum(x::float8 / 2), 0)";

@@ -97,3 +97,29 @@ fn a_total_overflows_only_while_its_group_is_joined() {
         assert_eq!(after_epoch(&mut world), "22003", "{query}");
     }
 }
+
+#[test]
+fn a_total_of_wide_decimals_or_intervals_overflows_only_while_its_group_is_joined() {
+    let decimal = |digits| ScalarValue::Decimal128(Some(digits), 38, 0);
+    let months = |months| ScalarValue::new_interval_mdn(months, 0, 0);
+    for (name, [small, large], total, code) in [
+        ("numeric(38, 0)", [-3, 9 * 10i128.pow(37)].map(decimal), "1 -6", "22003"),
+        ("interval", [2, i32::MAX].map(months), "1 4 mons", "22008"),
+    ] {
+        for query in [
+            "SELECT k, sum(z)::text FROM g WHERE k IN (SELECT k FROM d) GROUP BY 1",
+            "SELECT d.k, sum(z)::text FROM d LEFT JOIN g USING (k) GROUP BY 1",
+        ] {
+            let mut world = world();
+            world.create_table(
+                schema::tables(&format!("CREATE TABLE g (k int, z {name})")).remove(0),
+            );
+            world.insert("g", vec![vec![1.into(), small.clone()]; 2]);
+            world.insert("g", vec![vec![9.into(), large.clone()]; 2]);
+            world.create_view("v", query);
+            assert_eq!(after_epoch(&mut world), total, "{query}");
+            world.insert("d", vec![vec![9.into()]]);
+            assert_eq!(after_epoch(&mut world), code, "{query}");
+        }
+    }
+}
