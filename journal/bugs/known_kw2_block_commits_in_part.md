@@ -32,8 +32,7 @@ that were sent to the last release too showed it.
 
 **Cost.** A view that cannot be filled holds its streams until it is resumed or dropped, and its `COMMIT` still says `40003`.
 Several definitions in one text now behave so too, and cancelling them no longer gives up their views. Rows for a table of the same
-text are kept twice until the commit. An `UPDATE` after a definition is not run again after a conflict. A restored view of this kind
-starts from the rows that its tables show.
+text are kept twice until the commit. An `UPDATE` after a definition is not run again after a conflict.
 
 **Test.** `definitions_together.slt` and the last case of `view_blocks.slt`, which fail on the build before.
 `a_backup_has_a_blocks_view_that_is_still_being_filled`, and `workers_that_start_together_all_set_up_their_tables_and_write_them`.

@@ -29,7 +29,10 @@ impl Omission {
 
 impl Catalog {
     /// What these views read, however indirectly, that has a retention.
-    fn expiring_under(&self, views: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
+    pub(crate) fn expiring_under(
+        &self,
+        views: impl Iterator<Item = RelationId>,
+    ) -> BTreeSet<RelationId> {
         let views = views.filter_map(|id| self.relations.get(&id));
         let mut sources = self.with_sources(views.flat_map(|view| view.sources()));
         sources.retain(|id| self.relations[id].retention.is_some());

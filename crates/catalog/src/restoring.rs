@@ -6,7 +6,8 @@
 //!
 //! A backup has the expired rows that a hold keeps, and a cohort may lack some of those. Its omission
 //! names them by their positions, which a restore does not keep. So they are backed up in *tiers*,
-//! which are loaded one after the other, and each omission then ends where its tier did.
+//! which are loaded one after the other, and each omission then ends where its tier did. The
+//! [start](crate::holding) of a view that has yet to be filled is such an omission too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,12 +33,25 @@ pub struct Origin {
     pub tier_ends: Vec<Vec<Position>>,
 }
 
-/// Where the tiers of a backup with these cohorts ended in the cluster that it was taken of, in order.
-fn tier_ends(cohorts: &BTreeMap<CohortId, Cohort>) -> BTreeSet<&Vec<Position>> {
-    cohorts.values().flat_map(|cohort| cohort.holds.values()).map(|it| &it.ends).collect()
-}
-
 impl Catalog {
+    /// The omissions of a backup with these cohorts, as they were in the cluster that it was taken of.
+    fn omissions<'a>(
+        &'a self,
+        cohorts: &'a BTreeMap<CohortId, Cohort>,
+    ) -> impl Iterator<Item = &'a Arc<Omission>> {
+        cohorts.values().flat_map(|cohort| cohort.holds.values()).chain(self.starts.values())
+    }
+
+    /// Where their tiers ended, in order.
+    fn tier_ends(&self, cohorts: &BTreeMap<CohortId, Cohort>) -> BTreeSet<Vec<Position>> {
+        self.omissions(cohorts).map(|it| it.ends.clone()).collect()
+    }
+
+    /// Whether some view that a transaction has committed is due rows which have expired since.
+    pub fn has_started_views(&self) -> bool {
+        !self.expiring_under(self.starts.keys().copied()).is_empty()
+    }
+
     /// This catalog without what belongs to one cluster's logs, or to a statement still running.
     pub fn for_backup(&self) -> Result<Self> {
         self.check_open()?;
@@ -57,7 +71,7 @@ impl Catalog {
             }
         }
         // These have been committed, with tables and rows that the backup has.
-        for view in std::mem::take(&mut kept.starts).into_keys().filter(|id| self.is_pending(*id)) {
+        for view in self.starts.keys().copied().filter(|id| self.is_pending(*id)) {
             kept.rebuild_after_restore(view);
         }
         self.unfilled.keys().for_each(|view| kept.withdraw(*view));
@@ -75,10 +89,9 @@ impl Catalog {
 
     /// Of a backup's catalog: for each tier, the held rows that are in it or in an earlier one.
     pub fn tiers(&self) -> Vec<Arc<Omission>> {
-        let omitted = self.cohorts.values().flat_map(|cohort| cohort.holds.values());
-        let expired_at = omitted.map(|it| it.expired_at).max().unwrap_or_default();
-        let tier = |ends: &Vec<Position>| Arc::new(Omission { expired_at, ends: ends.clone() });
-        tier_ends(&self.cohorts).into_iter().map(tier).collect()
+        let expired_at = self.omissions(&self.cohorts).map(|it| it.expired_at).max();
+        let tier = |ends| Arc::new(Omission { expired_at: expired_at.unwrap_or_default(), ends });
+        self.tier_ends(&self.cohorts).into_iter().map(tier).collect()
     }
 
     /// The next version, in which a tier ends at these positions, unless it has ended before.
@@ -92,7 +105,8 @@ impl Catalog {
 
     /// Whether a restore cannot finish yet, since some tier of its backup has not ended.
     pub fn lacks_tiers(&self) -> bool {
-        self.origin.as_ref().is_some_and(|it| it.tier_ends.len() < tier_ends(&it.carried).len())
+        let origin = self.origin.as_ref().filter(|origin| !origin.is_finished);
+        origin.is_some_and(|it| it.tier_ends.len() < self.tier_ends(&it.carried).len())
     }
 
     pub fn is_restoring(&self) -> bool {
@@ -144,6 +158,9 @@ impl Catalog {
                 next.rebuild_after_restore(view);
             }
         }
+        if backup.cohorts.keys().any(is_lost) {
+            next.starts.clear();
+        }
         next.cohorts.clear();
         next.origin = Some(Arc::new(origin));
         Ok(next)
@@ -155,8 +172,9 @@ impl Catalog {
         if let Some(origin) = next.origin.as_mut().map(Arc::make_mut) {
             (next.cohorts, origin.is_finished) = (origin.carried.clone(), true);
             let moved: BTreeMap<_, _> =
-                tier_ends(&origin.carried).into_iter().zip(&origin.tier_ends).collect();
-            for omitted in next.cohorts.values_mut().flat_map(|it| it.holds.values_mut()) {
+                self.tier_ends(&origin.carried).into_iter().zip(&origin.tier_ends).collect();
+            let holds = next.cohorts.values_mut().flat_map(|it| it.holds.values_mut());
+            for omitted in holds.chain(next.starts.values_mut()) {
                 let ends = moved.get(&omitted.ends).map(|it| it.to_vec()).unwrap_or_default();
                 *omitted = Arc::new(Omission { expired_at: omitted.expired_at, ends });
             }

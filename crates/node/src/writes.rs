@@ -154,6 +154,11 @@ impl Node {
             // A region that misses this only keeps its names for longer.
             _ = self.tell_regions(lower_retention_entry(kept, now)).await;
         }
+        // Another change may have come between any two of these steps. Whichever ends last makes
+        // up for both.
+        if let Ok(current) = self.setting(Setting::WriteIdRetention).await {
+            _ = self.tell_regions(raise_retention_entry(current + NAME_SLACK, now)).await;
+        }
         Ok(())
     }
 

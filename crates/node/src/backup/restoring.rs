@@ -90,7 +90,8 @@ impl Outline {
         let names = catalog.views_with_history(&expired).take(VIEWS_NAMED).join(", ");
         // A suspended view cannot be filled, and must not miss what expires until it is resumed.
         let is_suspended = catalog.suspended.keys().any(|view| catalog.home(*view).is_some());
-        let needs_state = is_readable && (is_suspended || has_refused_view(catalog));
+        let needs_state = is_readable
+            && (is_suspended || catalog.has_started_views() || has_refused_view(catalog));
         if names.is_empty() && !needs_state || may_forget {
             return Ok(is_readable && partitions == self.partitions);
         }

@@ -306,6 +306,45 @@ async fn a_saved_name_follows_a_raised_retention_and_loses_no_time_in_a_restore(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_name_follows_whichever_of_two_racing_retentions_stays() {
+    let cluster = Cluster::start(&["--nodes", "1", "--regions", "1"]).await;
+    let [one, other] = [cluster.connect(0).await, cluster.connect(0).await];
+    run(&one, ["CREATE TABLE t (n int)", "SET write_id = 'p:1'; INSERT INTO t VALUES (1)"]).await;
+    let set = |days| [format!("ALTER SYSTEM SET write_id_retention = '{days} days'")];
+    for _ in 0..6 {
+        run(&one, set(10)).await;
+        tokio::join!(run(&one, set(2)), run(&other, set(5)));
+        let shown = rows(&one, "SHOW write_id_retention").await.unwrap().remove(0);
+        let days: u64 = shown[..1].parse().unwrap();
+        assert!(time_left(&cluster, "p") >= days * 86_400_000_000, "{days}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_blocks_view_that_has_no_state_in_a_backup_gets_the_blocks_expired_rows_and_no_others() {
+    let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let client = cluster.connect(0).await;
+    let before = [
+        "CREATE TABLE big (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW holding AS SELECT count(*) FROM big",
+        "ALTER MATERIALIZED VIEW holding SUSPEND",
+        "INSERT INTO big SELECT now(), g FROM generate_series(1, 600000) AS g",
+        "INSERT INTO big VALUES ('2000-01-01', -1)",
+    ];
+    run(&client, before).await;
+    let block = "SET write_id = 'p:1'; BEGIN; INSERT INTO big VALUES ('2000-01-01', 0);
+        CREATE MATERIALIZED VIEW copied WITH (state_limit = '64KiB') AS SELECT * FROM big; COMMIT";
+    assert_eq!(refusal(&client, block).await.as_deref(), Some("40003"));
+    succeeds(cluster.command(&["backup", text(place.path())]));
+
+    let restored = Cluster::start(&["--nodes", "1", "--regions", "2"]).await;
+    succeeds(restored.command(&["restore", text(place.path())]));
+    let client = restored.connect(0).await;
+    run(&client, ["CREATE OR REPLACE MATERIALIZED VIEW copied AS SELECT * FROM big"]).await;
+    assert_eq!(rows(&client, "SELECT count(*), min(n) FROM copied").await.unwrap(), ["600001 0"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_name_ends_with_its_last_table_though_a_restore_came_between_the_drops() {
     let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
     let tables = ["a", "b", "c"].map(|name| format!("CREATE TABLE {name} (n int)"));
