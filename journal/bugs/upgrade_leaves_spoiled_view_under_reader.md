@@ -11,8 +11,9 @@ its readers had some from another stream. After the upgrade it was neither fille
 old rows and the new.
 
 **What is left.** Where `CREATE OR REPLACE` would be refused, as for a view too large to exchange in one epoch, the view stays as it
-is. The upgrade's steps have the operator check those.
+is. `system.views` lists it as outdated, and says why.
 
 **Cost.** More views are filled again after an upgrade.
 
-**Test.** `a_doubted_view_is_renewed_under_a_reader_that_keeps_its_history` (catalog).
+**Test.** `a_doubted_or_changed_view_is_renewed_under_a_reader_that_keeps_its_history` and
+`a_doubted_view_that_cannot_be_renewed_under_its_reader_is_listed` (catalog).

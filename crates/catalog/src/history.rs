@@ -55,6 +55,7 @@ impl Catalog {
             let Some(home) = self.home(view) else { continue };
             for source in self.relations[&view].sources() {
                 if expired.sources.contains(&(home, source))
+                    && !self.relations[&view].expires_with.contains(&source)
                     && !self.rests_on(source, truncated, expired)
                 {
                     losses.push(Loss { view, source });

@@ -119,6 +119,9 @@ pub struct Relation {
     /// The format of the release that judged its standing. Those before 3 did not say.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub reviewed_in: u8,
+    /// Of a changed view: the streams whose expired rows reach only rows that have expired in it too.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub expires_with: BTreeSet<RelationId>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -227,6 +230,7 @@ impl Relation {
             standing: Standing::Current,
             truncations: 0,
             reviewed_in: tidemark_base::codec::FORMAT_VERSION,
+            expires_with: BTreeSet::new(),
         }
     }
 

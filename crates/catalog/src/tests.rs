@@ -466,27 +466,78 @@ impl Script {
     }
 }
 
-#[test]
-fn a_doubted_view_is_renewed_under_a_reader_that_keeps_its_history() {
+/// A view `a` of format 2 has the readers `b`, which has history, and `c`.
+fn upgraded(standing: Standing) -> (Script, Expired) {
     let mut script = Script::new();
     script.create_expiring("s");
-    let doubted = Relation { standing: Standing::Doubted, ..script.view("a", &["t"]) };
-    script.alter(Change::Create(doubted)).unwrap();
+    script.alter(Change::Create(Relation { standing, ..script.view("a", &["t"]) })).unwrap();
     script.fill(Refill::Cheap);
     script.create("b", &["a", "s"], Refill::Cheap);
     script.create("c", &["a"], Refill::Cheap);
     script.0.cohorts.values_mut().for_each(|cohort| cohort.layout = 2);
-    let [a, b, c] = ["a", "b", "c"].map(|name| script.id(name));
-    let home = script.0.home(b).unwrap();
+    let home = script.0.home(script.id("b")).unwrap();
     let history = Expired { sources: [(home, script.id("s"))].into(), ..Expired::default() };
-    let views = script.0.renewable(&history);
-    assert_eq!(views, [a, c].into());
-    script.0.renew(&views);
-    let cohort = script.0.start_fill(Timestamp(0), &[], |_| Refill::Cheap, &history).unwrap();
-    script.0.finish_fill(cohort, Timestamp(0));
-    assert_eq!((script.cohorts(), script.0.home(b)), ("b ac".into(), Some(home)));
-    assert!(script.0.relations[&b].sources().contains(&script.id("a")));
+    (script, history)
+}
+
+#[test]
+fn a_doubted_or_changed_view_is_renewed_under_a_reader_that_keeps_its_history() {
+    for standing in [Standing::Doubted, Standing::Changed(vec![])] {
+        let (mut script, history) = upgraded(standing);
+        let [a, b, c] = ["a", "b", "c"].map(|name| script.id(name));
+        let home = script.0.home(b).unwrap();
+        let views = script.0.renewable(&history);
+        assert_eq!(views, [a, c].into());
+        script.0.renew(&views);
+        let cohort = script.0.start_fill(Timestamp(0), &[], |_| Refill::Cheap, &history).unwrap();
+        script.0.finish_fill(cohort, Timestamp(0));
+        assert_eq!((script.cohorts(), script.0.home(b)), ("b ac".into(), Some(home)));
+        assert!(script.0.relations[&b].sources().contains(&script.id("a")));
+        assert!(script.0.renewable(&history).is_empty());
+        assert_eq!(script.0.outdated(script.0.find("a").unwrap(), &history), None);
+    }
+}
+
+#[test]
+fn a_changed_view_stays_under_its_reader_if_its_types_change_or_in_an_entry_of_format_2() {
+    let (script, history) = upgraded(Standing::Changed(vec![ColumnType::Text]));
     assert!(script.0.renewable(&history).is_empty());
+    let (script, history) = upgraded(Standing::Changed(vec![]));
+    assert!(script.0.renewable(&Expired { is_before_format_3: true, ..history }).is_empty());
+}
+
+#[test]
+fn a_doubted_view_that_cannot_be_renewed_under_its_reader_is_listed() {
+    let (script, mut history) = upgraded(Standing::Doubted);
+    let view = script.0.find("a").unwrap();
+    assert_eq!(script.0.outdated(view, &history), None);
+    history.large_views.insert(view.id);
+    assert!(script.0.renewable(&history).is_empty());
+    assert!(script.0.outdated(view, &history).unwrap().contains("a is too large"));
+}
+
+#[test]
+fn two_blocks_views_of_one_stream_are_filled_apart_though_a_truncation_needs_both() {
+    let mut script = Script::new();
+    let start = |n: u64| Omission { expired_at: Timestamp(n as i64), ends: vec![Position(n)] };
+    script.create_expiring("s");
+    script.create("x", &["t"], Refill::Cheap);
+    for (n, view) in [(1, "a"), (2, "b")] {
+        let before = script.0.clone();
+        script.alter(Change::Create(script.view(view, &["s", "t", "x"]))).unwrap();
+        script.0.start_views(&before, start(n));
+        script.0.revise_holds(&script.0.missing_holds_for_fills(), &[].into(), start(n));
+    }
+    script.0.truncating.insert(script.id("t"));
+    while let Some(cohort) = script.start(Refill::Partial) {
+        script.0.omit_hidden_rows(cohort, &[].into());
+        script.0.finish_fill(cohort, Timestamp(0));
+    }
+    let omitted = |view| script.0.omission(script.0.home(script.id(view))?, script.id("s"));
+    assert_eq!(
+        ["a", "b"].map(|it| omitted(it).map(|it| &**it)),
+        [Some(&start(1)), Some(&start(2))]
+    );
 }
 
 #[test]

@@ -39,6 +39,9 @@ pub struct PlanReport {
     /// The format of the release that judged the standings.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub reviewed_in: u8,
+    /// What each changed view [expires with](Relation::expires_with).
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub expires_with: BTreeMap<RelationId, BTreeSet<RelationId>>,
 }
 
 impl Standing {
@@ -76,12 +79,33 @@ impl Catalog {
             let view = self.relations.get_mut(id).filter(|it| it.awaits_review(report.reviewed_in));
             if let Some(view) = view.map(Arc::make_mut) {
                 (view.standing, view.reviewed_in) = (standing.clone(), report.reviewed_in);
+                view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
             }
         }
     }
 
+    fn is_doubted(&self, view: &Relation) -> bool {
+        let is_old = |home| self.cohorts[&home].layout < Cohort::LAYOUT;
+        view.standing == Standing::Doubted && self.home(view.id).is_some_and(is_old)
+    }
+
+    /// Why a view may differ from its query, if an upgrade has left it so.
+    pub fn outdated(&self, view: &Relation, expired: &Expired) -> Option<String> {
+        // One without state is filled by this release's rules when it is resumed.
+        self.home(view.id)?;
+        let own = [view.id].into();
+        if !self.is_doubted(view) || !self.losses(&own, &BTreeSet::new(), expired).is_empty() {
+            return view.standing.notice();
+        }
+        let why = self.readers_to_rewire(view, view, &self.with_dependents(own), expired).err()?;
+        Some(format!(
+            "an earlier release may have left it wrong, and it cannot be filled again under its \
+             readers, since {why}"
+        ))
+    }
+
     /// The changed and doubted views that lose nothing if they are filled again, and the views that read
-    /// them. A doubted view's readers that have history are [rewired](crate::rewiring) instead.
+    /// them. Where a view keeps its types, its readers that have history are [rewired](crate::rewiring) instead.
     pub fn renewable(&self, expired: &Expired) -> BTreeSet<RelationId> {
         if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
             return BTreeSet::new();
@@ -99,17 +123,21 @@ impl Catalog {
         };
         let changed = self.live().filter(|view| matches!(view.standing, Standing::Changed(_)));
         let affected = changed.map(|view| self.with_dependents([view.id].into()));
-        let is_doubted = |view: &&Arc<Relation>| {
-            let is_old = |home| self.cohorts[&home].layout < Cohort::LAYOUT;
-            view.standing == Standing::Doubted && self.home(view.id).is_some_and(is_old)
+        let has_other_values = |view: &Relation| {
+            let Standing::Changed(types) = &view.standing else { return false };
+            // Some casts of layout 1 no longer give the rows that its readers were given.
+            !expired.is_before_format_3
+                && view.columns.iter().map(|column| &column.data_type).eq(types)
+                && self.home(view.id).is_some_and(|home| self.cohorts[&home].layout > 1)
         };
         // Other types come only together with the view that causes them.
         let keeps_types = |id: &RelationId| {
             matches!(self.relations[id].standing, Standing::Current | Standing::Doubted)
+                || has_other_values(&self.relations[id])
         };
         let (mut renewed, mut rewired): (BTreeSet<_>, _) =
             (affected.filter(can_renew).flatten().collect(), BTreeSet::new());
-        for view in self.live().filter(is_doubted) {
+        for view in self.live().filter(|it| self.is_doubted(it) || has_other_values(it)) {
             let affected = self.with_dependents([view.id].into());
             let Ok(staying) = self.readers_to_rewire(view, view, &affected, expired) else {
                 continue;
@@ -136,6 +164,7 @@ impl Catalog {
             {
                 next.columns.iter_mut().zip(types).for_each(|(it, new)| it.data_type = new);
             }
+            next.expires_with.clear();
             successors.push((id, next));
         }
         self.add_replacements(successors);

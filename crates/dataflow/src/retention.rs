@@ -5,13 +5,14 @@
 //! a finer time that it is bucketed from. Its expired rows are *frozen*: a change to one is dropped,
 //! so a late row never starts a group again from nothing. A [`Sweep`] then deletes them at leisure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
-use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
+use tidemark_base::{ArrangementId, RelationId, Result, Timestamp, codec as stored};
 use tidemark_catalog::Relation;
 use tidemark_state::{KeyRange, Next};
 
@@ -57,7 +58,7 @@ impl Lifetime {
 /// Of the vertices that some views rest on, those whose rows are not needed for ever.
 pub(crate) fn lifetimes(
     graph: &Graph,
-    views: &[(&std::sync::Arc<Relation>, &Output)],
+    views: &[(&Arc<Relation>, &Output)],
 ) -> BTreeMap<VertexId, Lifetime> {
     let mut needs = Needs::default();
     for (view, output) in views {
@@ -91,6 +92,25 @@ pub(crate) fn lifetimes(
         }
     }
     needs.0.into_iter().filter_map(|(id, need)| Some((id, need?))).collect()
+}
+
+impl Graph {
+    /// The streams whose expired rows reach only those of a view's rows that have expired too.
+    pub fn expires_with(&self, view: &Arc<Relation>) -> BTreeSet<RelationId> {
+        let needs = lifetimes(self, &[(view, &self.outputs[&view.id])]);
+        let is_kept = |id, stream: &Relation| {
+            let both = needs.get(&id).zip(Lifetime::of(stream));
+            both.is_some_and(|(need, kept)| {
+                need.column == kept.column && need.retention <= kept.retention
+            })
+        };
+        let streams = self.vertices().filter_map(|(id, vertex)| match vertex {
+            Vertex::Source(it) if it.is_stream() => Some((it.id, is_kept(id, it))),
+            _ => None,
+        });
+        let (kept, others): (Vec<_>, Vec<_>) = streams.partition(|it| it.1);
+        kept.into_iter().map(|it| it.0).filter(|id| !others.contains(&(*id, false))).collect()
+    }
 }
 
 /// `None` is for ever.

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, Float64Array};
 use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Backlog, Catalog};
 use tidemark_cluster::Cluster;
-use tidemark_meta::{Progress, RelationStats};
+use tidemark_meta::{Progress, RelationStats, expired};
 
 use crate::system::{numbers, texts};
 
@@ -37,6 +37,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
     let (current, stats, progress) =
         tokio::try_join!(cluster.current(), cluster.relation_stats(), cluster.fill_progress())?;
     let catalog = &current.catalog;
+    let expired = expired(catalog, &stats, current.record.pinned_at);
     let is_listed = |id| catalog.unfilled.get(&id).is_none_or(|it| it.replaces().is_none());
     let views = catalog.defined().filter(|view| view.is_view() && is_listed(view.id));
     let rows: Vec<_> = views
@@ -55,8 +56,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
                 stats: stats.get(&view.id).cloned().unwrap_or_default(),
                 cohort: catalog.home(view.id).map(|cohort| cohort.0),
                 progress: filling.and_then(|(cohort, _)| progress.get(&cohort).copied()),
-                // One without state is filled by this release's rules when it is resumed.
-                outdated: catalog.home(view.id).and(view.standing.notice()),
+                outdated: catalog.outdated(view, &expired),
             }
         })
         .collect();

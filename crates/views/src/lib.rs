@@ -115,6 +115,7 @@ impl Planner {
         }
         if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
             report.standings = review::review(catalog);
+            report.expires_with = review::expires_with(catalog, &report.standings);
             report.reviewed_in = FORMAT_VERSION;
         }
         Ok((report != PlanReport::default()).then_some(report))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable};
-use tidemark_base::{RelationId, Result, env};
+use tidemark_base::{CohortId, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Cohort, ColumnType, Relation, Standing};
 use tidemark_dataflow::{Call, Function};
 
@@ -42,6 +42,21 @@ pub fn review(catalog: &Catalog) -> BTreeMap<RelationId, Standing> {
         standings.insert(view.id, standing);
     }
     standings
+}
+
+/// For each changed view with a retention, the streams whose expired rows it no longer shows.
+pub fn expires_with(
+    catalog: &Catalog,
+    standings: &BTreeMap<RelationId, Standing>,
+) -> BTreeMap<RelationId, BTreeSet<RelationId>> {
+    let streams = |view: &Arc<Relation>| {
+        let normal = normal_form(catalog, view, Rules::Current)?;
+        let graph = cohort::plan(&[(view, &normal)], Copies::Kept)?.finish(CohortId::default())?;
+        Ok(graph.expires_with(view))
+    };
+    let changed = standings.iter().filter(|(_, it)| matches!(it, Standing::Changed(_)));
+    let views = changed.map(|(id, _)| &catalog.relations[id]).filter(|it| it.retention.is_some());
+    views.map(|view| (view.id, env::contain(|| streams(view)).unwrap_or_default())).collect()
 }
 
 fn standing(

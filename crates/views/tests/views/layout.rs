@@ -148,3 +148,35 @@ fn only_an_inherited_extreme_of_a_stream_is_doubted() {
     assert_eq!(standings(2, &queries), [Standing::Doubted, Standing::Current]);
     assert_eq!(standings(3, &queries), [Standing::Current, Standing::Current]);
 }
+
+#[test]
+fn a_changed_view_is_renewed_if_all_that_expired_rows_gave_it_has_expired_too() {
+    let hours = "SELECT date_trunc('hour', ts) AS ts, sum(price::real) FROM s GROUP BY 1";
+    for (query, days, is_renewed) in [
+        (hours, Some(7), true),
+        (hours, Some(8), false),
+        (hours, None, false),
+        ("SELECT due AS ts, sum(price::real) FROM s GROUP BY 1", Some(1), false),
+        ("SELECT max(ts) AS ts, sum(price::real) FROM s", Some(1), false),
+        ("SELECT ts, sum(price::real) OVER (ORDER BY ts) FROM s", Some(1), false),
+        ("SELECT ts, price::real FROM s WHERE ts IN (SELECT due FROM s)", Some(1), false),
+    ] {
+        let mut world = World::new(0);
+        let table = "CREATE TABLE s (ts timestamptz, due timestamptz, price numeric(20,10))";
+        let keeping = |relation, days: Option<u32>| {
+            let retention = days.map(|days| std::time::Duration::from_secs(86_400) * days);
+            Relation { time_column: days.and(Some(0)), retention, ..relation }
+        };
+        world.create_table(keeping(schema::tables(table).remove(0), Some(7)));
+        let (stream, catalog) = (world.engine.id("s"), world.engine.catalog);
+        let view = Planner::default().define(&catalog, "v", query, Zone::UTC).unwrap();
+        let view = Relation { reviewed_in: 0, ..keeping(view, days) };
+        let mut catalog = catalog.with(Change::Create(view), |_| false).unwrap();
+        catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
+        catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+        assert!(matches!(catalog.find("v").unwrap().standing, Standing::Changed(_)), "{query}");
+        let sources = catalog.cohorts.keys().map(|cohort| (*cohort, stream)).collect();
+        let renewed = catalog.renewable(&Expired { sources, ..Expired::default() });
+        assert_eq!(!renewed.is_empty(), is_renewed, "{query} for {days:?} days");
+    }
+}
