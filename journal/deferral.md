@@ -96,5 +96,11 @@ The first owner's line has a floor of about a third of what it takes: 40 passes 
 
 Fourteen were planted, one at a time. The first tests caught five. Their table had no `shard_by`, so only two of eight views were deferred,
 which no assertion showed. With that mended, and tests of corrections to one key and of forgotten groups, they catch ten, in all.
-The others remove a guard that a second one covers: postponing a correction that its stale judgement postpones anyway, holding a stripe for longer, closing a queue
-behind a backlog, and following the existence of groups for a map without a count, which the planner never makes.
+The other four remove a guard that a second one covers, so random runs stay right without it. Each now has a test that fails when it is planted:
+
+| bug | test |
+|---|---|
+| A correction is judged while its rows wait | `a_correction_of_a_sum_waits_until_its_rows_are_merged`, and two that have extremes |
+| A stripe is not held for as long as its group is watched | `no_row_of_a_corrected_key_waits_while_its_rescan_runs_however_long` |
+| A queue stays open behind a backlog | `no_row_is_deferred_while_its_stream_has_a_backlog`, which demands the rule and shows no wrong row |
+| A map without a count does not follow the existence of groups | `a_map_of_keys_alone_sees_each_new_group_in_its_epoch_though_rows_are_deferred`, on a graph that the planner never makes |

@@ -84,15 +84,17 @@ Three of these were missed at first, in 5,000 or 10,000 seeds, and each changed 
   invariant is now checked directly, after every step.
 - *A stale commit* is hardly ever sent, because a real coordinator notices first. A client now sends one.
 
-Five are still not caught. The reasons are from reading the code, and are not proven:
+Random faults did not reach five more. Each now has a test of its own, which fails when the bug is planted:
 
-| bug | seeds tried | why |
-|---|---|---|
-| A trial is granted for a term that the voter is already in | 10,000 | It needs a leader that forgets its term before any voter has an entry of it, while a learner does. |
-| A majority ends probation, instead of every voter | 10,000 | It differs only with five voters, during an election that is half done. |
-| An owner takes a failed channel for a finished one | 5,000 | It uses only the tasks whose readers finished, and the commit rule compares the ranges. |
-| An owner ignores the reply that it was not staged | 5,000 | That reply means a later attempt, so its commit is refused. |
-| Two attempts share their channels' ids | 5,000 | The exchange refuses a used id, which costs an attempt. |
+| bug | seeds tried | why they missed it | caught by |
+|---|---|---|---|
+| A trial is granted for a term that the voter is already in | 10,000 | It needs a leader that forgets its term before any voter has an entry of it. | `a_leader_that_forgets_its_term_does_not_lead_it_again` (replication), which copies the voters' disks in that millisecond |
+| A majority ends probation, instead of every voter | 10,000 | It differs only with five voters, during an election that is half done. | `probation_lasts_until_every_voter_has_confirmed_the_leader` (replication) |
+| An owner takes a failed channel for a finished one | 5,000 | It uses only the tasks whose readers finished, and the commit rule compares the ranges. | `a_channel_that_fails_is_not_taken_for_a_finished_one` (epoch) |
+| An owner ignores the reply that it was not staged | 5,000 | That reply means a later attempt, so its commit is refused. | `ExactlyOnce`, in the first seed of a scenario whose partitions refuse every fifth attempt |
+| Two attempts share their channels' ids | 5,000 | The exchange refuses a used id, which costs an attempt. | `an_attempt_gets_nothing_that_an_earlier_one_sent` and `no_two_edges_share_an_id` (epoch) |
+
+The second, third and fifth tests demand the rule itself, and do not show a lost write.
 
 ## What it cannot see
 

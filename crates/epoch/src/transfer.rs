@@ -172,7 +172,70 @@ impl Received {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+    use std::time::Duration;
+
+    use tidemark_exchange::Limits;
+    use tidemark_net::sim::Network;
+
     use super::*;
+
+    const SENDER: NodeId = NodeId(1);
+    const OWNER: NodeId = NodeId(2);
+
+    fn exchanges(network: &Network) -> [Exchange; 2] {
+        [SENDER, OWNER].map(|node| Exchange::start(network.node(node), Limits::for_memory(1 << 30)))
+    }
+
+    fn parcel(text: &'static str) -> Vec<Parcel> {
+        vec![Parcel { partition: PartitionId(0), bytes: text.into() }]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_channel_that_fails_is_not_taken_for_a_finished_one() {
+        for restarts in [false, true] {
+            let (network, edge) = (Network::new(0), Edge::Stage(0));
+            let [sender, owner] = exchanges(&network);
+            let received = tokio::spawn(Received::from(edge.input(&owner, Attempt(1), &[SENDER])));
+            let mut output = sender.output(Pool::Epoch, edge.id(Attempt(1)), OWNER);
+            output.send(blocks(parcel("half")).next().unwrap(), 0).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let _again = restarts
+                .then(|| Exchange::start(network.node(SENDER), Limits::for_memory(1 << 30)));
+            drop(output);
+            assert!(received.await.unwrap().is_err());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_attempt_gets_nothing_that_an_earlier_one_sent() {
+        let [sender, owner] = exchanges(&Network::new(0));
+        let (edge, trailer) = (Edge::Stage(0), Bytes::new);
+        let earlier = send_to(&sender, (Attempt(1), edge), OWNER, parcel("earlier"), trailer());
+        let later = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let sending = send_to(&sender, (Attempt(2), edge), OWNER, parcel("later"), trailer());
+            tokio::try_join!(sending, Received::from(edge.input(&owner, Attempt(2), &[SENDER])))
+        };
+        tokio::select! {
+            outcome = earlier => panic!("nobody reads it, and yet it ended with {outcome:?}"),
+            outcome = later => assert_eq!(outcome.unwrap().1.parcels[&PartitionId(0)], ["later"]),
+        }
+    }
+
+    #[test]
+    fn no_two_edges_share_an_id() {
+        let mut ids = BTreeSet::new();
+        for (attempt, number) in (1..4).flat_map(|attempt| (0..20).map(move |it| (attempt, it))) {
+            let (task, stage) = (TaskId(number), number as usize);
+            let stages = [Edge::Stage, Edge::ToForwarder, Edge::FromForwarder].map(|it| it(stage));
+            let sources = (0..20).map(|round| Edge::Source(task, round));
+            for edge in sources.chain(stages).chain([Edge::Task(task)]) {
+                let ExchangeId { job, edge } = edge.id(Attempt(attempt));
+                assert!(ids.insert((job, edge)), "attempt {attempt}, number {number}");
+            }
+        }
+    }
 
     #[test]
     fn parcels_of_any_size_arrive_whole_and_in_order() {

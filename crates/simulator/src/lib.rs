@@ -12,6 +12,7 @@ mod check;
 mod cluster;
 mod disk;
 mod groups;
+mod refusals;
 mod roaming;
 mod storm;
 mod toy;
@@ -70,6 +71,13 @@ pub fn run_with_wrong_clock(seed: u64) -> Report {
     env::simulate(<_>::default());
     env::seed_random(seed);
     run_scenario(wrong_clock::run)
+}
+
+/// Runs whole nodes whose partitions refuse the changes of some attempts.
+pub fn run_with_refusals(seed: u64) -> Report {
+    env::simulate(<_>::default());
+    env::seed_random(seed);
+    run_scenario(refusals::run)
 }
 
 fn run_under(

@@ -1,6 +1,6 @@
 //! The quick seeds.
 
-use tidemark_simulator::{Counts, run, run_roaming, run_with_wrong_clock};
+use tidemark_simulator::{Counts, run, run_roaming, run_with_refusals, run_with_wrong_clock};
 
 fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
     let mut counts = Counts::new();
@@ -38,6 +38,15 @@ fn a_majority_serves_while_partitions_move() {
 fn one_wrong_clock_never_moves_time() {
     for seed in 0..20 {
         assert_eq!(run_with_wrong_clock(seed).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn no_epoch_commits_changes_that_a_partition_refused() {
+    for seed in 0..10 {
+        let report = run_with_refusals(seed);
+        assert_eq!(report.violation, None, "seed {seed}");
+        assert!(report.counts.contains_key("changes refused"), "seed {seed}");
     }
 }
 

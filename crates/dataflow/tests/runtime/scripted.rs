@@ -363,3 +363,21 @@ fn dropping_everything_frees_all_state() {
     cluster.commit(&[]);
     assert_eq!(arrangements(&cluster), 0);
 }
+
+/// The planner's maps over groups all ask for a positive count, and this one does not.
+#[test]
+fn a_map_of_keys_alone_sees_each_new_group_in_its_epoch_though_rows_are_deferred() {
+    let (mut cluster, stream, mut graph, source) =
+        setup(ColumnType::Int, Kind::Stream { shard_by: Some(0) });
+    cluster.duties.limits.deferral.is_selective = false;
+    let count = || vec![call(Function::Count, None, &[], DataType::Int64)];
+    let by_key = Aggregate { input: source, keys: vec![col(0)], partition_keys: 1, calls: count() };
+    let input = graph.add(Vertex::Aggregate(by_key)).unwrap();
+    let keys = graph.add(Vertex::Map { input, filter: Vec::new(), columns: vec![col(0)] }).unwrap();
+    let view = cluster.view(&mut graph, total(keys, count())).1;
+    cluster.graphs.push(Arc::new(graph));
+    for keys in [10, 20, 30] {
+        insert(&mut cluster, &stream, &Vec::from_iter((0..3000).map(|n| (n % keys, n))));
+        assert_eq!(cluster.read(&view), [keys.to_string()]);
+    }
+}

@@ -121,6 +121,56 @@ async fn an_old_disk_cannot_elect_a_replica_that_never_restarted() {
     assert_eq!(rig.leaders(), []);
 }
 
+/// Its voters remember their votes, and have none of its entries. Some other replica may have them.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_forgets_its_term_does_not_lead_it_again() {
+    let mut rig = Rig::found(3).await;
+    for node in 1..=3 {
+        rig.kill(node).await;
+    }
+    let old = rig.disks[&1].copy();
+    let logged = |disk: &Disk| disk.log.stored().remove(0).positions.end;
+    for node in 1..=3 {
+        rig.start(node).await;
+    }
+    // The voters' disks at the last moment before an entry of the new term reaches one.
+    let copies = || [2, 3].map(|node| rig.disks[&node].copy());
+    let mut voters = copies();
+    while copies().iter().all(|disk| logged(disk) == logged(&old)) {
+        voters = copies();
+        pass(0.001).await;
+    }
+    assert_eq!(rig.leader().await, 1);
+    let term = rig.status(1).term;
+    for node in 1..=3 {
+        rig.kill(node).await;
+    }
+    for (node, disk) in (1..).zip([old].into_iter().chain(voters)) {
+        rig.start_with(node, disk).await;
+    }
+    let leader = rig.leader().await;
+    assert!(rig.status(leader).term > term, "node {leader} leads term {term} again");
+    rig.settle().await;
+}
+
+/// The fifth may be a candidate that the restarted one has voted for, and forgotten.
+#[tokio::test(start_paused = true)]
+async fn probation_lasts_until_every_voter_has_confirmed_the_leader() {
+    let (mut rig, all) = (Rig::found(5).await, [1, 2, 3, 4, 5]);
+    rig.set_target(&all);
+    rig.until("grown", |rig| all.iter().all(|&node| rig.voters(node) == all)).await;
+    rig.settle().await;
+    rig.isolate(5);
+    rig.kill(4).await;
+    rig.start(4).await;
+    rig.write(3).await;
+    pass(20.0).await;
+    assert_eq!(rig.lister(4).unwrap().entries(), rig.saved);
+    assert_eq!((rig.voters(1), rig.status(4).on_probation), (all.into(), true));
+    rig.network.heal();
+    rig.settle().await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_change_of_leader_does_not_put_off_a_demotion() {
     let mut rig = Rig::found(3).await;

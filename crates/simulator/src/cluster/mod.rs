@@ -43,6 +43,7 @@ struct Shared {
     clusters: Vec<Option<Arc<Cluster>>>,
     is_founding_begun: bool,
     keeps_default_settings: bool,
+    refuses_some_changes: bool,
     last_number: u64,
     /// The newest acknowledged write of each region.
     acknowledged: Vec<WriteAt>,
@@ -68,6 +69,11 @@ impl Nodes {
         shared.epochs.values().next_back().map(|record| record.pinned_at).unwrap_or_default()
     }
 
+    /// Holds for the nodes that start after it.
+    pub fn refuse_some_changes(&mut self) {
+        self.shared.lock().refuses_some_changes = true;
+    }
+
     async fn found(self, net: Net, nodes: usize) {
         let (regions, partitions) = (Some(self.regions), Some(self.partitions));
         let found = Found { regions, partitions, nodes: Some(nodes), is_private: true };
@@ -78,8 +84,10 @@ impl Nodes {
 
     async fn run_node(self, node: usize, net: Net, disk: Disk, is_founder: bool) {
         let count = self.shared.lock().clusters.len();
-        let database =
-            Arc::new(Database::new(disk.clone(), self.histories.clone(), self.corrections.clone()));
+        let mut database =
+            Database::new(disk.clone(), self.histories.clone(), self.corrections.clone());
+        database.refuses_some_changes = self.shared.lock().refuses_some_changes;
+        let database = Arc::new(database);
         let joined = Cluster::join(Config {
             net: net.clone(),
             zone: String::new(),

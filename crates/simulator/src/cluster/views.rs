@@ -22,6 +22,7 @@ use tidemark_replication::Machines;
 
 use super::fills::{ROWS_PER_WRITE, TABLE};
 use super::intents::{Corrections, is_read};
+use crate::check;
 use crate::disk::Disk;
 use crate::toy::{Contents, Histories, Toy};
 
@@ -121,6 +122,8 @@ impl Contents for Partition {
 
 /// One node's machines.
 pub struct Database {
+    /// Whether one attempt in a few builds on a version that no partition has.
+    pub refuses_some_changes: bool,
     disk: Disk,
     histories: Histories,
     corrections: Corrections,
@@ -147,7 +150,15 @@ fn read<C: Contents, T>(
 impl Database {
     pub fn new(disk: Disk, histories: Histories, corrections: Corrections) -> Self {
         let (cluster, regions, partitions) = Default::default();
-        Self { disk, histories, corrections, cluster, regions, partitions }
+        Self {
+            refuses_some_changes: false,
+            disk,
+            histories,
+            corrections,
+            cluster,
+            regions,
+            partitions,
+        }
     }
 
     pub fn attach(&self, cluster: &Arc<Cluster>) {
@@ -251,9 +262,10 @@ impl Compute for Database {
         let (attempt, partitions) = (job.attempt(), job.owners.len());
         let (judge, report) =
             ((self.corrections.clone(), job.open.pinned_at), OwnerReport::default());
+        let is_refused = self.refuses_some_changes && attempt.0.is_multiple_of(5);
         Ok(Box::new(Counting {
             attempt,
-            base: base.version,
+            base: if is_refused { Attempt(u64::MAX) } else { base.version },
             partitions,
             before,
             after,
@@ -263,7 +275,11 @@ impl Compute for Database {
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {
-        if reply == [1] { Ok(()) } else { Err(Code::RETRY.error("the attempt is stale")) }
+        if reply == [1] {
+            return Ok(());
+        }
+        check::note("changes refused", ());
+        Err(Code::RETRY.error("the attempt is stale"))
     }
 }
 

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use tidemark_base::{Parcel, Position, RegionId, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Change, Op, Relation};
 use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Parts, Rescan};
-use tidemark_dataflow::{Reader, Step};
+use tidemark_dataflow::{Limits, Reader, Step};
 
 use crate::world::{Row, World, batch_of};
 use crate::{deferral, halvard, life, schema, shapes};
@@ -149,6 +149,14 @@ impl Race {
         self.world.check();
     }
 
+    /// Sends the only writer's correction, and says whether it is accepted.
+    fn try_once(&mut self) -> bool {
+        let position = Position(self.world.engine.epoch.0);
+        self.writers[0].at = Some(WriteAt { region: RegionId(100), position });
+        self.send();
+        self.writers.is_empty()
+    }
+
     fn apply(&mut self, writer: &Writer) {
         let name = &writer.stream.name;
         let (gone, left): (Vec<_>, Vec<_>) =
@@ -267,24 +275,76 @@ fn a_correction_waits_for_deferred_rows_in_the_epoch_that_ends_their_deferral() 
     };
     for change_plan in [gets_a_retention, gets_a_reader] {
         let by_minute = deferral::VIEWS.split_inclusive(';').next().unwrap();
-        let mut world = deferral::world(1, by_minute, false);
-        let now = halvard::time(world.engine.now.0);
-        let row = |x: i32| vec![now.clone(), 1.into(), 0i16.into(), x.into(), 0.0.into()];
-        world.insert("s", [5, 7, 9999].map(row).into());
-        world.commit_and_check(Duration::from_secs(1));
-        assert!(world.engine.defers("by_minute"));
-        change_plan(&mut world);
-        let (stream, mut race) =
-            (world.engine.catalog.find("s").unwrap().clone(), Race::new(world));
-        let (ordinal, spike) = race.rows("s").pop().unwrap();
-        race.add_writer(stream, vec![ordinal], vec![spike], Vec::new());
-        while let [writer] = &mut race.writers[..] {
-            let position = Position(race.world.engine.epoch.0);
-            assert!(position.0 < 9, "the correction is never accepted");
-            writer.at = Some(WriteAt { region: RegionId(100), position });
-            race.send();
+        let mut race = deleting_a_deferred_spike(by_minute);
+        assert!(race.world.engine.defers("by_minute"));
+        change_plan(&mut race.world);
+        while !race.try_once() {
+            assert!(race.world.engine.epoch.0 < 9, "the correction is never accepted");
         }
         assert_eq!(race.accepted, 1);
         assert!(race.world.show("by_minute").ends_with(" 2 0 7"));
     }
+}
+
+fn row_of_key_1(world: &World, x: i32) -> Row {
+    vec![halvard::time(world.engine.now.0), 1.into(), 0i16.into(), x.into(), 0.0.into()]
+}
+
+/// One writer is about to delete the last and greatest of a key's three rows.
+fn deleting_a_deferred_spike(views: &str) -> Race {
+    let mut world = deferral::world(1, views, false);
+    world.insert("s", [5, 7, 9999].map(|x| row_of_key_1(&world, x)).into());
+    world.commit_and_check(Duration::from_secs(1));
+    let (stream, mut race) = (world.engine.catalog.find("s").unwrap().clone(), Race::new(world));
+    let (ordinal, spike) = race.rows("s").pop().unwrap();
+    race.add_writer(stream, vec![ordinal], vec![spike], Vec::new());
+    race
+}
+
+/// With no extreme to judge, nothing else would postpone it.
+#[test]
+fn a_correction_of_a_sum_waits_until_its_rows_are_merged() {
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT k, sum(x) AS xs FROM s GROUP BY 1;";
+    let mut race = deleting_a_deferred_spike(view);
+    assert!(race.world.engine.defers("v"));
+    assert!(!race.try_once(), "it is accepted while its rows wait");
+    assert!(race.try_once());
+    assert_eq!(race.world.show("v"), "1 12");
+}
+
+#[test]
+fn no_row_of_a_corrected_key_waits_while_its_rescan_runs_however_long() {
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT k, max(x) AS hi FROM s GROUP BY 1;";
+    let mut race = deleting_a_deferred_spike(view);
+    assert!(race.world.engine.defers("v"));
+    // The first try has the rows merged, and the second learns which extreme to look for.
+    assert_eq!([race.try_once(), race.try_once()], [false, false]);
+    for _ in 0..12 {
+        race.world.insert("s", vec![row_of_key_1(&race.world, 6); 3]);
+        race.world.commit_and_check(Duration::from_secs(10));
+    }
+    assert!(race.try_once(), "it has to start again");
+    assert_eq!(race.world.show("v"), "1 7");
+}
+
+/// A correction may then pass the gate in any epoch, and no owner hears of it beforehand.
+#[test]
+fn no_row_is_deferred_while_its_stream_has_a_backlog() {
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT k, sum(x) AS xs FROM s GROUP BY 1;";
+    let mut world = deferral::world(1, view, false);
+    world.engine.limits.deferral.cycle *= 100;
+    deferral::write(&mut world, 40, 600);
+    world.commit_and_check(Duration::from_secs(1));
+    assert!(world.engine.defers("v"));
+    let usual = world.engine.limits.clone();
+    let [free_bytes, write_bytes, spool_bytes] = [16 << 10; 3];
+    let small = Limits { free_bytes, write_bytes, spool_bytes, ..usual };
+    world.engine.limits = Limits { bytes: 0, pausing_bytes: 0, ..small };
+    deferral::write(&mut world, 40_000, 60_000);
+    for _ in 0..2 {
+        world.engine.commit(Duration::from_secs(1));
+        assert!(!world.engine.backlogs.is_empty());
+    }
+    assert!(!world.engine.defers("v"));
+    world.catch_up_and_check();
 }
