@@ -136,8 +136,10 @@ fn random_source(rng: &mut Rng) -> (String, &'static [&'static str]) {
         rng,
         &[
             "(SELECT k, g, t FROM d) d",
-            // With `=`, DataFusion would take `g` for constant even where an outer join pads it.
-            &format!("(SELECT k, g, t FROM d WHERE g / 2 = {small} / 2) d"),
+            &match key % 2 {
+                0 => format!("(SELECT k, g, t FROM d WHERE g = {small}) d"),
+                _ => format!("(SELECT k, g, t FROM d WHERE g / 2 = {small} / 2) d"),
+            },
             &format!("(SELECT k, v AS g, s AS t FROM {second} WHERE id < {key}) d"),
             &format!("(SELECT k, max(v) AS g, min(s) AS t FROM {second} GROUP BY k) d"),
             &format!("(SELECT id AS k, v AS g, s AS t FROM {second}) d"),
@@ -231,7 +233,9 @@ fn random_query(rng: &mut Rng) -> String {
 }
 
 async fn expected(single: &SessionContext, query: &str) -> Vec<String> {
-    let batches = single.sql(query).await.unwrap().collect().await.unwrap();
+    // DataFusion would take `g` for constant even where an outer join pads it. None is negative.
+    let query = query.replace("FROM d WHERE g = ", "FROM d WHERE abs(g) = ");
+    let batches = single.sql(&query).await.unwrap().collect().await.unwrap();
     batches.iter().flat_map(|batch| lines(batch, " ", "NULL")).collect()
 }
 

@@ -9,6 +9,7 @@ mod grammar;
 mod groups;
 mod joins;
 mod parameters;
+mod rollups;
 mod statements;
 mod windows;
 

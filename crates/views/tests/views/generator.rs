@@ -83,7 +83,7 @@ pub struct Generator {
     aliases: usize,
     pub tables: Vec<Table>,
     /// Earlier views that are small enough to be read.
-    views: Vec<String>,
+    pub views: Vec<String>,
     /// DataFusion cannot run most correlated subqueries, and gets some constant columns wrong.
     has_postgres: bool,
 }
@@ -193,9 +193,10 @@ impl Generator {
             "(@.p, @.s) ~ (#, 'a')",
         ];
         let (first, second) = (self.fill(&terms, names), self.fill(&terms, names));
-        match self.random.u8(..6) {
-            0 => format!("({first} OR {second})"),
-            1 => format!("{first} AND {second}"),
+        // Some terms hold for no row, and a query has several conditions.
+        match self.random.u8(..9) {
+            0..4 => format!("({first} OR {second})"),
+            4 => format!("{first} AND {second}"),
             _ => first,
         }
     }
@@ -234,6 +235,7 @@ impl Generator {
                 &[
                     "~ now() - interval '#0 seconds'",
                     "> now() - interval '# minutes'",
+                    "> now() - interval '# days'",
                     "~ now() - interval '1 day' + interval '23:5#'",
                 ],
                 &[],
@@ -302,7 +304,8 @@ impl Generator {
             8 => format!("{value} > (SELECT sum({name}.q - {ours}.q) {rows})"),
             _ => format!("{value} > (SELECT {} {rows})", self.call(&[theirs])),
         };
-        self.pick(&["{}", "{}", "NOT ({})", "({}) IS NOT FALSE"]).replace("{}", &test)
+        let forms = ["{}", "{}", "NOT ({})", "({}) IS NOT FALSE", "(({}) OR @.p ~ #)"];
+        self.fill(&forms, outer).replace("{}", &test)
     }
 
     /// One of `calls` of the argument `{}`, in which `[]` is where a FILTER may go.
@@ -461,7 +464,14 @@ impl Generator {
                     "INTERSECT",
                     "INTERSECT ALL",
                 ]);
-                format!("(SELECT {rows}) {op} ({})", self.query(depth - 1))
+                let other = self.query(depth - 1);
+                if op.starts_with("UNION") || self.random.u8(..4) == 0 {
+                    return format!("(SELECT {rows}) {op} ({other})");
+                }
+                // Two queries that are drawn apart seldom have a row in common.
+                let some =
+                    format!("SELECT * FROM (SELECT {rows}) w WHERE {}", self.condition(&["w"]));
+                format!("(SELECT {rows}) {op} (({other}) UNION ALL {some})")
             }
             7 | 8 => format!("SELECT {rows}"),
             9 => format!("SELECT {rows} ORDER BY 2, 4 DESC FETCH FIRST {count} ROWS WITH TIES"),

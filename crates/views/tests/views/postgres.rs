@@ -1,17 +1,31 @@
 //! A real PostgreSQL as the judge. It is given only temporary tables.
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, RecordBatch};
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
 use itertools::Itertools;
 use tidemark_base::{Code, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
 use tidemark_sql::Zone;
+use tidemark_sql::value::{ColumnWriter, Format};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::world::Row;
 
 pub struct Postgres(Client);
+
+fn literal(cells: &dyn Array, data_type: ColumnType, row: usize) -> String {
+    if cells.is_null(row) {
+        return "NULL".into();
+    }
+    // Arrow would show the bytes that such a number is kept in.
+    if data_type == ColumnType::AnyNumeric {
+        let mut text = Default::default();
+        ColumnWriter::new(cells, Format::Text, Zone::UTC).unwrap().put(row, &mut text).unwrap();
+        return format!("'{}'", str::from_utf8(&text).unwrap());
+    }
+    format!("'{}'", array_value_to_string(cells, row).unwrap())
+}
 
 impl Postgres {
     pub async fn connect(url: &str) -> Self {
@@ -32,10 +46,8 @@ impl Postgres {
             format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} ({});", columns.format(", "));
         for batch in batches.iter().filter(|batch| batch.num_rows() > 0) {
             let rows = (0..batch.num_rows()).map(|row| {
-                let cells = batch.columns().iter().map(|cells| match cells.is_null(row) {
-                    true => "NULL".into(),
-                    false => format!("'{}'", array_value_to_string(cells, row).unwrap()),
-                });
+                let cells = batch.columns().iter().zip(&relation.columns);
+                let cells = cells.map(|(cells, column)| literal(cells, column.data_type, row));
                 format!("({})", cells.format(", "))
             });
             script += &format!("INSERT INTO {name} VALUES {};", rows.format(", "));

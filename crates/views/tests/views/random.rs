@@ -33,7 +33,7 @@ fn epoch(world: &mut World, tables: &[Table]) {
             world.delete(&table.name, |_| random.u8(..one_in) == 0);
         }
         let is_first = world.engine.epoch.0 == 0;
-        let count = if is_first { 20 } else { [0, 1, 4, 8, 16][random.usize(..5)] };
+        let count = if is_first { 28 } else { [0, 1, 4, 8, 16][random.usize(..5)] };
         let mut row = |_| {
             let values = (0..table.columns.len()).map(|at| table.value(at, &mut random, now));
             values.map(ScalarValue::Utf8).collect()
@@ -60,8 +60,9 @@ fn generated_views_match_their_queries() {
             }
             created += 1;
             generator.created(&name, &query);
-            if view == VIEWS / 2 {
+            if view == VIEWS / 4 || view == VIEWS / 2 {
                 epoch(&mut world, &generator.tables);
+                generator.views.retain(|name| !world.always_empty().contains(&name.as_str()));
             }
         }
         (1..EPOCHS).for_each(|_| epoch(&mut world, &generator.tables));
@@ -74,5 +75,6 @@ fn generated_views_match_their_queries() {
         }
         world.catch_up_and_check();
     }
-    assert!(empty * 3 < created * 2, "{empty} of {created} views never had a row");
+    println!("{empty} of {created} views never had a row");
+    assert!(empty * 3 < created, "{empty} of {created} views never had a row");
 }

@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use tokio::task::JoinSet;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::JoinHandle;
+use tokio_postgres::error::SqlState;
 
 use super::Life;
 use super::model::Name;
@@ -18,6 +20,11 @@ const ROWS_PER_WRITE: usize = 2000;
 const PAUSE: Duration = Duration::from_millis(50);
 const MAX_PAUSES: usize = 20;
 
+pub struct Load {
+    stop: oneshot::Sender<()>,
+    writing: JoinHandle<Result<(), tokio_postgres::Error>>,
+}
+
 /// Returns the kinds of step that began while rows were deferred.
 #[tokio::main(flavor = "current_thread")]
 pub async fn live(seed: u64) -> Vec<&'static str> {
@@ -25,7 +32,7 @@ pub async fn live(seed: u64) -> Vec<&'static str> {
     life.define("v4").await;
     life.insert_and_expire(STREAM).await;
     for number in 0..STEPS {
-        let _load = life.start_load().await;
+        life.start_load().await;
         // A correction or a backlog may stop deferral for a while, so only the first step waits for it.
         if number == 0 {
             eventually("rows are deferred", async || life.is_deferring().await.then_some(())).await;
@@ -38,6 +45,7 @@ pub async fn live(seed: u64) -> Vec<&'static str> {
         let (is_deferring, step) = (life.soon_defers().await, life.step().await);
         steps.push(if is_deferring { step } else { "any step, with no row deferred" });
         life.check().await;
+        life.stop_load().await;
     }
     life.end().await;
     steps
@@ -59,18 +67,31 @@ impl Life {
         false
     }
 
-    /// It ends when it is dropped, or at its first error, which a step may cause.
-    async fn start_load(&self) -> JoinSet<()> {
-        let (client, mut load) = (self.cluster.connect(0).await, JoinSet::new());
+    async fn start_load(&mut self) {
+        let (client, (stop, mut stopped)) = (self.cluster.connect(0).await, oneshot::channel());
         let write = format!(
             "INSERT INTO {STREAM} SELECT 0, '2999-01-01', 100 + n % 1000, 1 + n % 7 \
              FROM generate_series(1, {ROWS_PER_WRITE}) n"
         );
-        load.spawn(async move {
-            while rows(&client, &write).await.is_ok() {
-                tokio::time::sleep(PAUSE).await;
+        let writing = tokio::spawn(async move {
+            while stopped.try_recv() == Err(TryRecvError::Empty) {
+                match rows(&client, &write).await {
+                    // A step's definition may overtake a write.
+                    Err(error) if error.code() != Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
+                        return Err(error);
+                    }
+                    _ => tokio::time::sleep(PAUSE).await,
+                }
             }
+            Ok(())
         });
-        load
+        self.load = Some(Load { stop, writing });
+    }
+
+    /// Waits for the last write of the load, if there is one, and demands that none has failed.
+    pub(super) async fn stop_load(&mut self) {
+        let Some(Load { stop, writing }) = self.load.take() else { return };
+        drop(stop);
+        writing.await.unwrap().expect("the load has failed");
     }
 }

@@ -96,6 +96,7 @@ struct Life {
     is_restored: bool,
     /// Whether a [`load`] runs beside the steps.
     is_loaded: bool,
+    load: Option<load::Load>,
     script: Vec<String>,
 }
 
@@ -130,6 +131,7 @@ impl Life {
             has_expired_rows,
             is_restored,
             is_loaded,
+            load: None,
             script,
         };
         life.run(
@@ -461,6 +463,7 @@ impl Life {
         let place = TempDir::new().unwrap();
         self.script.push("-- backup and restore".into());
         succeeds(self.cluster.command(&["backup", text(place.path())]));
+        self.stop_load().await;
         (self.cluster, self.client) = any_cluster(&mut self.random).await;
         succeeds(self.cluster.command(&["restore", text(place.path())]));
         self.is_restored = true;
