@@ -8,6 +8,9 @@ use tokio::sync::Notify;
 
 use crate::{Code, Result};
 
+/// Work is tiny if it holds one part in this many of its budget.
+const TINY_DIVISOR: usize = 80;
+
 /// A named number of bytes, shared by its clones.
 #[derive(Clone, Debug)]
 pub struct Budget(Arc<Account>);
@@ -47,6 +50,11 @@ impl Budget {
     /// Whether it is a quarter past its limit, which is more than work in flight accounts for.
     pub fn is_overrun(&self) -> bool {
         self.used_bytes() > self.limit_bytes().saturating_add(self.limit_bytes() / 4)
+    }
+
+    /// Whether work that holds so many bytes in all may have them past the limit.
+    pub fn may_overdraw(&self, bytes: usize) -> bool {
+        bytes <= self.limit_bytes() / TINY_DIVISOR && !self.is_overrun()
     }
 
     /// Reserves `bytes` now, or fails with `53200`.
@@ -92,6 +100,17 @@ impl Reservation {
         Ok(())
     }
 
+    /// As [`Self::try_grow`], but one that stays tiny may overdraw the budget until that is overrun.
+    /// So when memory is short it is the large work that fails.
+    pub fn try_grow_or_overdraw(&mut self, bytes: usize) -> Result<()> {
+        let total = self.bytes.saturating_add(bytes);
+        if bytes == 0 || self.budget.may_overdraw(total) {
+            self.resize(total);
+            return Ok(());
+        }
+        self.try_grow(bytes)
+    }
+
     /// The same bytes, which keep this reservation for as long as any part of them lives.
     pub fn attach(self, bytes: Bytes) -> Bytes {
         struct Reserved {
@@ -128,6 +147,17 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_tiny_work_overdraws_and_only_by_a_quarter() {
+        let budget = Budget::new("tests", 8000);
+        let (mut large, mut tiny) = (budget.charge(8001), budget.charge(0));
+        tiny.try_grow_or_overdraw(100).unwrap();
+        tiny.try_grow_or_overdraw(1).unwrap_err();
+        large.resize(10_000);
+        budget.charge(0).try_grow_or_overdraw(1).unwrap_err();
+        tiny.try_grow_or_overdraw(0).unwrap();
+    }
 
     #[tokio::test]
     async fn a_waiter_gets_the_bytes_that_are_freed() {

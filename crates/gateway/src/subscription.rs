@@ -110,7 +110,7 @@ impl Subscription {
         }
         let (encoder, rows) = (Encoder::new(options.clone(), &self.columns())?, delta.rows.clone());
         let bytes = offload(move || format(encoder, &rows, zone)).await?;
-        delta.memory.lock().try_grow(bytes.len())?;
+        delta.memory.lock().try_grow_or_overdraw(bytes.len())?;
         forms.push((options.clone(), zone, bytes.clone()));
         Ok(bytes)
     }

@@ -165,7 +165,7 @@ impl Node {
                 self.ask_replicas(starts, group, |starts| Compare { sides, window, starts }).await?
             {
                 let bytes: usize = page.rows.iter().map(Bytes::len).sum();
-                pages.memory.try_grow(bytes * WORKING_PER_ENCODED_BYTE)?;
+                pages.memory.try_grow_or_overdraw(bytes * WORKING_PER_ENCODED_BYTE)?;
                 pages.rows.extend(page.rows);
                 left.extend(page.unfinished);
                 next_time = page.next_time.map_or(next_time, |time| time.min(next_time));

@@ -14,7 +14,6 @@ use tidemark_base::{Budget, Reservation};
 const KEPT_DIVISOR: usize = 5;
 /// An operator is small if this many like it fit in what is kept.
 const SMALL_OPERATORS: usize = 4;
-const TINY_OPERATORS: usize = 16;
 /// A large merge leaves one part in this many.
 const READER_DIVISOR: usize = 6;
 
@@ -65,9 +64,9 @@ impl MemoryPool for Pool {
         let (used, total) = (self.budget.used_bytes(), reserved.bytes() + bytes);
         let kept = self.budget.limit_bytes() / KEPT_DIVISOR;
         let is_small = self.is_cheap && reservation.size() + bytes <= kept / SMALL_OPERATORS;
-        let is_tiny = reservation.size() + bytes <= kept / TINY_OPERATORS;
+        let is_tiny = self.budget.may_overdraw(reservation.size() + bytes);
         // What others cannot be refused may take the budget past its limit, so that is not asked.
-        if bytes == 0 || is_small && total <= kept || is_tiny && !self.budget.is_overrun() {
+        if bytes == 0 || is_small && total <= kept || is_tiny {
             reserved.resize(total);
             return Ok(());
         }

@@ -92,8 +92,8 @@ impl Deferred {
         for number in (0..STRIPES).filter(|number| (stripes & header.waiting()) >> number & 1 == 1)
         {
             let (stripe, mut outbox) = (&header.stripes[number], Outbox::new(1));
-            let (mut working, made_bytes) =
-                (source.memory.try_reserve(stripe.bytes as usize)?, combiner.made_bytes());
+            let (mut working, made_bytes) = (source.memory.charge(0), combiner.made_bytes());
+            working.try_grow_or_overdraw(stripe.bytes as usize)?;
             let chunks = Chunks::load(source.state, deferral.queue, (number, stripe))?;
             chunks.for_each((terms, &reads), |mut columns, mut rows| {
                 if let Some((keys, count)) = &mut keys {
@@ -112,11 +112,11 @@ impl Deferred {
                 }
                 let bytes =
                     stripe.bytes as usize + combiner.made_bytes().saturating_sub(made_bytes);
-                working.try_grow(bytes.saturating_sub(working.bytes()))
+                working.try_grow_or_overdraw(bytes.saturating_sub(working.bytes()))
             })?;
             let own = self.finish(source.state, &mut combiner, &mut outbox)?;
             // They are held twice while they are sorted.
-            reserved.try_grow(2 * own.size_bytes())?;
+            reserved.try_grow_or_overdraw(2 * own.size_bytes())?;
             edits.extend(&own);
         }
         Ok((edits.sorted(), reserved))

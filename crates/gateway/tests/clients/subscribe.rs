@@ -145,6 +145,19 @@ async fn a_row_leaves_a_subscription_when_it_leaves_the_view_by_retention() {
 }
 
 #[tokio::test]
+async fn a_few_changes_are_sent_though_large_queries_have_all_the_memory() {
+    let (server, client) = Server::with(SETUP).await;
+    let mut subscriber = Subscriber::start(&server, "totals").await.unwrap();
+    assert_eq!(subscriber.changes().await, "1,1,10 1,2,20");
+    let budget = server.node.query_budget();
+    let taken = budget.charge(budget.limit_bytes() + 1);
+    client.batch_execute("INSERT INTO t VALUES (1, 5); FLUSH").await.unwrap();
+    assert_eq!(subscriber.changes().await, "-1,1,10 1,1,15");
+    drop(taken);
+    server.stop().await;
+}
+
+#[tokio::test]
 async fn a_subscription_ends_with_an_error_or_is_refused() {
     let (server, client) = Server::with(SETUP).await;
     for (what, error) in [

@@ -284,7 +284,8 @@ impl Engine {
 
     pub(crate) async fn sift(self: Arc<Self>, request: Sift) -> Result<Bytes> {
         let Sift { id, keys, all_keys } = request;
-        let _memory = self.node.query_budget().try_reserve(Words::bytes_for(all_keys))?;
+        let mut memory = self.node.query_budget().charge(0);
+        memory.try_grow_or_overdraw(Words::bytes_for(all_keys))?;
         let rows = runs::pieces(self.holdings.runs(id)?, 0..BUCKETS, Stripe::WHOLE);
         let filled = yielding(rows).try_fold(Words::new(all_keys), move |mut all, rows| {
             all.insert(&rows, &keys);

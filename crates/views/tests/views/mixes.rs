@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use itertools::Itertools;
+use tidemark_base::Budget;
 use tidemark_dataflow::Diff;
 
 use crate::deferral::{move_keys, world, write};
@@ -92,4 +93,20 @@ fn a_total_is_deferred_without_the_time_buckets_that_share_its_work() {
         world.commit_and_check(Duration::from_secs(25));
         assert!(world.engine.defers("total"));
     }
+}
+
+#[test]
+fn a_few_deferred_rows_are_read_though_large_queries_have_all_the_memory() {
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT k, sum(x) AS xs FROM s GROUP BY 1;";
+    let (mut world, memory) = (world(1, view, false), Budget::new("reads", 100 << 20));
+    write(&mut world, 40, 600);
+    world.engine.commit(Duration::from_secs(1));
+    assert!(world.engine.defers("v"));
+    let ((plan, states), _taken) = (world.engine.state(), memory.charge(memory.limit_bytes() + 1));
+    let read = plan.read(world.engine.id("v"), &[0, 1], &[], 2, world.engine.now).unwrap();
+    let (read, mut rows) = (read.within(memory), 0);
+    for state in states {
+        read.rows(&*state, &mut |batch| (rows += batch.num_rows(), true).1).unwrap();
+    }
+    assert_eq!(rows, 41);
 }
