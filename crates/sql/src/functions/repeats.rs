@@ -116,6 +116,10 @@ impl AggregateUDFImpl for Repeating<AggregateUDF> {
         self.inner.signature()
     }
 
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        self.inner.coerce_types(types)
+    }
+
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         self.inner.return_type(types)
     }
@@ -189,6 +193,10 @@ impl WindowUDFImpl for Repeating<WindowUDF> {
 
     fn signature(&self) -> &Signature {
         self.inner.signature()
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        self.inner.coerce_types(types)
     }
 
     fn field(&self, args: WindowUDFFieldArgs) -> Result<FieldRef> {
