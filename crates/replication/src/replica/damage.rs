@@ -16,6 +16,8 @@ use crate::context::{Context, Job};
 
 /// A replica gives up the unreadable end of its log only after this long without another leader.
 const STUCK_TICKS: u32 = 50;
+/// A damaged leader that has committed nothing for this long no longer waits to hand over.
+const BARREN_TICKS: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct Damage {
@@ -128,9 +130,23 @@ impl Replica {
         let is_stuck = self.known_leader().is_none_or(|leader| leader == self.id);
         self.damage.stuck_ticks =
             if is_stuck { self.damage.stuck_ticks.saturating_add(1) } else { 0 };
+        self.make_way(Health::applies, context);
+    }
+
+    /// The tick of a damaged replica whose machine runs. A handover needs a commit in the leader's term, and
+    /// that may need a follower that waits for a checkpoint, which damaged files cannot give.
+    pub(super) fn tick_damaged(&mut self, context: &mut Context) {
+        let is_overdue = self.leader.as_ref().is_some_and(|it| it.age_ticks >= BARREN_TICKS);
+        if is_overdue && !self.raft().commit_to_current_term() {
+            self.make_way(|health| !health.is_damaged(), context);
+        }
+    }
+
+    /// Steps down if a voter whose health `is_fit` has all of this leader's log.
+    fn make_way(&mut self, is_fit: fn(Health) -> bool, context: &mut Context) {
         let can_take_over = |follower: &Follower| {
             self.membership.has_full_vote(follower.id)
-                && follower.health.applies()
+                && is_fit(follower.health)
                 && follower.acknowledged == self.last_position()
                 && follower.is_alive(context)
         };

@@ -309,6 +309,8 @@ impl Replica {
         }
         if !self.health().applies() {
             self.tick_stopped(context);
+        } else if self.health().is_damaged() {
+            self.tick_damaged(context);
         }
         if self.leader.is_some() { self.tick_leader(context) } else { self.tick_follower(context) }
     }
