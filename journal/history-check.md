@@ -271,3 +271,25 @@ The runs found nothing. A script of ordinary statements under the same load foun
 The check could not have found the first. Several of its views keep the time column in the queue, whichever of them are deferred.
 The engine's seeded tests never deferred one view of a family without the others either. `mixes.rs` among the views' tests now
 draws a few views, and changes which are deferred from epoch to epoch. Before the fix, 16 of its first 421 seeds failed.
+
+## Strict errors, and faults on one machine
+
+The check allowed `53100`, `53200`, `53300` and `XX001` at any time, and `55000` for any `CREATE` after any other had been in doubt. Errors of
+logins, of preparing a statement and of some clients' own queries were not recorded at all. [The manual](../docs/testing.md#which-errors-pass) has what passes now.
+
+| problem | choice |
+|---|---|
+| Deferral was left out, since other clients start early epochs. | Beside them rows still waited at 152 of 335 looks. But a plan that changes every few epochs keeps a queue from starting, and one run waited 90 s in vain. So those clients rest when the wait takes over a second, and only every other fault waits. |
+| The large join got `53200` twice in one run, and the window once in another. Alone the join passes at every size up to 4 million rows. | Other statements held up to 57 of the 102 MiB. The manual says that the large query then fails, so three queries may. Making them wait was not tried. |
+| The injector kept other disks from forgetting while damage was hidden. | That is undone. |
+| Faults of networks, power, clocks and disks needed separate machines. | Namespaces, a loop device and `faketime` for each node. A hung disk is a frozen file system, and a slow one is frozen in turns. |
+
+It found [a small subscription that got `53200`](bugs/small_subscription_runs_out_of_memory.md), and
+[a damaged leader that kept its group down](bugs/damaged_leader_keeps_an_empty_replica_waiting.md).
+
+These runs of `scripts/lab-history` are of a release build of `76f32f3`, on 32 cores at a load of about 100. None lost or doubled a row, or gave a wrong answer.
+
+| nodes | faults | acknowledged writes | reads | longest wait for service during a fault | outcome |
+|---|---|---|---|---|---|
+| 3 | All 16 | 10,905 | 14,790 | 3.6 s | The window's `53200` |
+| 5 | All 16 | 8,919 | 11,637 | 4.2 s | Every promise held. |

@@ -39,6 +39,8 @@ pub struct Shared {
     pub metered: Mutex<Vec<(u64, u32, i64)>>,
     /// When the last look began that found deferred rows.
     pub deferred_at_us: AtomicU64,
+    /// Whether the clients that start early epochs are to wait, so that rows are deferred.
+    pub is_lull: AtomicBool,
     pub is_stopping: AtomicBool,
     last_id: AtomicU64,
 }
@@ -53,6 +55,7 @@ impl Shared {
             named: Mutex::default(),
             metered: Mutex::default(),
             deferred_at_us: AtomicU64::new(0),
+            is_lull: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             last_id: AtomicU64::new(0),
         })
@@ -77,6 +80,11 @@ impl Shared {
         let addresses = addresses.ok_or_else(|| Failure::NoAnswer("the node is retired".into()))?;
         let server = tidemark_client::parse(&addresses.sql);
         server.map_err(|error| Failure::NoAnswer(format!("{error:#}")))
+    }
+
+    /// Records something that no client does, and that takes no time.
+    pub fn note(&self, action: Action) {
+        self.recorder.push(self.recorder.now_us(), 0, 0, action);
     }
 
     pub fn is_running(&self) -> bool {
@@ -145,7 +153,13 @@ impl Connection {
         node: usize,
         timeout: Duration,
     ) -> Result<Self, Failure> {
-        Self::to(shared, shared.server(node)?, node, timeout).await
+        let start_us = shared.recorder.now_us();
+        let result = Self::to(shared, shared.server(node)?, node, timeout).await;
+        if let Err(refusal @ Failure::Error(..)) = &result {
+            let action = Action::Statement("a login".into(), Err(refusal.clone()));
+            shared.recorder.push(start_us, 0, node, action);
+        }
+        result
     }
 
     pub async fn to(
@@ -226,10 +240,19 @@ impl Connection {
         &self,
         sql: &str,
     ) -> Result<Vec<[i64; N]>, Failure> {
+        self.or_record(sql, self.integers(sql)).await
+    }
+
+    /// Records a request only if it fails.
+    pub async fn or_record<T>(
+        &self,
+        sql: &str,
+        request: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
         let start_us = self.now_us();
         let record =
             |why: &Failure| self.record(start_us, Action::Statement(sql.into(), Err(why.clone())));
-        self.integers(sql).await.inspect_err(record)
+        request.await.inspect_err(record)
     }
 
     /// Runs a query of integers, and records the action that `describe` makes of its rows.

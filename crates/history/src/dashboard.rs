@@ -30,8 +30,8 @@ impl Client {
                 "SELECT a::bigint, b::bigint, c::bigint FROM {} WHERE a IS NULL OR a > $1::bigint",
                 source.view.as_deref().expect("a panel shows a view")
             );
-            panels
-                .push((source, within(connection.timeout, connection.client.prepare(&sql)).await?));
+            let prepare = within(connection.timeout, connection.client.prepare(&sql));
+            panels.push((source, connection.or_record(&sql, prepare).await?));
         }
         for _ in 0..REFRESHES {
             for (source, statement) in &panels {

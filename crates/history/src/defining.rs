@@ -88,7 +88,7 @@ impl Client {
         let add = format!("ALTER TABLE history_jottings ADD COLUMN {column} bigint");
         connection.statement(&add).await?;
         let newest =
-            connection.integers("SELECT coalesce(max(w), 0) FROM history_jottings").await?;
+            connection.rows_or_record("SELECT coalesce(max(w), 0) FROM history_jottings").await?;
         let is_old = format!("w <= {}", newest.first().map_or(0, |[w]| *w));
         let fill = format!("UPDATE history_jottings SET {column} = w WHERE {is_old}");
         connection.statement(&fill).await?;
@@ -192,11 +192,14 @@ impl Client {
         let connection = self.connect().await?;
         connection.flush().await?;
         let start_us = connection.now_us();
-        let rows = match connection.integers(&format!("SELECT count(*) FROM {table}")).await {
-            Ok(rows) => Some(rows.iter().map(|[count]| count).sum()),
-            Err(Failure::Error(code, _)) if code == "42P01" => None,
-            Err(failure) => return Err(failure),
+        let sql = format!("SELECT count(*) FROM {table}");
+        let count = async {
+            match connection.integers(&sql).await {
+                Err(Failure::Error(code, _)) if code == "42P01" => Ok(None),
+                rows => Ok(Some(rows?.iter().map(|[count]| count).sum())),
+            }
         };
+        let rows = connection.or_record(&sql, count).await?;
         connection.record(start_us, Action::Drafted(id, rows));
         connection.statement(&format!("DROP TABLE IF EXISTS {table}")).await
     }

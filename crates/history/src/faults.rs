@@ -17,11 +17,11 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, Node, metric};
-use crate::connection::{Connection, RETRY_PAUSE, Shared};
+use crate::connection::{Connection, Shared};
 use crate::disk::{Damage, copy_folder, damage, files_under};
 use crate::metering::await_deferral;
 use crate::overtaking::Overtaking;
-use crate::record::{Action, Failure, Write};
+use crate::record::{Action, Failure, Strain, Write};
 use crate::run::{Load, PATIENCE, demand_service};
 use crate::writing::Style;
 
@@ -29,8 +29,6 @@ use crate::writing::Style;
 const A_WHILE: Duration = Duration::from_secs(8);
 /// Lets the last threads of a stopped process come to rest.
 const FREEZE_DELAY: Duration = Duration::from_millis(100);
-/// Lets a node find its damage. That in a file which only old epochs read may stay for minutes.
-const SCRUB_TIME: Duration = Duration::from_secs(13);
 const STORM_STEPS: usize = 16;
 /// Together more than a region holds before it writes a segment.
 const SEGMENT_WRITES: usize = 6;
@@ -80,10 +78,11 @@ pub enum Fault {
 }
 
 impl Fault {
-    fn is_forgetful(self) -> bool {
+    /// Whether it leaves a majority of every group at work, so that views must stay fresh.
+    pub(crate) fn spares_majority(self) -> bool {
         use Fault::*;
-        [Empty, Older, DamageLog, DamageFiles, AllOneEmpty, AllOneOlder, OlderInStorm]
-            .contains(&self)
+        let others = [KillAll, AllOneEmpty, AllOneOlder, DownThenRestart, KillTwo];
+        !others.contains(&self) && ![Storm, OlderInStorm, ReplaceInStorm].contains(&self)
     }
 }
 
@@ -100,9 +99,9 @@ pub(crate) struct Injector<'a> {
     shared: &'a Arc<Shared>,
     cluster: &'a mut Cluster,
     random: Rng,
-    /// Damage lies hidden until it is read, and its replica is then deleted and fetched again. So
-    /// while any remains, no other node's disk forgets.
-    damaged: Option<(usize, Vec<Damage>)>,
+    /// Damage to a file lies hidden until it is read, so only ever one node's files are damaged.
+    damaged: Option<usize>,
+    damage: Vec<Damage>,
     /// What each node last said it had moved.
     moved_rows: BTreeMap<usize, u64>,
 }
@@ -113,23 +112,30 @@ fn malformed(error: anyhow::Error) -> Failure {
 
 impl<'a> Injector<'a> {
     pub fn new(shared: &'a Arc<Shared>, cluster: &'a mut Cluster, random: Rng) -> Self {
-        Self { shared, cluster, random, damaged: None, moved_rows: BTreeMap::new() }
+        Self {
+            shared,
+            cluster,
+            random,
+            damaged: None,
+            damage: Vec::new(),
+            moved_rows: BTreeMap::new(),
+        }
     }
 
     /// Injects each of `faults` at least once, or any faults if there are none, while the load lasts.
     pub async fn run(&mut self, faults: &[Fault], load: &Load) -> anyhow::Result<()> {
         let deadline = Instant::now() + Duration::from_secs(load.seconds);
+        let mut all = Fault::value_variants().to_vec();
+        all.retain(|fault| fault.spares_majority() || !load.fresh);
         for turn in 0.. {
             self.linger(300..1200).await;
             self.count_moves().await;
-            if load.steady_rate > 0 {
-                await_deferral(self.shared).await?;
-            }
+            await_deferral(self.shared, load, turn).await?;
             if turn >= faults.len() && Instant::now() >= deadline {
                 break;
             }
             let fault = match faults {
-                [] => *self.random.choice(Fault::value_variants()).expect("there are faults"),
+                [] => *self.random.choice(&all).expect("there are faults"),
                 _ => faults[turn % faults.len()],
             };
             self.note(format!("{fault:?} begins"));
@@ -140,17 +146,12 @@ impl<'a> Injector<'a> {
     }
 
     async fn inject(&mut self, fault: Fault) -> anyhow::Result<()> {
-        // Damage that is gone may have gone just now, with its replica.
-        let damaged = self.damaged_node();
-        if damaged.is_none() && self.damaged.take().is_some() {
-            self.await_ready().await?;
-        }
         let all = self.shared.nodes();
-        let node = match (fault, damaged) {
+        let node = match (fault, self.damaged) {
             (Fault::KillCoordinator | Fault::PauseCoordinator | Fault::MovingPause, _) => {
                 self.coordinator().await?
             }
-            (_, Some(node)) if fault.is_forgetful() => node,
+            (Fault::DamageFiles, Some(node)) if all.contains(&node) => node,
             _ => all[self.random.usize(..all.len())],
         };
         let others: Vec<_> = all.iter().copied().filter(|&other| other != node).collect();
@@ -189,7 +190,8 @@ impl<'a> Injector<'a> {
         if matches!(fault, Fault::Terminate | Fault::Drain | Fault::Replace) {
             self.shared.recorder.push(start_us, 0, node, Action::Handover);
         }
-        self.await_ready().await
+        self.await_ready().await?;
+        self.note_repairs().await
     }
 
     /// Shows that rows did move. A restart sets a node's count back, so some are missed.
@@ -201,11 +203,11 @@ impl<'a> Injector<'a> {
             let last = self.moved_rows.insert(node, total).unwrap_or(0);
             rows += total.checked_sub(last).unwrap_or(total);
         }
-        self.shared.recorder.push(self.shared.recorder.now_us(), 0, 0, Action::Moved(rows));
+        self.shared.note(Action::Moved(rows));
     }
 
     fn note(&self, text: String) {
-        self.shared.recorder.push(self.shared.recorder.now_us(), 0, 0, Action::Fault(text));
+        self.shared.note(Action::Fault(text));
     }
 
     async fn linger(&mut self, ms: std::ops::Range<u64>) {
@@ -383,25 +385,23 @@ impl<'a> Injector<'a> {
                 ensure!(!self.damage(&dir.join("log"), 1)?.is_empty(), "there is no log")
             }
             Disk::DamagedFiles => {
-                let earlier = self.damaged.take().into_iter().flat_map(|(_, all)| all);
-                let all = earlier.chain(self.damage(&dir.join("replicas"), 3)?).collect();
-                self.damaged = Some((victim, all));
+                let damage = self.damage(&dir.join("replicas"), 3)?;
+                self.damaged = Some(victim);
+                self.damage.extend(damage);
+                self.shared.note(Action::Strained(Strain::DamagedFiles));
             }
         }
-        self.start(nodes)?;
-        let deadline = Instant::now() + SCRUB_TIME;
-        while disk == Disk::DamagedFiles
-            && self.damaged_node().is_some()
-            && Instant::now() < deadline
-        {
-            sleep(RETRY_PAUSE).await;
-        }
-        Ok(())
+        self.start(nodes)
     }
 
-    fn damaged_node(&self) -> Option<usize> {
-        let (node, all) = self.damaged.as_ref()?;
-        all.iter().any(Damage::remains).then_some(*node)
+    /// Ends the strain of damaged files once they have all been replaced, and the nodes are ready.
+    async fn note_repairs(&mut self) -> anyhow::Result<()> {
+        if !self.damage.is_empty() && !self.damage.iter().any(Damage::remains) {
+            self.damage.clear();
+            self.await_ready().await?;
+            self.shared.note(Action::Relieved(Strain::DamagedFiles));
+        }
+        Ok(())
     }
 
     /// Makes sure that a node has a segment, which takes a million rows in a region or a minute.

@@ -165,12 +165,12 @@ impl Client {
             connection.statement(&sql).await?;
         }
         let total = async |connection: &Connection| {
-            let rows = connection.integers::<1>(&format!("SELECT v FROM {top}")).await?;
+            let rows = connection.rows_or_record::<1>(&format!("SELECT v FROM {top}")).await?;
             Ok::<_, Failure>(rows.concat().iter().sum())
         };
         let before = total(connection).await?;
         let live = format!("SELECT count(*) FROM {base}");
-        while connection.integers(&live).await? != [[1]] && self.shared.is_running() {
+        while connection.rows_or_record(&live).await? != [[1]] && self.shared.is_running() {
             sleep(SHORT_RETENTION / 4).await;
         }
         let (start_us, sql) = (connection.now_us(), define("2 * v"));

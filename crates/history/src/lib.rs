@@ -11,6 +11,7 @@ mod backups;
 pub mod check;
 mod cluster;
 mod connection;
+mod cues;
 mod dashboard;
 mod defining;
 mod disk;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::connection::{Connection, Shared};
 use crate::readings::{self, Amendment, METERS, Panel, Slice};
 use crate::record::{Action, Change, Failure, Kept, When};
-use crate::run::PATIENCE;
+use crate::run::{Load, PATIENCE};
 use crate::schema::NULL;
 use crate::shapes::{Shape, Source};
 use crate::subscribing::Mirror;
@@ -26,6 +26,9 @@ const SECONDS_PER_SECOND: u64 = 4;
 const SITES: i64 = 5;
 /// Long enough for a new view's rows to begin to wait.
 const SETTLING: Duration = Duration::from_secs(2);
+const BEFORE_A_LULL_US: u64 = 1_000_000;
+/// Gives each of many partitions enough rows, even where epochs are short.
+const HASTE_IN_A_LULL: f64 = 3.0;
 const GAUGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How many past epochs a subscriber is sent of each view at the end.
 const REPLAYED_EPOCHS: i64 = 25;
@@ -41,7 +44,8 @@ impl Client {
 
     pub(crate) async fn meter(&mut self, rows_per_s: u32) -> Result<(), Failure> {
         let (rows, at_s) = (self.random.u32(WRITE_ROWS..WRITE_ROWS * 5 / 4), self.now_s());
-        let share = f64::from(rows) / f64::from(rows_per_s) * (0.5 + self.random.f64());
+        let haste = if self.shared.is_lull.load(Ordering::Relaxed) { HASTE_IN_A_LULL } else { 1.0 };
+        let share = f64::from(rows) / f64::from(rows_per_s) / haste * (0.5 + self.random.f64());
         let (due, is_named) = (Instant::now() + Duration::from_secs_f64(share), self.random.bool());
         let id = self.change(Change::Meter { rows, at_s }, is_named).await?;
         self.shared.metered.lock().push((id, rows, at_s));
@@ -168,14 +172,22 @@ impl Client {
     }
 }
 
-/// Waits until the gauge finds deferred rows anew.
-pub async fn await_deferral(shared: &Shared) -> anyhow::Result<()> {
+/// Waits until the gauge finds deferred rows anew, before the fault of this number. If the other
+/// clients keep that from happening they rest until it has, but every other fault meets them at work.
+pub async fn await_deferral(shared: &Shared, load: &Load, fault: usize) -> anyhow::Result<()> {
+    if load.steady_rate == 0 || load.clients > 0 && !fault.is_multiple_of(2) {
+        return Ok(());
+    }
     let start_us = shared.recorder.now_us();
     let attempt = async || {
         let is_found = shared.deferred_at_us.load(Ordering::Relaxed) >= start_us;
+        let is_due = shared.recorder.now_us() - start_us > BEFORE_A_LULL_US;
+        shared.is_lull.store(is_due, Ordering::Relaxed);
         is_found.then_some(()).ok_or(Failure::NoAnswer("none are".into()))
     };
-    shared.demand("rows are deferred", PATIENCE, attempt).await
+    let outcome = shared.demand("rows are deferred", PATIENCE, attempt).await;
+    shared.is_lull.store(false, Ordering::Relaxed);
+    outcome
 }
 
 /// Subscribes to a view from a past epoch, in which its rows may have waited.

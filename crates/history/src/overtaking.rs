@@ -120,11 +120,14 @@ impl Overtaking {
         admin.flush().await?;
         for (id, (writer, outcome)) in writers.iter().zip(outcomes).enumerate() {
             let sql = format!("SELECT (price * 100)::bigint FROM {} WHERE id = {id}", target(id));
-            let cents = match admin.integers::<1>(&sql).await {
-                Err(Failure::Error(code, _)) if code == "42P01" => Vec::new(),
-                Err(Failure::Error(code, _)) if code == "42703" => vec![NULL],
-                rows => rows?.concat(),
+            let look = async {
+                match admin.integers::<1>(&sql).await {
+                    Err(Failure::Error(code, _)) if code == "42P01" => Ok(Vec::new()),
+                    Err(Failure::Error(code, _)) if code == "42703" => Ok(vec![NULL]),
+                    rows => Ok(rows?.concat()),
+                }
             };
+            let cents = admin.or_record(&sql, look).await?;
             writer.record(start_us, Action::Overtaken(way, outcome, cents));
         }
         let copies = (0..writers.len()).filter(|_| way == Way::Copy).map(target);

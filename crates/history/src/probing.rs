@@ -1,4 +1,4 @@
-//! Clients that time the service, for runs on quiet machines whose only faults are partitions.
+//! Clients that time the service, for runs on quiet machines.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared, within};
-use crate::record::Action;
+use crate::record::{Action, Timing};
 use crate::run::try_service;
 use crate::shapes::Shape;
 
@@ -17,14 +17,28 @@ use crate::shapes::Shape;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(20);
 
-pub async fn probe(shared: Arc<Shared>, node: usize) {
+/// Probes for as long as the run lasts.
+pub fn start(shared: &Arc<Shared>, timing: Timing) -> JoinSet<()> {
+    shared.note(Action::Timed(timing));
+    let mut probes = JoinSet::new();
+    for place in 0..shared.nodes().len() {
+        probes.spawn(probe(shared.clone(), place));
+        if timing == Timing::Partitions {
+            probes.spawn(listen(shared.clone(), place));
+        }
+    }
+    probes
+}
+
+/// Goes by a node's place among those that remain, so that a new one stands in for a removed one.
+async fn probe(shared: Arc<Shared>, place: usize) {
     let mut probes = JoinSet::new();
     while shared.is_running() {
         let shared = shared.clone();
         probes.spawn(async move {
             let start_us = shared.recorder.now_us();
-            let is_served = try_service(&shared, node).await.is_ok();
-            shared.recorder.push(start_us, 0, node, Action::Probe(is_served));
+            let is_served = try_service(&shared, shared.nodes()[place]).await.is_ok();
+            shared.recorder.push(start_us, 0, place, Action::Probe(is_served));
         });
         sleep(PROBE_INTERVAL).await;
     }
@@ -32,7 +46,7 @@ pub async fn probe(shared: Arc<Shared>, node: usize) {
 }
 
 /// Stays subscribed on one node, and records each wait that is long or that ends the subscription.
-pub async fn listen(shared: Arc<Shared>, node: usize) {
+async fn listen(shared: Arc<Shared>, node: usize) {
     let sql = format!("COPY (SUBSCRIBE {}) TO STDOUT (FORMAT csv)", Shape::Clock.view());
     while shared.is_running() {
         sleep(RETRY_PAUSE).await;

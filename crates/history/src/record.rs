@@ -112,10 +112,45 @@ pub enum Action {
     Traded(u64),
     /// A step of a fault.
     Fault(String),
+    /// From now on the errors of this strain are to be expected.
+    Strained(Strain),
+    /// They no longer are.
+    Relieved(Strain),
+    /// The run is held to these limits in seconds.
+    Timed(Timing),
     /// The time in which the event's node left in good order.
     Handover,
     /// Something that the cluster must do in time, and why it did not.
     Demand(String, Result<(), String>),
+}
+
+/// A fault that has a SQLSTATE of its own, which is wrong at any other time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Strain {
+    /// A majority of the disks has no room.
+    FullDisks,
+    DamagedFiles,
+    /// The nodes have less memory than the load needs.
+    ShortMemory,
+    /// Others take up a node's connections.
+    ManyConnections,
+}
+
+impl Strain {
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::FullDisks => "53100",
+            Self::DamagedFiles => "XX001",
+            Self::ShortMemory => "53200",
+            Self::ManyConnections => "53300",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Timing {
+    Partitions,
+    Refresh,
 }
 
 /// The epoch that a read asks for.
@@ -256,6 +291,8 @@ impl Event {
             | Action::Resume(_, result)
             | Action::Rewrite(result)
             | Action::Overtaken(_, result, _)
+            | Action::Swapped(result, _)
+            | Action::Archived { outcome: result, .. }
             | Action::Replace(_, result)
             | Action::Statement(_, result) => result.as_ref().err(),
             _ => None,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use fastrand::Rng;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 
@@ -15,13 +16,13 @@ use crate::cluster::Cluster;
 use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
 use crate::loading::Files;
-use crate::record::{Action, Failure, Kept, Panel, Placed, Recorder, When};
+use crate::record::{Action, Failure, Kept, Panel, Placed, Recorder, Strain, Timing, When};
 use crate::schema::{self, Write};
 use crate::shapes::{Shape, Source};
 use crate::summary::Report;
 use crate::workload::{Client, Role, list_epochs};
 use crate::writing::Style;
-use crate::{metering, probing};
+use crate::{cues, metering, probing};
 
 /// How long the cluster gets for anything that it must do. It catches a hang, not a slow machine.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -48,13 +49,18 @@ pub struct Load {
     #[arg(long, default_value_t = 50_000)]
     pub bulk_rate: u32,
     /// Rows a second of a steady stream with many repeating keys, whose rows the cluster defers.
-    /// Each local fault then waits until some are. Other clients start many early epochs, in which
-    /// none are, so give it with `--clients 0`.
-    #[arg(long, default_value_t = 0)]
+    /// Every other fault waits until some are, and with `--clients 0` each does.
+    #[arg(long, default_value_t = 40_000)]
     pub steady_rate: u32,
     /// How many of the backups that are taken meanwhile are restored on this machine, and read.
     #[arg(long, default_value_t = 2)]
     pub restores: usize,
+    /// Demands that views refresh within 10 s. For a quiet machine, and faults of one node at a time.
+    #[arg(long)]
+    pub fresh: bool,
+    /// Allows `53200`, for nodes that have less memory than the load needs.
+    #[arg(long)]
+    pub short_memory: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -88,8 +94,11 @@ pub struct Remote {
     pub commands: Option<PathBuf>,
     /// Demands that a majority serves within 3 s and that a subscriber hears within 10 s. For quiet
     /// machines, with no fault but one node at a time being cut off.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "fresh")]
     pub timed: bool,
+    /// Is told of the faults on standard input, and runs until that ends.
+    #[arg(long)]
+    pub cues: bool,
 }
 
 /// Loads a running cluster, whose faults are someone else's to inject. The record goes in `dir`.
@@ -108,18 +117,17 @@ pub async fn drive(
     });
     let shared = Shared::new(Recorder::create(&record_path(dir))?, addresses.collect());
     let commands = remote.commands.as_ref().map(|binary| commands(binary, None, dir, load));
-    let wait = async {
-        let mut probes = JoinSet::new();
-        for node in shared.nodes().into_iter().filter(|_| remote.timed) {
-            probes.spawn(probing::probe(shared.clone(), node));
-            probes.spawn(probing::listen(shared.clone(), node));
-        }
-        tokio::time::sleep(Duration::from_secs(load.seconds)).await;
+    let faults = async {
+        let probes = remote.timed.then(|| probing::start(&shared, Timing::Partitions));
+        let outcome = match remote.cues {
+            true => cues::follow(&shared, load).await,
+            false => tokio::time::sleep(Duration::from_secs(load.seconds)).map(Ok).await,
+        };
         shared.is_stopping.store(true, Ordering::Relaxed);
-        probes.join_all().await;
-        Ok(())
+        OptionFuture::from(probes.map(JoinSet::join_all)).await;
+        outcome
     };
-    conduct(&shared, load, commands, wait).await?;
+    conduct(&shared, load, commands, faults).await?;
     judge(&shared, dir)
 }
 
@@ -130,6 +138,8 @@ pub async fn run_local(
     load: &Load,
     local: &Local,
 ) -> anyhow::Result<Report> {
+    let is_fit = !load.fresh || local.faults.iter().all(|fault| fault.spares_majority());
+    anyhow::ensure!(is_fit, "--fresh is for faults of one node at a time");
     let mut flags = format!("--nodes {} --memory {}", local.nodes, local.memory);
     flags.extend(local.partitions.map(|count| format!(" --partitions {count}")));
     let mut cluster = Cluster::start(binary, &dir.join("cluster"), &flags).await?;
@@ -171,6 +181,10 @@ async fn conduct(
 ) -> anyhow::Result<()> {
     let first_epoch = set_up(shared).await?;
     let mut clients = spawn_clients(shared, load, first_epoch);
+    let probes = load.fresh.then(|| probing::start(shared, Timing::Refresh));
+    if load.short_memory {
+        shared.note(Action::Strained(Strain::ShortMemory));
+    }
     let (backups, files) = commands.unzip();
     let faults = async {
         let result = faults.await;
@@ -183,6 +197,7 @@ async fn conduct(
         OptionFuture::from(backups.as_mut().map(|it| it.take_all(shared))),
         OptionFuture::from(files.filter(|_| load.clients > 0).map(|it| it.load_all(shared))),
     );
+    OptionFuture::from(probes.map(JoinSet::join_all)).await;
     while let Some(result) = clients.join_next().await {
         result.context("a client failed")?;
     }

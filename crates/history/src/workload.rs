@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -85,6 +86,17 @@ pub enum Role {
     Watcher,
 }
 
+impl Role {
+    /// Whether it keeps waiting for epochs, and so starts some that have too few rows to defer.
+    fn hurries_epochs(self) -> bool {
+        use Role::*;
+        matches!(
+            self,
+            Appender | Updater { .. } | Corrector | Stamper | Reader | Definer | Keeper | Guard
+        )
+    }
+}
+
 pub struct Client {
     pub shared: Arc<Shared>,
     role: Role,
@@ -118,6 +130,9 @@ impl Client {
     pub async fn run(mut self) {
         while self.shared.is_running() {
             let (result, longest_pause_ms) = match self.role {
+                role if role.hurries_epochs() && self.shared.is_lull.load(Ordering::Relaxed) => {
+                    (Ok(()), 20)
+                }
                 Role::Appender => (self.append().await, 30),
                 Role::Updater { index, of } => (self.update(index, of).await, 60),
                 Role::Corrector => (self.correct().await, 100),
@@ -470,7 +485,8 @@ impl Client {
 /// Shows that scans like those that are checked do trade work between replicas.
 async fn count_trades(connection: &Connection) -> Result<(), Failure> {
     let start_us = connection.now_us();
-    let plan = connection.send(&format!("EXPLAIN ANALYZE {}", Shape::BulkByKey.sql())).await?;
+    let sql = format!("EXPLAIN ANALYZE {}", Shape::BulkByKey.sql());
+    let plan = connection.or_record(&sql, connection.send(&sql)).await?;
     let lots = |message: &SimpleQueryMessage| {
         let SimpleQueryMessage::Row(row) = message else { return None };
         row.get(0)?.split_once("traded ")?.1.split(' ').next()?.parse::<u64>().ok()

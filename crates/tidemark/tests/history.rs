@@ -11,8 +11,13 @@ use tokio::sync::Mutex;
 static TURN: Mutex<()> = Mutex::const_new(());
 
 async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
-    let load = Load { seed, seconds: 0, clients: 2, bulk_rate: 10_000, steady_rate: 0, restores };
-    check(&load, None, faults).await;
+    check(&load(seed, restores), None, faults).await;
+}
+
+fn load(seed: u64, restores: usize) -> Load {
+    let (fresh, short_memory) = (false, false);
+    let (clients, bulk_rate, steady_rate) = (2, 10_000, 40_000);
+    Load { seed, seconds: 0, clients, bulk_rate, steady_rate, restores, fresh, short_memory }
 }
 
 async fn check(load: &Load, partitions: Option<u32>, faults: &[Fault]) -> Report {
@@ -46,8 +51,7 @@ async fn nodes_that_come_and_go() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn faults_while_rows_are_deferred() {
-    let load =
-        Load { seed: 4, seconds: 0, clients: 0, bulk_rate: 0, steady_rate: 40_000, restores: 1 };
+    let load = Load { clients: 0, bulk_rate: 0, ..load(4, 1) };
     let report = check(&load, Some(2), &[KillCoordinator, Pause, KillAll]).await;
     assert!(report.while_deferred.contains_key("faults"), "{report}");
 }

@@ -27,23 +27,6 @@ fn by_end<'a>(spans_us: impl Iterator<Item = &'a (u64, u64)>) -> Timeline<u64> {
     spans_us.map(|&(start_us, end_us)| (end_us, start_us)).collect()
 }
 
-fn is_definition(event: &Event) -> bool {
-    match &event.action {
-        Action::Replace(..) | Action::Truncate(_) => true,
-        Action::Statement(sql, _) => sql.starts_with("CREATE"),
-        _ => false,
-    }
-}
-
-/// Whether this is a definition that was refused while another may have been under way.
-pub fn met_a_rival(event: &Event, events: &[Event]) -> bool {
-    let is_refused = matches!(event.failure(), Some(Failure::Error(code, _)) if code == "55000");
-    let mut rivals = events.iter().filter(|other| is_definition(other)).filter_map(span_us);
-    is_refused
-        && is_definition(event)
-        && rivals.any(|(start_us, end_us)| start_us <= event.end_us && event.start_us <= end_us)
-}
-
 /// An epoch has one version of the replaced view and of its reader, and no version comes back.
 pub fn check_replacements(history: &History, verdict: &mut Verdict) {
     let mut spans_us = BTreeMap::from([(0, (0, 0))]);

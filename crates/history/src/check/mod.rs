@@ -6,6 +6,7 @@
 mod backups;
 mod definitions;
 mod epochs;
+mod errors;
 mod keeping;
 mod keyed;
 mod loads;
@@ -20,11 +21,7 @@ mod writes;
 use std::collections::BTreeMap;
 
 pub(crate) use self::promptness::outages_us;
-use crate::record::{Action, Change, Event, Failure, Reading, Saved, Source, Way, When, Write};
-
-/// The SQLSTATEs that a fault or load may cause. `72000` is judged with the reads.
-const PASSING_CODES: [&str; 9] =
-    ["40001", "40003", "53100", "53200", "53300", "57P01", "57P03", "72000", "XX001"];
+use crate::record::{Action, Event, Reading, Saved, Source, When, Write};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -84,6 +81,8 @@ pub enum Promise {
     Service,
     /// Under partitions the majority serves within 3 s, and a subscriber hears within 10 s.
     Promptness,
+    /// While one node fails, the majority serves within 10 s, and no read lacks a write of that age.
+    Freshness,
 }
 
 #[derive(Clone, Debug)]
@@ -197,7 +196,7 @@ impl<T: Copy> Timeline<T> {
 /// Every way in which the record breaks a promise.
 pub fn check(events: &[Event]) -> Vec<Violation> {
     let (history, mut verdict) = (History::new(events), Verdict::default());
-    events.iter().for_each(|event| check_outcome(event, events, &mut verdict));
+    errors::check(events, &mut verdict);
     reads::check_epochs(&history, &mut verdict);
     reads::check_history(&history, &mut verdict);
     writes::check_handovers(events, &mut verdict);
@@ -222,6 +221,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
         let places = writes::place(&history, placed, &pins, last_epoch, &mut verdict);
         writes::check_order(&history, &places, &mut verdict);
         reads::check_visibility(&history, &places, &mut verdict);
+        promptness::check_staleness(&history, &places, &mut verdict);
         definitions::check_truncations(&history, &places, &mut verdict);
         names::check(&history, &places, &mut verdict);
         backups::check(&history, &places, &mut verdict);
@@ -232,31 +232,4 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     }
     verdict.0.sort_by_key(|violation| violation.promise);
     verdict.0
-}
-
-fn check_outcome(event: &Event, events: &[Event], verdict: &mut Verdict) {
-    let at = format!("at {} us on node index {}", event.start_us, event.node);
-    match (&event.action, event.failure()) {
-        (Action::Demand(what, Err(why)), _) => {
-            verdict.broken(
-                Promise::Service,
-                format!("expected that {what}, from {} us: {why}", event.start_us),
-            );
-        }
-        _ if reads::divided_by_zero(event).is_some() || definitions::met_a_rival(event, events) => {
-        }
-        // The next extreme may be among rows that have left the disk.
-        (Action::Write(write, _), Some(Failure::Error(code, _)))
-            if code == "55000" && matches!(write.change, Some(Change::Unstamp { .. })) => {}
-        // An upsert must set every column, and the table now has one more.
-        (Action::Overtaken(Way::Upsert, ..), Some(Failure::Error(code, _))) if code == "0A000" => {}
-        _ if rights::is_denied(event) || keeping::is_refusal(event) => {}
-        (_, Some(Failure::Error(code, message))) if !PASSING_CODES.contains(&code.as_str()) => {
-            verdict.broken(Promise::DocumentedErrors, format!("{code} {at}: {message}"));
-        }
-        (_, Some(Failure::Malformed(why))) => {
-            verdict.broken(Promise::CompleteResults, format!("a malformed answer {at}: {why}"));
-        }
-        _ => {}
-    }
 }

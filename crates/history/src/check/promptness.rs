@@ -1,11 +1,14 @@
-//! How long partitions keep the majority from serving, and a subscriber from hearing anything.
+//! How long faults keep the majority from serving, a subscriber from hearing anything, and a write
+//! from the views.
 
 use std::collections::BTreeMap;
 
-use super::{Promise, Verdict};
-use crate::record::{Action, Event};
+use super::writes::Places;
+use super::{History, Promise, Timeline, Verdict};
+use crate::record::{Action, Event, Timing, When};
 
 const LONGEST_OUTAGE_US: u64 = 3_000_000;
+const REFRESH_US: u64 = 10_000_000;
 const LONGEST_SILENCE_US: u64 = 10_000_000;
 
 /// From when to when fewer than half of the nodes would finish a probe that began at the start.
@@ -41,17 +44,44 @@ pub fn outages_us(events: &[Event]) -> Vec<(u64, u64)> {
     outages
 }
 
+fn is_timed(events: &[Event], timing: Timing) -> bool {
+    events.iter().any(|event| matches!(event.action, Action::Timed(it) if it == timing))
+}
+
 pub fn check(events: &[Event], verdict: &mut Verdict) {
+    let (promise, limit_us) = match is_timed(events, Timing::Refresh) {
+        true => (Promise::Freshness, REFRESH_US),
+        false => (Promise::Promptness, LONGEST_OUTAGE_US),
+    };
     for (start_us, end_us) in outages_us(events) {
-        if end_us - start_us > LONGEST_OUTAGE_US {
+        if end_us - start_us > limit_us {
             let detail = format!("no majority served from {start_us} to {end_us} us");
-            verdict.broken(Promise::Promptness, detail);
+            verdict.broken(promise, detail);
         }
     }
     for Event { start_us, end_us, node, action, .. } in events {
         if matches!(action, Action::Silence) && end_us - start_us > LONGEST_SILENCE_US {
             let detail = format!("node index {node} was silent from {start_us} to {end_us} us");
             verdict.broken(Promise::Promptness, detail);
+        }
+    }
+}
+
+/// A read has every write that was acknowledged a refresh before it was asked.
+/// How long an answer may take is for the probes to say, as its node may be frozen.
+pub fn check_staleness(history: &History, places: &Places, verdict: &mut Verdict) {
+    if !is_timed(history.events, Timing::Refresh) {
+        return;
+    }
+    let saved: Timeline<i64> = places
+        .iter()
+        .filter_map(|(id, place)| Some((history.writes[id].acknowledged_us()?, place.epoch)))
+        .collect();
+    for read in history.reads.iter().filter(|read| read.when == When::Latest) {
+        let due = saved.greatest_before(read.event.start_us.saturating_sub(REFRESH_US));
+        if let Some(epoch) = due.filter(|&epoch| epoch > read.reading.epoch) {
+            verdict
+                .broken(Promise::Freshness, format!("{read} lacks an old write of epoch {epoch}"));
         }
     }
 }

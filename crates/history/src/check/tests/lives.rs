@@ -160,6 +160,28 @@ fn a_majority_or_a_subscriber_that_waits_too_long() {
     };
     assert_eq!(probed(5..6), []);
     assert_eq!((probed(5..8), probed(12..20)), (vec![Promptness], vec![Promptness]));
+    let refreshed = |outage: std::ops::Range<u64>| {
+        broken(|script| {
+            script.push(0, Action::Timed(Timing::Refresh));
+            for at in 0..20 {
+                add_timed(script, 0, [at, at + 1], Action::Probe(!outage.contains(&at)));
+            }
+        })
+    };
+    assert_eq!((refreshed(5..14), refreshed(5..15)), (vec![], vec![Freshness]));
     let silent = |seconds| broken(|script| add_timed(script, 0, [0, seconds], Action::Silence));
     assert_eq!((silent(9), silent(11)), (vec![], vec![Promptness]));
+}
+
+#[test]
+fn a_read_that_lacks_a_write_for_over_a_refresh() {
+    let read_after = |seconds| {
+        broken(|script| {
+            script.push(0, Action::Timed(Timing::Refresh));
+            let reading = Reading { epoch: script.epoch, answers: Vec::new() };
+            script.write(10, None, [1, 0, 0], None);
+            add_timed(script, 0, [seconds; 2], Action::Read(When::Latest, Vec::new(), Ok(reading)));
+        })
+    };
+    assert_eq!((read_after(9), read_after(11)), (vec![], vec![Freshness]));
 }

@@ -2,6 +2,7 @@
 
 mod administration;
 mod changes;
+mod errors;
 mod lives;
 
 use super::Promise::{self, *};

@@ -1,0 +1,64 @@
+//! Doctored records for errors that are right only at some times, or for some statements.
+
+use super::changes::broken;
+use crate::check::Promise::DocumentedErrors;
+use crate::record::Strain::*;
+use crate::record::{Action, Change, Failure, Shape, Source, When, Write};
+
+fn error<T>(code: &str) -> Result<T, Failure> {
+    Err(Failure::Error(code.into(), String::new()))
+}
+
+fn is_allowed(actions: impl IntoIterator<Item = Action>) -> bool {
+    let promises = broken(|script| actions.into_iter().for_each(|action| script.push(4, action)));
+    assert!(promises.iter().all(|promise| *promise == DocumentedErrors), "{promises:?}");
+    promises.is_empty()
+}
+
+#[test]
+fn the_error_of_a_strain_is_allowed_only_during_it() {
+    let all = [FullDisks, DamagedFiles, ShortMemory, ManyConnections];
+    for (strain, code) in all.into_iter().zip(["53100", "XX001", "53200", "53300"]) {
+        let (fails, begins) = (|| Action::Flush(error(code)), || Action::Strained(strain));
+        assert!(!is_allowed([fails()]));
+        assert!(!is_allowed([fails(), begins()]));
+        assert!(!is_allowed([begins(), Action::Relieved(strain), fails()]));
+        for other in all {
+            assert_eq!(is_allowed([Action::Strained(other), fails()]), other == strain);
+        }
+    }
+}
+
+#[test]
+fn only_a_large_query_runs_out_of_memory() {
+    let read = |shape| Action::Read(When::Latest, vec![Source::query(shape)], error("53200"));
+    assert!(is_allowed([read(Shape::Shuffled)]) && !is_allowed([read(Shape::BulkByKey)]));
+}
+
+#[test]
+fn a_definition_is_refused_only_beside_one_of_the_same_views() {
+    let create =
+        |name, source| format!("CREATE MATERIALIZED VIEW {name} AS SELECT * FROM {source}");
+    let replace = |name| create(name, "history_t").replace("CREATE", "CREATE OR REPLACE");
+    let is_excused = |rival: String, refused: String| {
+        is_allowed([
+            Action::Statement(create("history_base", "history_t"), Ok(())),
+            Action::Statement(create("history_top", "history_base"), Ok(())),
+            Action::Statement(rival, error("40003")),
+            Action::Statement(refused, error("55000")),
+        ])
+    };
+    assert!(is_excused(replace("history_base"), replace("history_base")));
+    assert!(is_excused(replace("history_base"), create("history_new", "history_top")));
+    assert!(is_excused(create("history_new", "history_top"), replace("history_base")));
+    assert!(!is_excused(replace("history_other"), replace("history_base")));
+    assert!(!is_excused(create("history_one", "history_t"), create("history_two", "history_t")));
+    assert!(!is_excused("CREATE TABLE history_u (n int)".into(), replace("history_base")));
+    assert!(!is_excused(replace("history_base"), "CREATE TABLE history_u (n int)".into()));
+}
+
+#[test]
+fn a_correction_of_a_few_expiring_rows_is_not_refused() {
+    let write = Write { id: 20, change: Some(Change::Unstamp { write: 1 }), ..Write::default() };
+    assert!(!is_allowed([Action::Write(write, error("55000"))]));
+}
