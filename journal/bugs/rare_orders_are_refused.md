@@ -1,15 +1,16 @@
-# A few valid queries are refused for their plans
+# A few valid queries were refused for their plans
 
-**Found by.** Generated statements, four times in about 108,000.
+**Found by** generated statements, four times in about 108,000.
 
-**How it showed.** Each gave `0A000`, and none a wrong answer:
+**How it showed.** Each gave `0A000`:
 
-- `DISTINCT` over a limited `CUBE` whose order has constants (seed 10284, and [a script](../../scripts/bugs/open/rare_orders_are_refused.py));
-- `WITH TIES` over two columns of different types that a filter equates (10798);
-- an aggregate with nothing left to compute, under grouping sets (10788);
-- a correlated subquery that was taken to call `random()` (10074).
+| seed | shape | cause | fix |
+|---|---|---|---|
+| 10284 | `DISTINCT` over a limited `CUBE` whose order has constants | DataFusion drops keys from a sort, and later misses them. | [It learns nothing about orders.](sorts_and_limits_are_dropped.md) |
+| 10798 | `WITH TIES` over two columns that a filter equates | The same. | The same. |
+| 10788 | `sum(DISTINCT` a constant`)` | A first stage with nothing to compute. It also hid a wrong answer. | [The constant is a key.](distinct_constant_counts_no_rows.md) |
+| 10074 | A correlated subquery beside a constant that fails | The constant is hidden behind a call that poses as volatile, and was taken for `random()`. | Only DataFusion's own volatile calls count (`views/src/guards.rs`). |
 
-**Cause.** In the first two, DataFusion drops keys from a sort and later misses them. The other two were not traced.
+**Failed attempt.** Hiding more columns mended the first two. It was dropped when wrong answers of the same family turned up.
 
-**Not fixed.** No attempt was made. The seeds are those of 8300e2f's grammar, and two attempts at shorter forms of the second and
-the last did not fail.
+**Test.** `query_orders.slt` has a short form of each, which was refused before.

@@ -13,8 +13,9 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_dataflow::Scalar;
 use tidemark_sql::RelationSource;
 
-use crate::correlation::append_keys;
-use crate::expr::{self, col, conjuncts, same};
+use crate::correlation::{append_keys, draws_at_random};
+use crate::expr::{self, Bindings, col, conjuncts, same};
+use crate::guards::is_random;
 use crate::tree::{JoinKind, Op, Tree, Types};
 
 /// The most operators in one view, counting a WITH query each time that it is used.
@@ -280,20 +281,22 @@ impl Converter {
             other => return Err(refuse(format!("a {other} join"))),
         };
         let mut sides = [left.tree.clone(), right.tree.clone()];
-        let on = match self.condition((kind, &mut sides), &scope, &on)? {
+        // A full join that is made row by row computes all of these twice.
+        let is_by_rows = kind != JoinKind::Full
+            || !expr::any(&on, is_random) && !sides.iter().any(draws_at_random);
+        let on = match self.condition((is_by_rows, &mut sides), &scope, &on)? {
             Some(on) => {
                 [left.tree, right.tree] = sides;
                 conjuncts(on)
             }
-            None if kind == JoinKind::Full => {
+            None if !is_by_rows => {
                 return Err(Error::unsupported(
-                    "a subquery that refers to both sides of a full join",
+                    "random() beside a subquery that refers to both sides of a full join",
                 ));
             }
-            // The condition filters the padded side for each row of the other, as in a LATERAL.
+            None if kind == JoinKind::Full => return self.full_join(left, right.tree, scope, &on),
             None => {
-                let matches = self.filter(right.tree, &scope, &on)?;
-                let (matches, on) = self.for_each_row(matches, &mut left.tree)?;
+                let (matches, on) = self.matches(&mut left.tree, right.tree, &scope, &on)?;
                 right.tree = matches;
                 on
             }
@@ -304,11 +307,54 @@ impl Converter {
         Ok(Query { tree: left.tree.join(kind, right.tree, on), outputs })
     }
 
+    /// Filters `right` for each row of `left`, as in a LATERAL, and gives the terms that pair them.
+    fn matches(
+        &mut self,
+        left: &mut Tree,
+        right: Tree,
+        scope: &Scope,
+        on: &Expr,
+    ) -> Result<(Tree, Vec<Expr>)> {
+        let matches = self.filter(right, scope, on)?;
+        self.for_each_row(matches, left)
+    }
+
+    /// A left join, and the rows of the right side that it lacks. Each can be made row by row.
+    fn full_join(&mut self, left: Query, right: Tree, scope: Scope, on: &Expr) -> Result<Query> {
+        let (mut sides, mut names) = ([left.tree, right], Bindings::new());
+        sides.iter_mut().for_each(|side| self.break_ties(side));
+        self.spend(sides.iter().map(Tree::size).sum())?;
+        let mut copies = sides.clone();
+        copies.iter_mut().for_each(|copy| copy.rename(&mut names, &mut self.types));
+        copies.reverse();
+        let renamed = scope.outputs.iter().map(|it| expr::substitute(it.clone(), &names));
+        let copied = Scope::new(scope.schema.clone(), renamed.collect());
+
+        let last_name = self.last_name;
+        let mut join = |kind, [mut outer, inner]: [Tree; 2], scope: &Scope| -> Result<_> {
+            // With the same names, a query's two copies of a subquery are equal and run once.
+            self.last_name = last_name;
+            let (mut matches, on) = self.matches(&mut outer, inner, scope, on)?;
+            self.break_ties(&mut matches);
+            Ok(outer.join(kind, matches, on))
+        };
+        let inputs =
+            vec![join(JoinKind::Left, sides, &scope)?, join(JoinKind::Anti, copies, &copied)?];
+        let mut padded = copied.outputs;
+        for value in &mut padded[..left.outputs.len()] {
+            *value = self.types.null(value)?;
+        }
+        let columns = self.columns_for(&scope.schema);
+        let outputs = columns.iter().copied().map(col).collect();
+        let op = Op::Union { columns, branches: vec![scope.outputs, padded] };
+        Ok(Query { tree: Tree { op, inputs }, outputs })
+    }
+
     /// Translates a join's condition. Each subquery in it is joined to the side that it refers to.
     /// There is no result if one refers to both, or waits for a test of the other side.
     fn condition(
         &mut self,
-        (kind, sides): (JoinKind, &mut [Tree; 2]),
+        (is_by_rows, sides): (bool, &mut [Tree; 2]),
         scope: &Scope,
         on: &Expr,
     ) -> Result<Option<Expr>> {
@@ -329,8 +375,8 @@ impl Converter {
             }
             if !is_subquery(part) {
                 self.operators = spent;
-                // A full join cannot be made row by row, so its subqueries go without this guard.
-                if kind == JoinKind::Full {
+                // Such a join's subqueries go without this guard.
+                if !is_by_rows {
                     return Ok(None);
                 }
             }

@@ -16,6 +16,7 @@ use crate::convert::Converter;
 use crate::expr::{
     Bindings, any, as_column, col, is_blurred_as_key, substitute_all, uses_any, uses_only,
 };
+use crate::guards::is_random;
 use crate::tree::{Id, Ids, Op, Tree};
 
 impl Converter {
@@ -34,7 +35,7 @@ impl Converter {
         }
         *outer = std::mem::replace(outer, Tree::unit()).map(added);
         let mut columns = &subquery.outer_references() & &outer.columns();
-        if has_expr(subquery, &|_, expr| expr.is_volatile()) {
+        if draws_at_random(subquery) {
             columns.insert(self.number_rows(outer)?);
         }
         Ok(columns)
@@ -156,6 +157,10 @@ fn counts_rows(call: &WindowFunction) -> bool {
         "first_value" | "last_value" | "nth_value" => frame.units == WindowFrameUnits::Rows,
         _ => frame.units == WindowFrameUnits::Rows && *frame != WindowFrame::new(None),
     }
+}
+
+pub fn draws_at_random(tree: &Tree) -> bool {
+    has_expr(tree, &|_, expr| any(expr, is_random))
 }
 
 fn has_expr(tree: &Tree, test: &dyn Fn(&Op, &Expr) -> bool) -> bool {

@@ -7,6 +7,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::expr::{AggregateFunction, InList, InSubquery};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, Subquery, binary_expr, lit};
 use tidemark_base::Result;
+use tidemark_sql::Function;
 
 use crate::convert::{Converter, Query, Scope, rewrite};
 use crate::expr::{any, case, may_fail, term_after, uses_now, uses_only};
@@ -266,20 +267,29 @@ fn computes(expr: &Expr) -> bool {
     }
 }
 
-fn is_correlated_and_computes(subquery: &Subquery) -> bool {
+/// Whether it is `random()`, or a subquery that calls it. Our own functions only pose as volatile.
+pub fn is_random(part: &Expr) -> bool {
+    let draws = |part: &Expr| {
+        part.is_volatile_node()
+            && matches!(part, Expr::ScalarFunction(it) if Function::from_udf(&it.func).is_none())
+    };
+    draws(part) || subquery_of(part).is_some_and(|it| has(it, draws))
+}
+
+fn has(subquery: &Subquery, test: fn(&Expr) -> bool) -> bool {
     let mut is_found = false;
     let _never_fails = subquery.subquery.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
-            is_found |= any(expr, computes);
+            is_found |= any(expr, test);
             Ok(TreeNodeRecursion::Continue)
         })
     });
-    is_found && !subquery.outer_ref_columns.is_empty()
+    is_found
 }
 
 /// Whether it is a subquery whose join computes something for the outer row.
 fn may_fail_on_outer_row(expr: &Expr) -> bool {
     let computes_value = |test: &InSubquery| any(&test.expr, computes) && !uses_now(&test.expr);
     matches!(expr, Expr::InSubquery(test) if computes_value(test))
-        || subquery_of(expr).is_some_and(is_correlated_and_computes)
+        || subquery_of(expr).is_some_and(|it| !it.outer_ref_columns.is_empty() && has(it, computes))
 }

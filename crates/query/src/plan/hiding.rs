@@ -118,23 +118,15 @@ pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<L
     hide(plan, hidden)
 }
 
-/// Has windows and ordered aggregates sort by columns of their own. Where keys are constant or equal,
-/// DataFusion drops some from the sort, and then misses them. It also misses some that are computed.
+/// Has windows and ordered aggregates with a computed key sort by columns of their own. DataFusion
+/// does not recognize some such orders as those that it asked for.
 pub(crate) fn hide_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     let hidden = plan.transform_up(|node| {
         let (input, calls) = match &node {
-            LogicalPlan::Window(it)
-                if !super::window_keys(it).is_empty()
-                    || it.window_expr.iter().any(has_computed_key) =>
-            {
+            LogicalPlan::Window(it) if it.window_expr.iter().any(has_computed_key) => {
                 (&it.input, &it.window_expr)
             }
-            // A join that takes a projection in forgets which columns are constant.
-            LogicalPlan::Aggregate(it)
-                if it.aggr_expr.iter().any(has_computed_key)
-                    || it.aggr_expr.iter().any(is_ordered)
-                        && it.input.exists(|it| Ok(matches!(it, LogicalPlan::Join(_))))? =>
-            {
+            LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(has_computed_key) => {
                 (&it.input, &it.aggr_expr)
             }
             _ => return Ok(Transformed::no(node)),

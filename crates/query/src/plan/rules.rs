@@ -1,6 +1,8 @@
 //! The optimizer rules that run. One of DataFusion's is listed only if it is known to keep
 //! PostgreSQL's meaning, or has a guard that makes it so.
 
+mod forgetting;
+
 use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
@@ -54,7 +56,7 @@ pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(ReplaceDistinctWithAggregate::new()),
         Arc::new(Guarded(ExtractEquijoinPredicate::new(), with_plain_keys)),
         Arc::new(EliminateFilter::new()),
-        Arc::new(Guarded(EliminateCrossJoin::new(), unless_many_joins)),
+        Arc::new(Guarded(EliminateCrossJoin::new(), with_few_plain_joins)),
         Arc::new(EliminateLimit::new()),
         Arc::new(PropagateEmptyRelation::new()),
         Arc::new(Guarded(EliminateOuterJoin::new(), unless_fenced)),
@@ -69,6 +71,7 @@ pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 /// The rules for physical plans, in DataFusion's order.
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> = vec![
+        Arc::new(forgetting::ForgetOrders),
         Arc::new(OutputRequirements::new_add_mode()),
         Arc::new(JoinSelection::new()),
         Arc::new(EnsureRequirements::new()),
@@ -179,8 +182,9 @@ fn with_one_spelling(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten)
 }
 
 /// The rule does a whole plan in one call, in a time that grows with the fourth power of the tables
-/// that are joined with each other. Later rules still find the keys of those that follow each other.
-fn unless_many_joins(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+/// that are joined with each other. It also loses a key of which one side reads two tables, if it joins
+/// them in another order. Without it, later rules still find the keys of tables that follow each other.
+fn with_few_plain_joins(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
     fn joins(plan: &LogicalPlan) -> usize {
         match plan {
             LogicalPlan::Join(join) => 1 + joins(&join.left) + joins(&join.right),
@@ -188,9 +192,16 @@ fn unless_many_joins(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten)
             _ => 0,
         }
     }
-    let mut has_many = false;
-    crate::tables::visit(&plan, |node| has_many = has_many || joins(node) > MAX_REGROUPED_JOINS);
-    if has_many { Ok(Transformed::no(plan)) } else { rule(plan) }
+    let has_mixed_key = |plan: &LogicalPlan| {
+        let is_mixed = |side: &Expr| side.column_refs().len() != 1;
+        matches!(plan, LogicalPlan::Join(it)
+            if it.on.iter().any(|(left, right)| is_mixed(left) || is_mixed(right)))
+    };
+    let mut is_unfit = false;
+    crate::tables::visit(&plan, |node| {
+        is_unfit = is_unfit || has_mixed_key(node) || joins(node) > MAX_REGROUPED_JOINS;
+    });
+    if is_unfit { Ok(Transformed::no(plan)) } else { rule(plan) }
 }
 
 /// The rule puts each projection below a filter into its condition, even a fence of `inlining`.

@@ -190,7 +190,10 @@ impl Phases {
         let AggregateFunctionParams { args, filter, order_by, .. } = &mut call.params;
         let sort_keys = order_by.iter_mut().map(|key| &mut key.expr);
         let inputs = args.iter_mut().chain(filter.as_deref_mut()).chain(sort_keys);
-        for input in inputs.filter(|input| input.as_literal().is_none()) {
+        // Even a constant value is a key, since a phase without keys makes a row out of none.
+        for (_, input) in
+            inputs.enumerate().filter(|(at, it)| *at == 0 || it.as_literal().is_none())
+        {
             *input = named(&mut self.keys, "key", input.clone());
         }
         named(&mut self.second, "whole", Expr::AggregateFunction(call))

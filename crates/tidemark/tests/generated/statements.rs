@@ -69,7 +69,6 @@ fn known_refusal(error: &tokio_postgres::Error) -> Option<&'static str> {
         "RANGE with an offset over type numeric",
         "RANGE with an offset that has more",
         "a key of grouping sets in two spellings",
-        "a subquery that refers to both sides of a full join",
         "IN for a row with an expression that the query groups by",
         "a window over tied rows in a correlated WITH query",
         "the query needs more than",
@@ -408,10 +407,21 @@ async fn generated_sines_and_logarithms_are_the_nearest_doubles() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn generated_statements_match_postgres() {
-    let cluster = Cluster::start(&[]).await;
+async fn generated_statements_match_postgres_on_three_nodes() {
+    check("3", 0..8).await;
+}
+
+/// No node has every region, so even small tables are read in stages.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn generated_statements_match_postgres_on_five_nodes() {
+    check("5", 8..16).await;
+}
+
+async fn check(nodes: &str, usual_seeds: std::ops::Range<u64>) {
+    let cluster = Cluster::start(&["--nodes", nodes]).await;
     run(&cluster.connect(0).await, "ALTER SYSTEM SET epoch_interval = '100ms'").await;
-    let seeds = stream::iter(generator::seeds().unwrap_or(0..8));
+    let seeds = stream::iter(generator::seeds().unwrap_or(usual_seeds));
     let mut runs = seeds.map(|seed| run_seed(&cluster, seed)).buffer_unordered(SEEDS_AT_ONCE);
     let mut all = Findings::default();
     while let Some(mut findings) = runs.next().await {

@@ -236,7 +236,6 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("SELECT now() - ts AS age FROM s", "now()"),
         ("SELECT id FROM t WHERE now() + n * interval '1s' > to_timestamp(f)", "now()"),
         ("SELECT k FROM s LEFT JOIN t ON s.ts + t.n * interval '1s' < now()", "now()"),
-        ("SELECT k FROM s FULL JOIN t ON k + t.n IN (SELECT n FROM t)", "both sides"),
         (
             "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM s WHERE ts + t.n * interval '1s' > now())",
             "now()",
