@@ -12,6 +12,7 @@ joins, and drop operators that do nothing.
 | The simplifier | It [repeats conditions](bugs/case_draws_random_twice.md), [loses NULLs](bugs/xor_with_itself_loses_null.md) and [tells zeros apart](bugs/or_of_floats_misses_minus_zero.md). |
 | Common subexpressions | It takes two kinds of time for one, and needed a guard for stacked windows. |
 | Limits below windows | [It cuts their input too soon](bugs/limit_over_two_windows.md). |
+| Reasoning about orders | [It drops sorts and limits](bugs/sorts_and_limits_are_dropped.md). It cannot be left out, so it is given nothing to reason from. |
 | The others | Nothing here needs them. |
 
 `query/src/plan/simplify.rs` replaces the simplifier with what pruning and joins need: it folds constants, moves NOT
