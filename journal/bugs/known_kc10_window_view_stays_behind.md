@@ -9,3 +9,9 @@
 **Designs.** None was built. Holding writes back until the view has caught up would stall all other views. Serving the last epoch that it finished would give old rows.
 Storing the rows and their total apart, and joining them in the read, would mend this shape. The planner does that only for shares of a period, whose rows
 are in one partition. It would not mend a running sum whose first rows keep changing.
+
+A second reading found that join not to be enough. The epoch still makes all its pairs, for their errors and their count. It could skip them only where no view reads
+this one and no last expression can fail, which rules out `kw / sum(kw) OVER ()`, the usual reason for such a window.
+
+What would mend every shape is to let the view's time stand still, as under a retention, so that it passes through whole states. A read would wait for
+one whose time is after the read began, and read all else at that earlier epoch. That takes a read at two epochs, in queries, transactions and backups. It was not built either.
