@@ -16,4 +16,4 @@ Keeping differences: extremes do not subtract. Planning no rollups under a reten
 If its time is no bucket of the stream's in UTC, that holds for every group. None of it was measured.
 
 **Tests.** `readers_count_what_they_would_have_without_the_backlog` now gives its rollups late rows.
-Also `rollups_of_the_same_facts_each_drop_what_is_late_for_them_and_delay_no_other_view`.
+Also `rollups_of_the_same_facts_each_drop_what_is_late_for_them_and_delay_no_other_view` and `corrections_reach_facts_that_wait_for_a_rollup`.

@@ -10,6 +10,7 @@ use tidemark_base::{Parcel, Position, RegionId, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Change, Op, Relation};
 use tidemark_dataflow::correct::{Age, Correction, Inquiry, Note, Parts, Rescan};
 use tidemark_dataflow::{Limits, Reader, Step};
+use tidemark_sql::Zone;
 
 use crate::world::{Row, World, batch_of};
 use crate::{deferral, halvard, life, schema, shapes};
@@ -243,6 +244,35 @@ fn corrections_reach_halvards_views() {
             .iter()
             .for_each(|(name, query)| world.create_view(name, query));
         Race::run(world, 10, |world| halvard::change_tables(world, 40));
+    }
+}
+
+/// Most facts are too late for `recent`, so they wait while it is behind. `all` shares its probe.
+#[test]
+fn corrections_reach_facts_that_wait_for_a_rollup() {
+    let rollup = "SELECT date_trunc('minute', m.ts) AS bucket, team, sum(f), max(x), min(f)
+                  FROM s AS m JOIN t USING (k) GROUP BY 1, 2";
+    for seed in crate::seeds(4) {
+        let mut world = deferral::world(seed, "", false);
+        let engine = &mut world.engine;
+        let view = engine.planner.define(&engine.catalog, "recent", rollup, Zone::UTC).unwrap();
+        let retention = Some(Duration::from_secs(30));
+        engine.create(Relation { time_column: Some(0), retention, ..view });
+        world.create_view("all", rollup);
+        world.create_view("reader", "SELECT bucket FROM recent WHERE team < -1");
+        let write = |world: &mut World| {
+            deferral::move_keys(world, 3);
+            deferral::write(world, 8, 40);
+        };
+        let mut race = Race::new(world);
+        write(&mut race.world);
+        race.world.commit_and_check(Duration::from_secs(1));
+        race.world.engine.is_strained = true;
+        for epoch in 1..=60 {
+            race.epoch(write);
+            (epoch % 15 == 0).then(|| race.world.catch_up_and_check());
+        }
+        assert!(race.accepted >= 5 && race.mended > 0, "{} were accepted", race.accepted);
     }
 }
 
