@@ -300,21 +300,29 @@ impl Epochs {
         self.last_attempt
     }
 
-    /// Opens an attempt at the next epoch, which aborts the one that was open.
-    pub(crate) fn begin(
-        &mut self,
-        now: Timestamp,
-        catalog: CatalogVersion,
-        slice: Option<Slice>,
-    ) -> OpenAttempt {
-        self.last_attempt = self.last_attempt.next();
+    /// The time for an attempt that begins `now`.
+    pub(crate) fn next_time(&self, now: Timestamp) -> Timestamp {
         let current = self.current();
         // A view that needs an epoch for each time that it has missed gains only if some repeat.
         let repeats_time = current.epoch.0.is_multiple_of(2)
             && now.0.saturating_sub(current.pinned_at.0) < LONGEST_REPEAT_US
             && current.backlogs.values().any(|it| it.is_in_order);
-        let now = if repeats_time { current.pinned_at } else { now };
-        let (epoch, pinned_at) = (current.epoch.next(), now.max(current.pinned_at));
+        if repeats_time { current.pinned_at } else { now.max(current.pinned_at) }
+    }
+
+    pub(crate) fn open_time(&self) -> Option<Timestamp> {
+        self.open.map(|open| open.pinned_at)
+    }
+
+    /// Opens an attempt at the next epoch, which aborts the one that was open.
+    pub(crate) fn begin(
+        &mut self,
+        pinned_at: Timestamp,
+        catalog: CatalogVersion,
+        slice: Option<Slice>,
+    ) -> OpenAttempt {
+        self.last_attempt = self.last_attempt.next();
+        let epoch = self.current().epoch.next();
         *self.open.insert(OpenAttempt {
             attempt: self.last_attempt,
             epoch,
@@ -470,7 +478,7 @@ mod tests {
 
     /// Begins an attempt, and returns a right commit that takes region 0 to `end`.
     fn attempt(epochs: &mut Epochs, end: u64) -> Commit {
-        let open = epochs.begin(Timestamp(0), CatalogVersion(0), None);
+        let open = epochs.begin(epochs.next_time(Timestamp(0)), CatalogVersion(0), None);
         let start = epochs.current().ends[0];
         let idle = Pin { region: RegionId(1), start: Position(0), end: Position(0) };
         let pins = vec![Pin { region: RegionId(0), start, end: Position(end) }, idle];

@@ -185,8 +185,7 @@ impl MetaState {
                 return self.alter_once(request, change);
             }
             Command::Begin { now, setback } => {
-                // Time does not go back across a restore either.
-                let now = self.catalog().origin.as_ref().map_or(now, |it| it.pinned_at.max(now));
+                let now = self.time_of_attempt(now);
                 self.begin_trial(now);
                 let slice = self.prepare(now, setback);
                 self.hold_for_fills(now);
@@ -199,6 +198,14 @@ impl MetaState {
             Command::Restore(step) => return self.restore(step),
         }
         Ok(Reply::Done)
+    }
+
+    /// A fill goes without the rows that have expired at the time of the attempt that starts it, even
+    /// if that is aborted. So no later one may have an earlier time, which would show those rows.
+    fn time_of_attempt(&self, now: Timestamp) -> Timestamp {
+        let aborted = self.epochs.open_time().filter(|_| !self.replays_before(3));
+        let restored = self.catalog().origin.as_ref().map(|it| it.pinned_at);
+        aborted.into_iter().chain(restored).fold(self.epochs.next_time(now), Timestamp::max)
     }
 
     pub(crate) fn reshape(&mut self) -> &mut Topology {

@@ -598,3 +598,40 @@ fn every_other_epoch_repeats_the_time_while_a_backlog_is_taken_in_order() {
         assert_eq!(seen.len(), 1 + times);
     }
 }
+
+/// Commits an epoch, and checks that it shows no row that a view which is filling goes without.
+fn commit_beside_fill(script: &mut Script, commit: Commit) {
+    let catalog = script.state.catalog();
+    let since = catalog.cohorts.values().find_map(|it| Some(it.filling.as_ref()?.since)).unwrap();
+    script.commit(commit).unwrap();
+    assert_eq!(script.state.epochs.current().pinned_at, since);
+}
+
+#[test]
+fn a_fill_starts_at_the_time_that_its_epoch_repeats() {
+    let mut script = Script::new(10);
+    let id = script.state.catalog().find("old").unwrap().id;
+    let cohort = script.state.catalog().home(id).unwrap();
+    let backlog =
+        Some(tidemark_catalog::Backlog { rows: 1, bytes: 1, since: script.now, is_in_order: true });
+    for _ in 0..2 + script.state.epochs.current().epoch.0 % 2 {
+        let mut commit = script.begin();
+        commit.owners[0].views = vec![ViewReport { id, cohort, backlog, ..Default::default() }];
+        script.commit(commit).unwrap();
+    }
+    let repeated = script.state.epochs.current().pinned_at;
+    script.create("new");
+    let commit = script.begin();
+    commit_beside_fill(&mut script, commit);
+    assert_eq!(script.state.epochs.current().pinned_at, repeated);
+}
+
+#[test]
+fn no_epoch_is_earlier_than_an_aborted_attempt_that_started_a_fill() {
+    let mut script = Script::new(10);
+    script.create("new");
+    script.begin();
+    script.now.0 -= 50 * MILLISECOND_US + script.live_us;
+    let commit = script.begin();
+    commit_beside_fill(&mut script, commit);
+}
