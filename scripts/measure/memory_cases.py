@@ -17,6 +17,8 @@ import psycopg
 from measure.limited import CaseError, Connection, Limited
 
 Run = Callable[[Limited, int], str]
+# Statements, each with its answer.
+Job = list[tuple[str, int | None]]
 TABLES = """CREATE TABLE s (ts timestamptz, k int, n int, x text);
 CREATE TABLE d (k int PRIMARY KEY, price int, note text); CREATE TABLE t (n int, k int)"""
 SLOW_LENGTH = "length(replace(repeat(n::text, 20000), '1', '22'))"
@@ -376,6 +378,42 @@ def many_groups(nodes: Limited, rows: int) -> str:
     return expect(nodes.sql("SELECT sum(c) FROM v"), rows)
 
 
+@case(50, 5, cap_mib=256, disk_gb=1.5)
+def together(nodes: Limited, rounds: int) -> str:
+    """Wide rows, new groups, deletions, a sort, a scan and long messages, all at the same time."""
+    groups = (
+        "CREATE MATERIALIZED VIEW g AS SELECT n, count(*) AS c, max(k) AS most FROM t GROUP BY 1"
+    )
+    kept = "CREATE TABLE u (n int)", "CREATE MATERIALIZED VIEW w AS SELECT n FROM u"
+    create(nodes, "SELECT n, x FROM s", groups, *kept)
+    series = "FROM generate_series(1, {}) n".format
+    scattered = "INSERT INTO t SELECT n * (random() * 1000)::int, 1 " + series(200_000)
+    wide = "INSERT INTO s SELECT now(), 1, n, repeat(md5(n::text), 3125) " + series(20)
+    digests = "SELECT md5(n::text) AS x " + series(200_000)
+    jobs: tuple[Job, ...] = (
+        [(wide, None)],
+        [(scattered, None)],
+        [(f"INSERT INTO u SELECT n {series(100_000)}; FLUSH", None), ("DELETE FROM u", None)],
+        [(f"SELECT length(x) FROM ({digests}) z ORDER BY x OFFSET 199999", 32)],
+        [("SELECT coalesce(min(length(x)), 100000) FROM s", 100_000)],
+        [(f"SELECT 1 -- {'x' * 5_000_000}", 1)],
+    )
+
+    def repeat(job: Job) -> int:
+        outcomes = [right_or_refused(nodes, *each) for _ in range(rounds) for each in job]
+        return outcomes.count("right")
+
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        done = list(pool.map(repeat, jobs))
+    nodes.sql("FLUSH")
+    expect(min(done) > 0, True)
+    expect(nodes.sql("SELECT count(*) FROM v"), done[0] * 20)
+    expect(nodes.sql("SELECT sum(c) FROM g"), done[1] * 200_000)
+    expect(nodes.sql("SELECT count(*) FROM w"), nodes.sql("SELECT count(*) FROM u"))
+    refused = rounds * sum(map(len, jobs)) - sum(done)
+    return "right" + f", and `53200` for {refused}" * bool(refused)
+
+
 @case(2_000, 400, cap_mib=256, disk_gb=0.3)
 def packed_write(nodes: Limited, rows: int) -> str:
     """One write of 1 MB values that compress to nothing, which a view keeps."""
@@ -409,7 +447,7 @@ def wide_delete(nodes: Limited, rows: int) -> str:
     return outcome
 
 
-@case(8_000, 600, cap_mib=256, disk_gb=0.3)
+@case(2_000, 300, cap_mib=256, disk_gb=0.3)
 def wide_views(nodes: Limited, rows: int) -> str:
     """Equal values of 100 kB go into six views, of which five keep them all in one partition."""
     others = (

@@ -66,6 +66,8 @@ pub(crate) use turn::{Deferring, Owed, Splitters, post_retractions};
 
 /// A partition's queue has this many stripes. It is part of the stored format.
 const STRIPES: usize = 64;
+/// What a row takes as it is drained, if it is a group of its own. One epoch may have to drain them all.
+const DRAINED_ROW_BYTES: usize = 128;
 
 /// When rows are deferred, and for how long. `journal/deferral.md` has the figures.
 #[derive(Clone, Debug)]
@@ -85,7 +87,8 @@ impl DeferralPolicy {
     pub fn within(memory_bytes: usize) -> Self {
         Self {
             cycle: Duration::from_secs(12),
-            stripe_rows: 64 << 10,
+            stripe_rows: (memory_bytes / STRIPES / DRAINED_ROW_BYTES).clamp(1 << 10, 64 << 10)
+                as u64,
             bytes: (memory_bytes / 4).min(64 << 20) as u64,
             is_selective: true,
         }

@@ -257,6 +257,8 @@ async fn a_long_text_that_a_view_or_a_result_would_repeat_is_refused() {
 async fn a_long_text_that_a_window_or_a_subquery_gives_to_many_rows_is_refused() {
     let (cluster, client) = small_node().await;
     let setup = [
+        // Its days are not all alike, so their frames are found by other code.
+        "SET TIME ZONE 'Europe/Oslo'",
         "CREATE TABLE t (id int, note text)",
         "INSERT INTO t SELECT g, 'n' || g FROM generate_series(1, 8000) g",
         "INSERT INTO t VALUES (0, repeat('z', 100000))",
@@ -316,7 +318,10 @@ async fn the_repeats_of_all_window_partitions_count_together() {
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn a_view_whose_window_repeats_a_long_text_is_suspended_within_the_cap() {
     let (cluster, client) = small_node().await;
+    run(&client, &["SET TIME ZONE 'Europe/Oslo'"]).await;
     for (number, value) in [
+        "string_agg(note, '') FILTER (WHERE id < 2) OVER (ORDER BY to_timestamp(id) RANGE '1 day' PRECEDING)",
+        "first_value(note) OVER (ORDER BY to_timestamp(id) RANGE '1 day' PRECEDING)",
         "max(note) OVER ()",
         "first_value(note) OVER (ORDER BY id)",
         "max(note) OVER (ORDER BY id)",
