@@ -12,6 +12,7 @@ use crate::schema;
 use crate::world::World;
 
 const VIEWS: usize = 40;
+const VIEWS_PER_EPOCH: usize = 6;
 const EPOCHS: usize = 8;
 const STRAINED_EPOCHS: usize = 5;
 
@@ -60,7 +61,7 @@ fn generated_views_match_their_queries() {
             }
             created += 1;
             generator.created(&name, &query);
-            if view == VIEWS / 4 || view == VIEWS / 2 {
+            if view % VIEWS_PER_EPOCH == VIEWS_PER_EPOCH - 1 && view < VIEWS * 3 / 4 {
                 epoch(&mut world, &generator.tables);
                 generator.views.retain(|name| !world.always_empty().contains(&name.as_str()));
             }
