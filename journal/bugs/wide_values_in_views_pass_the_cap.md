@@ -18,7 +18,7 @@ three texts of 60 MB to 300. Filling a view of `max` and `min` from a keyed tabl
 
 The last frees nothing that a container could not have reclaimed, and the pages stay in the kernel's cache. It does lower resident memory, by 40 to 60 MiB.
 
-**Cost.** Not measured. Rows of 1 KiB or more put their views behind sooner. A view is suspended for a text on its way at half the
+**Cost.** Those 2 GB of equal values took 473 s, at a load of 100, and had taken 46 s at 50. Nothing else was measured. Rows of 1 KiB or more put their views behind sooner. A view is suspended for a text on its way at half the
 earlier size: about 24 MB at 256 MiB. Nodes under about 512 MiB map their code again and again.
 
 **Test.** The cases `wide-views`, `wide-fill`, `wide-row` and `packed-write`. CI runs their small versions.
