@@ -16,7 +16,11 @@ repeats the mark in its replies to `GetFlightInfo`, so that it outlives the sock
 
 **Not chosen.** Marking the `GetFlightInfo` that comes before the answer. A driver whose node stopped between the two would save what it rolls back.
 
-**Cost.** A connection that missed its mark is still refused, and must be opened again, if it loses its socket before its first query.
+**Second fix.** A connection that missed its mark was still refused if it lost its socket before its first query. The driver fetches every endpoint of
+an answer, so this one now has six, each with the mark. No mark comes without the answer.
+
+**Cost.** Five more small calls as such a connection opens. A driver that misses all six is refused as before.
 
 **Test.** `test_a_driver_that_misses_its_mark_can_write` in `scripts/clients/test_adbc.py` hides the mark. It failed without the fix.
-With the fix, none of 3,540 connections was refused.
+With the fix, none of 3,540 connections was refused. `test_a_driver_that_loses_its_socket_before_its_first_query_can_write` opens 200, and failed
+without the second fix.

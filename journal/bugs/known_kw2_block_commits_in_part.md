@@ -16,9 +16,8 @@ view to rebuild.
 **Fix outside blocks.** Definitions that come with other statements are [drafted](../../crates/gateway/src/connection/tentative.rs)
 as a block's are. A block refuses some things that worked here, so two rules are added:
 
-- If a later statement needs the definitions, as a query of a new view does, they are made first, as before. **They then
-  [still outlive a failure](../../scripts/bugs/open/needed_definition_outlives_failure.py).** Ending that takes queries over
-  tables that no epoch has, or refusing `ADD COLUMN ...; UPDATE ...`, which is a common migration.
+- If a later statement needs the definitions, as a query of a new view does, they are made first, as before. They then
+  still outlived a failure, [until queries could read tables that no epoch has](needed_definition_outlives_failure.md).
 - If another connection's definition comes first, they are drafted again, and their rows go to the table that now has the
   name. Workers that all start with `CREATE TABLE IF NOT EXISTS` would otherwise get `40001`. So that this shows before
   the write is sent, such transactions take turns for a name.

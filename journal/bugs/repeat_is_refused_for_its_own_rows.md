@@ -5,7 +5,15 @@
 **How it showed.** A named transaction updates a key, and inserts it if it is absent. It succeeds. Each resend gets `0A000`, as its `UPDATE`
 now finds the first try's row, so sending it until it succeeds never ends. The last release has it too.
 
-**Cause, from reading.** `gather` in the gateway's `write.rs` returns the errors of `start` without asking `unless_repeat`, whose list of codes
+**Cause.** `gather` in the gateway's `write.rs` returns the errors of `start` without asking `unless_repeat`, whose list of codes
 also lacks `0A000`.
 
-**Not fixed.** No attempt has been made yet. [Its script](../../scripts/bugs/open/repeat_is_refused_for_its_own_rows.py) runs as an expected failure.
+**Fix.** A statement that is refused for its transaction's own rows first asks whether the name is saved. A repeat saves no rows, so it then reads
+what is there. A write's other errors at its start are excused like those of its rows.
+
+**Still open.** A `SELECT` that fails on the rows which the first try left, as by a division by zero, [fails its repeat](../../scripts/bugs/open/repeat_fails_in_its_query.py). It has no true answer, and an
+empty one would be wrong.
+
+**Cost.** One more question to a region before such a refusal under a name.
+
+**Test.** The last cases of `write_names.slt`.

@@ -6,5 +6,9 @@
 
 **Cause.** [The definition now waits for the commit](known_kw2_block_commits_in_part.md), so the `UPDATE` is no longer alone in its transaction.
 
-**Not fixed.** No attempt was made. The earlier fix stays, since a definition that outlives a failure is worse than an error that can be retried.
-[The script](../../scripts/bugs/open/update_after_definition_is_not_rerun.py) is an expected failure.
+**Fix.** A write that follows nothing but tentative definitions, and ends its text, commits where it can be run again. After a conflict
+the definitions are drafted again too. Its turn at the table is kept through the commit.
+
+**Cost.** A write with definitions does not wait for others' turns once it is prepared, since they may be waiting for it.
+
+**Test.** `an_update_that_is_sent_with_definitions_is_run_again_after_a_conflict`.

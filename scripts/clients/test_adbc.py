@@ -2,7 +2,7 @@ import re
 import time
 from base64 import b64encode
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from urllib.parse import urlsplit
@@ -165,6 +165,34 @@ def test_a_driver_that_misses_its_mark_can_write(
         with db.cursor() as writer:
             assert writer.adbc_ingest("t", TABLE) == 2
     assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(2,)]
+
+
+def test_a_driver_that_loses_its_socket_before_its_first_query_can_write(
+    nodes: Cluster, cursor: dbapi.Cursor
+) -> None:
+    cursor.adbc_ingest("t", TABLE)
+    login = basic_login("tidemark", urlsplit(nodes.url(0)).password)
+    others = "FROM pg_stat_activity WHERE pid <> pg_backend_pid()"
+    # Each misses one mark in about fifty.
+    with ExitStack() as stack:
+        connections = [
+            stack.enter_context(
+                dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login, autocommit=True)
+            )
+            for _ in range(200)
+        ]
+        assert len(rows(cursor, f"SELECT pg_terminate_backend(pid) {others}")) >= 200
+        deadline = time.monotonic() + 120
+        while rows(cursor, f"SELECT pid {others}"):
+            assert time.monotonic() < deadline
+        for db in connections:
+            while True:
+                try:
+                    with db.cursor() as writer:
+                        writer.executescript("INSERT INTO t (id) VALUES (3)")
+                    break
+                except dbapi.Error as error:
+                    assert "25P02" not in str(error) and time.monotonic() < deadline, error
 
 
 def test_an_ingest_into_another_catalog_is_refused(cursor: dbapi.Cursor) -> None:

@@ -5,6 +5,7 @@
 //! | begin | Sets ids aside, so that rows can be encoded for tables that do not exist yet. |
 //! | lock | Has others' writes to some tables wait for the outcome. Only some transactions need it. |
 //! | prepare | Checks the changes, and starts the truncations, which are *held* before their last step. |
+//! | renew | Shows that its gateway is still at work. |
 //! | commit | Makes the changes. The meta group does this when the write is next in its region. |
 //! | abort | Forgets it all. Its write is then rejected. |
 //!
@@ -13,6 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,7 @@ pub enum TransactionStep {
     Prepare(TransactionId, Definitions),
     Abort(TransactionId),
     Lock(TransactionId, BTreeSet<RelationId>),
+    Renew(TransactionId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct Transactions {
     pub open: BTreeMap<TransactionId, Transaction>,
     /// The write of the last one that was committed.
     committed: Option<WriteAt>,
+    /// In a gateway's copy that has a transaction's own definitions, the catalog that they lie over.
+    #[serde(skip)]
+    pub stored: Option<Arc<Catalog>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +77,9 @@ pub struct Transaction {
     /// The tables that no one else may write until it has committed or been aborted.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub locked: BTreeSet<RelationId>,
+    /// How often its gateway has shown that it is still at work.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub renewals: u64,
 }
 
 /// What an epoch does with a transaction's write.
@@ -148,11 +157,15 @@ impl Catalog {
                     is_ready,
                     rejected,
                     locked,
+                    renewals: 0,
                 };
                 self.transactions.open.insert(TransactionId(self.version), begun);
             }
             TransactionStep::Prepare(id, definitions) => self.prepare(id, definitions, expired)?,
             TransactionStep::Abort(id) => self.abort(id),
+            TransactionStep::Renew(id) => {
+                self.transactions.open.get_mut(&id).ok_or_else(aborted)?.renewals += 1;
+            }
             TransactionStep::Lock(id, tables) => {
                 self.transactions.open.get_mut(&id).ok_or_else(aborted)?.locked = tables;
             }

@@ -57,6 +57,15 @@ impl MetaState {
         self.transactions.trial.is_some()
     }
 
+    /// Gives the transactions that the next catalog renews all their time again.
+    pub(crate) fn note_renewals(&mut self, next: &Catalog) {
+        let last = self.catalog().clone();
+        let renewals = |it: &Catalog, id: &_| it.transactions.open.get(id).map(|it| it.renewals);
+        self.transactions
+            .deadlines
+            .retain(|id, _| renewals(next, id) <= renewals(&last, id).or(Some(0)));
+    }
+
     /// Whether the open trial has views to fill. That would freeze their streams, and so have the
     /// trial reject the transaction's own correction.
     pub(crate) fn trial_needs_fill(&self) -> bool {

@@ -124,6 +124,7 @@ impl MetaState {
             catalog.stopped.clear();
         }
         self.views.fills.retain(|id, _| catalog.filling(*id).is_some());
+        self.note_renewals(&catalog);
         self.catalogs.push(catalog);
     }
 

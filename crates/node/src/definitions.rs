@@ -137,8 +137,13 @@ impl Node {
 
     /// Returns once the view is live.
     pub async fn await_view(&self, NewView { id, need }: NewView) -> Result<()> {
-        let catalog =
+        let defined = need.catalog;
+        let mut catalog =
             self.await_catalog(need, |catalog| !catalog.unfilled.contains_key(&id)).await?;
+        if catalog.was_dropped(id) && catalog.failure(id).is_none() {
+            // It may have been live in between, and been dropped or replaced since.
+            catalog = self.end_of_creation(id, defined, catalog).await.map_err(in_doubt)?;
+        }
         match catalog.failure(id) {
             Some(error) => Err(error.clone()),
             None if catalog.was_dropped(id) => {
@@ -148,10 +153,28 @@ impl Node {
         }
     }
 
-    /// Gives up a new view, unless it is live already. Returns whether it is gone.
+    /// The first catalog, from version `first` up to `last`, in which a view is no longer being created.
+    async fn end_of_creation(
+        &self,
+        view: RelationId,
+        mut first: CatalogVersion,
+        mut last: Arc<Catalog>,
+    ) -> Result<Arc<Catalog>> {
+        while first < last.version {
+            let middle = CatalogVersion(first.0.midpoint(last.version.0));
+            match self.cluster()?.catalog_at(middle).await? {
+                catalog if catalog.is_pending(view) => first = middle.next(),
+                catalog => last = catalog,
+            }
+        }
+        Ok(last)
+    }
+
+    /// Gives up a new view, unless it has been live already. Returns whether that has done so.
     pub async fn cancel_view(&self, id: RelationId) -> Result<bool> {
         let version = self.alter(Change::Cancel(id)).await?;
-        Ok(self.cluster()?.catalog_at(version).await?.was_dropped(id))
+        let before = self.cluster()?.catalog_at(CatalogVersion(version.0 - 1)).await?;
+        Ok(before.is_pending(id) || before.failure(id).is_some())
     }
 
     /// How a view is kept, or is about to be.
@@ -207,9 +230,26 @@ impl Node {
     pub async fn truncate(&self, streams: Vec<RelationId>, forgets_expired: bool) -> Result<()> {
         self.flush().await?;
         let catalog = self.alter(Change::truncation(streams.clone(), forgets_expired)).await?;
-        let is_done = |catalog: &Catalog| streams.iter().all(|id| !catalog.truncating.contains(id));
+        let begun = self.cluster()?.catalog_at(catalog).await.map_err(in_doubt)?;
+        // A later truncation may be under way by now, or have failed. One that succeeds does this one's work.
+        let is_emptied = |catalog: &Catalog, id: RelationId| {
+            let both = catalog.get(id).ok().zip(begun.get(id).ok());
+            both.is_none_or(|(now, then)| {
+                now.truncated != then.truncated
+                    || now.truncations != then.truncations
+                        && !catalog.truncating.contains(&id)
+                        && catalog.failure(id).is_none()
+            })
+        };
+        let is_done = |catalog: &Catalog| {
+            streams.iter().all(|id| !catalog.truncating.contains(id) || is_emptied(catalog, *id))
+        };
         let catalog = self.await_catalog(Need { catalog, ..Need::default() }, is_done).await?;
-        streams.iter().find_map(|id| catalog.failure(*id)).cloned().map_or(Ok(()), Err)
+        let Some(&stream) = streams.iter().find(|id| !is_emptied(&catalog, **id)) else {
+            return Ok(());
+        };
+        let given_up = || Code::RETRY.error("the TRUNCATE was given up");
+        Err(catalog.failure(stream).cloned().unwrap_or_else(given_up))
     }
 
     /// Waits for an epoch whose catalog passes a test, for as long as epochs are not stuck.

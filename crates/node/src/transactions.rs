@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Code, Epoch, Error, RelationId, Result, env};
+use tidemark_base::{CatalogVersion, Code, Epoch, Error, RelationId, Result, env};
 use tidemark_catalog::{
     Catalog, Change, Definitions, Transaction, TransactionId, TransactionStep, aborted,
 };
 use tidemark_cluster::Need;
 use tidemark_meta::Command;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::reads::EPOCH_PATIENCE;
@@ -28,10 +29,13 @@ const PATIENCE_IF_HARMLESS: Duration = Duration::from_secs(25);
 /// A commit takes about this many epochs, and one for each that is ahead of it, however slow they are.
 const EPOCHS_OF_A_COMMIT: u64 = 8;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How often a gateway renews its transaction, and how often between its lock and its preparation.
+const RENEW_EVERY: Duration = Duration::from_secs(10);
+const RENEW_LOCK_EVERY: Duration = Duration::from_millis(1500);
 
-/// The transactions that someone waits for, each with when it was first seen ready to commit.
+/// The transactions that someone waits for, each with when it was first seen to have come so far.
 #[derive(Default)]
-struct Awaited(BTreeMap<TransactionId, (Instant, Epoch)>);
+struct Awaited(BTreeMap<(TransactionId, Option<u64>), (Instant, Epoch)>);
 
 impl Awaited {
     /// Those that have had their time, so that their gateways have probably gone.
@@ -41,9 +45,14 @@ impl Awaited {
         is_in_the_way: impl Fn(TransactionId, &Transaction) -> bool,
         (now, epoch): (Instant, Epoch),
     ) -> Vec<TransactionId> {
-        let ready = open.iter().filter(|(id, it)| it.is_ready && is_in_the_way(**id, it));
+        // One that has prepared, and is not ready, waits for a fill and not for its gateway.
+        let is_up = |it: &Transaction| {
+            it.is_ready || !it.locked.is_empty() && it.definitions.changes.is_empty()
+        };
+        let ready = open.iter().filter(|(id, it)| is_up(it) && is_in_the_way(**id, it));
         let has_had_time = |(id, transaction): &(&TransactionId, &Transaction)| {
-            let (since, first) = *self.0.entry(**id).or_insert((now, epoch));
+            let renewals = (!transaction.is_ready).then_some(transaction.renewals);
+            let (since, first) = *self.0.entry((**id, renewals)).or_insert((now, epoch));
             now - since >= transaction.patience.saturating_sub(PATIENCE_IF_HARMLESS)
                 && epoch.0 >= first.0 + EPOCHS_OF_A_COMMIT + open.len() as u64
         };
@@ -58,6 +67,8 @@ pub struct OpenTransaction {
     /// The id of the first relation that it creates.
     pub first_id: RelationId,
     changes: Vec<Change>,
+    has_lock: bool,
+    renewing: JoinHandle<()>,
     is_committed: bool,
 }
 
@@ -88,7 +99,20 @@ impl Node {
             id,
             first_id,
             changes: Vec::new(),
+            has_lock: false,
+            renewing: self.keep_renewing(id, RENEW_EVERY),
             is_committed: false,
+        })
+    }
+
+    fn keep_renewing(self: &Arc<Self>, id: TransactionId, period: Duration) -> JoinHandle<()> {
+        let node = self.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(period).await;
+                // If this fails, the next one may not.
+                _ = node.alter(Change::Transaction(TransactionStep::Renew(id))).await;
+            }
         })
     }
 
@@ -143,17 +167,41 @@ impl Node {
 }
 
 impl OpenTransaction {
+    fn renew_every(&mut self, period: Duration) {
+        std::mem::replace(&mut self.renewing, self.node.keep_renewing(self.id, period)).abort();
+    }
+
     /// Has others' writes to these tables wait for the outcome, and returns an epoch with all earlier ones.
-    pub async fn lock(&self, tables: BTreeSet<RelationId>) -> Result<Arc<Snapshot>> {
-        let (Self { node, id, .. }, listed) = (self, Vec::from_iter(tables.iter().copied()));
+    pub async fn lock(&mut self, tables: BTreeSet<RelationId>) -> Result<Arc<Snapshot>> {
+        let (node, listed) = (self.node.clone(), Vec::from_iter(tables.iter().copied()));
         let locking = async {
-            let lock = Change::Transaction(TransactionStep::Lock(*id, tables));
+            let lock = Change::Transaction(TransactionStep::Lock(self.id, tables));
             let need = Need { catalog: node.alter(lock).await?, ..Need::default() };
+            self.has_lock = true;
+            self.renew_every(RENEW_LOCK_EVERY);
             node.await_catalog(need, |_| true).await?;
             node.outdate(&listed).await?;
             node.flush().await
         };
         locking.await.map_err(not_saved)
+    }
+
+    /// Prepares, unless it is another's turn to define. That one's write may be waiting for the lock, so
+    /// this transaction is given up, and fails once the other has ended.
+    async fn prepare_with_lock(&self, prepare: Change) -> Result<CatalogVersion> {
+        let Self { node, id, .. } = self;
+        let is_first = |other, it: &Transaction| other != *id && it.goes_before(&prepare);
+        let has_turn = |catalog: &Catalog| {
+            !catalog.transactions.open.iter().any(|(other, it)| is_first(*other, it))
+        };
+        tokio::select! {
+            prepared = node.alter(prepare.clone()) => return prepared,
+            overtaken = node.await_catalog(Need::default(), |it| !has_turn(it)) => overtaken?,
+        };
+        let catalog = node.alter(Change::Transaction(TransactionStep::Abort(*id))).await?;
+        let waiting = node.await_catalog(Need { catalog, ..Need::default() }, has_turn);
+        node.despite_stalls(is_first, waiting).await?;
+        Err(Code::RETRY.error("another connection's definition came first"))
     }
 
     /// Returns once the write may be sent. That takes as long as the views of a truncated stream
@@ -163,8 +211,8 @@ impl OpenTransaction {
         self.try_prepare(definitions).await.map_err(not_saved)
     }
 
-    async fn try_prepare(&self, definitions: Definitions) -> Result<()> {
-        let Self { node, id, .. } = self;
+    async fn try_prepare(&mut self, definitions: Definitions) -> Result<()> {
+        let (node, id) = (self.node.clone(), self.id);
         let needs_rows = |change: &Change| match change {
             Change::Create(relation) => relation.is_view(),
             other => !other.truncates().is_empty(),
@@ -173,14 +221,19 @@ impl OpenTransaction {
         if self.changes.iter().any(needs_rows) {
             node.snapshot(&node.cluster()?.read_indexes().await?).await?;
         }
-        let prepare = Change::Transaction(TransactionStep::Prepare(*id, definitions));
-        let need = Need { catalog: node.alter(prepare).await?, ..Need::default() };
-        let is_decided = |it: &Catalog| it.transactions.open.get(id).is_none_or(|it| it.is_ready);
+        let prepare = Change::Transaction(TransactionStep::Prepare(id, definitions));
+        let catalog = match self.has_lock {
+            true => self.prepare_with_lock(prepare).await?,
+            false => node.alter(prepare).await?,
+        };
+        self.renew_every(RENEW_EVERY);
+        let need = Need { catalog, ..Need::default() };
+        let is_decided = |it: &Catalog| it.transactions.open.get(&id).is_none_or(|it| it.is_ready);
         let catalog = node.await_catalog(need, is_decided).await?;
         let mut streams = self.changes.iter().flat_map(Change::truncates);
         streams.find_map(|stream| catalog.failure(*stream)).cloned().map_or(Ok(()), Err)?;
         // From here on, writers of a table that loses its name wait to see which table has it.
-        node.outdate(&catalog.transactions.open.get(id).ok_or_else(aborted)?.replaces).await
+        node.outdate(&catalog.transactions.open.get(&id).ok_or_else(aborted)?.replaces).await
     }
 
     /// Does what is left once the write has been accepted, and returns the views that may have yet to
@@ -211,6 +264,7 @@ impl OpenTransaction {
 
 impl Drop for OpenTransaction {
     fn drop(&mut self) {
+        self.renewing.abort();
         if !self.is_committed {
             let (node, abort) = (self.node.clone(), TransactionStep::Abort(self.id));
             tokio::spawn(async move { node.alter(Change::Transaction(abort)).await });
@@ -220,8 +274,6 @@ impl Drop for OpenTransaction {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::CatalogVersion;
-
     use super::*;
 
     #[test]
@@ -238,6 +290,7 @@ mod tests {
                 is_ready,
                 rejected,
                 locked,
+                renewals: 0,
             };
             let now = (start + Duration::from_secs(seconds), Epoch(epoch));
             awaited.stalled(&[(id, open)].into(), |_, _| is_in_the_way, now) == [id]
@@ -245,5 +298,29 @@ mod tests {
         assert!(!is_stalled(false, true, 0, 0) && !is_stalled(true, true, 100, 100));
         assert!(!is_stalled(true, true, 104, 200) && !is_stalled(true, true, 120, 108));
         assert!(is_stalled(true, true, 105, 109) && !is_stalled(true, false, 105, 109));
+    }
+
+    #[test]
+    fn a_lock_is_given_up_after_five_seconds_without_a_renewal() {
+        let id = TransactionId(CatalogVersion(1));
+        let (mut awaited, start) = (Awaited::default(), Instant::now());
+        let mut is_stalled = |renewals, seconds| {
+            let (ids, definitions, replaces, is_ready, rejected) = Default::default();
+            let (patience, locked) = (PATIENCE, [RelationId(1)].into());
+            let open = Transaction {
+                ids,
+                patience,
+                definitions,
+                replaces,
+                is_ready,
+                rejected,
+                locked,
+                renewals,
+            };
+            let now = (start + Duration::from_secs(seconds), Epoch(10 * seconds));
+            awaited.stalled(&[(id, open)].into(), |_, _| true, now) == [id]
+        };
+        assert!(!is_stalled(0, 0) && !is_stalled(0, 4) && !is_stalled(1, 5) && !is_stalled(1, 9));
+        assert!(is_stalled(1, 10));
     }
 }

@@ -124,6 +124,21 @@ async fn a_rejected_write_is_invisible_as_a_whole_and_frees_its_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_was_live_has_been_created_whatever_became_of_it_since() {
+    let (_dir, nodes) = start().await;
+    let (node, utc) = (&nodes[0], tidemark_sql::Zone::UTC);
+    let report = node.start_view("report", "SELECT sum(n) FROM total", utc, ViewOptions::default());
+    let (report, replaces) = (report.await.unwrap(), true);
+    assert!(node.await_relation("report").await.unwrap());
+    let query = "SELECT id, min(amount) AS most, count(*) AS n FROM events GROUP BY id";
+    let options = ViewOptions { replaces, ..ViewOptions::default() };
+    node.await_view(node.start_view("total", query, utc, options).await.unwrap()).await.unwrap();
+    assert_ne!(node.catalog().await.unwrap().find("report").unwrap().id, report.id);
+    assert_eq!(node.cancel_view(report.id).await, Ok(false));
+    assert_eq!(node.await_view(report).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_write_bound_to_a_dropped_table_is_refused() {
     let (_dir, nodes) = start().await;
     let events = nodes[0].catalog().await.unwrap().find("events").unwrap().clone();

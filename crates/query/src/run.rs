@@ -163,7 +163,11 @@ pub(crate) fn start(
     for (snapshot, relation) in
         snapshot.iter().flat_map(|it| prepared.reads.iter().map(move |read| (it, read)))
     {
-        snapshot.catalog.get(relation.id)?;
+        if let Err(missing) = snapshot.catalog.get(relation.id)
+            && !crate::tables::reads_as_new(&prepared.plan, relation.id)
+        {
+            return Err(missing);
+        }
         if let Some(error) = snapshot.view_error(relation.id) {
             return Err(error.clone());
         }

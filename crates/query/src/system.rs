@@ -1,10 +1,11 @@
 //! The tables that describe the cluster, which are live, and the catalog, which is the epoch's.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch, StringArray};
+use arrow::array::{AsArray, BooleanArray, RecordBatch, StringArray, new_null_array};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{and, is_not_null, nullif, or};
+use arrow::compute::{and, concat_batches, is_not_null, nullif, or};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, Result, Timestamp};
@@ -34,6 +35,34 @@ pub(crate) enum System {
     ViewSources,
     PgTables,
     PgMatviews,
+}
+
+/// What the reader's own transaction has defined.
+#[derive(Debug)]
+pub(crate) struct Drafted {
+    catalog: Catalog,
+    new_views: Vec<String>,
+}
+
+impl Drafted {
+    pub(crate) fn of(catalog: &Catalog) -> Option<Arc<Self>> {
+        let stored = catalog.transactions.stored.as_ref()?;
+        let new = catalog.live().filter(|it| it.is_view() && stored.get(it.id).is_err());
+        let new_views = new.map(|view| view.name.clone()).collect();
+        Some(Arc::new(Self { catalog: catalog.clone(), new_views }))
+    }
+
+    /// `system.views` with the new views, which have yet to be filled.
+    fn add_views(&self, views: RecordBatch) -> Result<RecordBatch> {
+        let (schema, names) = (views.schema(), &self.new_views);
+        let columns = schema.fields().iter().map(|field| match &**field.name() {
+            "name" => Arc::new(StringArray::from(names.clone())),
+            "state" => Arc::new(StringArray::from(vec!["backfilling"; names.len()])),
+            _ => new_null_array(field.data_type(), names.len()),
+        });
+        let new = RecordBatch::try_new(schema.clone(), columns.collect());
+        new.and_then(|new| concat_batches(&schema, [&views, &new])).map_err(Error::internal)
+    }
 }
 
 pub(crate) type Row = Vec<ScalarValue>;
@@ -126,6 +155,7 @@ impl System {
         self,
         context: &Context,
         epochs: RangeInclusive<u64>,
+        drafted: Option<&Drafted>,
     ) -> Result<RecordBatch> {
         let (node, registry) = (&context.engine.node, &context.engine.registry);
         let user = registry.user_of(context.id);
@@ -133,15 +163,19 @@ impl System {
         let catalog = node.known_catalog();
         let rights = catalog.rights(user.role)?;
         let rows = match self {
-            Self::Node(table @ SystemTable::Views) if !rights.is_administrator() => {
-                let views = node.system_table(table, epochs).await?;
-                // Listing them may have brought a newer catalog.
-                let catalog = node.known_catalog();
-                return conceal(views, &catalog, &catalog.rights(user.role)?);
+            Self::Node(table @ SystemTable::Views) => {
+                let mut views = node.system_table(table, epochs).await?;
+                if !rights.is_administrator() {
+                    // Listing them may have brought a newer catalog.
+                    let catalog = node.known_catalog();
+                    views = conceal(views, &catalog, &catalog.rights(user.role)?)?;
+                }
+                return drafted.into_iter().try_fold(views, |views, own| own.add_views(views));
             }
             Self::Node(table) => return node.system_table(table, epochs).await,
             Self::Queries => queries(context, &rights).await,
             Self::Activity => activity::rows(&context.engine.sessions, &rights).await,
+            _ if let Some(drafted) = drafted => self.describe(&drafted.catalog),
             _ => self.describe(&context.snapshot()?.catalog),
         };
         let schema = schema_of(&self.columns());

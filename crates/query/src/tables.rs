@@ -9,18 +9,20 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource,
 };
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::User;
-use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
+use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
 
-use crate::system::System;
+use crate::system::{Drafted, System};
 
 /// The source of a scan, until a run decides where it is read.
 #[derive(Clone, Debug)]
 pub(crate) enum Source {
     Relation(Arc<Relation>),
-    System(System),
+    /// A table that only the reader's transaction has, and that is empty.
+    New(Arc<Relation>),
+    System(System, Option<Arc<Drafted>>),
     /// Rows that were made when the statement was bound.
     Listed(RecordBatch),
     /// 0, 1, 2 and so on, for `generate_series`.
@@ -36,8 +38,8 @@ impl Source {
 impl TableSource for Source {
     fn schema(&self) -> SchemaRef {
         let columns = match self {
-            Self::Relation(relation) => return scan_schema(relation),
-            Self::System(table) => table.columns(),
+            Self::Relation(relation) | Self::New(relation) => return scan_schema(relation),
+            Self::System(table, _) => table.columns(),
             Self::Listed(rows) => return rows.schema(),
             Self::Ordinals => vec![Column::new("ordinal", ColumnType::BigInt, false)],
         };
@@ -70,12 +72,48 @@ pub(crate) fn scan_schema(relation: &Relation) -> SchemaRef {
     ))
 }
 
+/// How a relation is read. If a transaction has defined it, a new table is empty, a new column is NULL,
+/// and a new view is its query.
+fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
+    let of = |own: &Arc<Relation>| Table::of(relation, Arc::new(Source::Relation(own.clone())));
+    let Some(stored) = &catalog.transactions.stored else { return Ok(of(relation)) };
+    if stored.was_dropped(relation.id) {
+        return Err(Code::RETRY.error(format!("\"{}\" has been dropped", relation.name)));
+    }
+    Ok(match (stored.get(relation.id), &relation.kind) {
+        (Ok(own), _) if own.columns == relation.columns => of(own),
+        (Ok(own), _) => Table { stored_columns: Some(own.columns.clone()), ..of(own) },
+        (Err(_), Kind::View { query, .. }) => {
+            Table { query: Some(unexpired(relation, query)), ..of(relation) }
+        }
+        (Err(_), _) => Table::of(relation, Arc::new(Source::New(relation.clone()))),
+    })
+}
+
+/// A view's query, without the rows that its retention has ended.
+fn unexpired(view: &Relation, query: &str) -> String {
+    let Some((column, retention)) = view.time_column.zip(view.retention) else {
+        return query.into();
+    };
+    let Column { name, data_type, .. } = &view.columns[column];
+    let now = match data_type {
+        ColumnType::TimestampTz => "now()",
+        _ => "(now() AT TIME ZONE 'UTC')",
+    };
+    // An interval holds no more.
+    let (name, micros) = (name.replace('"', "\"\""), retention.as_micros().min(1 << 53));
+    format!(
+        "SELECT * FROM ({query}\n) AS kept \
+         WHERE (\"{name}\" < {now} - interval '{micros} microseconds') IS NOT TRUE"
+    )
+}
+
 pub(crate) struct Names<'a>(pub(crate) &'a Catalog, pub(crate) &'a User);
 
 impl Tables for Names<'_> {
     fn table(&mut self, schema: Option<&str>, name: &str) -> Result<Table> {
         if let (None, Ok(relation)) = (schema, self.0.find(name)) {
-            return Ok(Table::of(relation, Arc::new(Source::Relation(relation.clone()))));
+            return table_of(relation, self.0);
         }
         if (schema, name) == (Some("pg_catalog"), "pg_tidemark_columns") {
             return all_columns(self.0);
@@ -88,11 +126,7 @@ impl Tables for Names<'_> {
             Some(schema) => undefined_table(&format!("{schema}.{name}")),
             None => undefined_table(name),
         })?;
-        Ok(Table {
-            source: Arc::new(Source::System(table)),
-            columns: table.columns(),
-            relation: None,
-        })
+        Ok(Table::system(Arc::new(Source::System(table, Drafted::of(self.0))), table.columns()))
     }
 
     fn user(&self) -> Option<&str> {
@@ -127,7 +161,7 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
     ];
     let columns = columns.map(|(name, data_type)| Column::new(name, data_type, true)).to_vec();
     let rows = RecordBatch::try_new(schema_of(&columns), arrays).map_err(Error::internal)?;
-    Ok(Table { source: Arc::new(Source::Listed(rows)), columns, relation: None })
+    Ok(Table::system(Arc::new(Source::Listed(rows)), columns))
 }
 
 /// Calls `f` on each node of a plan and of its subqueries.
@@ -138,15 +172,27 @@ pub(crate) fn visit(plan: &LogicalPlan, mut f: impl FnMut(&LogicalPlan)) {
     });
 }
 
+/// Whether a plan reads a relation as one that no epoch has.
+pub(crate) fn reads_as_new(plan: &LogicalPlan, id: RelationId) -> bool {
+    let mut is_new = false;
+    visit(plan, |node| {
+        is_new |= matches!(node, LogicalPlan::TableScan(scan)
+            if matches!(Source::of(scan), Some(Source::New(it)) if it.id == id));
+    });
+    is_new
+}
+
 /// The relations and the system tables that a plan reads.
 pub(crate) fn read_by(plan: &LogicalPlan) -> (Vec<Arc<Relation>>, Vec<System>) {
     let (mut relations, mut system) = (Vec::<Arc<Relation>>::new(), Vec::new());
     visit(plan, |node| {
         match if let LogicalPlan::TableScan(scan) = node { Source::of(scan) } else { None } {
-            Some(Source::Relation(new)) if relations.iter().all(|known| known.id != new.id) => {
+            Some(Source::Relation(new) | Source::New(new))
+                if relations.iter().all(|known| known.id != new.id) =>
+            {
                 relations.push(new.clone())
             }
-            Some(Source::System(table)) => system.push(*table),
+            Some(Source::System(table, _)) => system.push(*table),
             _ => {}
         }
     });

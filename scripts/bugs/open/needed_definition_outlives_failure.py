@@ -1,9 +1,9 @@
 """Nothing commits in part, and one query is one transaction.
 
-Trigger: no fault. One query adds a column and fills it with an UPDATE, which fails. The UPDATE
-needs the column, so that is added before it. `--control` fails in an INSERT, which does not.
-Expected: the table has one column, as before.
-Comes: it has the new one too, and the error comes with a warning that says so.
+Trigger: no fault. One query makes a table from a query, and then fails as it reads that table. A
+transaction cannot read its own rows, so the table is committed first. `--control` fails without reading it.
+Expected: there is no such table.
+Comes: there is, and the error comes with a warning that says so.
 """
 
 import sys
@@ -12,17 +12,13 @@ import psycopg
 
 from lab import Cluster
 
-fill = "UPDATE t SET inverse = 1 / n"
-if "--control" in sys.argv:
-    fill = "INSERT INTO t VALUES (0, 1 / 0)"
+read = "SELECT 1 / 0" if "--control" in sys.argv else "SELECT 1 / n FROM t"
 with Cluster(sys.argv[1], nodes=1) as cluster, cluster.connect() as db:
-    db.execute("CREATE TABLE t (n int)")
-    db.execute("INSERT INTO t VALUES (0)")
     try:
-        db.execute(f"ALTER TABLE t ADD COLUMN inverse int; {fill}")
+        db.execute(f"CREATE TABLE t AS SELECT 0 AS n; {read}")
     except psycopg.errors.DivisionByZero:
-        rows = db.execute("SELECT * FROM t").fetchall()
-if rows != [(0,)]:
-    print(f"BUG: expected [(0,)] after the failed query, got {rows}")
+        tables = db.execute("SELECT tablename FROM pg_tables").fetchall()
+if tables:
+    print(f"BUG: expected no table after the failed query, got {tables}")
     sys.exit(1)
 print("HOLDS: the failed query has left nothing")

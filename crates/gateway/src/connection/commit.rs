@@ -6,17 +6,15 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Definitions};
+use tidemark_catalog::{Catalog, Definitions, overtaken};
 use tidemark_node::OpenTransaction;
 use tidemark_sql::refusal;
 
 use super::draft::Draft;
+use super::tentative::MAX_REDRAFTS;
 use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
-
-/// How often tentative definitions are drafted again because another connection's came first.
-const MAX_REDRAFTS: u32 = 8;
 
 /// A transaction whose write may be sent, with the catalog before it and as its definitions leave that.
 struct Ready {
@@ -26,23 +24,39 @@ struct Ready {
 }
 
 impl Connection {
+    /// Saves the transaction's rows, and makes its definitions.
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        match self.transaction.draft.is_empty() {
+            true => self.save().await,
+            false => Box::pin(self.commit_draft()).await,
+        }
+    }
+
     pub(super) async fn commit_draft(&mut self) -> Result<()> {
-        let mut redrafts = if self.transaction.tentative > 0 { MAX_REDRAFTS } else { 0 };
+        let turns = self.contention.keep_turns();
+        let mut redrafts = if self.transaction.draft.tentative() > 0 { MAX_REDRAFTS } else { 0 };
         let (draft, ready) = loop {
             if self.transaction.repeat.is_some() || self.transaction.draft.is_empty() {
                 self.transaction.draft = Draft::default();
                 return self.save().await;
             }
-            match self.prepare_commit().await {
+            // Whatever its statements have named was there for them.
+            let is_gone = |error: &Error| error.code == Code::UNDEFINED_TABLE;
+            match self
+                .prepare_commit()
+                .await
+                .map_err(|it| if is_gone(&it) { overtaken(it) } else { it })
+            {
                 Err(error) if error.code == Code::RETRY && redrafts > 0 => {
                     redrafts -= 1;
                     self.shared.node.await_definitions().await?;
                     self.redraft(0).await?;
                 }
-                ready => break (std::mem::take(&mut self.transaction.draft), ready?),
+                ready => break (self.transaction.draft.clone(), ready?),
             }
         };
         let Some(Ready { open, before, after }) = ready else {
+            self.transaction.draft = Draft::default();
             let (notices, zone, only) =
                 (self.take_notices(), self.settings.zone, &draft.steps()[0]);
             self.settings.zone = only.zone;
@@ -60,9 +74,12 @@ impl Connection {
             Ok(unsaved)
         };
         self.transaction.unsaved = Some(offload(place).await?);
-        if !self.save_with(Some(open.id)).await? {
+        let has_changed = self.save_with(Some(open.id)).await?;
+        self.transaction.draft = Draft::default();
+        if !has_changed {
             return Ok(());
         }
+        drop(turns);
         self.transaction.is_committed = true;
         let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
         match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
@@ -96,19 +113,18 @@ impl Connection {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
         let unsaved = self.transaction.unsaved.as_ref();
-        if draft.steps().len() == 1 && unsaved.is_none() {
+        if draft.steps().len() == 1 && unsaved.is_none() && draft.emptied.is_empty() {
             return Ok(None);
         }
         let emptied: BTreeSet<_> =
             unsaved.iter().flat_map(|it| it.truncated.keys().copied()).collect();
         let bytes = unsaved.map_or(0, |it| it.memory.bytes());
         let mut open = node.begin_transaction(draft.creates(), bytes).await?;
-        let check = Box::pin(self.cut_together(&open, &emptied, [&before, &after])).await?;
+        let check = Box::pin(self.cut_together(&mut open, &emptied, [&before, &after])).await?;
         if check.is_some() {
             self.check_removals(&draft, &before)?;
         }
-        let (draft, take_turns) =
-            (repeated(Some(open.first_id)).await?, self.transaction.tentative > 0);
+        let (draft, take_turns) = (repeated(Some(open.first_id)).await?, draft.tentative() > 0);
         let mut definitions = Definitions { emptied, take_turns, ..draft.definitions() };
         definitions.changes.extend(check);
         open.prepare(definitions).await?;

@@ -29,7 +29,7 @@ impl Connection {
     /// and with its draft. If this reads more rows to delete, it returns what the commit must check.
     pub(super) async fn cut_together(
         &mut self,
-        open: &OpenTransaction,
+        open: &mut OpenTransaction,
         keyed: &BTreeSet<RelationId>,
         [before, after]: [&Catalog; 2],
     ) -> Result<Option<Change>> {
@@ -49,7 +49,6 @@ impl Connection {
             return Ok(None);
         }
         let snapshot = open.lock(&at_commit | &deleted).await?.with_held_rows();
-        self.transaction.unsaved.iter_mut().for_each(|unsaved| unsaved.has_lock = true);
         let mut emptied = BTreeSet::new();
         for stream in deleted {
             if self.delete_the_rest(stream, &snapshot).await? {

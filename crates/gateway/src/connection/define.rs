@@ -30,13 +30,15 @@ impl Connection {
             (is_last && !self.has_changes(), self.transaction.is_drafting);
         let outcome = match definition {
             _ if is_drafting => self.draft(definition).await,
-            _ if is_alone || !definition.can_wait() => self.carry_out(definition).await,
+            _ if is_alone || !self.can_wait(definition).await? => self.carry_out(definition).await,
             // Whatever follows, the rows must still be there if that fails.
             _ if definition.removes_rows() => self.draft(definition).await,
-            _ => self.draft_tentatively(definition).await,
+            _ => self.draft_after_others(definition, true).await,
         };
+        // A repeat finds what its first try has made, and may have written rows where that had not.
+        let may_be_repeat = |code| DUPLICATES.contains(&code) || code == Code::NOT_SUPPORTED;
         match outcome {
-            Err(error) if DUPLICATES.contains(&error.code) && (is_drafting || !is_alone) => {
+            Err(error) if may_be_repeat(error.code) && (is_drafting || !is_alone) => {
                 Box::pin(self.unless_repeat(error)).await
             }
             outcome => outcome,
@@ -52,7 +54,7 @@ impl Connection {
                 return outcome;
             }
             // A view that is replaced, or reads one that is, keeps its name under a new id.
-            self.shared.node.flush().await?;
+            self.shared.node.await_definitions().await?;
             if std::mem::replace(&mut targets, self.find_targets(definition).await?) == targets {
                 return outcome;
             }

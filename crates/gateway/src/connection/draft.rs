@@ -3,7 +3,7 @@
 //! Each is checked against the catalog as the earlier ones leave it, and the block's statements are
 //! bound against that. A rollback has nothing to undo. The commit checks them all again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{Code, RelationId, Result, env};
@@ -36,6 +36,12 @@ pub struct Draft {
     first_id: Option<RelationId>,
     /// The relations that the steps create, alter, empty or drop, as they leave them.
     relations: BTreeMap<RelationId, Arc<Relation>>,
+    /// Those of them that the transaction cannot read, as a step that is not tentative has touched them.
+    sealed: BTreeSet<RelationId>,
+    /// The new tables that it has truncated, each with whether that forgets expired rows.
+    pub emptied: BTreeMap<String, bool>,
+    /// The tables of its CREATE TABLE AS, each with how many batches of rows that gave.
+    pub filled: BTreeMap<RelationId, usize>,
     /// The roles and grants as the steps found them, and as they leave them.
     access: Option<[Arc<access::Access>; 2]>,
     version: u64,
@@ -46,6 +52,8 @@ pub struct Step {
     author: RoleId,
     pub zone: Zone,
     pub targets: Vec<RelationId>,
+    /// [Such steps](super::tentative) come before all others.
+    pub is_tentative: bool,
 }
 
 impl Step {
@@ -86,12 +94,55 @@ impl Draft {
         self.relations.contains_key(&relation)
     }
 
+    /// The relation that a step creates, if any.
+    pub fn created_by(&self, step: usize) -> Option<RelationId> {
+        match &**self.changes.get(step)? {
+            Change::Create(relation) => Some(relation.id),
+            _ => None,
+        }
+    }
+
+    pub fn seals(&self, relation: RelationId) -> bool {
+        self.sealed.contains(&relation)
+    }
+
+    /// How many of the steps are tentative.
+    pub fn tentative(&self) -> usize {
+        self.steps.partition_point(|step| step.is_tentative)
+    }
+
+    /// Whether the transaction's statements have other rights than the cluster knows of.
+    pub fn changes_rights(&self) -> bool {
+        self.steps[..self.tentative()].iter().any(|step| matches!(step.definition, Access(_)))
+    }
+
+    /// The same draft, but with any changes that others have made to roles and grants.
+    pub fn refreshed(self, catalog: &Arc<Catalog>) -> Result<Self> {
+        match &self.access {
+            Some([found, _]) if *found != catalog.access => self.repeated(catalog, None),
+            _ => Ok(self),
+        }
+    }
+
     /// The catalog as the block sees it.
     pub fn over(&self, mut catalog: Arc<Catalog>) -> Arc<Catalog> {
         if let Some([_, access]) = &self.access {
             let catalog = Arc::make_mut(&mut catalog);
             catalog.relations.extend(self.relations.clone());
             catalog.access = access.clone();
+        }
+        catalog
+    }
+
+    /// The same, with the catalog beneath it, so that queries can read what no epoch has.
+    pub fn for_queries(&self, mut stored: Arc<Catalog>) -> Arc<Catalog> {
+        let mut catalog = self.over(stored.clone());
+        if !self.is_empty() {
+            // A sealed view is not written out, so that the statement is seen to read it.
+            let sealed = self.relations.values().filter(|it| it.is_view() && self.seals(it.id));
+            sealed
+                .for_each(|it| _ = Arc::make_mut(&mut stored).relations.insert(it.id, it.clone()));
+            Arc::make_mut(&mut catalog).transactions.stored = Some(stored);
         }
         catalog
     }
@@ -104,7 +155,7 @@ impl Draft {
         step.authorize(&targets, &catalog)?;
         let mut change = match &step.definition {
             CreateTable { table, .. } => Change::Create(table.clone()),
-            CreateView { name, query, options, .. } if !options.replaces => {
+            CreateView { name, query, options, .. } if !options.replaces || step.is_tentative => {
                 let view = options.clone().describe(&catalog, name, query, step.zone)?;
                 let (rights, mut sources) =
                     (catalog.rights(step.author)?, view.sources().into_iter());
@@ -113,7 +164,7 @@ impl Draft {
             }
             Drop { cascade, .. } => Change::Drop { ids, cascade: *cascade },
             AddColumn { column, .. } => Change::AddColumn(ids[0], column.clone()),
-            Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.touches(id)) => {
+            Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.seals(id)) => {
                 Change::truncation(ids, *forgets_expired)
             }
             EndTruncation(change) => change.clone(),
@@ -130,6 +181,7 @@ impl Draft {
             relation.id = self.id_of(RelationId(FIRST_PROVISIONAL_ID + self.creates()));
             relation.creator = step.author;
             self.relations.insert(relation.id, Arc::new(relation.clone()));
+            self.sealed.extend((!step.is_tentative).then_some(relation.id));
         }
         self.changes.push(Arc::new(change.clone()));
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
@@ -140,6 +192,7 @@ impl Draft {
                 None => Arc::new(Relation { dropped: true, ..Relation::clone(old) }),
             };
             self.relations.insert(old.id, new);
+            self.sealed.extend((!step.is_tentative).then_some(old.id));
         }
         self.steps.push(step);
         Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
@@ -149,7 +202,8 @@ impl Draft {
     /// `first_id`, the relations that they create get their real ids.
     pub fn repeated(&self, catalog: &Arc<Catalog>, first_id: Option<RelationId>) -> Result<Self> {
         let mut steps = self.steps.iter().cloned();
-        let empty = Self { first_id, ..Self::default() };
+        let (emptied, filled) = (self.emptied.clone(), self.filled.clone());
+        let empty = Self { first_id, emptied, filled, ..Self::default() };
         let again = steps.try_fold(empty, |draft, step| draft.with(step, catalog.clone()));
         let again = again.map_err(overtaken)?;
         if !self.relations.keys().map(|id| again.id_of(*id)).eq(again.relations.keys().copied()) {
@@ -189,6 +243,14 @@ impl Connection {
     }
 
     pub(super) async fn draft(&mut self, definition: &Definition) -> Result<()> {
+        self.draft_after_others(definition, false).await
+    }
+
+    pub(super) async fn draft_as(
+        &mut self,
+        definition: &Definition,
+        is_tentative: bool,
+    ) -> Result<()> {
         if self.transaction.draft.is_full() {
             let message = format!("a transaction can have at most {MAX_DEFINITIONS} definitions");
             return Err(Code::LIMIT_EXCEEDED.error(message));
@@ -201,21 +263,21 @@ impl Connection {
         if let Access(command) = &mut own {
             (command.change, command.password) = (self.access_change(command).await?, None);
         }
-        let step =
-            Step { definition: own, author: self.user.role, zone: self.settings.zone, targets };
+        let (author, zone) = (self.user.role, self.settings.zone);
+        let step = Step { definition: own, author, zone, targets: targets.clone(), is_tentative };
         let (draft, catalog) = (self.transaction.draft.clone(), self.shared.node.catalog().await?);
-        let outcome = offload(move || match &draft.access {
-            Some([found, _]) if *found != catalog.access => {
-                draft.repeated(&catalog, None)?.with(Arc::new(step), catalog)
-            }
-            _ => draft.with(Arc::new(step), catalog),
-        });
+        let is_gone = targets.iter().any(|id| catalog.was_dropped(*id) && !draft.touches(*id));
+        if is_gone && !matches!(definition, Truncate { .. }) {
+            // Its name may be another's by now.
+            return Box::pin(self.draft_as(definition, is_tentative)).await;
+        }
+        let outcome = offload(move || draft.refreshed(&catalog)?.with(Arc::new(step), catalog));
         let outcome = outcome.await;
         if let Some(draft) = self.unless_skipped(definition, outcome)? {
             self.transaction.draft = draft;
-            self.draft_definitions();
+            self.transaction.is_drafting |= !is_tentative;
         } else if !self.await_existing(definition).await? {
-            return Box::pin(self.draft(definition)).await;
+            return Box::pin(self.draft_as(definition, is_tentative)).await;
         }
         Ok(())
     }

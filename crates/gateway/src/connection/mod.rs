@@ -7,7 +7,7 @@
 //! - A transaction's rows stay in this process until it commits, and then are one write.
 //! - A statement that would have to see those rows is refused.
 //! - The definitions in a block wait for its commit too, and take effect in that write's epoch. So
-//!   do those of an implicit transaction with other statements, [unless one needs them](tentative).
+//!   do those of an implicit transaction with other statements, [which can read them](tentative).
 //! - A read's epoch covers every write that this connection has saved.
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
@@ -253,6 +253,10 @@ impl Connection {
             Statement::Show(name) => self.show(name).await.map(Reply::Rows),
             Statement::Deallocate(None) => Ok(Reply::Forget(None, "DEALLOCATE ALL")),
             Statement::Deallocate(name) => Ok(Reply::Forget(name.clone(), "DEALLOCATE")),
+            Statement::DiscardAll if self.block() != Block::None => {
+                Err(Code::ACTIVE_TRANSACTION
+                    .error("DISCARD ALL cannot run inside a transaction block"))
+            }
             Statement::DiscardAll => self.reset(None).map(|()| Reply::Forget(None, "DISCARD ALL")),
             Statement::Flush => self.flush(None).await.map(done("FLUSH")),
             Statement::Refresh(view) => {

@@ -34,9 +34,11 @@ impl Connection {
     /// A repeat's statements run against what the first try has changed, and may fail for that.
     /// Returns the error, unless the transaction is a repeat.
     pub(super) async fn unless_repeat(&mut self, error: Error) -> Result<()> {
-        // Data exceptions, constraints, cardinality, conflicts, limits and the state of views.
-        let rests_on_rows =
-            matches!(&error.code.0[..2], b"21" | b"22" | b"23" | b"40" | b"53" | b"54" | b"55");
+        // Own rows, cardinality, data exceptions, constraints, conflicts, limits and the state of views.
+        let rests_on_rows = matches!(
+            &error.code.0[..2],
+            b"0A" | b"21" | b"22" | b"23" | b"40" | b"53" | b"54" | b"55"
+        );
         let unsaved = self.transaction.unsaved.as_ref();
         let is_explained = rests_on_rows && unsaved.is_some() || DUPLICATES.contains(&error.code);
         let (Some(name), true) = (self.write_name(), is_explained) else { return Err(error) };

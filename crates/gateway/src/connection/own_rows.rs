@@ -11,6 +11,7 @@ use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
 
 use super::Connection;
+use super::draft::is_provisional;
 use crate::statement::{Statement, quote};
 
 fn refusal<T>(what: &str, how: &str) -> Result<T> {
@@ -29,8 +30,13 @@ impl Connection {
         catalog: Arc<Catalog>,
     ) -> Result<Vec<Arc<Relation>>> {
         let (unsaved, draft) = (self.transaction.unsaved.as_ref(), &self.transaction.draft);
-        if plan.lists_catalog && !draft.is_empty() {
+        if plan.lists_catalog && draft.tentative() < draft.steps().len() {
             return refusal("this list of tables", "a definition");
+        }
+        if let Statement::CopyTo { subscription: Some((view, _)), .. } = statement
+            && draft.over(catalog.clone()).find(view).is_ok_and(|it| is_provisional(it.id))
+        {
+            return refusal(&format!("\"{view}\""), "creating it");
         }
         let mut reached: Vec<RelationId> = plan.reads.iter().map(|relation| relation.id).collect();
         if let Action::Update(table) | Action::Delete(table) = &plan.action {
@@ -43,7 +49,7 @@ impl Connection {
         let (reached, mut truncated) = (catalog.with_sources(reached), Vec::new());
         for relation in reached.iter().rev().map(|id| &catalog.relations[id]) {
             let name = format!("\"{}\"", relation.name);
-            if draft.touches(relation.id) {
+            if draft.seals(relation.id) {
                 return refusal(&name, "creating, altering or truncating it");
             }
             if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))

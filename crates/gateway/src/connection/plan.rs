@@ -236,7 +236,7 @@ impl Connection {
         let (engine, settings) = (self.shared.engine.clone(), self.settings.clone());
         let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
         let (draft, session) = (&self.transaction.draft, self.session().clone());
-        let (catalog, draft) = (draft.over(catalog.clone()), draft.version());
+        let (catalog, draft) = (draft.for_queries(catalog.clone()), draft.version());
         let is_quick = statement.query().is_some_and(|query| binds_quickly(query, &catalog))
             && lists.is_empty();
         let bind = move || {
@@ -336,12 +336,19 @@ impl Connection {
             }
         }
         let plan = bound.plan;
-        let truncated = self.check_needs_no_own_rows(&prepared.statement, &plan, catalog)?;
+        let truncated = self.check_needs_no_own_rows(&prepared.statement, &plan, catalog);
         self.authorize_plan(prepared, &plan).await?;
-        if let Some(snapshot) = snapshot.as_ref().filter(|_| !prepared.is_truncation) {
-            for table in truncated {
-                Box::pin(self.check_empty(&table, snapshot)).await?;
+        let at = snapshot.as_ref().filter(|_| !prepared.is_truncation);
+        let checked = async {
+            for table in truncated? {
+                let Some(at) = at else { break };
+                Box::pin(self.check_empty(&table, at)).await?;
             }
+            Ok(())
+        };
+        // A repeat has no rows of its own, as it saves none.
+        if let Err(error) = checked.await {
+            Box::pin(self.unless_repeat(error)).await?;
         }
         self.transaction.has_begun = true;
         let rows = self.shared.engine.run(&plan, parameters, snapshot.clone());

@@ -40,7 +40,12 @@ impl Shared {
 
 impl Connection {
     pub(super) async fn authorize(&self, check: impl Fn(&Rights) -> Result<()>) -> Result<()> {
-        self.shared.authorize(&self.user, check).await
+        if self.user.is_tidemark() || !self.transaction.draft.changes_rights() {
+            return self.shared.authorize(&self.user, check).await;
+        }
+        let (draft, catalog) = (self.transaction.draft.clone(), self.shared.node.catalog().await?);
+        let catalog = offload(move || Ok(draft.refreshed(&catalog)?.over(catalog))).await?;
+        check(&catalog.rights(self.user.role)?)
     }
 
     /// Checks the right to write a table, which is checked again when the transaction commits.
@@ -135,11 +140,10 @@ impl Connection {
         if prepared.statement.query().is_some_and(is_blind) {
             return Ok(());
         }
-        let reads = &plan.reads;
-        self.authorize(|rights| {
-            reads.iter().try_for_each(|read| rights.check(read, Privilege::Select))
-        })
-        .await
+        // A new table has no rows, and a new view's sources are among these.
+        let reads = || plan.reads.iter().filter(|read| !is_provisional(read.id));
+        self.authorize(|rights| reads().try_for_each(|read| rights.check(read, Privilege::Select)))
+            .await
     }
 
     /// Each role has names of its own, so that none can suppress another's write by using its name.

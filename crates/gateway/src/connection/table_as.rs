@@ -1,23 +1,31 @@
 //! CREATE TABLE AS: a CREATE TABLE and an INSERT, which are committed together.
 
+use arrow::array::RecordBatch;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::ColumnType;
+use tidemark_catalog::{ColumnType, Op};
 
+use super::draft::{Draft, is_provisional};
+use super::transaction::Transaction;
 use super::{Connection, Prepared, Reply};
 use crate::statement::{self, Definition, TableAs, quote};
 
 impl Connection {
     pub(super) async fn create_table_as(&mut self, command: &TableAs) -> Result<Reply> {
-        let is_alone = !self.transaction.is_drafting;
+        let Transaction { is_drafting, unsaved, draft, .. } = &self.transaction;
+        let mut written = unsaved.iter().flat_map(|it| it.bindings.keys());
+        let follows_write = !is_drafting && written.any(|id| !draft.filled.contains_key(id));
         self.note_write(self.settings.write_id.is_some());
-        if self.settings.write_id.is_some() || is_alone && self.has_unsaved_writes() {
+        if self.settings.write_id.is_some() || follows_write {
             return Err(Error::unsupported(
                 "CREATE TABLE AS with a write_id, or after another write",
             ));
         }
         // The columns' types outlast the statement, so they must come from the current catalog.
-        let catalog = self.catalog().await?;
-        let query = self.prepare_text(&command.query).await?;
+        self.catalog().await?;
+        let mut query = self.prepare_text(&command.query).await?;
+        if self.define_for(&query).await? {
+            query = self.prepare_text(&command.query).await?;
+        }
         self.authorize_plan(&query, &*query.plan()?).await?;
         let not_a_query =
             || Code::SYNTAX_ERROR.error("CREATE TABLE AS needs a query without parameters");
@@ -28,37 +36,42 @@ impl Connection {
         }
         let table = command.table(&columns)?;
         let (name, if_not_exists) = (table.name.clone(), command.if_not_exists);
-        let steps = self.transaction.draft.steps().len();
-        self.draft_definitions();
+        let own = |draft: &Draft| {
+            draft.tables().find(|it| it.name == name && is_provisional(it.id)).map(|it| it.id)
+        };
+        let was_own = own(&self.transaction.draft).is_some();
         self.define(&Definition::CreateTable { table, if_not_exists }, false).await?;
-        if self.transaction.draft.steps().len() == steps {
-            self.transaction.is_drafting = !is_alone;
+        let Some(id) = own(&self.transaction.draft).filter(|_| !was_own) else {
             return Ok(Reply::Done("CREATE TABLE AS"));
-        }
+        };
         let reply = self.fill(&name, &query, &command.query).await?;
-        if !is_alone {
-            return Ok(reply);
-        }
-        self.transaction.is_drafting = false;
-        match Box::pin(self.commit_draft()).await {
-            // What follows in the same text is not committed with it.
-            Ok(()) => (self.transaction.has_defined, self.transaction.is_committed) = (true, false),
-            Err(error) if error.code == Code::RETRY && catalog.find(&name).is_err() => {
-                if !self.shared.node.await_relation(&name).await? {
-                    return Err(error);
-                }
-                let taken =
-                    Code::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"));
-                if !if_not_exists {
-                    return Err(taken);
-                }
-                self.transaction.unsaved = None;
-                self.skip(taken);
-                return Ok(Reply::Done("CREATE TABLE AS"));
-            }
-            Err(error) => return Err(error),
-        }
+        let Transaction { draft, unsaved, .. } = &mut self.transaction;
+        let Some(unsaved) = unsaved.as_mut().filter(|it| it.bindings.contains_key(&id)) else {
+            return Err(Code::RETRY.error(format!("another connection has created \"{name}\"")));
+        };
+        draft.filled.insert(id, unsaved.batches_of(id)?);
         Ok(reply)
+    }
+
+    /// Commits by itself a CREATE TABLE AS that had been waiting with these rows.
+    pub(super) async fn commit_table_as(
+        &mut self,
+        definition: &Definition,
+        rows: Vec<RecordBatch>,
+    ) -> Result<()> {
+        self.draft_as(definition, true).await?;
+        let Some(table) = self.transaction.draft.tables().next().cloned() else { return Ok(()) };
+        let (mut unsaved, target) = (self.take_unsaved(), self.target(&table, Op::Insert));
+        unsaved.bind(&table, false);
+        rows.into_iter().try_for_each(|rows| unsaved.push(target.clone(), rows))?;
+        self.transaction.draft.filled.insert(table.id, unsaved.batches_of(table.id)?);
+        self.transaction.unsaved = Some(unsaved);
+        // What follows in the same text is not committed with it.
+        let name = self.settings.write_id.take();
+        self.commit().await?;
+        self.settings.write_id = name;
+        (self.transaction.has_defined, self.transaction.is_committed) = (true, false);
+        Ok(())
     }
 
     async fn prepare_text(&mut self, sql: &str) -> Result<Prepared> {

@@ -43,8 +43,8 @@ pub struct Transaction {
     pub draft: Draft,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
-    /// How many of the draft's first steps are [tentative](super::tentative).
-    pub tentative: usize,
+    /// Whether its draft is being made again.
+    pub is_redrafting: bool,
     pub savepoints: Vec<Savepoint>,
     pub savepoints_made: u64,
     pub cursors: HashMap<String, Cursor>,
@@ -77,7 +77,7 @@ impl Transaction {
             used_privileges: Vec::new(),
             draft: Draft::default(),
             is_drafting: false,
-            tentative: 0,
+            is_redrafting: false,
             savepoints: Vec::new(),
             savepoints_made: 0,
             cursors: HashMap::new(),
@@ -172,10 +172,7 @@ impl Connection {
             return Ok(());
         }
         self.make_room().await;
-        match self.transaction.draft.is_empty() {
-            true => self.save().await?,
-            false => Box::pin(self.commit_draft()).await?,
-        }
+        self.commit().await?;
         if self.transaction.must_flush {
             // The write is saved, so no error from here on may say that it is not.
             self.awaits_outcome = true;

@@ -37,8 +37,6 @@ pub struct Unsaved {
     pub bindings: Bindings,
     pub deletions: Deletions,
     pub memory: Reservation,
-    /// Whether its commit [keeps other writers waiting](super::cutting).
-    pub has_lock: bool,
     run: Option<(Target, Vec<RecordBatch>)>,
     drafted: Vec<(Target, RecordBatch)>,
     /// The same rows under their provisional ids, so that too many fail before the commit.
@@ -86,7 +84,6 @@ impl Unsaved {
             bindings,
             deletions,
             memory,
-            has_lock: false,
             run,
             drafted,
             rehearsal,
@@ -252,6 +249,25 @@ impl Unsaved {
         self.truncated = mark.truncated;
         (self.tables, self.deletions, self.run) = (mark.tables, mark.deletions, None);
         Ok(())
+    }
+
+    /// How many batches of rows it has for a drafted table.
+    pub fn batches_of(&mut self, table: RelationId) -> Result<usize> {
+        self.end_run()?;
+        Ok(self.drafted.iter().filter(|(target, _)| target.table.id == table).count())
+    }
+
+    /// Takes so many of those out, from the first on. [`Self::redirect`] must follow.
+    pub fn take_batches(&mut self, table: RelationId, count: usize) -> Result<Vec<RecordBatch>> {
+        if self.batches_of(table)? == count {
+            self.tables.remove(&table);
+            self.bindings.remove(&table);
+            self.unlisted.remove(&table);
+        }
+        let taken = self.drafted.extract_if(.., |(target, _)| target.table.id == table).take(count);
+        let taken: Vec<_> = taken.map(|(_, rows)| rows).collect();
+        self.memory.resize(self.memory.bytes().saturating_sub(taken.iter().map(size_bytes).sum()));
+        Ok(taken)
     }
 
     /// Has what was meant for some drafted tables go to those that have taken their places, which

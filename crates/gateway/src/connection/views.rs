@@ -8,11 +8,12 @@ use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying};
+use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, overtaken};
 use tidemark_node::ViewOptions;
 
 use super::define::check_kind;
 use super::draft::is_provisional;
+use super::transaction::Transaction;
 use super::{Connection, Output, Reply};
 use crate::statement::{self, Definition, quote};
 
@@ -53,20 +54,50 @@ impl Connection {
         forgets_expired: bool,
         is_last: bool,
     ) -> Result<Reply> {
-        let (catalog, mut streams) = (self.catalog().await?, Vec::new());
-        for name in names {
+        let catalog = self.catalog().await?;
+        let truncated = Box::pin(self.truncate_in(&catalog, names, forgets_expired, is_last)).await;
+        match truncated {
+            // The names were there, and may be other tables' by now.
+            Err(error)
+                if error.code == Code::UNDEFINED_TABLE
+                    && names.iter().all(|name| catalog.find(name).is_ok()) =>
+            {
+                Err(overtaken(error))
+            }
+            outcome => outcome.map(|()| Reply::Done("TRUNCATE TABLE")),
+        }
+    }
+
+    async fn truncate_in(
+        &mut self,
+        catalog: &Catalog,
+        all: &[String],
+        forgets_expired: bool,
+        is_last: bool,
+    ) -> Result<()> {
+        let (mut names, mut streams) = (Vec::new(), Vec::new());
+        for name in all {
             let table = catalog.find(name)?;
             check_kind(table, false)?;
             self.authorize_write(table, Privilege::Truncate).await?;
+            let Transaction { draft, unsaved, .. } = &mut self.transaction;
+            let has_rows = unsaved.as_ref().is_some_and(|it| it.has_rows_of(table.id));
+            let is_refused = has_rows || table.is_stream() && self.settings.write_id.is_some();
+            if is_provisional(table.id) && !draft.seals(table.id) && !is_refused {
+                draft.emptied.insert(name.clone(), forgets_expired);
+                continue;
+            }
+            names.push(name.clone());
             streams.extend(table.is_stream().then_some(table.id));
         }
+        let names = &names[..];
         if !streams.is_empty() && self.settings.write_id.is_some() {
             // No write carries the name, so a repeat would empty the stream again.
             return Err(Error::unsupported("a write_id for TRUNCATE of a stream"));
         }
         let node = self.shared.node.clone();
         if streams.is_empty() {
-            self.truncate_keyed(&catalog, names, forgets_expired, is_last).await?;
+            self.truncate_keyed(catalog, names, forgets_expired, is_last).await?;
         } else if streams.len() < names.len() {
             return Err(Error::unsupported(
                 "one TRUNCATE of tables with and without a primary key",
@@ -86,7 +117,7 @@ impl Connection {
             self.draft(&Definition::EndTruncation(check)).await?;
             self.draft(&Definition::EndTruncation(Change::CountTruncation(streams))).await?;
         }
-        Ok(Reply::Done("TRUNCATE TABLE"))
+        Ok(())
     }
 
     async fn truncate_keyed(

@@ -93,7 +93,7 @@ impl Connection {
         self.push_to(self.target(table, op), rows).await
     }
 
-    fn target(&self, table: &Arc<Relation>, op: Op) -> Target {
+    pub(super) fn target(&self, table: &Arc<Relation>, op: Op) -> Target {
         let is_drafted = self.transaction.draft.touches(table.id);
         Target { table: table.clone(), op, is_drafted, is_by_key: false }
     }
@@ -121,29 +121,30 @@ impl Connection {
         pushed.map(|()| count)
     }
 
-    /// Runs an INSERT, UPDATE or DELETE. If it is its whole transaction, it is saved here, where it
-    /// can be run again.
+    /// Runs an INSERT, UPDATE or DELETE. If it is its whole transaction, but for tentative
+    /// definitions, it is saved here, where it can be run again.
     pub(super) async fn write(
         &mut self,
         prepared: &Prepared,
         parameters: Vec<ScalarValue>,
         is_last: bool,
     ) -> Result<Reply> {
-        let follows_others = self.transaction.has_begun || !self.transaction.draft.is_empty();
+        let mut draft = self.transaction.draft.clone();
+        let follows_others = self.transaction.has_begun || draft.tentative() < draft.steps().len();
         if !is_last || self.block() != Block::None || follows_others {
             return self.gather(prepared, parameters, true).await;
         }
         let (mut deadline, mut pause) = (None, Duration::from_millis(2));
-        let late_rows = self.late_rows.clone();
+        let (late_rows, mut is_redrafted) = (self.late_rows.clone(), false);
         loop {
             self.late_rows = late_rows.clone();
             let gathered = self.gather(prepared, parameters.clone(), false).await;
-            if self.contention.has_turn() {
+            if self.contention.has_turn() || is_redrafted {
                 deadline.get_or_insert(Instant::now() + CONFLICT_PATIENCE);
             }
             let may_conflict = gathered.is_ok() && self.transaction.may_conflict;
             let error = match gathered {
-                Ok(reply) => match self.save().await {
+                Ok(reply) => match self.commit().await {
                     Ok(()) => {
                         prepared.confirm();
                         return Ok(reply);
@@ -154,8 +155,13 @@ impl Connection {
             };
             let is_patient = deadline.is_none_or(|deadline| Instant::now() < deadline);
             let catalog = self.shared.node.known_catalog();
-            let may_succeed = may_conflict && is_patient || prepared.is_outdated(&catalog);
-            if error.code != Code::RETRY || !may_succeed || prepared.needs_refill(&catalog) {
+            let may_succeed = may_conflict && is_patient
+                || prepared.is_outdated(&catalog) && (is_patient || !is_redrafted);
+            if error.code != Code::RETRY
+                || !may_succeed
+                || prepared.needs_refill(&catalog)
+                || self.transaction.is_committed
+            {
                 return Err(error);
             }
             self.shared.metrics.conflict_retries.add(1);
@@ -163,6 +169,11 @@ impl Connection {
             // Writers that met once would meet again if they all came back together.
             tokio::time::sleep(pause.mul_f64(env::random() as f64 / u64::MAX as f64)).await;
             pause = MAX_CONFLICT_PAUSE.min(pause * 2);
+            if !draft.is_empty() {
+                (self.transaction.draft, self.transaction.is_drafting) = (draft, false);
+                Box::pin(self.redraft(0)).await?;
+                (draft, is_redrafted) = (self.transaction.draft.clone(), true);
+            }
         }
     }
 
@@ -178,28 +189,30 @@ impl Connection {
             Some(table) => self.contention.await_turn(&self.shared.node, table).await,
             None => Vec::new(),
         };
-        let Running { plan, snapshot, mut rows } = self.start(prepared, parameters).await?;
+        let Running { plan, snapshot, mut rows } = match self.start(prepared, parameters).await {
+            Ok(running) => running,
+            Err(error) => {
+                Box::pin(self.unless_repeat(error)).await?;
+                return Ok(Reply::Wrote(tag_of(&prepared.plan()?.action), 0));
+            }
+        };
         let today = match &plan.action {
             Action::Insert(table) if snapshot.is_some() && self.settings.read_epoch.is_some() => {
                 Some(Box::pin(self.table_today(table, &prepared.statement)).await?)
             }
             _ => None,
         };
-        let (tag, table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
+        let (table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
             (Action::Insert(table), _) => {
                 let table = today.as_ref().unwrap_or(table);
                 let read_at =
                     snapshot.as_ref().filter(|it| is_made_from_itself(&plan, table, &it.catalog));
                 let read_at =
                     read_at.map(|it| it.epoch).filter(|_| self.settings.read_epoch.is_none());
-                (
-                    "INSERT 0",
-                    table,
-                    self.insertion(table, read_at, has_on_conflict(&prepared.statement)),
-                )
+                (table, self.insertion(table, read_at, has_on_conflict(&prepared.statement)))
             }
-            (Action::Update(table), Some(read_at)) => ("UPDATE", table, Op::Replace { read_at }),
-            (Action::Delete(table), Some(read_at)) => ("DELETE", table, Op::Delete { read_at }),
+            (Action::Update(table), Some(read_at)) => (table, Op::Replace { read_at }),
+            (Action::Delete(table), Some(read_at)) => (table, Op::Delete { read_at }),
             _ => return Err(Error::internal("a write was planned as a read")),
         };
         self.bind_table(table, !table.is_stream());
@@ -233,7 +246,7 @@ impl Connection {
             let error = Box::pin(self.unless_outdated(error)).await;
             Box::pin(self.unless_repeat(error)).await?;
         }
-        Ok(Reply::Wrote(tag, count))
+        Ok(Reply::Wrote(tag_of(&plan.action), count))
     }
 
     /// What has become of an INSERT's table since `read_epoch`, whose definitions it is bound by.
@@ -335,8 +348,7 @@ impl Connection {
         let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
         // Left set, a name that is saved would drop the next write, whatever brought these rows.
         self.note_write(name.is_some());
-        let (rows, Unsaved { tables, deletions, mut memory, has_lock, .. }) =
-            (write.rows(), unsaved);
+        let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
         if let Some(definitions) = definitions {
             write = write.committing(definitions)?;
         } else if rows == 0 && name.is_none() && !write.is_guarded() {
@@ -348,8 +360,8 @@ impl Connection {
         memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
         let (may_conflict, _turn) = (self.transaction.may_conflict, self.contention.keep_turns());
         // Rows that were only inserted have not waited yet, and could keep an UPDATE of their keys
-        // from ever succeeding. Under a lock, whoever has the turn may be waiting for this write.
-        let must_wait = (!may_conflict || self.transaction.held.is_some()) && !has_lock;
+        // from ever succeeding. With definitions, whoever has the turn may be waiting for this write.
+        let must_wait = (!may_conflict || self.transaction.held.is_some()) && definitions.is_none();
         for (&table, _) in tables.iter().filter(|(_, is_keyed)| **is_keyed && must_wait) {
             self.contention.await_turn(node, table).await;
         }
@@ -372,6 +384,14 @@ impl Connection {
             self.shared.metrics.rows_written.add(rows);
         }
         Ok(!saved.is_repeat)
+    }
+}
+
+fn tag_of(write: &Action) -> &'static str {
+    match write {
+        Action::Update(_) => "UPDATE",
+        Action::Delete(_) => "DELETE",
+        _ => "INSERT 0",
     }
 }
 

@@ -3,8 +3,8 @@
 //! It asks once, as it connects. If the node is down then and there is no handshake to fail, it takes
 //! the answer for a no, and `rollback()` does nothing. The socket alone cannot remember who has been
 //! told, as gRPC reconnects. But the driver takes its authorization from replies, so the answer marks
-//! that. Now and then it misses the headers of a stream such as that answer. So the socket remembers
-//! too, and repeats the mark in replies that are no streams.
+//! that. Now and then it misses the headers of a stream such as that answer. So it is given the answer
+//! several times. The socket remembers too, and repeats the mark in replies that are no streams.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -20,6 +20,8 @@ use tonic::metadata::MetadataMap;
 const DRIVER: &[u8] = b"ADBC Flight SQL Driver";
 /// Before the authorization of a driver that has been told.
 const MARK: &[u8] = b"Told";
+/// The driver misses about one mark in fifty.
+const ANSWERS: usize = 6;
 
 /// Whether a call is the driver's, and has no token to show that it has reached a node.
 fn needs_mark(call: &HeaderMap) -> bool {
@@ -38,11 +40,19 @@ fn marked(call: &HeaderMap) -> HeaderMap {
     headers
 }
 
-/// The headers of the answer to a question about the server.
+fn tells(question: &CommandGetSqlInfo, call: &MetadataMap) -> bool {
+    question.info == [SqlInfo::FlightSqlServerTransaction as u32] && needs_mark(call.as_ref())
+}
+
+/// How many times the answer to a question about the server is offered.
+pub fn answers(question: &CommandGetSqlInfo, call: &MetadataMap) -> usize {
+    if tells(question, call) { ANSWERS } else { 1 }
+}
+
+/// The headers of that answer.
 pub fn answer_headers(question: &CommandGetSqlInfo, call: &MetadataMap) -> MetadataMap {
-    let call = call.as_ref();
-    let tells = question.info == [SqlInfo::FlightSqlServerTransaction as u32] && needs_mark(call);
-    MetadataMap::from_headers(if tells { marked(call) } else { HeaderMap::new() })
+    let headers = tells(question, call).then(|| marked(call.as_ref()));
+    MetadataMap::from_headers(headers.unwrap_or_default())
 }
 
 /// Whether the driver has been told on one socket.

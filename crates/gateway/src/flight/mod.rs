@@ -120,8 +120,11 @@ impl FlightSqlService for Service {
         command: CommandGetSqlInfo,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        let ticket = command.as_any();
-        info_of(&metadata::server(command)?.schema(), ticket, request)
+        let (ticket, answers) = (command.as_any(), adbc::answers(&command, request.metadata()));
+        let mut reply = info_of(&metadata::server(command)?.schema(), ticket, request)?;
+        let endpoints = &mut reply.get_mut().endpoint;
+        *endpoints = vec![endpoints[0].clone(); answers];
+        Ok(reply)
     }
 
     async fn get_flight_info_catalogs(

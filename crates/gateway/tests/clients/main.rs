@@ -1,5 +1,6 @@
 //! Real clients, and hand-made messages, against one node in this process.
 
+mod definitions;
 mod drivers;
 mod flight;
 mod http;

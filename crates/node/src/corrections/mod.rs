@@ -123,14 +123,16 @@ impl Deletions {
         if self.read.as_ref().is_none_or(|read| snapshot.epoch < read.epoch) {
             self.read = Some(snapshot.clone());
         }
-        let unheld = unheld_fingerprint(&snapshot.catalog, stream);
+        // Its transaction may have given it more columns.
+        let stored = snapshot.catalog.get(stream.id)?;
+        let unheld = unheld_fingerprint(&snapshot.catalog, stored);
         let read = self.definitions.entry(stream.id).or_insert(unheld);
         // Only the hold keeps an expired row on disk.
         if let Some(expiry) = Expiry::of(stream, snapshot.pinned_at)
             && *read >> 32 == unheld >> 32
             && expiry.expired(&columns[expiry.column])?.count_set_bits() > 0
         {
-            *read = fingerprint(&snapshot.catalog, stream) >> 32 << 32 | u64::from(*read as u32);
+            *read = fingerprint(&snapshot.catalog, stored) >> 32 << 32 | u64::from(*read as u32);
         }
         self.spared.add(&snapshot.catalog, stream, columns)?;
         let regions = snapshot.record().ends.len() as u32;

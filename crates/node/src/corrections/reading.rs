@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use tidemark_base::{CohortId, Parcel, Position, RegionId, RelationId, Result, WriteAt, codec};
-use tidemark_catalog::Op;
+use tidemark_catalog::{Op, Relation};
 use tidemark_dataflow::correct::{Correction, Note, Objection, report_decided};
 use tidemark_storage::SavedWrite;
 
@@ -49,7 +49,7 @@ pub(crate) fn read_note(
         parts: &parts,
     };
     let threads = (rows / ROWS_PER_THREAD).min(max_threads);
-    Ok((correction.read(objection(planned, &envelope), threads)?, spared))
+    Ok((correction.read(objection(planned, write, &envelope), threads)?, spared))
 }
 
 /// The note of a correction or a move.
@@ -58,9 +58,22 @@ pub(crate) fn note_of(write: &SavedWrite) -> Result<Option<Note>> {
     note.map(|note| Ok(codec::split::<Envelope>(note)?.0.note)).transpose()
 }
 
-fn objection(Planned { catalog, .. }: &Planned, envelope: &Envelope) -> Option<Objection> {
+fn objection(
+    Planned { catalog, .. }: &Planned,
+    write: &SavedWrite,
+    envelope: &Envelope,
+) -> Option<Objection> {
     let is_unchanged = |(id, read): (&_, &u64)| {
-        catalog.get(*id).is_ok_and(|stream| is_as_read(catalog, stream, *read))
+        let Ok(stream) = catalog.get(*id) else { return false };
+        // Columns that the stream has gained do not matter if the write's rows have them too.
+        let mut parts = write.parts.iter().filter(|part| part.table == *id);
+        let narrowed =
+            |width| Relation { columns: stream.columns[..width].into(), ..Relation::clone(stream) };
+        is_as_read(catalog, stream, *read)
+            || parts.all(|part| part.width() == stream.columns.len())
+                && (1..stream.columns.len())
+                    .rev()
+                    .any(|it| is_as_read(catalog, &narrowed(it), *read))
     };
     if !envelope.definitions.iter().all(is_unchanged) {
         return Some(Objection::Conflict);

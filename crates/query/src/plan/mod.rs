@@ -459,13 +459,17 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             let scan = Scan { context: reader, relation, units, estimated_rows, pile: None };
             provider_as_source(Arc::new(scan))
         }
-        Source::System(table) => {
+        Source::System(table, drafted) => {
             let epochs = crate::system::wanted_epochs(&scan.filters);
             let open = move || {
-                let (context, epochs) = (reader.clone(), epochs.clone());
-                stream::once(async move { table.read(&context, epochs).await }).boxed()
+                let (context, epochs, drafted) = (reader.clone(), epochs.clone(), drafted.clone());
+                stream::once(async move { table.read(&context, epochs, drafted.as_deref()).await })
+                    .boxed()
             };
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
+        }
+        Source::New(_) => {
+            provider_as_source(Arc::new(Leaf::of(schema, 0, || stream::empty().boxed())))
         }
         Source::Listed(rows) => {
             let open = move || stream::iter([Ok(rows.clone())]).boxed();

@@ -67,7 +67,7 @@ fn may_vary(node: &LogicalPlan) -> bool {
             _ => true,
         },
         LogicalPlan::Distinct(Distinct::On(_)) => true,
-        LogicalPlan::TableScan(scan) => matches!(Source::of(scan), Some(Source::System(_))),
+        LogicalPlan::TableScan(scan) => matches!(Source::of(scan), Some(Source::System(..))),
         _ => node.expressions().iter().any(|expr| expr.exists(depends_on_order).unwrap_or(true)),
     }
 }

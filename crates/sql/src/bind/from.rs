@@ -205,7 +205,11 @@ impl Binder<'_> {
         let table = self.table(name)?;
         let hint = alias.map_or_else(|| parts[parts.len() - 1].clone(), |it| identifier(&it.name));
         let rows = self.scan(&table, &hint)?;
-        if let LogicalPlan::TableScan(scan) = &rows.plan {
+        let scan = match &rows.plan {
+            LogicalPlan::Projection(reshaped) if table.query.is_none() => &reshaped.input,
+            plan => plan,
+        };
+        if let LogicalPlan::TableScan(scan) = scan {
             self.scanned.insert(scan.table_name.table().into(), parts);
         }
         Ok(rows)
@@ -222,17 +226,22 @@ impl Binder<'_> {
     }
 
     pub(super) fn scan(&mut self, table: &Table, hint: &str) -> Result<Rows> {
+        if let Some(relation) = &table.relation {
+            if let Some(query) = &table.query {
+                return self.written_out(relation, query);
+            }
+            let all = table.columns.len();
+            let width = self.widths.get(&relation.id).map_or(all, |width| all.min(*width));
+            if table.stored_columns.is_some() || width < all {
+                return self.reshaped(table, width, hint);
+            }
+        }
         let plan = self.scan_source(table.source.clone(), hint, table.primary_key())?;
         // A view's columns do not say where their scales come from.
         if table.relation.as_ref().is_some_and(|relation| relation.is_view()) {
             (0..table.columns.len()).for_each(|index| self.note_scale(&plan, index, false));
         }
-        let outputs = table.columns.iter().map(|it| Output {
-            name: it.name.clone(),
-            data_type: it.data_type,
-            untyped: None,
-        });
-        Ok(Rows { plan, outputs: outputs.collect() })
+        Ok(Rows { plan, outputs: table.columns.iter().map(Output::of).collect() })
     }
 
     pub(super) fn scan_source(

@@ -239,10 +239,10 @@ impl Binder<'_> {
         let outer = subqueries.iter().filter_map(subquery_of).flat_map(|it| &it.outer_ref_columns);
         used.extend(outer.filter_map(outer_column).cloned().map(Expr::Column));
         for found in used {
-            if let Expr::Column(Column { relation: Some(table), .. }) = &found
+            if let Expr::Column(Column { relation, name, .. }) = &found
                 && self
                     .scans
-                    .get(table.table())
+                    .get(relation.as_ref().map_or(name.as_str(), |table| table.table()))
                     .is_some_and(|key| !key.is_empty() && key.iter().all(is_key))
             {
                 dependent.extend(scope.columns.iter().find(|column| column.value.expr == found));

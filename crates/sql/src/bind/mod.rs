@@ -32,6 +32,7 @@ mod scope;
 mod select;
 mod series;
 mod sets;
+mod stand_in;
 mod subquery;
 mod sums;
 mod ties;
@@ -45,7 +46,7 @@ use datafusion::common::Column as PlanColumn;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection, TableSource};
 use datafusion::sql::sqlparser::ast;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
@@ -82,11 +83,19 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// `None` for a system table.
     pub relation: Option<Arc<Relation>>,
+    /// If no epoch has the table as it is defined, the columns that its source has in their place.
+    pub stored_columns: Option<Vec<Column>>,
+    /// If no epoch has the view, a query that gives its rows.
+    pub query: Option<String>,
 }
 
 impl Table {
     pub fn of(relation: &Arc<Relation>, source: Arc<dyn TableSource>) -> Self {
-        Self { source, columns: relation.columns.clone(), relation: Some(relation.clone()) }
+        Self { relation: Some(relation.clone()), ..Self::system(source, relation.columns.clone()) }
+    }
+
+    pub fn system(source: Arc<dyn TableSource>, columns: Vec<Column>) -> Self {
+        Self { source, columns, relation: None, stored_columns: None, query: None }
     }
 
     fn primary_key(&self) -> &[usize] {
@@ -200,6 +209,8 @@ struct Binder<'a> {
     zone_with_name: Zone,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
+    /// Within a view that is written out, how many of its sources' columns it sees.
+    widths: BTreeMap<RelationId, usize>,
     /// The enclosing queries, innermost last.
     outer: Vec<Enclosing>,
     /// The aggregates of the SELECT at hand that are written in its subqueries, and their names there.
@@ -208,7 +219,7 @@ struct Binder<'a> {
     in_row_tests: Vec<PlanColumn>,
     /// The WITH queries in sight, innermost last.
     named_queries: Vec<Rc<query::NamedQuery>>,
-    /// The primary key, if any, of each scan, by its qualifier.
+    /// The primary key, if any, of each scan by its qualifier, and of a column that it lacks by its name.
     scans: BTreeMap<String, Vec<PlanColumn>>,
     /// The name of each scan's table, by its qualifier.
     scanned: BTreeMap<String, Vec<String>>,
@@ -236,6 +247,12 @@ struct Output {
     data_type: ColumnType,
     /// A constant that is text only for want of a context, which a UNION or INSERT may yet give.
     untyped: Option<Typed>,
+}
+
+impl Output {
+    fn of(column: &Column) -> Self {
+        Self { name: column.name.clone(), data_type: column.data_type, untyped: None }
+    }
 }
 
 impl Rows {
@@ -274,6 +291,7 @@ impl<'a> Binder<'a> {
             zone_with_name: zone,
             parameters: Vec::new(),
             uses_epoch: false,
+            widths: BTreeMap::new(),
             lifted: Vec::new(),
             in_row_tests: Vec::new(),
             outer: Vec::new(),

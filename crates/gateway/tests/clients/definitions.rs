@@ -1,0 +1,166 @@
+//! Definitions beside other connections' work.
+
+use futures::future::join_all;
+
+use super::*;
+
+async fn several(server: &Server, count: usize) -> Vec<Client> {
+    join_all((0..count).map(|_| server.connect(""))).await.into_iter().map(Result::unwrap).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_that_is_sent_with_definitions_is_run_again_after_a_conflict() {
+    let setup = "CREATE TABLE k (id int PRIMARY KEY, n int); CREATE TABLE s (n int);
+        INSERT INTO k VALUES (1, 0); INSERT INTO s VALUES (0)";
+    let (server, client) = Server::with(setup).await;
+    let clients = several(&server, 4).await;
+    for table in ["k", "s"] {
+        for definition in [
+            format!("CREATE TABLE IF NOT EXISTS log_{table} (line text)"),
+            format!("CREATE TABLE own_{table}_# (line text)"),
+            format!("ALTER TABLE {table} ADD COLUMN IF NOT EXISTS m int"),
+        ] {
+            let start = async |(id, client): (usize, &Client)| {
+                let definition = definition.replace('#', &id.to_string());
+                ask(client, &format!("{definition}; UPDATE {table} SET n = n + 1")).await
+            };
+            let outcomes = join_all(clients.iter().enumerate().map(start)).await;
+            assert_eq!(outcomes, [""; 4], "{definition}");
+        }
+        assert_eq!(ask(&client, &format!("SELECT n, m FROM {table}")).await, "12|NULL");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_locks_a_table_gives_way_to_a_writer_whose_turn_it_is() {
+    let setup = "CREATE TABLE k (id int PRIMARY KEY); CREATE TABLE s (id int);
+        CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s";
+    let (server, emptier) = Server::with(setup).await;
+    let writer = server.connect("").await.unwrap();
+    ask(&writer, "ALTER SYSTEM SET epoch_interval = '100ms'").await;
+    for round in 0..30 {
+        let create = format!("CREATE TABLE IF NOT EXISTS log{round} (a int)");
+        let write = async {
+            tokio::time::sleep(Duration::from_millis(round % 15 * 4)).await;
+            ask(&writer, &format!("{create}; INSERT INTO k VALUES (1)")).await
+        };
+        let empty = format!("{create}; TRUNCATE k; TRUNCATE s");
+        assert_eq!(tokio::join!(ask(&emptier, &empty), write), ("".into(), "".into()), "{round}");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_goes_on_when_another_creates_its_table_between_two_of_its_definitions() {
+    let (server, client) = Server::with("").await;
+    let other = server.connect("").await.unwrap();
+    // The text's block keeps its transaction open.
+    let begun = "CREATE TABLE IF NOT EXISTS t (n int); INSERT INTO t VALUES (1); BEGIN";
+    assert_eq!(ask(&client, begun).await, "");
+    assert_eq!(ask(&other, "CREATE TABLE t (n int); INSERT INTO t VALUES (2)").await, "");
+    assert_eq!(ask(&client, "CREATE TABLE u AS SELECT 4 AS n; COMMIT").await, "");
+    assert_eq!(ask(&client, "FLUSH; SELECT sum(n), (SELECT n FROM u) FROM t").await, "3|4");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_that_create_empty_and_fill_one_table_leave_the_rows_of_one() {
+    let (server, client) = Server::with("").await;
+    let clients = several(&server, 3).await;
+    for (table, key) in [("s", ""), ("k", "PRIMARY KEY")] {
+        let job = async |(id, client): (usize, &Client)| {
+            let sql = format!(
+                "CREATE TABLE IF NOT EXISTS {table} (id int {key}); TRUNCATE {table};
+                 INSERT INTO {table} VALUES ({id})"
+            );
+            loop {
+                match ask(client, &sql).await {
+                    outcome if outcome == "40001" => {}
+                    outcome => return outcome,
+                }
+            }
+        };
+        assert_eq!(join_all(clients.iter().enumerate().map(job)).await, [""; 3]);
+        assert_eq!(ask(&client, &format!("FLUSH; SELECT count(*) FROM {table}")).await, "1");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_that_make_one_table_from_a_query_fill_it_once() {
+    let (server, client) = Server::with("").await;
+    let clients = several(&server, 3).await;
+    let job = async |(id, client): (usize, &Client)| {
+        let sql = format!("CREATE TABLE own{id} (n int); CREATE TABLE IF NOT EXISTS t AS SELECT 1");
+        ask(client, &sql).await
+    };
+    assert_eq!(join_all(clients.iter().enumerate().map(job)).await, [""; 3]);
+    let sql = "FLUSH; SELECT count(*) FROM t, (SELECT count(*) FROM own0, own1, own2) AS others";
+    assert_eq!(ask(&client, sql).await, "1");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drop_if_exists_succeeds_beside_another() {
+    let setup = "CREATE TABLE t (n int);
+        CREATE MATERIALIZED VIEW other AS SELECT n % 100000, count(*) FROM t GROUP BY 1";
+    let (server, client) = Server::with(setup).await;
+    let clients = several(&server, 6).await;
+    for _ in 0..8 {
+        ask(&client, "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await;
+        ask(&client, "INSERT INTO t SELECT g FROM generate_series(1, 50000) g").await;
+        let drop = async |(id, client): (u64, &Client)| {
+            tokio::time::sleep(Duration::from_millis(30 + 5 * id)).await;
+            ask(client, "DROP MATERIALIZED VIEW IF EXISTS v").await
+        };
+        let drops = join_all((0..).zip(&clients).map(drop));
+        assert_eq!(tokio::join!(ask(&client, "FLUSH"), drops).1, [""; 6]);
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_never_misses_a_table_that_is_dropped_and_created_in_one_step() {
+    let (server, swapper) = Server::with("CREATE TABLE t (n int)").await;
+    let client = server.connect("").await.unwrap();
+    let swap = "BEGIN; DROP TABLE t CASCADE; CREATE TABLE t (n int); COMMIT";
+    for round in 0..36 {
+        let statement = match round % 3 {
+            0 => "TRUNCATE t".into(),
+            1 => format!("ALTER TABLE t ADD COLUMN c{round} int"),
+            _ => format!("CREATE MATERIALIZED VIEW v{round} AS SELECT count(*) FROM t"),
+        };
+        let block = async {
+            tokio::time::sleep(Duration::from_millis(round / 3 * 5)).await;
+            ask(&client, &format!("BEGIN; {statement}; CREATE TABLE u{round} (n int); COMMIT"))
+                .await
+        };
+        let (_, outcome) = tokio::join!(ask(&swapper, swap), block);
+        assert!(["", "40001", "40003"].contains(&&*outcome), "{statement}: {outcome}");
+        ask(&client, "ROLLBACK").await;
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_has_the_rights_that_it_gives_and_takes_and_a_failure_undoes_them() {
+    let setup = "CREATE TABLE t (n int); INSERT INTO t VALUES (1);
+        CREATE TABLE secret (n int);
+        CREATE USER cat PASSWORD 'own' SUPERUSER";
+    let (server, _client) = Server::with(setup).await;
+    let cat = server.connect_as("cat", "password=own").await.unwrap();
+    for (sql, outcome) in [
+        ("ALTER USER cat NOSUPERUSER; SELECT * FROM secret", "42501"),
+        (
+            "GRANT SELECT ON t TO cat; ALTER USER cat NOSUPERUSER; SELECT 1 / (n - 1) FROM t",
+            "22012",
+        ),
+        ("SELECT count(*) FROM secret", "0"),
+        ("GRANT INSERT ON t TO cat; ALTER USER cat NOSUPERUSER; INSERT INTO t VALUES (2)", ""),
+        ("SELECT * FROM t", "42501"),
+    ] {
+        assert_eq!(ask(&cat, sql).await, outcome, "{sql}");
+    }
+    server.stop().await;
+}

@@ -1,0 +1,31 @@
+# A definition outlived a failure if a later statement had needed it
+
+**Found by.** The author of [the earlier fix](known_kw2_block_commits_in_part.md), a model, as what that left open.
+
+**How it showed.** `ALTER TABLE t ADD COLUMN inverse int; UPDATE t SET inverse = 1 / n` failed, and the column stayed.
+So did whatever came before a read of a new table or view, a system table, `BEGIN` or `CREATE TABLE AS`, and that table itself.
+
+**Cause.** A query can run only at an epoch, and no epoch had the definitions. So they were made first.
+
+**Fix.** No epoch needs to have them. [The binder](../../crates/sql/src/bind/stand_in.rs) reads a new table as empty, a new column as
+NULL, and a new view as its query. The lists of tables show the draft, and rights are checked against it. A correction's rows have
+the new column, and an epoch accepts them if the stream has gained just that. `BEGIN` takes the earlier definitions into its block,
+as in PostgreSQL. `CREATE TABLE AS`, and `CREATE OR REPLACE` of a view that does not exist, wait for the commit like the others.
+
+**Still open.** These shapes either work or are one step, and they go on working. [The script](../../scripts/bugs/open/needed_definition_outlives_failure.py)
+has the first.
+
+| in a text with other statements | why it cannot wait |
+|---|---|
+| A statement that reads, alters, empties or drops the table of an earlier `CREATE TABLE AS`, or `BEGIN` after one | A transaction cannot read its own rows. |
+| `CREATE OR REPLACE` of a view that exists | The new view is filled for any length of time, and then takes over by itself. Only a truncation's fill can be held for a commit. |
+| `ALTER MATERIALIZED VIEW`, `ALTER SYSTEM` | They act on running views and nodes, which no trial can take back. PostgreSQL refuses the second here. |
+| `EXPLAIN` or `SUBSCRIBE` of a view of the same text | They need its cohort, and a subscription never reaches the commit. |
+| Over 10,000 definitions | That is all that one commit holds. |
+
+**Not taken.** Refusing those, which breaks migrations that worked. Running them after the commit, where their own failure would leave the rest.
+
+**Cost.** A query of a new view in its own text computes the view once more, before its fill. A migration's `UPDATE` takes the few more epochs
+of a commit with definitions. The rows of several `CREATE TABLE AS` in one text share the limit of one write.
+
+**Test.** `definitions_needed.slt`, and the tests of rights and of racing jobs in the gateway's `definitions.rs`.
