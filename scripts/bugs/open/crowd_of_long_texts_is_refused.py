@@ -11,6 +11,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+
 from lab import Cluster
 
 CLIENTS = 20 if "--control" in sys.argv else 150

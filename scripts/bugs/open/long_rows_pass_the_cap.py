@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psycopg
+
 from lab import Cluster
 
 ROW_BYTES = 3_000_000 if "--control" in sys.argv else 30_000_000

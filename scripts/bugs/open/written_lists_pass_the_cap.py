@@ -14,6 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psycopg
+
 from lab import Cluster
 
 KEYS = list(range(60_000))
