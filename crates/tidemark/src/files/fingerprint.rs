@@ -15,6 +15,7 @@ use std::path::Path;
 use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use super::beginnings::Beginnings;
 use super::ledger::Record;
 use super::overlap::{BEYOND_CHANCE, Overlap};
 use super::values::Export;
@@ -60,6 +61,7 @@ pub struct Fingerprint {
     overlaps: HashMap<String, Overlap>,
     /// The hash of the file itself, as a word of a sample that is no row's.
     of_bytes: String,
+    pub text: Beginnings,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
     /// The same as each format of `export` spells them, if some earlier load has recorded no values.
@@ -159,7 +161,7 @@ impl Fingerprint {
             let ends = of_values.ends.iter().flatten().map(|hash| format!("{END}{hash:x}"));
             words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
-        words.iter().chain([&self.of_bytes]).join(" ")
+        words.iter().chain(&self.text.word).chain([&self.of_bytes]).join(" ")
     }
 
     fn words(&self) -> impl Iterator<Item = String> {

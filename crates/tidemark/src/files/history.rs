@@ -15,7 +15,7 @@ pub enum Start {
     Edited(i64),
     /// Behind the rows of one load it has those of another, which came from this path.
     Joined(String),
-    /// The file is as it was, and so many of its rows are saved, but with other values.
+    /// The file is as it was or has grown, and so many of its rows are saved, but with other values.
     Reread(i64),
     /// So many rows from its path were saved by a release that read files in another way.
     Incomparable(i64),
@@ -67,12 +67,13 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     if let Some(old) = all.iter().find(|it| print.is_same_as(it) && saved(it) > 0) {
         return (None, Start::Edited(saved(old)));
     }
-    if earlier().any(|it| print.has_missed(it)) {
+    let is_missed = |it: &Record| it.file == new.file && !begins(&it) && print.text.has_missed(it);
+    if earlier().any(|it| print.has_missed(it) || is_missed(it)) {
         return (None, Start::Overtaken);
     }
     let base = earlier().filter(begins).max_by_key(|it| it.rows_in_file);
     let unfinished = base.filter(|it| saved(it) < it.rows_in_file);
-    let (mut edited, mut joined, mut dropped) = (None, None, Vec::new());
+    let (mut edited, mut joined, mut reread, mut dropped) = (None, None, None, Vec::new());
     // What a shorter one shares with the base has been accepted, and is not loaded again.
     let base_rows = base.map_or(0, |it| it.rows_in_file);
     let adds_rows_of = |other: &Record| {
@@ -88,20 +89,24 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
         // A longer one may have gone on from the base, with rows that this file has corrected.
         let may_follow = base.is_none() || other.file == new.file || print.may_open_as(other);
         let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
+        let has_text = other.rows_in_file > base_rows && print.text.has(other);
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
-            0 if overlaps || print.has_bytes_of(other) => dropped.push(other.digest.clone()),
+            0 if overlaps || has_text || print.has_bytes_of(other) => {
+                dropped.push(other.digest.clone())
+            }
             0 => {}
             rows if print.has_bytes_of(other) => return (None, Start::Reread(rows)),
             rows if overlaps && is_later => edited = edited.max(Some(rows)),
+            rows if has_text => reread = reread.max(Some(rows)),
             _ if adds_rows_of(other) || is_rival && print.adds_rows_of(other, base_rows) => {
                 joined = Some(other);
             }
             _ => {}
         }
     }
-    if let Some(rows) = edited {
-        return (None, Start::Edited(rows));
+    if let Some(refusal) = edited.map(Start::Edited).or(reread.map(Start::Reread)) {
+        return (None, refusal);
     }
     let mut remaining = all.iter().filter(|it| is_outdone(it) && !it.is_deleted() && saved(it) > 0);
     if let Some(other) = joined.or_else(|| remaining.find(|it| adds_rows_of(it))) {

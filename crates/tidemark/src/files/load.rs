@@ -6,6 +6,7 @@
 //! in one transaction with the load's record in the ledger, which so always says where to go on.
 //! Rows with a primary key cannot count twice, and may have been changed since, so all are sent again.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -15,12 +16,13 @@ use futures::SinkExt;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::beginnings::Beginnings;
 use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
 use super::progress::Progress;
 use super::session::{Server, Session};
-use super::source::{self, Chunk, Findings, Options, Pass};
+use super::source::{self, Chunk, Findings, Format, Options, Pass};
 use super::table::Table;
 use super::values::Export;
 use super::{explain, values};
@@ -81,6 +83,7 @@ impl Load<'_> {
         if print.rows == 0 {
             return Ok("no rows".into());
         }
+        print.text = self.beginnings(&file, &earlier)?;
         let (digest, sample, rows_in_file) = (print.digest(), print.sample(), print.rows);
         let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
         let table = &self.table.name;
@@ -105,6 +108,7 @@ impl Load<'_> {
                     (earlier, last) = self.earlier_loads(&new.file)?;
                     print = print.anew(&earlier, last);
                     self.read_checked(&chunks, async |chunk| self.add_rows(&chunk, &mut print))?;
+                    print.text = self.beginnings(&new.file, &earlier)?;
                     continue;
                 }
                 Start::Incomparable(saved) => bail!(
@@ -185,6 +189,14 @@ impl Load<'_> {
     fn earlier_loads(&self, file: &str) -> anyhow::Result<(Vec<Record>, Option<Record>)> {
         let both = async { Ok((self.ledger.find(None).await?, self.ledger.last_of(file).await?)) };
         self.runtime.block_on(both).map_err(ledger::explain)
+    }
+
+    /// It is read after the rows, so that the text of a growing file has them all.
+    fn beginnings(&self, file: &str, earlier: &[Record]) -> anyhow::Result<Beginnings> {
+        if self.table.is_keyed || self.options.format_of(self.path) == Format::Parquet {
+            return Ok(Beginnings::default());
+        }
+        Ok(Beginnings::of(source::unpacked(self.path, File::open(self.path)?), file, earlier)?)
     }
 
     fn read(

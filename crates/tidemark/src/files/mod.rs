@@ -13,10 +13,11 @@
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
-//! | `ledger`, `fingerprint`, `overlap`, `history` | what has been loaded, and whether a file has those rows |
+//! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `history` | what has been loaded, and whether a file has those rows |
 //! | `session`, `table` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
+mod beginnings;
 mod columnar;
 mod decoding;
 mod delimited;

@@ -94,6 +94,15 @@ fn is_compressed(path: &Path) -> bool {
     has_extension(path, &["gz"])
 }
 
+/// The bytes of a file's text.
+pub fn unpacked(path: &Path, file: File) -> BufReader<Box<dyn Read>> {
+    let file: Box<dyn Read> = match is_compressed(path) {
+        true => Box::new(MultiGzDecoder::new(file)),
+        false => Box::new(file),
+    };
+    BufReader::with_capacity(32 << 10, file)
+}
+
 impl Options {
     /// The zone as `SET TIME ZONE` takes it.
     pub fn zone_setting(&self) -> String {
@@ -199,12 +208,7 @@ pub fn read(
     };
     let (row_bytes, is_in_line) = (Cell::new(0), Cell::new(false));
     let text = |file: File| {
-        let file: Box<dyn Read> = match is_compressed(path) {
-            true => Box::new(MultiGzDecoder::new(file)),
-            false => Box::new(file),
-        };
-        let file = BufReader::with_capacity(32 << 10, file);
-        let text = Decoded::new(file, options.encoding.unwrap_or(UTF_8));
+        let text = Decoded::new(unpacked(path, file), options.encoding.unwrap_or(UTF_8));
         Text { inner: Box::new(text), row_bytes: &row_bytes, is_in_line: &is_in_line }
     };
     match options.format_of(path) {

@@ -1,6 +1,6 @@
 //! A load keeps the rows that it reports, and no row twice.
 
-use super::Desk;
+use super::{Desk, gzip};
 
 #[tokio::test]
 async fn a_file_is_known_under_another_name() {
@@ -42,6 +42,50 @@ async fn a_file_that_is_read_in_another_way_is_not_added_again() {
         assert!(said.contains("with other flags or columns"), "{said}");
     }
     assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_grown_file_that_is_read_in_another_way_is_not_added_again() {
+    let desk = Desk::start("CREATE TABLE unused (n int)").await;
+    // Format 2 recorded no length.
+    let forget = "UPDATE tidemark_loads SET sample = regexp_replace(sample, '#[0-9a-f:]+ ', '')";
+    let cases = [
+        ("a", "a.csv", "a.csv", "\n", false),
+        ("b", "b.csv", "renamed.csv.gz", "", false),
+        ("c", "c.csv.gz", "c.csv.gz", "\n", false),
+        ("d", "d.csv", "d.csv", "\n", true),
+        ("e", "e.csv", "e.csv", "", true),
+    ];
+    for (table, first, later, end, is_old) in cases {
+        let load = |name: &str, rows: i32, flag: &str| {
+            let lines: String = (0..rows).map(|n| format!("\n{n},5,230")).collect();
+            let text = format!("n,kw,volts{lines}{end}");
+            desk.write(name, if name.ends_with(".gz") { gzip(&text) } else { text.into_bytes() });
+            desk.run(&["load", table, name, "--skip-extra-columns", flag])
+        };
+        let count = format!("SELECT count(*) FROM {table}");
+        desk.rows(&format!("CREATE TABLE {table} (n int, kw int)")).await;
+        load(first, 100, "--null=-").unwrap();
+        if is_old {
+            desk.rows(forget).await;
+        }
+        let nulled = load(later, 110, "--null=5");
+        desk.rows(&format!("ALTER TABLE {table} ADD COLUMN volts int")).await;
+        for said in [nulled, load(later, 110, "--null=-")].map(Result::unwrap_err) {
+            assert!(said.contains("100 of its rows") && said.contains("other flags"), "{said}");
+        }
+        assert_eq!(desk.rows(&count).await, ["100"]);
+        // After what the message advises, the file can go on growing.
+        desk.rows(&format!("DELETE FROM {table}")).await;
+        load(later, 110, "--again").unwrap();
+        load(later, 120, "--null=-").unwrap();
+        assert_eq!(desk.rows(&count).await, ["120"]);
+    }
+    for text in ["n\n1", "n\n10\n11"] {
+        desk.write("short.csv", text);
+        desk.run(&["load", "unused", "short.csv"]).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT n FROM unused ORDER BY n").await, ["1", "10", "11"]);
 }
 
 #[tokio::test]
