@@ -7,7 +7,11 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Decimal128Type, Field, Schema};
+use arrow::datatypes::{
+    DataType, Decimal128Type, DurationMicrosecondType, DurationNanosecondType, Field,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Schema, TimeUnit,
+    TimestampMicrosecondType, TimestampNanosecondType,
+};
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,7 +25,9 @@ use super::session::Call;
 use crate::connection::offload;
 use crate::copy::find_columns;
 use crate::statement::{check_schema, quote};
-use crate::value::{ColumnReader, ColumnWriter, Format, Zone, is_as_if_read};
+use crate::value::{
+    ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, Zone, is_as_if_read, micros_of,
+};
 
 pub async fn run(
     call: &mut Call,
@@ -145,12 +151,45 @@ pub fn check_text(batch: &RecordBatch) -> Result<()> {
 
 /// Arrow's types have more NaNs and more years than the column types do.
 fn hold(array: &ArrayRef, of: ColumnType, name: &str) -> Result<ArrayRef> {
-    let array = cast(array, &of.arrow(), name)?;
+    let array = cast(&rounded(array, name)?, &of.arrow(), name)?;
     if is_as_if_read(&array) {
         return Ok(array);
     }
     through_text(&array, of, Zone::UTC)
         .map_err(|(_, error)| error.code.error(format!("column {name}: {error}")))
+}
+
+/// Rounds nanoseconds as those of a text are. Arrow's cast would cut them off.
+fn rounded(array: &ArrayRef, name: &str) -> Result<ArrayRef> {
+    const NANOS_PER_SECOND: i64 = 1000 * MICROS_PER_SECOND;
+    let micros = |seconds: i64, nanos: i64| {
+        seconds * MICROS_PER_SECOND + micros_of(nanos as f64 / NANOS_PER_SECOND as f64)
+    };
+    let of_time =
+        |it: i64| micros(it.div_euclid(NANOS_PER_SECOND), it.rem_euclid(NANOS_PER_SECOND));
+    let of_span = |it: i64| micros(it / NANOS_PER_SECOND, it % NANOS_PER_SECOND);
+    Ok(match array.data_type() {
+        DataType::Dictionary(_, values) if values.is_temporal() => {
+            rounded(&cast(array, values, name)?, name)?
+        }
+        DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
+            let times = array.as_primitive::<TimestampNanosecondType>();
+            let times = times.unary::<_, TimestampMicrosecondType>(of_time);
+            Arc::new(times.with_timezone_opt(zone.clone()))
+        }
+        DataType::Duration(TimeUnit::Nanosecond) => {
+            let spans = array.as_primitive::<DurationNanosecondType>();
+            Arc::new(spans.unary::<_, DurationMicrosecondType>(of_span))
+        }
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            let intervals = array.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(|it| IntervalMonthDayNano {
+                nanoseconds: of_span(it.nanoseconds).saturating_mul(1000),
+                ..it
+            }))
+        }
+        _ => array.clone(),
+    })
 }
 
 fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {

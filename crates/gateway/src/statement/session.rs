@@ -1,11 +1,11 @@
 //! The commands that act on a connection: transactions and settings.
 
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Error, Result};
 
 use super::lexer::Lexer;
 use super::{Modes, Statement};
 use crate::connection::ISOLATION_LEVELS;
-use crate::value::parse_duration;
+use crate::value::parse_zone_minutes;
 
 /// Reads such a command, or takes nothing.
 pub fn parse(lexer: &mut Lexer) -> Result<Option<Statement>> {
@@ -118,13 +118,8 @@ fn time_zone(lexer: &mut Lexer) -> Result<Option<String>> {
         return value(lexer);
     }
     let offset = lexer.value()?;
-    lexer.words("hour to minute");
-    let (sign, length) = offset.strip_prefix('-').map_or((1.0, &*offset), |length| (-1.0, length));
-    let hours = match parse_duration(length) {
-        Err(error) if error.code == Code::INVALID_PARAMETER => 0.0,
-        length => sign * length?.as_secs_f64() / 3600.0,
-    };
-    Ok(Some(hours.to_string()))
+    let minutes = parse_zone_minutes(&offset, lexer.words("hour to minute"))?;
+    Ok(Some((minutes as f64 / 60.0).to_string()))
 }
 
 pub fn setting_name(lexer: &mut Lexer) -> Result<String> {

@@ -216,6 +216,22 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
     Ok(Duration::from_micros(micros as u64))
 }
 
+/// Reads the constant of `SET TIME ZONE INTERVAL`, as minutes east of Greenwich.
+pub fn parse_zone_minutes(text: &str, is_hour_to_minute: bool) -> Result<i64> {
+    const NANOS_PER_MINUTE: i64 = 60_000_000_000;
+    let fields = if is_hour_to_minute { (Unit::Hour, Unit::Minute) } else { ALL_FIELDS };
+    let IntervalMonthDayNano { months, days, nanoseconds } =
+        parse_fields(text.trim_ascii(), fields)?;
+    if (months, days) != (0, 0) {
+        let message = "time zone interval must not include months or days";
+        return Err(Code::INVALID_PARAMETER.error(message));
+    }
+    if !is_hour_to_minute && nanoseconds % NANOS_PER_MINUTE != 0 {
+        return Err(Error::unsupported("a time zone interval with seconds"));
+    }
+    Ok(nanoseconds / NANOS_PER_MINUTE)
+}
+
 pub fn from_parts(months: i32, days: i32, micros: i64) -> Result<IntervalMonthDayNano> {
     let nanoseconds = micros.checked_mul(1000).ok_or_else(out_of_range)?;
     Ok(IntervalMonthDayNano { months, days, nanoseconds })

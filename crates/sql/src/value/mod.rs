@@ -18,13 +18,13 @@ mod zone;
 use tidemark_base::{Code, Error, Result};
 
 pub use array::{check_array_length, split_array};
-pub use interval::parse_duration;
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
+pub use interval::{parse_duration, parse_zone_minutes};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub use time::{
     DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY,
-    out_of_range as timestamp_out_of_range,
+    micros_of, out_of_range as timestamp_out_of_range,
 };
 pub(crate) use time_words::refusal_of_time;
 pub use write::ColumnWriter;

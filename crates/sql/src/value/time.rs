@@ -161,8 +161,12 @@ fn take_fraction(rest: &mut &str) -> i64 {
     let count = digits.bytes().take_while(u8::is_ascii_digit).count();
     let (fraction, after) = rest.split_at(1 + count);
     *rest = after;
-    // PostgreSQL rounds through a double, which decides the ties.
-    (fraction.parse().unwrap_or(0.0f64) * 1e6).round_ties_even() as i64
+    micros_of(fraction.parse().unwrap_or(0.0))
+}
+
+/// Rounds a fraction of a second. PostgreSQL does it through a double, which decides the ties.
+pub fn micros_of(fraction: f64) -> i64 {
+    (fraction * 1e6).round_ties_even() as i64
 }
 
 fn take_number(rest: &mut &str, digits: RangeInclusive<usize>) -> Option<u32> {
