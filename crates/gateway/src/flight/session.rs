@@ -173,12 +173,18 @@ impl Call {
         let call = Self::resume(request);
         async move {
             let mut call = call.await?;
-            if call.transaction().is_open() && call.connection().block() == Block::None {
-                call.connection().begin(Default::default()).map_err(|error| call.fail(error))?;
-            }
+            call.open_block().map_err(|error| call.fail(error))?;
             let named = name.and_then(|name| name.map_or(Ok(()), |name| call.name_write(&name)));
             named.map_err(|error| call.fail(error))?;
             Ok(call)
+        }
+    }
+
+    /// Flight's own transaction goes on in a new block after a COMMIT or ROLLBACK in SQL.
+    fn open_block(&mut self) -> Result<()> {
+        match self.transaction().is_open() && self.connection().block() == Block::None {
+            true => self.connection().begin(Default::default()),
+            false => Ok(()),
         }
     }
 
@@ -355,6 +361,7 @@ impl Call {
         while let Some(statement) = statements.next() {
             let step = async {
                 outcome.count().await?;
+                self.open_block()?;
                 let prepared =
                     self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
                 self.run(&prepared, Vec::new(), statements.len() == 0).await

@@ -1,8 +1,8 @@
 //! Arrow Flight SQL.
 
 use arrow::array::{
-    ArrayRef, BinaryArray, Date32Array, DictionaryArray, Float64Array, Int64Array, RecordBatch,
-    StringArray,
+    ArrayRef, BinaryArray, Date32Array, DictionaryArray, DurationNanosecondArray, Float64Array,
+    Int64Array, RecordBatch, StringArray, TimestampNanosecondArray,
 };
 use arrow::datatypes::Int8Type;
 use arrow::util::display::array_value_to_string;
@@ -329,6 +329,53 @@ async fn a_transaction_of_flight_commits_or_leaves_nothing() {
         assert!(late.to_string().contains("25P01"), "{late}");
     }
     assert_eq!(ask(&sql, "FLUSH; SELECT * FROM t").await, "2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_follows_the_end_of_a_block_in_one_text_waits_for_the_commit() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let cases = [
+        ("ROLLBACK; INSERT INTO t VALUES (1)", Rollback),
+        ("INSERT INTO t VALUES (2); COMMIT; INSERT INTO t VALUES (3)", Rollback),
+        ("INSERT INTO t VALUES (4); ROLLBACK; INSERT INTO t VALUES (5)", Commit),
+        ("BEGIN; COMMIT; BEGIN; INSERT INTO t VALUES (6); COMMIT; DELETE FROM t", Rollback),
+    ];
+    for (text, end) in cases {
+        let transaction = client.begin_transaction().await.unwrap();
+        client.execute_update(text.into(), Some(transaction.clone())).await.unwrap();
+        client.end_transaction(transaction, end).await.unwrap();
+    }
+    let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
+    assert_eq!(ask(&sql, all).await, "2,5,6");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_rounds_nanoseconds_as_their_text_is_rounded() {
+    let create = "CREATE TABLE t (n bigint, at timestamp, zoned timestamptz, span interval)";
+    let (server, sql) = Server::with(create).await;
+    let mut client = connect(&server).await;
+    let nanos = vec![-1500, -900, -400, 400, 500, 900, 1500, 999_999_999];
+    let times = TimestampNanosecondArray::from(nanos.clone());
+    let batch: Vec<(_, ArrayRef)> = vec![
+        ("n", Arc::new(Int64Array::from(nanos.clone()))),
+        ("at", Arc::new(times.clone())),
+        ("zoned", Arc::new(times.with_timezone("+01:00"))),
+        ("span", Arc::new(DurationNanosecondArray::from(nanos.clone()))),
+    ];
+    assert_eq!(ingest(&mut client, "p:1", vec![batch]).await, Ok(8));
+    for n in nanos {
+        let (second, sign) =
+            if n < 0 { ("1969-12-31 23:59:59", '-') } else { ("1970-01-01 00:00:00", '+') };
+        let at = format!("{second}.{:09}", n.rem_euclid(1_000_000_000));
+        let span = format!("{sign}0:00:00.{:09}", n.abs());
+        let same = format!(
+            "FLUSH; SELECT at = '{at}', zoned = '{at}Z', span = '{span}' FROM t WHERE n = {n}"
+        );
+        assert_eq!(ask(&sql, &same).await, "t|t|t", "{n}");
+    }
     server.stop().await;
 }
 
