@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use pgwire::api::Type;
 use tidemark_base::{Error, Result};
-use tidemark_catalog::{Kind, Relation};
+use tidemark_catalog::{ColumnType, Kind, Relation};
 use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
@@ -73,21 +73,43 @@ impl Expander<'_> {
         let SetExpr::Select(select) = &mut *query.body else { return Ok(()) };
         for item in &mut select.projection {
             super::keep_name(item);
-            let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item
-            else {
-                continue;
-            };
-            let function = match bare(expr) {
-                Expr::Cast { expr, data_type, .. } => self.cast(expr, data_type),
-                other => call_of(other).map(|(name, _)| format!("{name}($1)")),
-            };
-            let of = match function.as_deref() {
-                Some("to_regclass($1)" | RELATION_OID) => "regclass",
-                Some("to_regtype($1)") => "regtype",
-                _ => continue,
-            };
-            *expr = self.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+                self.show_name(expr)?;
+            }
         }
+        Ok(())
+    }
+
+    /// Does the same for the operands that an expression takes as text.
+    pub(super) fn show_names_in_text(&mut self, expr: &mut Expr) -> Result<()> {
+        let joins_texts = call_of(expr)
+            .is_some_and(|(name, _)| matches!(name.as_str(), "concat" | "concat_ws" | "format"));
+        match expr {
+            Expr::Cast { expr, data_type, .. } if is_text(data_type) => self.show_name(expr),
+            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+                self.show_name(left).and_then(|()| self.show_name(right))
+            }
+            Expr::Function(Function { args: FunctionArguments::List(list), .. }) if joins_texts => {
+                list.args.iter_mut().try_for_each(|argument| match argument {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.show_name(expr),
+                    _ => Ok(()),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn show_name(&mut self, expr: &mut Expr) -> Result<()> {
+        let function = match bare(expr) {
+            Expr::Cast { expr, data_type, .. } => self.cast(expr, data_type),
+            other => call_of(other).map(|(name, _)| format!("{name}($1)")),
+        };
+        let of = match function.as_deref() {
+            Some("to_regclass($1)" | RELATION_OID) => "regclass",
+            Some("to_regtype($1)") => "regtype",
+            _ => return Ok(()),
+        };
+        *expr = self.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
         Ok(())
     }
 
@@ -224,6 +246,11 @@ impl Expander<'_> {
         let key = format!("replace(replace({key}, 'public.', ''), 'pg_catalog.', '')");
         look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")
     }
+}
+
+fn is_text(of: &DataType) -> bool {
+    matches!(column_type(of), Ok(ColumnType::Text | ColumnType::Varchar { .. }))
+        || of.to_string().to_lowercase().rsplit('.').next() == Some("name")
 }
 
 /// The OID of one of our types, by any of its names.

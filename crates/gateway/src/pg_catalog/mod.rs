@@ -70,6 +70,9 @@ pub fn expand(
         return Ok(None);
     }
     expander.skip_if_empty(query)?;
+    // Before any template is filled, as those that make a text of an OID want its digits.
+    let shown = visit_expressions_mut(query, |expr| flow(expander.show_names_in_text(expr)));
+    shown.break_value().map_or(Ok(()), Err)?;
     expander.show_names(query)?;
     let array_columns = expander.show_arrays(query)?;
     match VisitMut::visit(query, &mut expander) {
