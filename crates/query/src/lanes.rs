@@ -37,6 +37,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::memory::Pool;
 use crate::plan::{hiding, percentile, rules};
 use crate::run::{Context, failure_of, task_failed};
+use crate::schemas::RefreshSchemas;
 use crate::spill::Factory;
 use crate::tables::{Source, visit};
 use crate::turns::Turns;
@@ -254,6 +255,7 @@ impl Lane {
         let state = SessionStateBuilder::new()
             .with_config(config)
             .with_optimizer_rules(rules::rules())
+            .with_optimizer_rule(Arc::new(RefreshSchemas))
             .with_physical_optimizer_rules(rules::physical_rules())
             .with_runtime_env(environment.clone())
             .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
@@ -320,7 +322,10 @@ impl Lane {
     }
 
     pub(crate) fn drop_unused_columns(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let optimizer = Optimizer::with_rules(vec![Arc::new(OptimizeProjections::new())]);
+        let optimizer = Optimizer::with_rules(vec![
+            Arc::new(OptimizeProjections::new()),
+            Arc::new(RefreshSchemas),
+        ]);
         optimizer.optimize(plan, &self.state, |_, _| {}).map_err(error)
     }
 }

@@ -26,6 +26,7 @@ mod prune;
 mod registry;
 mod run;
 mod scan;
+mod schemas;
 mod sessions;
 mod small;
 mod spill;
