@@ -17,4 +17,4 @@ dials a second, for at most four peers at a time. Nobody passes on to a peer tha
 
 **What is left.** A detour has two hops. Nodes that are joined only by a longer chain are apart.
 
-**Test.** `a_peer_that_is_cut_off_is_reached_through_any_node_that_can` in `net`.
+**Test.** `a_peer_that_is_cut_off_is_reached_through_any_node_that_can` in `net`, and `epochs_commit_while_one_node_reaches_all` in `simulator`.

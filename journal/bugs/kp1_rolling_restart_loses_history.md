@@ -16,4 +16,14 @@ writes a minute of changes at once in the middle of a failover.
 **Cost.** A busy partition writes its views' changes a second time, which [was estimated](../archives.md) at 120 MB/s for a node in `dense`. It keeps them
 on disk for the length of the history. A replica that is rebuilt, or was away for over 128 MiB of log, copies them all.
 
+These are alternating runs of `tidemark bench --profile dense --seconds 75`, with three nodes on one disk of a 32-core AMD EPYC that ran nothing else. All were valid.
+The later commit also has the fixes of the network. Rebuilds and faults were not timed.
+
+| commit | freshness p99, s | write p99, s | view state on disk at the end, GiB | CPU-s for a million rows |
+|---|---|---|---|---|
+| 11b0300 | 0.66, 0.36, 2.33 | 0.09, 0.07, 0.54 | 7.4, 7.8, 6.9 | 4.16, 4.04, 3.50 |
+| e52b0e7 | **4.99, 1.35, 4.83** | **1.93, 0.47, 1.34** | 14.8, 17.3, 14.8 | 3.24, 3.68, 3.24 |
+
+The worst sample was 5.3 s, within the 10 s that dashboards have. Keeping the log for the length of the history would write nothing twice, and was not tried.
+
 **Test.** `history_of_any_size_outlasts_a_restart_and_a_rebuild` in `state`.

@@ -14,6 +14,17 @@ said over 40 times that it was moving work away from that node.
 
 **Fix.** A node counts as resting from the order on, and the order is repeated until it arrives. Each answer during a dial is a sign of life. Nodes offer each other only X25519.
 
+**What is left.** A link that is not bad enough to make its node limp still slows epochs, and so does one that is bad between only two nodes. These are
+single runs of 40 s on a busy machine, with 9,000 rows/s at most, read through a healthy node. Those with † had a chain of seven views.
+
+| fault | oldest answer, s | in the last 20 s |
+|---|---|---|
+| 400 ms each way on one node's link, three runs | 1.8, 6.3, 4.2 | 0.6 |
+| 10% of its packets lost † | 2.2 | 2.1 |
+| 20% or 30% lost, three runs † | 1.7, 1.7, 8.0 | 0.9 |
+| 400 ms each way between two nodes † | 4.4 | 4.1 |
+| 30% lost between two nodes † | 4.6 | 4.6 |
+
 **Cost.** None.
 
 **Test.** `a_limping_node_is_sent_to_rest_once_though_the_order_is_slow_to_reach_it` in `cluster`, and `a_peer_behind_a_slow_link_can_be_dialed` in `net`.

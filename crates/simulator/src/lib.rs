@@ -66,6 +66,11 @@ pub fn run_roaming(seed: u64) -> Report {
     run_under(seed, roaming::run, roaming::run)
 }
 
+/// Runs one seed under a partial partition that one node bridges, and demands service all along.
+pub fn run_bridged(seed: u64) -> Report {
+    run_under(seed, roaming::run_bridged, roaming::run_bridged)
+}
+
 /// Runs whole nodes, of which one has a clock that is far ahead, and demands the true time.
 pub fn run_with_wrong_clock(seed: u64) -> Report {
     env::simulate(<_>::default());

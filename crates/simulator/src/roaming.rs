@@ -14,12 +14,14 @@ use tidemark_base::GroupId;
 use crate::check::{self, ensure};
 use crate::storm::recover;
 use crate::world::{Scenario, World, address};
-use crate::{one_in, random_time};
+use crate::{one_in, pick, random_time};
 
 const SERVES_WITHIN: Duration = Duration::from_secs(3);
 /// After the elections, the coordinator must find who is gone, and try an epoch without them.
 const COMMITS_WITHIN: Duration = Duration::from_secs(6);
 const REFUSES_WITHIN: Duration = Duration::from_secs(3);
+/// With `COMMITS_WITHIN`, this is the time in which views must refresh.
+const DETOURS_WITHIN: Duration = Duration::from_secs(4);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// With the last fault, this is less than the default `replace_after`.
 const RUN_FOR: Duration = Duration::from_secs(35);
@@ -43,6 +45,28 @@ pub fn run<S: Scenario>(world: &mut World<S>) {
         demand_refusal(world, &side, until);
         demand_service(world, &side, until);
         world.run_until(until);
+    }
+    reconnect(world);
+    recover(world);
+    world.scenario.conclude();
+}
+
+/// One node reaches all, and most of the others are cut from each other.
+pub fn run_bridged<S: Scenario>(world: &mut World<S>) {
+    world.scenario.keep_default_settings();
+    let all: Vec<_> = (0..world.nodes.len()).collect();
+    all.iter().for_each(|node| world.start(*node));
+    recover(world);
+    let bridge = pick(&all);
+    for (&from, &to) in all.iter().flat_map(|from| all.iter().map(move |to| (from, to))) {
+        if from != to && from != bridge && to != bridge && one_in(2) {
+            world.network.cut(&address(from), &address(to));
+        }
+    }
+    let until = world.now + RUN_FOR;
+    world.run_until(world.now + DETOURS_WITHIN);
+    while world.now < until && !check::has_failed() {
+        demand_service(world, &all, world.now + COMMITS_WITHIN + 2 * PROBE_EVERY);
     }
     reconnect(world);
     recover(world);

@@ -1,6 +1,8 @@
 //! The quick seeds.
 
-use tidemark_simulator::{Counts, run, run_roaming, run_with_refusals, run_with_wrong_clock};
+use tidemark_simulator::{
+    Counts, run, run_bridged, run_roaming, run_with_refusals, run_with_wrong_clock,
+};
 
 fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
     let mut counts = Counts::new();
@@ -31,6 +33,13 @@ fn a_majority_serves_while_partitions_move() {
         let report = run_roaming(seed);
         assert_eq!(report.violation, None, "seed {seed}");
         assert!(report.counts.keys().any(|kind| kind.starts_with("fault")), "seed {seed}");
+    }
+}
+
+#[test]
+fn epochs_commit_while_one_node_reaches_all() {
+    for seed in (0..60).step_by(2) {
+        assert_eq!(run_bridged(seed).violation, None, "seed {seed}");
     }
 }
 
