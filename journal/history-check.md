@@ -293,3 +293,9 @@ These runs of `scripts/lab-history` are of a release build of `76f32f3`, on 32 c
 |---|---|---|---|---|---|
 | 3 | All 16 | 10,905 | 14,790 | 3.6 s | The window's `53200` |
 | 5 | All 16 | 8,919 | 11,637 | 4.2 s | Every promise held. |
+| 4 | 27 of power, clocks and disks | 11,167 | 14,922 | 4.3 s | The subscription's `53200` |
+| 3, with `--fresh` | 11 | 7,902 | 8,545 | 4.3 s | Through one cut link, the nodes at its ends did not serve for 12.7 s. |
+
+A development build of `e26f901` has the two fixes, and reaches a peer through a third node. Every promise held in all 16 faults on five nodes,
+in 27 faults of damaged, empty and older disks, and with `--fresh` in 8 cut links and in all 11 faults. In those two the longest outage was 4.4 s.
+The test program took 261 s on two cores that it shared with other work.
