@@ -15,9 +15,11 @@ use tidemark_catalog::ColumnType;
 
 use super::call::function_name;
 use super::scope::{Scope, ScopeColumn, Visibility};
-use super::subquery::as_subquery;
+use super::subquery::{as_subquery, outer_column, outer_references};
 use super::{Binder, Output, Rows, Table, Typed, excerpt, name_parts, refuse};
 use crate::{error, identifier};
+
+const LATERAL_CLAUSE: &str = "FROM clause of their own query level";
 
 pub(super) type Source = (LogicalPlan, Scope);
 
@@ -81,12 +83,14 @@ impl Binder<'_> {
         let Some((first, rest)) = list.split_first() else {
             return Ok((one_row(), Scope::default()));
         };
-        let mut source = self.joined(first)?;
+        let none = &Scope::default();
+        let mut source = self.joined(first, none)?;
         for next in rest {
             let factors = next.joins.iter().map(|join| &join.relation).chain([&next.relation]);
             if !{ factors }.any(|factor| self.is_lateral(factor)) {
-                let next = self.joined(next)?;
-                source = self.join(source, next, JoinType::Inner, &ast::JoinConstraint::None)?;
+                let next = self.joined(next, &source.1)?;
+                source =
+                    self.join_nested(source, next, JoinType::Inner, &ast::JoinConstraint::None)?;
                 continue;
             }
             // The entry is joined a table at a time, so that LATERAL sees the earlier entries.
@@ -105,21 +109,28 @@ impl Binder<'_> {
                 &next.relation,
                 JoinType::Inner,
                 &ast::JoinConstraint::None,
+                none,
             )?;
-            source = self.join_all(source, &next.joins)?;
+            source = self.join_all(source, &next.joins, none)?;
         }
         Ok(source)
     }
 
-    fn joined(&mut self, tables: &ast::TableWithJoins) -> Result<Source> {
-        let source = self.factor(&tables.relation)?;
-        self.join_all(source, &tables.joins)
+    /// `earlier` has the tables before a join in parentheses, which only a LATERAL in it sees.
+    fn joined(&mut self, tables: &ast::TableWithJoins, earlier: &Scope) -> Result<Source> {
+        let source = self.factor_after(&tables.relation, earlier)?;
+        self.join_all(source, &tables.joins, earlier)
     }
 
-    fn join_all(&mut self, mut source: Source, joins: &[ast::Join]) -> Result<Source> {
+    fn join_all(
+        &mut self,
+        mut source: Source,
+        joins: &[ast::Join],
+        earlier: &Scope,
+    ) -> Result<Source> {
         for join in joins {
             let (kind, constraint) = join_kind(join)?;
-            source = self.join_factor(source, &join.relation, kind, constraint)?;
+            source = self.join_factor(source, &join.relation, kind, constraint, earlier)?;
         }
         Ok(source)
     }
@@ -131,20 +142,51 @@ impl Binder<'_> {
         factor: &TableFactor,
         kind: JoinType,
         constraint: &ast::JoinConstraint,
+        earlier: &Scope,
     ) -> Result<Source> {
+        let seen = || earlier.clone().beside(left.1.clone());
+        if let TableFactor::NestedJoin { .. } = factor {
+            let right = self.factor_after(factor, &seen()?)?;
+            return self.join_nested(left, right, kind, constraint);
+        }
         let is_function = matches!(factor, TableFactor::Table { .. });
         if !self.is_lateral(factor)
             || is_function && matches!(kind, JoinType::Right | JoinType::Full)
         {
-            let right = self.factor(factor)?;
+            let right = self.factor_after(factor, earlier)?;
             return self.join(left, right, kind, constraint);
         }
+        let seen = if self.format_1 { left.1.clone() } else { seen()? };
+        let right = self.inside(seen.at(LATERAL_CLAUSE), |binder| binder.factor(factor))?;
+        self.join_lateral(left, right, kind, constraint)
+    }
+
+    /// Joins what may have a LATERAL within it. If that reads the left side, the whole is lateral.
+    fn join_nested(
+        &mut self,
+        left: Source,
+        right: Source,
+        kind: JoinType,
+        constraint: &ast::JoinConstraint,
+    ) -> Result<Source> {
+        let used = outer_references(&right.0);
+        match used.iter().filter_map(outer_column).any(|it| left.0.schema().has_column(it)) {
+            true => self.join_lateral(left, right, kind, constraint),
+            false => self.join(left, right, kind, constraint),
+        }
+    }
+
+    fn join_lateral(
+        &mut self,
+        left: Source,
+        (plan, scope): Source,
+        kind: JoinType,
+        constraint: &ast::JoinConstraint,
+    ) -> Result<Source> {
         refuse(&[(
             !matches!(kind, JoinType::Inner | JoinType::Left),
             "LATERAL in a right or full join",
         )])?;
-        let at = left.1.at("FROM clause of their own query level");
-        let (plan, scope) = self.inside(at, |binder| binder.factor(factor))?;
         self.join(left, (LogicalPlan::Subquery(as_subquery(plan)), scope), kind, constraint)
     }
 
@@ -160,6 +202,19 @@ impl Binder<'_> {
                 ast::visit_expressions(&args.args, find_column).is_break()
             }
             _ => false,
+        }
+    }
+
+    fn factor_after(&mut self, factor: &TableFactor, earlier: &Scope) -> Result<Source> {
+        match factor {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                self.count_relations(1)?;
+                self.nested(|binder| binder.joined(table_with_joins, earlier))
+            }
+            _ if earlier.columns.is_empty() || self.format_1 || !self.is_lateral(factor) => {
+                self.factor(factor)
+            }
+            _ => self.inside(earlier.at(LATERAL_CLAUSE), |binder| binder.factor(factor)),
         }
     }
 
@@ -186,9 +241,6 @@ impl Binder<'_> {
             TableFactor::Derived { subquery, alias, sample, .. } => {
                 refuse(&[(sample.is_some(), "TABLESAMPLE")])?;
                 (self.query(subquery)?, None, alias)
-            }
-            TableFactor::NestedJoin { table_with_joins, alias: None } => {
-                return self.nested(|binder| binder.joined(table_with_joins));
             }
             other => return Err(Error::unsupported(excerpt(other))),
         };
