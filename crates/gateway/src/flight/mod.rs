@@ -24,7 +24,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
-use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
+use arrow_flight::sql::server::{DoPutError, FlightSqlService, PeekableFlightDataStream};
 use arrow_flight::sql::*;
 use arrow_flight::{
     Action, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse,
@@ -218,6 +218,18 @@ impl FlightSqlService for Service {
         let (interrupt, batches) = (call.interrupt.clone(), incoming(request)?);
         let outcome = interrupt.guard(ingest::run(&mut call, command, batches)).await;
         call.end(outcome).await
+    }
+
+    /// ADBC sends an ingest's command with its first batch, so without one not even the table is known.
+    async fn do_put_error_callback(
+        &self,
+        _: Batches,
+        _: DoPutError,
+    ) -> Reply<<Self as FlightService>::DoPutStream> {
+        Err(status(Code::PROTOCOL_VIOLATION.error(
+            "the call has no command, so nothing was done; ADBC sends none for an ingest without \
+             batches, such as an empty table, so give it a record batch with no rows instead",
+        )))
     }
 
     async fn do_action_create_prepared_statement(

@@ -379,6 +379,15 @@ async fn an_ingest_rounds_nanoseconds_as_their_text_is_rounded() {
     server.stop().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_that_sends_nothing_is_told_why_it_fails() {
+    let (server, _sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let error = client.do_put(stream::empty()).await.err().unwrap().to_string();
+    assert!(error.contains("08P01") && error.contains("a record batch with no rows"), "{error}");
+    server.stop().await;
+}
+
 fn ids(ids: &[Option<i64>]) -> Vec<(&'static str, ArrayRef)> {
     vec![("id", Arc::new(Int64Array::from(ids.to_vec())))]
 }
