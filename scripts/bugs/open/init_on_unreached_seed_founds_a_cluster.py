@@ -11,8 +11,8 @@ import sys
 from lab import Cluster
 
 with Cluster(sys.argv[1], nodes=1) as cluster:
-    for n in (cluster.add(), cluster.add()):
-        cluster.wait_whole()
+    cluster.add(), cluster.add()
+    cluster.wait_whole()
     cluster.kill(1)
     cluster.swap_disk(1)
     if "--control" not in sys.argv:
