@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use tidemark_base::{Budget, Code, Result};
 use tidemark_catalog::access::AccessChange;
 use tidemark_catalog::{Catalog, Change, Kind, Relation, TransactionStep};
+use tidemark_sql::batch::size_bytes;
 use tidemark_state::Sketches;
+use tidemark_storage::MAX_ROW_BYTES;
 
 use crate::Node;
 use crate::upkeep::num_cores;
@@ -15,6 +18,8 @@ const MAX_SET_ASIDE_BYTES: usize = 512 << 20;
 /// An epoch's groups, parcels and staged changes take many times the encoded rows that it reads.
 const BYTES_PER_READ_BYTE: usize = 256;
 const MAX_READ_BYTES: usize = 192 << 20;
+/// Long rows are held about 15 times over by a node that saves them, flushes them and has them in a view.
+const BYTES_PER_ROW_BYTE: usize = 24;
 /// Each thread that reads, flushes or merges has buffers of its own.
 const BYTES_PER_THREAD: usize = 256 << 20;
 /// About what definitions take, with their plans and the copies that are made of both.
@@ -48,6 +53,8 @@ pub(crate) struct Budgets {
     pub segments: Budget,
     /// The most that definitions may take.
     catalog_bytes: usize,
+    /// The longest row that a client may write.
+    row_bytes: usize,
     /// What is left once the program and the epoch have theirs.
     pub shared_bytes: usize,
     /// The cap on an epoch's width: this node reads about this many encoded bytes for it.
@@ -75,6 +82,7 @@ impl Budgets {
             unsynced: Budget::new("unwritten spills", memory_bytes / 8),
             segments: Budget::new("the list of segments", memory_bytes / 8),
             catalog_bytes: memory_bytes / 8,
+            row_bytes: memory_bytes / BYTES_PER_ROW_BYTE,
             shared_bytes,
             read_bytes: MAX_READ_BYTES.min(memory_bytes / BYTES_PER_READ_BYTE),
             threads: (memory_bytes / BYTES_PER_THREAD).clamp(1, num_cores()),
@@ -126,6 +134,24 @@ impl Node {
                  minutes take {bytes} bytes of {limit}; wait, or give the nodes more --memory"
             ))
         })
+    }
+
+    /// Fails with `53200` if one of these new rows is too long for an epoch, which cannot refuse it.
+    pub fn check_room_for_rows(&self, rows: &RecordBatch) -> Result<()> {
+        let (count, bytes, limit) = (rows.num_rows(), size_bytes(rows), self.budgets.row_bytes);
+        match count {
+            _ if bytes <= limit => Ok(()),
+            // Its sender is told of the fixed limit.
+            1 if bytes > MAX_ROW_BYTES => Ok(()),
+            ..=1 => Err(Code::OUT_OF_MEMORY.error(format!(
+                "out of memory for a row of {bytes} bytes, as this node takes rows of up to \
+                 {limit}; give the nodes more --memory"
+            ))),
+            _ => {
+                self.check_room_for_rows(&rows.slice(0, count / 2))?;
+                self.check_room_for_rows(&rows.slice(count / 2, count - count / 2))
+            }
+        }
     }
 
     /// Fails with `53200` if this node cannot list more segments than it has.

@@ -201,6 +201,24 @@ async fn rows_that_compress_to_nothing_stop_no_epoch() {
     assert_within_cap(&cluster, "after rows that compress to nothing");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_restore_of_many_files_at_once_stays_within_the_cap() {
+    let source = Cluster::start(&["--nodes", "1", "--memory", "4GiB"]).await;
+    let mut noise = Noise::create(&source).await;
+    noise.write(CAP_MIB, &FAULTS).await;
+    let place = tempfile::TempDir::new().unwrap();
+    let place = place.path().to_str().unwrap();
+    assert!(source.command(&["backup", place]).status.success());
+    drop(source);
+
+    let target = Cluster::start(&["--nodes", "1", "--memory", &format!("{CAP_MIB}MiB")]).await;
+    let restored = target.command(&["restore", place, "--jobs", "32"]);
+    assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
+    noise.check(&target).await;
+    assert_within_cap(&target, "after a restore");
+}
+
 /// Overwrites a few bytes in the middle of the largest of some files, and returns that file.
 fn damage_largest(paths: Vec<PathBuf>) -> PathBuf {
     let size = |path: &PathBuf| path.metadata().map_or(0, |metadata| metadata.len());

@@ -8,7 +8,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::common::ScalarValue;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Budget, Code, Error, Result};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::sqlparser::ast::*;
 
@@ -68,8 +68,17 @@ pub fn find(statement: &Statement) -> Vec<usize> {
 pub fn planning_bytes(parameters: &[ScalarValue]) -> Option<usize> {
     let length =
         |it: &ScalarValue| if let ScalarValue::List(it) = it { it.value(0).len() } else { 0 };
-    let values: usize = parameters.iter().map(length).sum();
+    bytes_for(parameters.iter().map(length).sum())
+}
+
+/// The same for so many values.
+pub fn bytes_for(values: usize) -> Option<usize> {
     (values > MAX_UNRESERVED_VALUES).then_some(values * PLANNING_BYTES_PER_VALUE)
+}
+
+/// Lists that a small node has no room for are still run, one statement at a time.
+pub fn most_bytes(budget: &Budget) -> usize {
+    budget.limit_bytes() / 3 * 2
 }
 
 /// Replaces each list by its values, and returns the index and the length of each.

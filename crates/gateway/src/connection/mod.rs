@@ -26,6 +26,7 @@ mod own_rows;
 mod parking;
 mod plain;
 mod plan;
+pub mod planning;
 mod rights;
 mod savepoint;
 mod settings;
@@ -49,7 +50,6 @@ use tidemark_catalog::Column;
 use tidemark_catalog::access::User;
 use tidemark_node::Saved;
 use tidemark_query::Rows;
-use tokio::time::timeout;
 
 use crate::Shared;
 use crate::admission::Admitted;
@@ -66,8 +66,6 @@ use transaction::Transaction;
 
 /// Longer SQL is parsed off the threads that serve sockets.
 const MAX_INLINE_SQL_BYTES: usize = 4096;
-/// Its long literals are in the text, the syntax and the plan.
-const TEXT_COPIES: usize = 3;
 /// How long such SQL waits for the memory to plan it.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 /// The most prepared statements on one connection.
@@ -179,16 +177,10 @@ impl Connection {
     }
 
     async fn parse_long(&self, sql: Arc<str>) -> Result<Vec<Statement>> {
-        let text = sql.clone();
-        let bytes =
-            offload(move || statement::planning_bytes(&text)).await? + TEXT_COPIES * sql.len();
-        let reserve = timeout(MEMORY_PATIENCE, self.shared.node.query_budget().reserve(bytes));
-        let Ok(Ok(memory)) = reserve.await else {
-            return Err(Code::OUT_OF_MEMORY.error(format!(
-                "out of memory: planning this SQL takes about {bytes} bytes; \
-                 send many rows with COPY"
-            )));
-        };
+        let (text, budget) = (sql.clone(), self.shared.node.query_budget());
+        let limit = budget.clone();
+        let bytes = offload(move || planning::bytes_for(&text, &limit)).await?;
+        let memory = self.shared.planning.reserve(budget, bytes).await?;
         let memory = Arc::new(memory);
         let mut statements = offload(move || statement::parse(&sql)).await?;
         for statement in &mut statements {

@@ -361,11 +361,10 @@ impl Connection {
         Ok(Running { plan, snapshot, rows: rows.boxed() })
     }
 
-    /// Lists that a small node has no room for are still run, one statement at a time.
     async fn reserve_for_lists(&self, parameters: &[ScalarValue]) -> Result<Option<Reservation>> {
         let Some(bytes) = lists::planning_bytes(parameters) else { return Ok(None) };
         let budget = self.shared.node.query_budget();
-        let memory = budget.reserve(bytes.min(budget.limit_bytes() / 3 * 2));
+        let memory = budget.reserve(bytes.min(lists::most_bytes(budget)));
         let refusal = |_| {
             Code::OUT_OF_MEMORY.error(format!(
                 "out of memory: planning these lists takes about {bytes} bytes; send fewer at once"

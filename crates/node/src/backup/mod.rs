@@ -151,6 +151,10 @@ pub struct Restoring {
     pub is_loaded: bool,
 }
 
+/// Asks how many bytes of files a node may be sent at a time. A larger file goes alone.
+#[derive(Serialize, Deserialize)]
+pub struct RoomForFiles;
+
 #[derive(Serialize, Deserialize)]
 pub struct LoadFile {
     pub backup: BackupId,
@@ -183,6 +187,7 @@ requests! {
     FinishRestore => (), 567, Control;
     restoring::FoundGroups => (), 568, Control;
     EndTier => (), 569, Control;
+    RoomForFiles => u64, 579, Control;
 }
 
 impl Node {
@@ -197,7 +202,14 @@ impl Node {
         });
         self.serve(Self::begin_restore);
         self.serve(Self::found_groups);
-        self.serve(Self::load_file);
+        // A file is held as it arrived, and as part of its request.
+        self.serve(|node, RoomForFiles| async move {
+            Ok(node.budgets.connections.limit_bytes() as u64 / 2)
+        });
+        self.serve(|node, file: LoadFile| async move {
+            let _memory = node.budgets.connections.charge(file.parquet.len());
+            node.load_file(file).await
+        });
         self.serve(Self::end_tier);
         self.serve(Self::finish_restore);
     }

@@ -7,7 +7,10 @@ use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::Code;
 use tidemark_net::{Net, Request};
-use tidemark_node::backup::{BeginRestore, Contents, EndTier, FinishRestore, LoadFile, Restoring};
+use tidemark_node::backup::{
+    BeginRestore, Contents, EndTier, FinishRestore, LoadFile, Restoring, RoomForFiles,
+};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
 use super::manifest::{Entry, Manifest};
@@ -47,10 +50,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let (addresses, secret) = args.target.resolve()?;
     let (outline, may_forget) = (&manifest.outline, args.forget_expired);
-    let mut nodes = Nodes { net: Net::client(&secret), addresses, turn: 0.into() };
+    let mut nodes =
+        Nodes { net: Net::client(&secret), addresses, rooms: Vec::new(), turn: 0.into() };
     let begin = || BeginRestore { outline: outline.clone(), may_forget };
     let restoring = nodes.call(Duration::ZERO, begin).await.context("cannot restore")?;
     let Restoring { carries_state, is_loaded, .. } = restoring;
+    nodes.rooms = restoring.nodes.iter().map(|_| OnceCell::new()).collect();
     nodes.addresses = restoring.nodes;
     if is_loaded {
         say("the cluster was restored from this backup before; nothing is loaded again");
@@ -82,7 +87,7 @@ async fn load(
     let load_file = async |(number, file): (u32, &Entry)| {
         let (contents, parquet) = (file.contents, file.read(place).await?);
         let request = || LoadFile { backup, number, contents, parquet: parquet.clone() };
-        let loaded = nodes.call(PATIENCE, request).await;
+        let loaded = nodes.send(PATIENCE, file.bytes, request).await;
         loaded.with_context(|| format!("cannot load {}", file.path)).map(|()| progress.add(file))
     };
     // A region's files have much the same homes, so each share's first goes before any second.
@@ -97,24 +102,53 @@ async fn load(
     stream::iter(files).map(Ok).try_for_each_concurrent(jobs, &load_file).await
 }
 
+/// Keeps the files that one node has been sent within its memory.
+struct Room {
+    kib: u32,
+    free: Semaphore,
+}
+
+impl Room {
+    fn new(bytes: u64) -> Self {
+        let kib = (bytes >> 10).clamp(1, u32::MAX.into()) as u32;
+        Self { kib, free: Semaphore::new(kib as usize) }
+    }
+
+    async fn take(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let kib = bytes.div_ceil(1 << 10).min(self.kib.into()) as u32;
+        self.free.acquire_many(kib).await.expect("it is never closed")
+    }
+}
+
 struct Nodes {
     net: Net,
     addresses: Vec<String>,
+    /// By address, once the restore has begun.
+    rooms: Vec<OnceCell<Room>>,
     turn: Cell<usize>,
 }
 
 impl Nodes {
-    /// Tries the nodes in turn, each at least once, while their failures may pass.
     async fn call<R: Request>(
         &self,
         patience: Duration,
         request: impl Fn() -> R,
     ) -> tidemark_base::Result<R::Reply> {
+        self.send(patience, 0, request).await
+    }
+
+    /// Tries the nodes in turn, each at least once, while their failures may pass.
+    async fn send<R: Request>(
+        &self,
+        patience: Duration,
+        file_bytes: u64,
+        request: impl Fn() -> R,
+    ) -> tidemark_base::Result<R::Reply> {
         let (mut failing_since, count) = (None, self.addresses.len());
         let (first, mut tries) = (self.turn.replace(self.turn.get() + 1), 0);
         loop {
-            let node = &self.addresses[(first + tries) % count];
-            let error = match self.net.call_address(node, request()).await {
+            let at = (first + tries) % count;
+            let error = match self.send_to(at, file_bytes, request()).await {
                 Err(error) if is_passing(&error) || error.code == Code::OUT_OF_MEMORY => error,
                 outcome => return outcome,
             };
@@ -126,5 +160,20 @@ impl Nodes {
                 sleep(PAUSE).await;
             }
         }
+    }
+
+    async fn send_to<R: Request>(
+        &self,
+        at: usize,
+        file_bytes: u64,
+        request: R,
+    ) -> tidemark_base::Result<R::Reply> {
+        let node = &self.addresses[at];
+        let ask = async || self.net.call_address(node, RoomForFiles).await.map(Room::new);
+        let _room = match file_bytes {
+            0 => None,
+            _ => Some(self.rooms[at].get_or_try_init(ask).await?.take(file_bytes).await),
+        };
+        self.net.call_address(node, request).await
     }
 }

@@ -221,6 +221,19 @@ async fn long_lists_of_keys_take_turns_within_the_cap() {
     assert!(answers.iter().all(|it| *it == Ok(1000) || *it == Err("53200".into())), "{answers:?}");
     assert!(answers.contains(&Ok(1000)));
     assert_within_cap(&cluster, "after long lists");
+
+    let written = format!(
+        "SELECT count(*) FROM t WHERE id = ANY('{{{}}}')",
+        list(60_000, ",", |n| n.to_string())
+    );
+    let look_up = async |_| {
+        let answer = rows(&cluster.connect(0).await, &written).await;
+        answer.map(|it| it[0].parse::<i64>().unwrap()).map_err(|error| code(&error).to_owned())
+    };
+    assert_eq!(look_up(0).await, Ok(1000));
+    let answers = join_all((0..8).map(look_up)).await;
+    assert!(answers.iter().all(|it| *it == Ok(1000) || *it == Err("53200".into())), "{answers:?}");
+    assert_within_cap(&cluster, "after long lists in the text");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -393,4 +406,20 @@ async fn a_long_text_late_in_a_join_reaches_all_its_matches_within_the_cap() {
         assert_eq!(rows(&client, &query).await.unwrap(), [answer], "{join}");
         assert_within_cap(&cluster, join);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_row_that_is_too_long_for_the_node_is_refused() {
+    let (cluster, client) = small_node().await;
+    run(&client, &["CREATE TABLE s (x text)", "CREATE MATERIALIZED VIEW v AS SELECT x FROM s"])
+        .await;
+    let insert = async |bytes| {
+        client.execute("INSERT INTO s VALUES ('short'), ($1)", &[&"x".repeat(bytes)]).await
+    };
+    assert_eq!(code(&insert(15_000_000).await.unwrap_err()), "53200");
+    insert(8 << 20).await.unwrap();
+    let total = rows(&client, "FLUSH; SELECT sum(length(x)) FROM v").await;
+    assert_eq!(total.unwrap(), [((8 << 20) + 5).to_string()]);
+    assert_within_cap(&cluster, "after long rows");
 }
