@@ -325,6 +325,7 @@ impl Catalog {
         self.relations.retain(|id, relation| !relation.dropped || needed.contains(id));
         let (unfilled, truncating) = (&self.unfilled, &self.truncating);
         self.keeps_history.retain(|id| unfilled.contains_key(id) || truncating.contains(id));
+        self.renewals.retain(|id, _| self.relations.get(id).is_some_and(|it| !it.dropped));
         self.starts.retain(|id, _| unfilled.contains_key(id) || self.suspended.contains_key(id));
         self.stopped.retain(|id, _| self.suspended.contains_key(id) && !unfilled.contains_key(id));
         self.forget_grants_of_dropped();

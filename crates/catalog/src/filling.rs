@@ -326,6 +326,7 @@ impl Catalog {
     }
 
     pub(crate) fn note_failure(&mut self, statement: RelationId, error: Error) {
+        self.fail_renewal(statement, &error);
         if self.failures.len() == REMEMBERED_FAILURES {
             self.failures.pop_front();
         }

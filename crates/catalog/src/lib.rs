@@ -83,6 +83,9 @@ pub struct Catalog {
     /// expired before its commit.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     starts: BTreeMap<RelationId, Arc<Omission>>,
+    /// The views of an earlier release that this one has tried to fill again.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    renewals: BTreeMap<RelationId, upgrading::Renewal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +125,9 @@ pub struct Relation {
     /// Of a changed view: the streams whose expired rows reach only rows that have expired in it too.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub expires_with: BTreeSet<RelationId>,
+    /// Its state is of a kind from which formats 1 and 2 could delete a fresh row, unknown to its readers.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub was_swept_by_key: bool,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -231,6 +237,7 @@ impl Relation {
             truncations: 0,
             reviewed_in: tidemark_base::codec::FORMAT_VERSION,
             expires_with: BTreeSet::new(),
+            was_swept_by_key: false,
         }
     }
 

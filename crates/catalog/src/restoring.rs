@@ -57,6 +57,7 @@ impl Catalog {
         self.check_open()?;
         let mut kept = Self { origin: None, failures: Default::default(), ..self.clone() };
         kept.truncating.clear();
+        kept.renewals.clear();
         kept.transactions = Default::default();
         kept.cohorts.retain(|_, cohort| cohort.filling.is_none());
         // Of the rows that a cohort lacks, the backup has only those that a hold keeps.

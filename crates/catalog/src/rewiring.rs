@@ -61,6 +61,7 @@ impl Catalog {
         if self.suspended.contains_key(&reader.id) {
             return Err(format!("{} is suspended", reader.name));
         }
+        self.check_has_all_rows(source.id)?;
         if source.hold.is_some() {
             return Err(format!("a view that reads {} fails", source.name));
         }

@@ -517,6 +517,51 @@ fn a_doubted_view_that_cannot_be_renewed_under_its_reader_is_listed() {
 }
 
 #[test]
+fn no_reader_is_rewired_from_a_view_that_may_lack_its_rows_or_filled_from_it() {
+    for standing in [Standing::Doubted, Standing::Changed(vec![])] {
+        let (mut script, history) = upgraded(standing);
+        let [a, c] = ["a", "c"].map(|name| script.id(name));
+        script.0.relations.entry(a).and_modify(|it| Arc::make_mut(it).was_swept_by_key = true);
+        script.0.relations.entry(c).and_modify(|it| Arc::make_mut(it).standing = Standing::Doubted);
+        assert_eq!(script.0.renewable(&history), [].into());
+        for view in [a, c] {
+            assert!(script.0.outdated(&script.0.relations[&view], &history).is_some());
+        }
+        let view = script.view("a", &["u"]);
+        let replace = Change::Redefine { view, same_as: None, forgets_expired: false };
+        let refusal = script.0.altered_given(replace, &history).unwrap_err();
+        assert!(refusal.message.starts_with("a may lack rows"), "{refusal}");
+        assert_eq!(script.0.renewable(&Expired::default()).len(), 3, "no reader has history");
+    }
+}
+
+#[test]
+fn a_view_whose_renewal_fails_is_listed_and_keeps_no_other_from_being_renewed() {
+    let (mut script, history) = upgraded(Standing::Doubted);
+    let other = Relation { standing: Standing::Doubted, ..script.view("d", &["u"]) };
+    script.alter(Change::Create(other)).unwrap();
+    script.fill(Refill::Dear);
+    script.0.cohorts.values_mut().for_each(|cohort| cohort.layout = 2);
+    let (large, mut tried) = (script.id("a"), Vec::new());
+    while let views = script.0.renewable(&history)
+        && !views.is_empty()
+        && tried.len() < 10
+    {
+        tried.push(String::from_iter(views.iter().map(|id| &*script.0.relations[id].name)));
+        script.0.try_renewal(&views);
+        let cohort = script.0.start_fill(Timestamp(0), &[], |_| Refill::Dear, &history).unwrap();
+        match views.contains(&large) {
+            true => script.0.give_up_fill(cohort, &Code::OUT_OF_MEMORY.error("too large")),
+            false => script.0.finish_fill(cohort, Timestamp(0)),
+        }
+    }
+    assert_eq!(tried, ["acd", "d", "ac", "ac"]);
+    let outdated = |name| script.0.outdated(script.0.find(name).unwrap(), &history);
+    assert!(outdated("a").unwrap().contains("too large"));
+    assert_eq!([outdated("c"), outdated("d")], [None, None]);
+}
+
+#[test]
 fn two_blocks_views_of_one_stream_are_filled_apart_though_a_truncation_needs_both() {
     let mut script = Script::new();
     let start = |n: u64| Omission { expired_at: Timestamp(n as i64), ends: vec![Position(n)] };

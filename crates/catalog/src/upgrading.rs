@@ -14,6 +14,9 @@ use tidemark_base::{CohortId, Error, RelationId};
 
 use crate::{Catalog, Cohort, ColumnType, Expired, Relation};
 
+/// A view is left as it is once this many fills of it have failed.
+const MAX_FAILED_RENEWALS: u32 = 3;
+
 /// How a view's definition stands with this release.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Standing {
@@ -42,6 +45,25 @@ pub struct PlanReport {
     /// What each changed view [expires with](Relation::expires_with).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub expires_with: BTreeMap<RelationId, BTreeSet<RelationId>>,
+    /// The views that [were swept by key](Relation::was_swept_by_key).
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub swept_by_key: BTreeSet<RelationId>,
+}
+
+/// The attempts to renew one view.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Renewal {
+    /// That of the last.
+    statement: RelationId,
+    failures: u32,
+    last_error: Option<Error>,
+}
+
+/// What it takes to renew one view.
+struct Candidate {
+    failures: u32,
+    renewed: BTreeSet<RelationId>,
+    rewired: BTreeSet<RelationId>,
 }
 
 impl Standing {
@@ -80,13 +102,32 @@ impl Catalog {
             if let Some(view) = view.map(Arc::make_mut) {
                 (view.standing, view.reviewed_in) = (standing.clone(), report.reviewed_in);
                 view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
+                view.was_swept_by_key = report.swept_by_key.contains(id);
             }
         }
     }
 
+    fn has_old_state(&self, view: RelationId) -> bool {
+        self.home(view).is_some_and(|home| self.cohorts[&home].layout < Cohort::LAYOUT)
+    }
+
     fn is_doubted(&self, view: &Relation) -> bool {
-        let is_old = |home| self.cohorts[&home].layout < Cohort::LAYOUT;
-        view.standing == Standing::Doubted && self.home(view.id).is_some_and(is_old)
+        view.standing == Standing::Doubted && self.has_old_state(view.id)
+    }
+
+    /// Fails unless a view's rows are known to be those that its readers were given. A reader would
+    /// count the others twice if it were rewired, and lose them if it were filled again.
+    pub(crate) fn check_has_all_rows(&self, view: RelationId) -> Result<(), String> {
+        let Relation { name, was_swept_by_key, .. } = &*self.relations[&view];
+        match *was_swept_by_key && self.has_old_state(view) {
+            true => Err(format!("{name} may lack rows that an earlier release gave its readers")),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for all that these views read, other than themselves.
+    fn check_sources_have_all_rows(&self, views: &BTreeSet<RelationId>) -> Result<(), String> {
+        self.sources_of(views).into_iter().try_for_each(|source| self.check_has_all_rows(source))
     }
 
     /// Why a view may differ from its query, if an upgrade has left it so.
@@ -97,19 +138,48 @@ impl Catalog {
         if !self.is_doubted(view) || !self.losses(&own, &BTreeSet::new(), expired).is_empty() {
             return view.standing.notice();
         }
-        let why = self.readers_to_rewire(view, view, &self.with_dependents(own), expired).err()?;
-        Some(format!(
-            "an earlier release may have left it wrong, and it cannot be filled again under its \
-             readers, since {why}"
-        ))
+        let affected = self.with_dependents(own);
+        let staying = self.readers_to_rewire(view, view, &affected, expired);
+        let obstacle = staying.and_then(|it| self.check_sources_have_all_rows(&(&affected - &it)));
+        let why = match obstacle {
+            Err(why) => format!("it cannot be filled again without risk, since {why}"),
+            Ok(()) => {
+                format!(
+                    "its fill has failed: {}",
+                    self.renewals.get(&view.id)?.last_error.as_ref()?
+                )
+            }
+        };
+        Some(format!("an earlier release may have left it wrong, and {why}"))
     }
 
     /// The changed and doubted views that lose nothing if they are filled again, and the views that read
     /// them. Where a view keeps its types, its readers that have history are [rewired](crate::rewiring) instead.
+    ///
+    /// They are all tried together, which reads their tables once. If that fails, each is tried by itself.
     pub fn renewable(&self, expired: &Expired) -> BTreeSet<RelationId> {
         if self.is_filling() || !self.unfilled.is_empty() || !self.truncating.is_empty() {
             return BTreeSet::new();
         }
+        let mut candidates = self.candidates(expired);
+        if candidates.iter().all(|it| it.failures > 0) {
+            candidates.retain(|it| it.failures < MAX_FAILED_RENEWALS);
+            // A reader goes first, or it would be charged with each failure of its source.
+            let next = candidates.into_iter().min_by_key(|it| (it.failures, it.renewed.len()));
+            return next.map(|it| it.renewed).unwrap_or_default();
+        }
+        let (mut renewed, mut rewired) = (BTreeSet::new(), BTreeSet::new());
+        for next in candidates.into_iter().filter(|it| it.failures == 0) {
+            // No cohort may read a view that it feeds, so one of two such renewals waits.
+            if next.renewed.is_disjoint(&rewired) && next.rewired.is_disjoint(&renewed) {
+                renewed.extend(next.renewed);
+                rewired.extend(next.rewired);
+            }
+        }
+        renewed
+    }
+
+    fn candidates(&self, expired: &Expired) -> Vec<Candidate> {
         let can_renew = |views: &BTreeSet<RelationId>| {
             let runs = |id: &RelationId| {
                 self.home(*id).is_some()
@@ -119,10 +189,9 @@ impl Catalog {
             let sources = self.sources_of(views);
             views.iter().all(runs)
                 && !sources.iter().any(|source| self.suspended.contains_key(source))
+                && self.check_sources_have_all_rows(views).is_ok()
                 && self.losses(views, &BTreeSet::new(), expired).is_empty()
         };
-        let changed = self.live().filter(|view| matches!(view.standing, Standing::Changed(_)));
-        let affected = changed.map(|view| self.with_dependents([view.id].into()));
         let has_other_values = |view: &Relation| {
             let Standing::Changed(types) = &view.standing else { return false };
             // Some casts of layout 1 no longer give the rows that its readers were given.
@@ -135,22 +204,38 @@ impl Catalog {
             matches!(self.relations[id].standing, Standing::Current | Standing::Doubted)
                 || has_other_values(&self.relations[id])
         };
-        let (mut renewed, mut rewired): (BTreeSet<_>, _) =
-            (affected.filter(can_renew).flatten().collect(), BTreeSet::new());
-        for view in self.live().filter(|it| self.is_doubted(it) || has_other_values(it)) {
+        let with_all_readers = |view: &Arc<Relation>| {
+            let renewed = self.with_dependents([view.id].into());
+            can_renew(&renewed).then(|| (view.id, renewed, BTreeSet::new()))
+        };
+        let under_readers = |view: &Arc<Relation>| {
             let affected = self.with_dependents([view.id].into());
-            let Ok(staying) = self.readers_to_rewire(view, view, &affected, expired) else {
-                continue;
-            };
-            let views = &affected - &staying;
-            // No cohort may read a view that it feeds, so one of two such renewals waits.
-            let is_apart = views.is_disjoint(&rewired) && staying.is_disjoint(&renewed);
-            if is_apart && views.iter().all(keeps_types) && can_renew(&views) {
-                renewed.extend(views);
-                rewired.extend(staying);
-            }
+            let rewired = self.readers_to_rewire(view, view, &affected, expired).ok()?;
+            let renewed = &affected - &rewired;
+            let is_possible = renewed.iter().all(keeps_types) && can_renew(&renewed);
+            is_possible.then_some((view.id, renewed, rewired))
+        };
+        let changed = self.live().filter(|it| matches!(it.standing, Standing::Changed(_)));
+        let alike = self.live().filter(|it| self.is_doubted(it) || has_other_values(it));
+        let all = changed.filter_map(with_all_readers).chain(alike.filter_map(under_readers));
+        let failures = |view| self.renewals.get(&view).map_or(0, |it| it.failures);
+        all.map(|(view, renewed, rewired)| Candidate { failures: failures(view), renewed, rewired })
+            .collect()
+    }
+
+    /// [Renews](Self::renew) views that nobody has asked for, and keeps count if that fails.
+    pub fn try_renewal(&mut self, views: &BTreeSet<RelationId>) {
+        let statement = self.last_relation.next();
+        views.iter().for_each(|id| self.renewals.entry(*id).or_default().statement = statement);
+        self.renew(views);
+    }
+
+    pub(crate) fn fail_renewal(&mut self, statement: RelationId, error: &Error) {
+        for renewal in self.renewals.values_mut().filter(|it| it.statement == statement) {
+            // Several views of a statement may fail, and that counts once.
+            let (failures, last_error) = (renewal.failures + 1, Some(error.clone()));
+            *renewal = Renewal { failures, last_error, ..Renewal::default() };
         }
-        renewed
     }
 
     /// Creates these views again under this release's rules. They all change places together.
@@ -164,7 +249,7 @@ impl Catalog {
             {
                 next.columns.iter_mut().zip(types).for_each(|(it, new)| it.data_type = new);
             }
-            next.expires_with.clear();
+            (next.expires_with, next.was_swept_by_key) = Default::default();
             successors.push((id, next));
         }
         self.add_replacements(successors);

@@ -95,6 +95,14 @@ pub(crate) fn lifetimes(
 }
 
 impl Graph {
+    /// Whether a view's expired rows are deleted by keys that a fresh row can have too.
+    pub fn is_swept_by_key(&self, view: &Arc<Relation>) -> bool {
+        lifetimes(self, &[(view, &self.outputs[&view.id])]).iter().any(|(id, need)| {
+            matches!(self.vertex(*id), Vertex::Arrange { keys, is_unique: true, .. }
+                if !keys.contains(&need.column))
+        })
+    }
+
     /// The streams whose expired rows reach only those of a view's rows that have expired too.
     pub fn expires_with(&self, view: &Arc<Relation>) -> BTreeSet<RelationId> {
         let needs = lifetimes(self, &[(view, &self.outputs[&view.id])]);

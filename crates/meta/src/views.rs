@@ -169,6 +169,9 @@ impl MetaState {
 
     /// Discards a fill, for good if there is an error to give.
     fn discard(&mut self, cohort: CohortId, error: Option<&Error>) {
+        // A renewal that has failed must not keep the next from starting.
+        let may_merge =
+            error.is_some() && !self.catalog().is_merge(cohort) && !self.replays_before(3);
         self.amend(|catalog, state| match error {
             Some(error) if state.replays_before(3) => {
                 catalog.give_up_fill_before_format_3(cohort, error)
@@ -176,7 +179,9 @@ impl MetaState {
             Some(error) => catalog.give_up_fill(cohort, error),
             None => catalog.abandon_fill(cohort),
         });
-        self.views.unmergeable = self.catalog().version;
+        if !may_merge {
+            self.views.unmergeable = self.catalog().version;
+        }
         if error.is_some() {
             self.views.false_starts = 0;
         }
@@ -189,10 +194,15 @@ impl MetaState {
             return;
         }
         let views = catalog.renewable(&self.expired(now));
-        if !views.is_empty() {
+        if views.is_empty() {
+            return;
+        }
+        if self.replays_before(3) {
             self.amend(|catalog, _| catalog.renew(&views));
-            // If it fails, it is tried again ever more seldom.
             self.views.postpone_merges(clock);
+        } else {
+            self.amend(|catalog, _| catalog.try_renewal(&views));
+            self.views.await_quiet(clock);
         }
     }
 

@@ -116,6 +116,15 @@ impl Planner {
         if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
             report.standings = review::review(catalog);
             report.expires_with = review::expires_with(catalog, &report.standings);
+            let mut cache = self.cache.lock();
+            let graphs = &cache.planned(catalog)?.cohorts;
+            // Without a graph it is not known, and so is assumed.
+            let is_swept_by_key = |view: &&Arc<Relation>| {
+                let graph = catalog.home(view.id).and_then(|home| graphs.get(&home));
+                view.retention.is_some() && graph.is_none_or(|it| it.0.is_swept_by_key(view))
+            };
+            report.swept_by_key =
+                catalog.unreviewed().filter(is_swept_by_key).map(|it| it.id).collect();
             report.reviewed_in = FORMAT_VERSION;
         }
         Ok((report != PlanReport::default()).then_some(report))
