@@ -6,9 +6,10 @@
 
 **Cause.** A named window is bound only where it is used.
 
-**Fix.** The clause is searched for an aggregate if nothing else groups the query. A new view of that shape is refused, so that a stored
-one keeps its meaning. The subquery of an expression is not searched, as the aggregate may be an outer query's.
+**Fix.** The clause is searched for an aggregate if nothing else groups the query. That holds for views too, so an upgrade finds
+a stored one changed. At first new views were refused and stored ones kept their meaning, and a test of upgrades found such a view wrong and not listed.
+The subquery of an expression is not searched, as the aggregate may be an outer query's.
 
 **Cost.** None.
 
-**Test.** The last part of `query_selects.slt`.
+**Test.** The last part of `query_selects.slt`, and `a_view_that_ignored_a_null_count_or_an_unused_windows_aggregate_is_changed` (views).

@@ -383,6 +383,9 @@ impl Binder<'_> {
                 Code::SYNTAX_ERROR.error("WITH TIES cannot be specified without ORDER BY clause")
             );
         };
+        if !self.format_1 && count.as_literal().is_some_and(ScalarValue::is_null) {
+            return Ok(LogicalPlan::Sort(sort));
+        }
         let mut rank =
             WindowFunction::new(ranking("rank").ok_or_else(|| Error::internal("no rank"))?, vec![]);
         (rank.params.order_by, rank.params.window_frame) =
@@ -395,7 +398,7 @@ impl Binder<'_> {
 
     /// A count that is known only when the statement runs is checked then, and NULL means all rows.
     fn rows_with_ties(&self, count: Expr) -> Expr {
-        if self.for_view || count.as_literal().is_some_and(|count| !count.is_null()) {
+        if self.format_1 || count.as_literal().is_some() {
             return count;
         }
         let negative = Code(*b"2201W").error("LIMIT must not be negative");

@@ -132,13 +132,12 @@ impl Binder<'_> {
             || !collect(&exprs, |expr| matches!(expr, Expr::AggregateFunction(_))).is_empty();
         let mut grouping =
             grouping.or((aggregates || select.having.is_some()).then(Grouping::global));
-        // An aggregate groups even in a window that is not used. A stored view keeps its meaning.
+        // An aggregate groups even in a window that is not used.
         if grouping.is_none()
-            && !self.is_stored
+            && !self.is_lax
             && self.outer.is_empty()
             && has_aggregate_key(&select.named_window)
         {
-            refuse(&[(self.for_view, "an aggregate in a view's window that is not used")])?;
             grouping = Some(Grouping::global());
         }
         let has_windows =

@@ -180,3 +180,43 @@ fn a_changed_view_is_renewed_if_all_that_expired_rows_gave_it_has_expired_too() 
         assert_eq!(!renewed.is_empty(), is_renewed, "{query} for {days:?} days");
     }
 }
+
+#[test]
+fn a_view_is_renewed_under_a_reader_unless_its_sweep_could_delete_a_fresh_row() {
+    for (query, is_renewed) in [
+        ("SELECT seen, meter, kwh FROM status", false),
+        ("SELECT seen, kwh, meter FROM status WHERE kwh > 0", false),
+        ("SELECT date_trunc('hour', seen) AS seen, sum(kwh) AS kwh FROM status GROUP BY 1", true),
+        ("SELECT seen, kwh FROM readings", true),
+    ] {
+        let mut world = World::new(0);
+        let tables = "CREATE TABLE status (meter int PRIMARY KEY, seen timestamptz, kwh int);
+            CREATE TABLE readings (seen timestamptz, kwh int)";
+        schema::tables(tables).into_iter().for_each(|table| world.create_table(table));
+        let mut catalog = world.engine.catalog;
+        let day = Some(std::time::Duration::from_secs(86_400));
+        for (name, query, retention) in [("v", query, day), ("r", "SELECT sum(kwh) FROM v", None)] {
+            let view = Planner::default().define(&catalog, name, query, Zone::UTC).unwrap();
+            let time_column = retention.and(Some(0));
+            let view = Relation { reviewed_in: 0, time_column, retention, ..view };
+            catalog = catalog.with(Change::Create(view), |_| false).unwrap();
+        }
+        catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 2);
+        catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+        let [view, reader] = ["v", "r"].map(|name| catalog.find(name).unwrap());
+        let sources = [(catalog.home(reader.id).unwrap(), view.id)].into();
+        let history = Expired { sources, ..Expired::default() };
+        assert_eq!(catalog.renewable(&history).contains(&view.id), is_renewed, "{query}");
+        assert_eq!(catalog.outdated(view, &history).is_none(), is_renewed, "{query}");
+    }
+}
+
+#[test]
+fn a_view_that_ignored_a_null_count_or_an_unused_windows_aggregate_is_changed() {
+    let queries = [
+        "SELECT 7 AS y FROM s WINDOW unused AS (ORDER BY sum(n))",
+        "SELECT n FROM s ORDER BY n FETCH FIRST (SELECT max(n) FROM s) ROWS WITH TIES",
+    ];
+    let standings = standings(1, &queries);
+    assert!(standings.iter().all(|it| matches!(it, Standing::Changed(_))), "{standings:?}");
+}
