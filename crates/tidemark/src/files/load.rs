@@ -93,6 +93,19 @@ impl Load<'_> {
                 let values = self.runtime.block_on(self.ledger.values_of(load));
                 values.map_err(ledger::explain)?.and_then(|values| print.compare(load, values));
             }
+            // Release 0.1.0 kept a table's loads through its truncation.
+            let may_be_gone = |it: &Record| {
+                !Fingerprint::is_comparable(it)
+                    && it.rows_saved > 0
+                    && (print.is_same_as(it) || print.begins_with(it))
+            };
+            ensure!(
+                !(may_double
+                    && earlier.iter().any(may_be_gone)
+                    && self.runtime.block_on(self.table.is_seen_empty(&self.session.client))),
+                "release 0.1.0 loaded its rows into {table}, which is empty now. Nothing is loaded; \
+                 if {table} was truncated, say --again"
+            );
             let is_empty = again
                 && earlier.iter().any(|it| it.file == new.file)
                 && self.runtime.block_on(self.table.is_seen_empty(&self.session.client));

@@ -268,6 +268,19 @@ async fn a_file_that_the_first_release_may_have_read_otherwise_is_not_added_agai
 }
 
 #[tokio::test]
+async fn a_file_is_not_skipped_if_the_first_release_may_have_truncated_its_table() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.write("t.csv", "n\n1\n");
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    desk.rows("UPDATE tidemark_loads SET sample = split_part(sample, ' ', 1)").await;
+    desk.rows("DELETE FROM t").await;
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("which is empty now"));
+    desk.run(&["load", "t", "t.csv", "--again"]).unwrap();
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
+}
+
+#[tokio::test]
 async fn a_file_that_joins_earlier_ones_adds_none_of_them_again() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
     let steps = [
